@@ -1,0 +1,119 @@
+use std::ops::{Deref, DerefMut};
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+use crate::{ChunkId, MAX_CHUNKS};
+
+/// Some of one version's chunks. It travels as runs, so that "all" and "these three" are both tiny.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ChunkSet(RoaringBitmap);
+
+impl ChunkSet {
+    /// Every chunk of a version that has `count` of them.
+    pub fn all(count: u32) -> Self {
+        let mut set = RoaringBitmap::new();
+        set.insert_range(0..count);
+        Self(set)
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
+        self.0 |= &other.0;
+    }
+
+    pub fn remove_all(&mut self, other: &Self) {
+        self.0 -= &other.0;
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        Self(&self.0 - &other.0)
+    }
+
+    pub fn common(&self, other: &Self) -> Self {
+        Self(&self.0 & &other.0)
+    }
+
+    /// Removes and returns the lowest `count` chunks.
+    pub fn take_first(&mut self, count: usize) -> Self {
+        let taken = self.iter().take(count).collect();
+        self.remove_all(&taken);
+        taken
+    }
+
+    /// Removes and returns the highest `count` chunks.
+    pub fn take_last(&mut self, count: usize) -> Self {
+        let taken = self.iter().rev().take(count).collect();
+        self.remove_all(&taken);
+        taken
+    }
+}
+
+impl Deref for ChunkSet {
+    type Target = RoaringBitmap;
+
+    fn deref(&self) -> &RoaringBitmap {
+        &self.0
+    }
+}
+
+impl DerefMut for ChunkSet {
+    fn deref_mut(&mut self) -> &mut RoaringBitmap {
+        &mut self.0
+    }
+}
+
+impl FromIterator<ChunkId> for ChunkSet {
+    fn from_iter<I: IntoIterator<Item = ChunkId>>(chunks: I) -> Self {
+        Self(chunks.into_iter().collect())
+    }
+}
+
+impl Serialize for ChunkSet {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let mut gaps_and_lengths: Vec<(u32, u32)> = Vec::new();
+        let mut next = 0;
+        for chunk in self.iter() {
+            match gaps_and_lengths.last_mut() {
+                Some((_, length)) if chunk == next => *length += 1,
+                _ => gaps_and_lengths.push((chunk - next, 1)),
+            }
+            next = chunk + 1;
+        }
+        gaps_and_lengths.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for ChunkSet {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (mut set, mut next) = (RoaringBitmap::new(), 0u32);
+        for (gap, length) in Vec::<(u32, u32)>::deserialize(from)? {
+            let start = next.saturating_add(gap);
+            next = start.saturating_add(length);
+            if next > MAX_CHUNKS {
+                return Err(D::Error::custom("a chunk number is out of range"));
+            }
+            set.insert_range(start..next);
+        }
+        Ok(Self(set))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn a_set_survives_the_wire(chunks in proptest::collection::vec(0..300u32, 0..300)) {
+            let set: ChunkSet = chunks.into_iter().collect();
+            let bytes = postcard::to_stdvec(&set).unwrap();
+            assert_eq!(postcard::from_bytes::<ChunkSet>(&bytes).unwrap(), set);
+        }
+    }
+
+    #[test]
+    fn a_run_past_the_largest_version_is_refused() {
+        let bytes = postcard::to_stdvec(&vec![(7u32, u32::MAX)]).unwrap();
+        assert!(postcard::from_bytes::<ChunkSet>(&bytes).is_err());
+    }
+}

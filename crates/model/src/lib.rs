@@ -1,0 +1,19 @@
+//! Versions, manifests and chunks: the vocabulary that every other crate shares. No I/O.
+
+mod chunk_set;
+mod digest;
+mod manifest;
+mod reference;
+mod verified;
+
+pub use chunk_set::ChunkSet;
+pub use digest::{BadDigest, Digest};
+pub use manifest::{Chunk, FileEntry, Manifest, ManifestError};
+pub use reference::{BadReference, ModelRef, check_name};
+pub use verified::{Mismatch, VerifiedChunk};
+
+/// A chunk's place in its version, counting through the files in manifest order.
+pub type ChunkId = u32;
+
+/// Bounds every decoder. At the default 4 MiB a chunk, this is a version of 17 TB.
+pub const MAX_CHUNKS: u32 = 1 << 22;

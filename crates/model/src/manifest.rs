@@ -1,0 +1,193 @@
+//! A manifest lists a version's files and the hash of each chunk. Its own hash is the version, so
+//! anyone may hand one over. It holds no name and no location: the same bytes are the same version.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkId, Digest, MAX_CHUNKS};
+
+const MAGIC: &[u8] = b"chainload manifest 1\n";
+
+/// Always valid: paths are sorted, distinct and stay inside their directory, and every chunk has a hash.
+#[derive(Debug)]
+pub struct Manifest {
+    digest: Digest,
+    body: Body,
+    /// The first chunk of each file. A chunk never spans files, and an empty file has none.
+    first_chunks: Vec<ChunkId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Body {
+    chunk_bytes: u32,
+    files: Vec<FileEntry>,
+    hashes: Vec<Digest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileEntry {
+    pub path: String,
+    pub size: u64,
+}
+
+/// Where a chunk lies, and what it must hash to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    /// An index into [`Manifest::files`].
+    pub file: usize,
+    pub offset: u64,
+    pub len: u32,
+    pub hash: Digest,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ManifestError {
+    #[error("the manifest does not match its digest: it is damaged or was tampered with")]
+    Tampered,
+    #[error("the manifest is malformed: {0}")]
+    Malformed(&'static str),
+    #[error("the manifest's path {0:?} is not a plain, distinct path inside the model's directory")]
+    Path(String),
+}
+
+impl Manifest {
+    /// 32 bytes for each of `MAX_CHUNKS`, and as much again for paths.
+    pub const MAX_ENCODED_BYTES: usize = 256 << 20;
+    /// A chunk is sometimes held whole in a buffer.
+    pub const MAX_CHUNK_BYTES: u32 = 256 << 20;
+
+    /// `files` are sorted by path, and `hashes` follow them chunk by chunk.
+    pub fn new(chunk_bytes: u32, files: Vec<FileEntry>, hashes: Vec<Digest>) -> Result<Self, ManifestError> {
+        let body = Body { chunk_bytes, files, hashes };
+        Self::validate(Digest::of(&body.encode()), body)
+    }
+
+    pub fn decode(bytes: &[u8], expected: Digest) -> Result<Self, ManifestError> {
+        if Digest::of(bytes) != expected {
+            return Err(ManifestError::Tampered);
+        }
+        let encoded = bytes.strip_prefix(MAGIC).ok_or(ManifestError::Malformed("unknown format"))?;
+        let body: Body =
+            postcard::from_bytes(encoded).map_err(|_| ManifestError::Malformed("undecodable"))?;
+        // Otherwise what we pass on to peers would have another digest.
+        if body.encode() != bytes {
+            return Err(ManifestError::Malformed("not in canonical form"));
+        }
+        Self::validate(expected, body)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        self.body.encode()
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn chunk_bytes(&self) -> u32 {
+        self.body.chunk_bytes
+    }
+
+    pub fn files(&self) -> &[FileEntry] {
+        &self.body.files
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.files().iter().map(|file| file.size).sum()
+    }
+
+    pub fn chunk_count(&self) -> u32 {
+        self.body.hashes.len() as u32
+    }
+
+    pub fn chunks_of_file(&self, file: usize) -> std::ops::Range<ChunkId> {
+        self.first_chunks[file]..self.first_chunks.get(file + 1).copied().unwrap_or(self.chunk_count())
+    }
+
+    /// # Panics
+    /// If `id` is not below [`Self::chunk_count`]. Check numbers that come from outside.
+    pub fn chunk(&self, id: ChunkId) -> Chunk {
+        let hash = self.body.hashes[id as usize];
+        let file = self.first_chunks.partition_point(|&first| first <= id) - 1;
+        let offset = u64::from(id - self.first_chunks[file]) * u64::from(self.chunk_bytes());
+        let len = (self.files()[file].size - offset).min(self.chunk_bytes().into()) as u32;
+        Chunk { file, offset, len, hash }
+    }
+
+    fn validate(digest: Digest, body: Body) -> Result<Self, ManifestError> {
+        if !(1..=Self::MAX_CHUNK_BYTES).contains(&body.chunk_bytes) {
+            return Err(ManifestError::Malformed("the chunk size is not between 1 byte and 256 MiB"));
+        }
+        check_paths(&body.files)?;
+        let (mut first_chunks, mut count) = (Vec::with_capacity(body.files.len()), 0u64);
+        for file in &body.files {
+            first_chunks.push(count as ChunkId);
+            count = count.saturating_add(file.size.div_ceil(body.chunk_bytes.into()));
+        }
+        if count > MAX_CHUNKS.into() {
+            return Err(ManifestError::Malformed("too many chunks; use a larger chunk size"));
+        }
+        if count != body.hashes.len() as u64 {
+            return Err(ManifestError::Malformed("the hashes do not match the file sizes"));
+        }
+        Ok(Self { digest, body, first_chunks })
+    }
+}
+
+impl Body {
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, MAGIC.to_vec()).expect("a Vec takes any length")
+    }
+}
+
+fn check_paths(files: &[FileEntry]) -> Result<(), ManifestError> {
+    let is_plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= 255 && !part.contains('\0');
+    let (mut seen, mut previous) = (HashSet::new(), "");
+    for FileEntry { path, .. } in files {
+        let under_a_file = || path.match_indices('/').any(|(at, _)| seen.contains(&path[..at]));
+        if path.len() > 2048 || path.as_str() <= previous || !path.split('/').all(is_plain) || under_a_file()
+        {
+            return Err(ManifestError::Path(path.clone()));
+        }
+        seen.insert(path.as_str());
+        previous = path;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn manifest(files: &[(&str, u64)]) -> Result<Manifest, ManifestError> {
+        let hashes = vec![Digest::of(b""); files.iter().map(|(_, size)| size.div_ceil(10) as usize).sum()];
+        let files = files.iter().map(|&(path, size)| FileEntry { path: path.into(), size }).collect();
+        Manifest::new(10, files, hashes)
+    }
+
+    #[test]
+    fn chunks_skip_empty_files_and_end_with_their_file() {
+        let manifest = manifest(&[("a", 0), ("b", 25), ("c", 0), ("d/e", 3), ("f", 0)]).unwrap();
+        let chunks = (0..manifest.chunk_count()).map(|id| manifest.chunk(id));
+        let places: Vec<_> = chunks.map(|chunk| (chunk.file, chunk.offset, chunk.len)).collect();
+        assert_eq!(places, [(1, 0, 10), (1, 10, 10), (1, 20, 5), (3, 0, 3)]);
+    }
+
+    #[test]
+    fn paths_that_escape_or_collide_are_refused() {
+        for paths in [&["../a"][..], &["/etc/a"], &["a//b"], &["a", "a"], &["b", "a"], &["a", "a.x", "a/b"]] {
+            let files: Vec<_> = paths.iter().map(|&path| (path, 1)).collect();
+            assert!(matches!(manifest(&files), Err(ManifestError::Path(_))), "{paths:?}");
+        }
+    }
+
+    #[test]
+    fn a_changed_byte_is_noticed() {
+        let manifest = manifest(&[("a", 25)]).unwrap();
+        let mut bytes = manifest.encode();
+        assert_eq!(Manifest::decode(&bytes, manifest.digest()).unwrap().files(), manifest.files());
+        *bytes.last_mut().unwrap() ^= 1;
+        assert!(matches!(Manifest::decode(&bytes, manifest.digest()), Err(ManifestError::Tampered)));
+    }
+}
