@@ -1,0 +1,34 @@
+//! Printing that survives a closed pipe, which makes `println!` panic.
+
+use std::{
+    fmt::Display,
+    io::{self, ErrorKind, Write},
+};
+
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+/// A line of results, on standard output. A reader that has seen enough is no error.
+pub fn line(text: impl Display) -> io::Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        result => result,
+    }
+}
+
+pub fn json(value: &impl Serialize) -> io::Result<()> {
+    line(serde_json::to_string(value)?)
+}
+
+/// A line for people, on standard error, in one write so that it stays whole in a shared log.
+pub fn note(text: impl Display) {
+    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
+}
+
+/// Aligns rows whose cells are joined by tabs.
+pub fn table(header: &str, rows: impl IntoIterator<Item = String>) -> String {
+    let text = rows.into_iter().fold(header.to_owned(), |text, row| text + "\n" + &row);
+    let mut aligned = TabWriter::new(Vec::new());
+    aligned.write_all(text.as_bytes()).expect("a Vec takes any length");
+    String::from_utf8_lossy(&aligned.into_inner().expect("a Vec takes any length")).into_owned()
+}

@@ -1,0 +1,35 @@
+//! Sizes and durations, as people write them.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+pub fn parse_size(text: &str) -> Result<u64, &'static str> {
+    text.parse().map(|size: ByteSize| size.0).map_err(|_| "a size looks like 640GB, 4MiB or 4096")
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    seconds.or_else(|| humantime::parse_duration(text).ok()).ok_or("a duration looks like 90, 500ms or 5m")
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_are_decimal_binary_or_plain() {
+        assert_eq!(["640GB", "4MiB", "4097"].map(parse_size), [Ok(640_000_000_000), Ok(4 << 20), Ok(4097)]);
+        assert!(parse_size("big").is_err() && parse_size("-1").is_err());
+    }
+
+    #[test]
+    fn a_bare_duration_is_in_seconds() {
+        assert_eq!(parse_duration("1.5"), parse_duration("1500ms"));
+        assert!(parse_duration("-1").is_err());
+    }
+}

@@ -1,0 +1,173 @@
+use std::{
+    io::ErrorKind,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use crate::{
+    CachedVersion, Error, Lease, ModelRef, Progress, Stage, Tier,
+    connection::Connection,
+    protocol::{Reply, Request},
+};
+
+/// An absent agent is tried again after a tenth of the time that it has been absent, within these
+/// bounds: one that starts with its reader costs milliseconds, and a long wait costs no CPU.
+const MIN_RETRY: Duration = Duration::from_millis(2);
+const MAX_RETRY: Duration = Duration::from_millis(50);
+/// For everything but loads. Evicting hundreds of gigabytes takes the longest.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug)]
+pub struct Client {
+    socket: PathBuf,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct LoadOptions {
+    /// [`Tier::Accel`] insists on accelerator memory. Otherwise any memory tier will do.
+    pub tier: Option<Tier>,
+    /// Refuse, instead of queueing, when the version does not fit now.
+    pub no_wait: bool,
+    /// Bounds the whole load, the wait for the agent included.
+    pub timeout: Option<Duration>,
+}
+
+impl Client {
+    pub fn new(socket: impl Into<PathBuf>) -> Self {
+        Self { socket: socket.into() }
+    }
+
+    /// Waits until all of `model` is verified and in memory, through any absence of the agent.
+    pub fn load(
+        &self,
+        model: &ModelRef,
+        options: &LoadOptions,
+        mut on_progress: impl FnMut(&Progress),
+    ) -> Result<Lease, Error> {
+        let deadline = options.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let request = Request::Load { model: model.clone(), tier: options.tier, no_wait: options.no_wait };
+        let (mut last, mut last_heard) = (Progress::default(), Instant::now());
+        loop {
+            let attempt = self.try_load(request.clone(), deadline, |progress| {
+                on_progress(&progress);
+                (last, last_heard) = (progress, Instant::now());
+            });
+            match attempt {
+                Ok(Some(lease)) => return Ok(lease),
+                Ok(None) => return Err(Error::TimedOut { last }),
+                Err(Error::NoAgent { .. }) => {}
+                Err(error) => return Err(error),
+            }
+            let waiting_for = Some(format!("an agent at {}", self.socket.display()));
+            last = Progress { stage: Stage::Connecting, bytes_per_second: 0, waiting_for, ..last };
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Err(Error::TimedOut { last });
+            }
+            on_progress(&last);
+            thread::sleep((last_heard.elapsed() / 10).clamp(MIN_RETRY, MAX_RETRY));
+        }
+    }
+
+    pub fn list(&self) -> Result<Vec<CachedVersion>, Error> {
+        match self.ask(Request::List)? {
+            Reply::Versions { versions } => Ok(versions),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Keeps a cached version in memory even while nobody leases it.
+    pub fn pin(&self, model: &ModelRef) -> Result<(), Error> {
+        self.command(Request::Pin { model: model.clone() })
+    }
+
+    pub fn unpin(&self, model: &ModelRef) -> Result<(), Error> {
+        self.command(Request::Unpin { model: model.clone() })
+    }
+
+    /// Drops a version from every tier, unless it is in use.
+    pub fn evict(&self, model: &ModelRef) -> Result<(), Error> {
+        self.command(Request::Evict { model: model.clone() })
+    }
+
+    /// `None` at the deadline.
+    fn try_load(
+        &self,
+        request: Request,
+        deadline: Option<Instant>,
+        mut on_progress: impl FnMut(Progress),
+    ) -> Result<Option<Lease>, Error> {
+        let mut connection = Connection::open(&self.socket)?;
+        connection.send(request)?;
+        let lease = loop {
+            match connection.receive(deadline)? {
+                Some(Reply::Progress(progress)) => on_progress(progress),
+                Some(Reply::Ready { path, lease }) => break Lease::take(path, lease),
+                Some(other) => return Err(unexpected(&other)),
+                None => return Ok(None),
+            }
+        };
+        // An answer proves that the same agent kept the version in place until we had our lock.
+        connection.send(Request::Leased)?;
+        match connection.receive(deadline)? {
+            Some(Reply::Done) => lease.map(Some),
+            Some(other) => Err(unexpected(&other)),
+            None => Ok(None),
+        }
+    }
+
+    fn command(&self, request: Request) -> Result<(), Error> {
+        match self.ask(request)? {
+            Reply::Done => Ok(()),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    fn ask(&self, request: Request) -> Result<Reply, Error> {
+        let mut connection = Connection::open(&self.socket)?;
+        connection.send(request)?;
+        let silent = || Error::NoAgent { socket: self.socket.clone(), source: ErrorKind::TimedOut.into() };
+        connection.receive(Some(Instant::now() + ANSWER_TIMEOUT))?.ok_or_else(silent)
+    }
+}
+
+fn unexpected(reply: &Reply) -> Error {
+    Error::Protocol(format!("unexpected {reply:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        fs::File,
+        io::{BufRead, BufReader, Write},
+        os::unix::net::UnixListener,
+    };
+
+    use chainload_model::Digest;
+
+    use super::*;
+
+    #[test]
+    fn an_offer_is_void_if_the_agent_dies_before_confirming_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (socket, lock_path) = (dir.path().join("socket"), dir.path().join("lock"));
+        let (listener, lock) = (UnixListener::bind(&socket).unwrap(), File::create(&lock_path).unwrap());
+        thread::spawn(move || {
+            for (path, confirmation) in [("/stale", ""), ("/fresh", "{\"event\":\"done\"}\n")] {
+                let mut stream = listener.accept().unwrap().0;
+                let mut requests = BufReader::new(stream.try_clone().unwrap()).lines();
+                let ready = Reply::Ready { path: path.into(), lease: lock_path.clone() };
+                requests.next();
+                writeln!(stream, "{}", serde_json::to_string(&ready).unwrap()).unwrap();
+                requests.next();
+                stream.write_all(confirmation.as_bytes()).unwrap();
+            }
+        });
+        let model = ModelRef { name: "m".into(), digest: Digest::of(b"") };
+        let lease = Client::new(socket).load(&model, &LoadOptions::default(), |_| {}).unwrap();
+        assert_eq!(lease.path().to_str(), Some("/fresh"));
+        assert!(lock.try_lock().is_err());
+        drop(lease);
+        lock.try_lock().unwrap();
+    }
+}

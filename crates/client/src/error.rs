@@ -1,0 +1,28 @@
+use std::{io, path::PathBuf};
+
+use crate::{Progress, Refusal};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("no agent answers at {socket}; start `chainload agent`, or name its socket with --socket")]
+    NoAgent { socket: PathBuf, source: io::Error },
+    #[error("this user may not open {socket}; see the agent's --socket-mode and --socket-group")]
+    Denied { socket: PathBuf },
+    #[error("cannot use {socket} as the agent's socket")]
+    Socket { socket: PathBuf, source: io::Error },
+    #[error("timed out while {}", doing(.last))]
+    TimedOut { last: Progress },
+    #[error("cannot lock {path}; the agent's directories must be visible here, at the same paths")]
+    Lease { path: PathBuf, source: io::Error },
+    #[error("the agent's reply makes no sense ({0}); use the same release for client and agent")]
+    Protocol(String),
+}
+
+fn doing(last: &Progress) -> String {
+    match &last.waiting_for {
+        Some(what) => format!("{}, waiting for {what}", last.stage),
+        None => format!("{}, with {} of {} bytes", last.stage, last.held_bytes, last.total_bytes),
+    }
+}

@@ -1,0 +1,25 @@
+//! A blocking client for the local Chainload agent. It starts no thread and needs no runtime.
+//!
+//! ```no_run
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! use chainload_client::{Client, DEFAULT_SOCKET, LoadOptions};
+//!
+//! let model = std::env::var("MODEL")?.parse()?;
+//! let lease = Client::new(DEFAULT_SOCKET).load(&model, &LoadOptions::default(), |_progress| {})?;
+//! let config = std::fs::read(lease.path().join("config.json"))?;
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod connection;
+mod error;
+mod lease;
+pub mod protocol;
+
+pub use chainload_model::ModelRef;
+pub use client::{Client, LoadOptions};
+pub use error::Error;
+pub use lease::Lease;
+pub use protocol::{CachedVersion, Holder, Progress, Refusal, RefusalKind, Stage, Tier};
+
+pub const DEFAULT_SOCKET: &str = "/run/chainload/agent.sock";

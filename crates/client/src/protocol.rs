@@ -1,0 +1,180 @@
+//! What travels over the agent's Unix socket: one JSON object a line. `docs/socket-protocol.md` tells
+//! it for other languages.
+
+use std::{collections::BTreeMap, fmt, path::PathBuf, str::FromStr};
+
+use chainload_model::ModelRef;
+use serde::{Deserialize, Serialize};
+
+/// Changes only when an old client would misunderstand a new agent. Unknown fields are ignored.
+pub const PROTOCOL: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub protocol: u32,
+    #[serde(flatten)]
+    pub request: Request,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub enum Request {
+    Load {
+        model: ModelRef,
+        #[serde(default)]
+        tier: Option<Tier>,
+        #[serde(default)]
+        no_wait: bool,
+    },
+    /// Follows [`Reply::Ready`], once the client holds the lock.
+    Leased,
+    List,
+    Pin {
+        model: ModelRef,
+    },
+    Unpin {
+        model: ModelRef,
+    },
+    Evict {
+        model: ModelRef,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Reply {
+    Progress(Progress),
+    /// The agent keeps `path` in place until this connection's next request, or its end.
+    Ready {
+        path: PathBuf,
+        lease: PathBuf,
+    },
+    Versions {
+        versions: Vec<CachedVersion>,
+    },
+    Done,
+    Error(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tier {
+    Accel,
+    Ram,
+    Disk,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub stage: Stage,
+    pub held_bytes: u64,
+    /// Zero until the manifest is known.
+    pub total_bytes: u64,
+    pub bytes_per_second: u64,
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Reported by the client itself, while no agent answers.
+    Connecting,
+    #[default]
+    Manifest,
+    Queued,
+    Restoring,
+    Fetching,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CachedVersion {
+    pub model: ModelRef,
+    pub total_bytes: u64,
+    /// How much of the version each tier holds.
+    pub tiers: BTreeMap<Tier, u64>,
+    /// Whole, verified and in memory.
+    pub ready: bool,
+    pub pinned: bool,
+    pub holders: Vec<Holder>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub pid: u32,
+    pub command: String,
+}
+
+/// Why the agent said no. The message names the model and the node, and says what to do.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    pub kind: RefusalKind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalKind {
+    BadRequest,
+    UnknownVersion,
+    BadManifest,
+    /// The files in storage no longer match what was published.
+    BadSource,
+    /// It can never fit this node's tiers.
+    TooLarge,
+    /// It does not fit now, and the client would not wait.
+    NoRoom,
+    NotCached,
+    /// Leased, pinned or loading.
+    InUse,
+    Denied,
+    #[serde(other)]
+    Failed,
+}
+
+impl Refusal {
+    pub fn new(kind: RefusalKind, message: impl fmt::Display) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+}
+
+impl FromStr for Tier {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "accel" => Ok(Self::Accel),
+            "ram" => Ok(Self::Ram),
+            "disk" => Ok(Self::Disk),
+            _ => Err("a tier is accel, ram or disk"),
+        }
+    }
+}
+
+impl fmt::Display for Tier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Accel => "accel",
+            Self::Ram => "ram",
+            Self::Disk => "disk",
+        })
+    }
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Connecting => "connecting",
+            Self::Manifest => "finding the manifest",
+            Self::Queued => "queued",
+            Self::Restoring => "restoring",
+            Self::Fetching => "fetching",
+        })
+    }
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} (pid {})", self.command, self.pid)
+    }
+}
