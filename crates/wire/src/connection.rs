@@ -1,0 +1,169 @@
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+/// Four TLS records, which is what rustls buffers, and few enough bytes to stay in the CPU's cache.
+const ENCRYPT_BYTES: usize = 64 * 1024;
+
+/// A byte stream to an authenticated agent.
+///
+/// **Flush after writing.** That costs nothing on plain TCP, but TLS keeps what a full socket did not take.
+/// [`Self::send_file`] and [`crate::frame::write`] flush by themselves.
+#[derive(Debug)]
+pub struct Connection(Stream);
+
+#[derive(Debug)]
+enum Stream {
+    Plain(Socket),
+    Encrypted(Box<TlsStream<Socket>>),
+}
+
+/// A connection on its way to another thread's runtime.
+#[derive(Debug)]
+pub struct Detached {
+    shell: Connection,
+    tcp: std::net::TcpStream,
+}
+
+impl Connection {
+    pub(crate) fn plain(tcp: TcpStream) -> Self {
+        Self(Stream::Plain(Socket::new(tcp)))
+    }
+
+    pub(crate) fn encrypted(stream: TlsStream<Socket>) -> Self {
+        Self(Stream::Encrypted(Box::new(stream)))
+    }
+
+    /// For addresses and socket options. Reading or writing it would bypass TLS.
+    pub fn tcp(&self) -> &TcpStream {
+        match &self.0 {
+            Stream::Plain(socket) => socket.tcp(),
+            Stream::Encrypted(stream) => stream.get_ref().0.tcp(),
+        }
+    }
+
+    /// Sends part of a file that is in memory, without copying it unless it has to be encrypted.
+    pub async fn send_file(&mut self, file: &File, mut offset: u64, len: usize) -> io::Result<()> {
+        let end = offset + len as u64;
+        match &mut self.0 {
+            Stream::Plain(socket) => {
+                let tcp = socket.tcp();
+                while offset < end {
+                    let left = (end - offset) as usize;
+                    let send = || Ok(rustix::fs::sendfile(tcp, file, Some(&mut offset), left)?);
+                    if tcp.async_io(Interest::WRITABLE, send).await? == 0 {
+                        return Err(io::ErrorKind::UnexpectedEof.into());
+                    }
+                }
+                Ok(())
+            }
+            Stream::Encrypted(stream) => {
+                let mut buffer = vec![0; len.min(ENCRYPT_BYTES)];
+                while offset < end {
+                    let piece = &mut buffer[..ENCRYPT_BYTES.min((end - offset) as usize)];
+                    file.read_exact_at(piece, offset)?;
+                    stream.write_all(piece).await?;
+                    offset += piece.len() as u64;
+                }
+                stream.flush().await
+            }
+        }
+    }
+
+    /// Takes the connection out of its runtime. Bytes in flight are kept.
+    pub fn detach(mut self) -> io::Result<Detached> {
+        let tcp = self.socket().0.take().expect(ATTACHED).into_std()?;
+        Ok(Detached { shell: self, tcp })
+    }
+
+    fn socket(&mut self) -> &mut Socket {
+        match &mut self.0 {
+            Stream::Plain(socket) => socket,
+            Stream::Encrypted(stream) => stream.get_mut().0,
+        }
+    }
+
+    fn stream(&mut self) -> Pin<&mut dyn Duplex> {
+        match &mut self.0 {
+            Stream::Plain(socket) => Pin::new(socket),
+            Stream::Encrypted(stream) => Pin::new(stream.as_mut()),
+        }
+    }
+}
+
+impl Detached {
+    /// Joins the runtime of the calling thread.
+    pub fn attach(mut self) -> io::Result<Connection> {
+        self.shell.socket().0 = Some(TcpStream::from_std(self.tcp)?);
+        Ok(self.shell)
+    }
+}
+
+/// A TCP stream that can be lifted out from under a TLS session. It is empty only inside a [`Detached`].
+#[derive(Debug)]
+pub(crate) struct Socket(Option<TcpStream>);
+
+const ATTACHED: &str = "only a detached connection lacks its socket";
+
+impl Socket {
+    pub fn new(tcp: TcpStream) -> Self {
+        Self(Some(tcp))
+    }
+
+    fn tcp(&self) -> &TcpStream {
+        self.0.as_ref().expect(ATTACHED)
+    }
+
+    fn stream(&mut self) -> Pin<&mut TcpStream> {
+        Pin::new(self.0.as_mut().expect(ATTACHED))
+    }
+}
+
+trait Duplex: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
+
+/// Implements reading and writing by way of the type's `stream` method.
+macro_rules! forward_io {
+    ($wrapper:ty) => {
+        impl AsyncRead for $wrapper {
+            fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+                self.get_mut().stream().poll_read(cx, buf)
+            }
+        }
+
+        impl AsyncWrite for $wrapper {
+            fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
+                self.get_mut().stream().poll_write(cx, buf)
+            }
+
+            fn poll_write_vectored(
+                self: Pin<&mut Self>,
+                cx: &mut Context,
+                bufs: &[IoSlice],
+            ) -> Poll<io::Result<usize>> {
+                self.get_mut().stream().poll_write_vectored(cx, bufs)
+            }
+
+            fn is_write_vectored(&self) -> bool {
+                true
+            }
+
+            fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+                self.get_mut().stream().poll_flush(cx)
+            }
+
+            fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+                self.get_mut().stream().poll_shutdown(cx)
+            }
+        }
+    };
+}
+
+forward_io!(Connection);
+forward_io!(Socket);

@@ -1,0 +1,23 @@
+//! Connections between agents.
+//!
+//! A [`Connection`] exists only once both ends have shown that they speak the same protocol and belong to
+//! the same cluster. Nothing here outlives the process. `docs/security.md` has the threat model.
+
+mod connection;
+mod dialer;
+mod error;
+pub mod frame;
+mod handshake;
+mod listener;
+mod security;
+mod throttle;
+mod tls;
+
+pub use connection::{Connection, Detached};
+pub use dialer::Dialer;
+pub use error::{SecurityError, WireError};
+pub use handshake::PROTOCOL_VERSION;
+pub use listener::Listener;
+pub use security::{Secret, Security};
+pub use throttle::Throttle;
+pub use tls::TlsFiles;

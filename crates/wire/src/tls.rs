@@ -1,0 +1,105 @@
+//! Mutual TLS 1.3.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::SecurityError;
+use crate::connection::Socket;
+
+/// The DNS name in every agent's certificate. Agents are equals that dial whatever address the registry
+/// gives, so a certificate vouches for membership and not for an address.
+const AGENT_NAME: &str = "chainload";
+
+/// PEM files. The certificate must carry the DNS name `chainload` and suit both clients and servers.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone)]
+pub(crate) struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn load(files: &TlsFiles) -> Result<Self, SecurityError> {
+        let bad_ca = |problem: &dyn Display| unusable("TLS authority", &files.ca, problem);
+        let bad_key = |problem: &dyn Display| unusable("TLS key", &files.key, problem);
+
+        let mut roots = RootCertStore::empty();
+        for authority in read_certificates("TLS authority", &files.ca)? {
+            roots.add(authority).map_err(|error| bad_ca(&error))?;
+        }
+        let roots = Arc::new(roots);
+        let chain = read_certificates("TLS certificate", &files.cert)?;
+        let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|error| bad_key(&error))?;
+
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .map_err(|error| bad_ca(&error))?;
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has TLS 1.3")
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .map_err(|error| bad_key(&error))?;
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has TLS 1.3")
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)
+            .map_err(|error| bad_key(&error))?;
+        // All peers go by one name, so a ticket would nearly always be offered to the wrong one.
+        server.send_tls13_tickets = 0;
+        client.resumption = Resumption::disabled();
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    pub async fn connect(&self, tcp: TcpStream) -> io::Result<TlsStream<Socket>> {
+        let name = ServerName::try_from(AGENT_NAME).expect("a valid DNS name");
+        Ok(self.connector.connect(name, Socket::new(tcp)).await?.into())
+    }
+
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<TlsStream<Socket>> {
+        Ok(self.acceptor.accept(Socket::new(tcp)).await?.into())
+    }
+}
+
+/// A value that only the two ends of this very session can compute (RFC 9266).
+pub(crate) fn channel_binding(stream: &TlsStream<Socket>) -> io::Result<[u8; 32]> {
+    const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
+    match stream {
+        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
+        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
+    }
+    .map_err(io::Error::other)
+}
+
+fn read_certificates(role: &'static str, path: &Path) -> Result<Vec<CertificateDer<'static>>, SecurityError> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|error| unusable(role, path, &error))?;
+    if certificates.is_empty() {
+        return Err(unusable(role, path, &"it holds no PEM certificate"));
+    }
+    Ok(certificates)
+}
+
+fn unusable(role: &'static str, path: &Path, problem: &dyn Display) -> SecurityError {
+    SecurityError { role, path: path.into(), problem: problem.to_string() }
+}
