@@ -1,0 +1,213 @@
+//! What can go wrong, and how it is put right again.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use anyhow::{Context, ensure};
+use rustix::{
+    process::{Pid, Signal},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
+use serde::Serialize;
+
+use crate::{
+    Cluster, NodeId,
+    network::{Barrier, End, Link},
+};
+
+/// Busy loops that share the one processor left to starved agents.
+const CPU_HOGS: usize = 8;
+
+/// The faults from `StorageDown` on strike the whole cluster, and ignore the nodes named.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// The nodes' links drop to this share of their rate, both ways.
+    Slow(f64),
+    /// The same for their racks' uplinks.
+    SlowUplink(f64),
+    /// The same for what storage gives each of them.
+    SlowStorage(f64),
+    /// The agents are stopped, with their connections open.
+    Freeze,
+    /// The agents share one processor with busy loops.
+    Starve,
+    /// The agents are killed. Memory, disk and readers stay.
+    Crash,
+    /// Agents and readers are killed, and memory is emptied.
+    Reboot,
+    /// A reboot that empties the disk too.
+    Wipe,
+    /// The nodes reach each other and storage, and nothing else.
+    Cut,
+    /// The nodes hear the other nodes, but are not heard by them.
+    Mute,
+    /// The nodes are heard by the other nodes, but do not hear them.
+    Deaf,
+    /// The nodes reach nothing.
+    Unplug,
+    /// The chunks that the nodes send arrive damaged.
+    Corrupt,
+    /// Storage answers nobody.
+    StorageDown,
+    /// Storage answers everybody with an error.
+    StorageErrors,
+    /// Storage serves one wrong byte in every file of every model.
+    StorageRot,
+    EtcdDown,
+    /// etcd is down, and comes back with no data.
+    EtcdEmptied,
+}
+
+/// A fault in force. It lasts until healed or dropped.
+#[must_use = "dropping it heals the fault"]
+pub struct Strike<'c> {
+    cures: Vec<Box<dyn FnOnce() -> anyhow::Result<()> + Send + 'c>>,
+}
+
+impl Cluster {
+    pub fn strike(&self, fault: Fault, nodes: &[NodeId]) -> anyhow::Result<Strike<'_>> {
+        let (mut strike, network) = (Strike { cures: Vec::new() }, &*self.network);
+        let ports = nodes.iter().map(|&node| &network.ports[node]);
+        if matches!(fault, Fault::Cut | Fault::Mute | Fault::Deaf | Fault::Unplug | Fault::Corrupt) {
+            ensure!(self.spec.rates.need_proxies(), "{fault:?} needs throttled links; give the nodes a rate");
+        }
+        let struck = nodes.to_vec();
+        let inside = move |end| matches!(end, End::Node(node) if struck.contains(&node));
+        let is_node = |end| matches!(end, End::Node(_));
+        match fault {
+            Fault::Slow(share) => {
+                strike.slow(ports.flat_map(|port| [&port.link.inward, &port.link.outward]), share)?;
+            }
+            Fault::SlowUplink(share) => {
+                let uplinks = ports.map(|port| &network.uplinks[port.rack]);
+                strike.slow(uplinks.flat_map(|uplink| [&uplink.inward, &uplink.outward]), share)?;
+            }
+            Fault::SlowStorage(share) => strike.slow(ports.map(|port| &port.from_storage), share)?,
+            Fault::Freeze => {
+                for node in nodes.iter().map(|&node| &self.nodes[node]) {
+                    node.signal(Signal::STOP)?;
+                    strike.cure(|| node.signal(Signal::CONT));
+                }
+            }
+            Fault::Starve => self.starve(nodes, &mut strike)?,
+            Fault::Crash | Fault::Reboot | Fault::Wipe => {
+                nodes.iter().try_for_each(|&node| self.power_off(node, fault))?;
+                let nodes = nodes.to_vec();
+                strike.cure(|| self.start_agents(nodes));
+            }
+            Fault::Cut => strike.block(self, move |from, to| {
+                inside(from) != inside(to) && from != End::Storage && to != End::Storage
+            }),
+            Fault::Mute => strike.block(self, move |from, to| inside(from) && is_node(to) && !inside(to)),
+            Fault::Deaf => strike.block(self, move |from, to| inside(to) && is_node(from) && !inside(from)),
+            Fault::Unplug => strike.block(self, move |from, to| inside(from) || inside(to)),
+            Fault::Corrupt => ports.for_each(|port| strike.set(&port.corrupts)),
+            Fault::StorageDown => strike.block(self, |from, to| from == End::Storage || to == End::Storage),
+            Fault::StorageErrors => strike.set(&self.storage.refusing),
+            Fault::StorageRot => strike.set(&self.storage.rotten),
+            Fault::EtcdDown | Fault::EtcdEmptied => {
+                let etcd = self.etcd.as_ref().context("this cluster has no etcd to strike")?;
+                etcd.kill();
+                if fault == Fault::EtcdEmptied {
+                    etcd.erase()?;
+                }
+                strike.cure(|| etcd.start(&self.janitor));
+            }
+        }
+        Ok(strike)
+    }
+
+    fn power_off(&self, node: NodeId, fault: Fault) -> anyhow::Result<()> {
+        let node = &self.nodes[node];
+        node.kill_agent();
+        if fault != Fault::Crash {
+            node.kill_readers();
+            erase(&node.accel_dir)?;
+            erase(&node.ram_dir)?;
+        }
+        if fault == Fault::Wipe {
+            erase(&node.disk_dir)?;
+            erase(&node.state_dir)?;
+        }
+        Ok(())
+    }
+
+    fn starve<'c>(&'c self, nodes: &[NodeId], strike: &mut Strike<'c>) -> anyhow::Result<()> {
+        let (every_cpu, mut one_cpu) = (sched_getaffinity(None)?, CpuSet::new());
+        one_cpu.set((0..CpuSet::MAX_CPU).rfind(|&cpu| every_cpu.is_set(cpu)).context("no processor")?);
+        for _ in 0..CPU_HOGS {
+            let hog = self.janitor.spawn(Command::new("sh").args(["-c", "while :; do :; done"]))?;
+            sched_setaffinity(Some(Pid::from_child(&hog.0)), &one_cpu)?;
+            strike.cure(move || {
+                drop(hog);
+                Ok(())
+            });
+        }
+        for pid in nodes.iter().filter_map(|&node| self.nodes[node].pid()) {
+            sched_setaffinity(Some(pid), &one_cpu)?;
+            strike.cure(move || Ok(sched_setaffinity(Some(pid), &every_cpu)?));
+        }
+        Ok(())
+    }
+}
+
+impl<'c> Strike<'c> {
+    /// Ends the fault. Killed agents, and etcd, are answering again when it returns.
+    pub fn heal(mut self) -> anyhow::Result<()> {
+        self.cures.drain(..).try_for_each(|cure| cure())
+    }
+
+    fn cure(&mut self, cure: impl FnOnce() -> anyhow::Result<()> + Send + 'c) {
+        self.cures.push(Box::new(cure));
+    }
+
+    fn slow(&mut self, links: impl Iterator<Item = &'c Arc<Link>>, share: f64) -> anyhow::Result<()> {
+        for link in links {
+            link.slow_to(share)?;
+            self.cure(|| link.slow_to(1.0));
+        }
+        Ok(())
+    }
+
+    fn block(&mut self, cluster: &'c Cluster, blocks: impl Fn(End, End) -> bool + Send + Sync + 'static) {
+        let barrier: Barrier = Arc::new(blocks);
+        cluster.network.raise(barrier.clone());
+        self.cure(move || {
+            cluster.network.lower(&barrier);
+            Ok(())
+        });
+    }
+
+    fn set(&mut self, switch: &'c AtomicBool) {
+        switch.store(true, Ordering::Relaxed);
+        self.cure(|| {
+            switch.store(false, Ordering::Relaxed);
+            Ok(())
+        });
+    }
+}
+
+impl Drop for Strike<'_> {
+    fn drop(&mut self) {
+        for cure in self.cures.drain(..) {
+            let _ = cure();
+        }
+    }
+}
+
+/// Agents make a finished model's folders read-only.
+fn erase(dir: &Path) -> anyhow::Result<()> {
+    for entry in walkdir::WalkDir::new(dir).into_iter().filter_entry(|entry| entry.file_type().is_dir()) {
+        fs::set_permissions(entry?.path(), fs::Permissions::from_mode(0o700))?;
+    }
+    Ok(fs::remove_dir_all(dir)?)
+}
