@@ -1,0 +1,76 @@
+use std::time::Duration;
+
+use chainload_wire::{Dialer, Security};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::{Authority, Server, secret};
+
+const MAX_STRANGERS: usize = 512;
+/// Shorter than a handshake's own timeout, so that it is the cap which has closed connections.
+const PATIENCE: Duration = Duration::from_secs(25);
+
+#[tokio::test]
+async fn a_flood_displaces_itself_and_not_a_slow_member() {
+    allow_many_descriptors();
+    let mut server = Server::start(secret("s"));
+    // A member that has connected, and whose first packet is held up until the flood is in.
+    let mut held_up = TcpStream::connect(server.addr).await.unwrap();
+
+    let mut flood = JoinSet::new();
+    for _ in 0..3 * MAX_STRANGERS {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 66], 0).into()).unwrap();
+        let mut tcp = socket.connect(server.addr).await.unwrap();
+        flood.spawn(async move { tcp.read_u8().await });
+    }
+    let all_but_the_cap_are_closed = async {
+        while flood.len() > MAX_STRANGERS {
+            flood.join_next().await.unwrap().unwrap().unwrap_err();
+        }
+    };
+    timeout(PATIENCE, all_but_the_cap_are_closed).await.unwrap();
+
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addr = proxy.local_addr().unwrap();
+    tokio::spawn(async move {
+        tokio::io::copy_bidirectional(&mut proxy.accept().await.unwrap().0, &mut held_up).await
+    });
+    let _member = Dialer::new(secret("s"), None).dial(addr).await.unwrap();
+    server.admitted.recv().await.unwrap();
+
+    // Even the flood's own address is still open to a member.
+    Dialer::new(secret("s"), Some([127, 0, 0, 66].into())).dial(server.addr).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_crowd_of_members_larger_than_the_caps_all_get_in() {
+    admit_crowd(secret("s"), 3 * MAX_STRANGERS).await;
+}
+
+#[tokio::test]
+async fn a_crowd_of_members_all_get_in_under_tls() {
+    admit_crowd(Authority::new("ours").member(Some("s")), 2 * MAX_STRANGERS).await;
+}
+
+async fn admit_crowd(security: Security, members: usize) {
+    allow_many_descriptors();
+    let mut server = Server::start(security.clone());
+    let mut crowd = JoinSet::new();
+    for _ in 0..members {
+        let (dialer, addr) = (Dialer::new(security.clone(), None), server.addr);
+        crowd.spawn(async move { dialer.dial(addr).await.map(drop) });
+    }
+    while let Some(dialed) = crowd.join_next().await {
+        dialed.unwrap().unwrap();
+        server.admitted.recv().await.unwrap();
+    }
+}
+
+fn allow_many_descriptors() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+}

@@ -1,0 +1,73 @@
+//! Connections over real loopback sockets.
+
+mod admission;
+mod flood;
+mod frames;
+mod streams;
+mod throttle;
+
+use std::fs;
+use std::net::SocketAddr;
+
+use chainload_wire::{Connection, Dialer, Listener, Secret, Security, TlsFiles, WireError};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tokio::sync::mpsc;
+
+/// A greeting and the proof that follows it.
+const OPENING_BYTES: usize = 25 + 32;
+
+fn secret(text: &str) -> Security {
+    Security::new(Some(Secret::new(text.as_bytes())), None).unwrap()
+}
+
+/// A listener that accepts in the background.
+struct Server {
+    addr: SocketAddr,
+    admitted: mpsc::UnboundedReceiver<Connection>,
+}
+
+impl Server {
+    fn start(security: Security) -> Self {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), security).unwrap();
+        let addr = listener.local_addr();
+        let (sender, admitted) = mpsc::unbounded_channel();
+        tokio::spawn(async move { while sender.send(listener.accept().await).is_ok() {} });
+        Self { addr, admitted }
+    }
+
+    /// Both ends. Fails the test if anyone else was admitted first.
+    async fn connect(&mut self, security: Security) -> Result<(Connection, Connection), WireError> {
+        let near = Dialer::new(security, None).dial(self.addr).await?;
+        let far = self.admitted.recv().await.unwrap();
+        assert_eq!(far.tcp().peer_addr().unwrap(), near.tcp().local_addr().unwrap());
+        Ok((near, far))
+    }
+}
+
+struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    fn new(name: &str) -> Self {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.distinguished_name.push(DnType::CommonName, name);
+        Self(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap())
+    }
+
+    fn member(&self, secret: Option<&str>) -> Security {
+        self.member_trusting(self, secret)
+    }
+
+    fn member_trusting(&self, trusted: &Self, secret: Option<&str>) -> Security {
+        let key = KeyPair::generate().unwrap();
+        let cert = CertificateParams::new(["chainload".into()]).unwrap().signed_by(&key, &self.0).unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        let [ca, cert, key] = [("ca", trusted.0.pem()), ("cert", cert.pem()), ("key", key.serialize_pem())]
+            .map(|(name, pem)| {
+                fs::write(dir.path().join(name), pem).unwrap();
+                dir.path().join(name)
+            });
+        let secret = secret.map(|text| Secret::new(text.as_bytes()));
+        Security::new(secret, Some(TlsFiles { ca, cert, key })).unwrap()
+    }
+}
