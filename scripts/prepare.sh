@@ -1,0 +1,53 @@
+# Sourced by the test scripts, from the repository's root.
+
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+export CHAINLOAD_TEST_BINARY=$target/debug/chainload
+
+step() {
+    printf '\n== %s\n' "$*" >&2
+}
+
+# Unpacks a Debian package under target/ unless its program is already here. Installing it instead would
+# start it as a service, on every boot.
+unpack() {
+    local package=$1 program=$2
+    command -v "$program" >/dev/null && return
+    step "unpacking $package into $tools"
+    update_apt
+    mkdir -p "$tools"
+    (cd "$tools" && apt-get download -qq "$package" && dpkg-deb --extract "$package"_*.deb . && rm ./*.deb)
+}
+tools=$target/tools
+PATH=$PATH:$tools/usr/bin
+
+# Installs a Debian package unless the rest of the arguments, as a command, succeeds.
+install_unless() {
+    local package=$1
+    shift
+    "$@" &>/dev/null && return
+    step "installing $package"
+    update_apt
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$package"
+}
+
+update_apt() {
+    if ! command -v apt-get >/dev/null; then
+        echo "This is not Debian or Ubuntu: please install that yourself, and run this again." >&2
+        exit 1
+    fi
+    [[ -v apt_is_fresh ]] || as_root apt-get update -qq
+    apt_is_fresh=1
+}
+
+as_root() {
+    if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# Makes and enters a virtual environment under target/.
+enter_venv() {
+    install_unless python3-venv python3 -c 'import ensurepip'
+    [[ -x $target/$1/bin/pip ]] || python3 -m venv "$target/$1"
+    export VIRTUAL_ENV=$target/$1 PATH=$target/$1/bin:$PATH
+}
+
+install_unless build-essential command -v cc
