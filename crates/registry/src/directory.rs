@@ -1,0 +1,199 @@
+//! The embedded registry: a local directory that the agents of one machine share and poll.
+//!
+//! ```text
+//! members/DOMAIN/NUMBER    a peer, alive while its file is locked; lower numbers are senior
+//! seats/NUMBER             likewise
+//! rollouts/ID
+//! ```
+//!
+//! The kernel drops a lock however its process dies, so there are no leases to renew. The files are
+//! tiny and local, and are read on the caller's thread.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Read, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use crate::{
+    Peer, RegistryError, Rollouts, SEAT_WATCHERS, SEATS_FOR_JUNIORS, View, escape,
+    publisher::{Reporter, Term},
+    unescape,
+};
+
+const POLL: Duration = Duration::from_millis(100);
+/// A large fleet polls less often: reading an entry takes about a thousandth of this.
+const POLL_PER_ENTRY: Duration = Duration::from_millis(10);
+
+pub struct Directory {
+    root: PathBuf,
+}
+
+/// Our place in a folder of peers, held until this is dropped.
+struct Entry(File);
+
+#[derive(Default)]
+struct Places {
+    member: Option<Entry>,
+    seat: Option<Entry>,
+    term: Term,
+}
+
+impl Directory {
+    pub fn open(root: PathBuf) -> Result<Self, RegistryError> {
+        let directory = Self { root };
+        fs::create_dir_all(directory.root.join("members")).map_err(|cause| directory.error(cause))?;
+        Ok(directory)
+    }
+
+    pub async fn stay_registered(self: Arc<Self>, me: Peer, reporter: Reporter) {
+        let (mut places, mut warned) = (Places::default(), false);
+        loop {
+            let entries = self.poll(&me, &mut places, &reporter).unwrap_or_else(|error| {
+                if !std::mem::replace(&mut warned, true) {
+                    tracing::warn!(%error, "the registry directory failed; keeping the last view");
+                }
+                reporter.failed();
+                0
+            });
+            warned &= !reporter.is_current();
+            tokio::time::sleep(POLL + POLL_PER_ENTRY * entries as u32).await;
+        }
+    }
+
+    /// Returns how many entries it read.
+    fn poll(&self, me: &Peer, places: &mut Places, reporter: &Reporter) -> Result<usize, RegistryError> {
+        let view = self.look(me, places).map_err(|cause| self.error(cause))?;
+        let entries = view.members.len() + view.seats.len();
+        reporter.listed(view, places.term);
+        reporter.set_rollouts(self.rollouts()?);
+        Ok(entries)
+    }
+
+    fn look(&self, me: &Peer, places: &mut Places) -> io::Result<View> {
+        let (domain, seats) = (self.root.join("members").join(escape(&me.domain)), self.root.join("seats"));
+        if !places.member.as_ref().is_some_and(Entry::exists) {
+            places.term.entry += 1;
+            places.member = Some(Entry::add(&domain, me)?);
+        }
+        let members = living(&domain, usize::MAX)?;
+        let rank = members.iter().position(|peer| peer == me).unwrap_or(usize::MAX);
+        if rank > 0 {
+            places.seat = None;
+        } else if !places.seat.as_ref().is_some_and(Entry::exists) {
+            places.seat = Some(Entry::add(&seats, me)?);
+        }
+        let seats = living(&seats, if rank < SEAT_WATCHERS { usize::MAX } else { SEATS_FOR_JUNIORS })?;
+        Ok(View { members, seats })
+    }
+
+    pub fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
+        let domains = paths_in(&self.root.join("members")).map_err(|cause| self.error(cause))?;
+        let members: io::Result<Vec<_>> = domains.iter().map(|domain| living(domain, usize::MAX)).collect();
+        Ok(members.map_err(|cause| self.error(cause))?.concat())
+    }
+
+    pub fn rollouts(&self) -> Result<Rollouts, RegistryError> {
+        let paths = paths_in(&self.root.join("rollouts")).map_err(|cause| self.error(cause))?;
+        let read = |path: &PathBuf| {
+            Some((unescape(path.file_name()?.to_str()?), serde_json::from_slice(&fs::read(path).ok()?).ok()?))
+        };
+        Ok(paths.iter().filter_map(read).collect())
+    }
+
+    pub fn put_rollout(&self, id: &str, value: &serde_json::Value) -> Result<(), RegistryError> {
+        let folder = self.root.join("rollouts");
+        let put = || {
+            let (draft, mut file) = new_draft(&folder)?;
+            file.write_all(value.to_string().as_bytes())?;
+            file.sync_all()?;
+            fs::rename(draft, folder.join(escape(id)))?;
+            File::open(&folder)?.sync_all()
+        };
+        put().map_err(|cause| self.error(cause))
+    }
+
+    pub fn delete_rollout(&self, id: &str) -> Result<bool, RegistryError> {
+        match fs::remove_file(self.root.join("rollouts").join(escape(id))) {
+            Ok(()) => Ok(true),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(cause) => Err(self.error(cause)),
+        }
+    }
+
+    fn error(&self, cause: io::Error) -> RegistryError {
+        RegistryError::File { path: self.root.clone(), cause }
+    }
+}
+
+impl Entry {
+    /// Takes the number after the last. No lock is held across the steps, so a process that is
+    /// frozen between them holds up nobody.
+    fn add(folder: &Path, me: &Peer) -> io::Result<Self> {
+        let (draft, mut file) = new_draft(folder)?;
+        file.lock()?;
+        file.write_all(&serde_json::to_vec(me)?)?;
+        let earlier = loop {
+            let earlier = paths_in(folder)?;
+            let last =
+                earlier.iter().filter_map(|path| path.file_name()?.to_str()?.parse::<u64>().ok()).max();
+            match fs::hard_link(&draft, folder.join(format!("{:010}", last.unwrap_or(0) + 1))) {
+                Ok(()) => break earlier,
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                Err(error) => return Err(error),
+            }
+        };
+        fs::remove_file(draft)?;
+        // The highest number is never swept, so numbers keep rising.
+        for dead in earlier.iter().filter(|path| matches!(read_living(path), Ok(None))) {
+            _ = fs::remove_file(dead);
+        }
+        Ok(Self(file))
+    }
+
+    fn exists(&self) -> bool {
+        self.0.metadata().is_ok_and(|meta| meta.nlink() > 0)
+    }
+}
+
+/// The `limit` most senior live peers in a folder.
+fn living(folder: &Path, limit: usize) -> io::Result<Vec<Peer>> {
+    paths_in(folder)?.iter().filter_map(|path| read_living(path).transpose()).take(limit).collect()
+}
+
+fn read_living(path: &Path) -> io::Result<Option<Peer>> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        other => other?,
+    };
+    match file.try_lock_shared() {
+        Ok(()) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::WouldBlock) => {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            Ok(serde_json::from_slice(&bytes).ok())
+        }
+    }
+}
+
+fn new_draft(folder: &Path) -> io::Result<(PathBuf, File)> {
+    fs::create_dir_all(folder)?;
+    let path = folder.join(format!(".{}-{:x}", std::process::id(), fastrand::u64(..)));
+    File::create_new(&path).map(|file| (path, file))
+}
+
+/// Sorted, and without drafts.
+fn paths_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        other => other?.collect::<io::Result<Vec<_>>>()?,
+    };
+    let finished = entries.iter().filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+    let mut paths: Vec<_> = finished.map(fs::DirEntry::path).collect();
+    paths.sort();
+    Ok(paths)
+}

@@ -1,0 +1,53 @@
+//! What we keep in etcd. Entries are terse, because a whole fleet lists them in the same second.
+//!
+//! ```text
+//! /chainload/members/DOMAIN/NODE    ADDRESS         under the agent's lease
+//! /chainload/seats/DOMAIN           ADDRESS NODE    under the lease of the domain's senior member
+//! /chainload/rollouts/ID            JSON
+//! ```
+//!
+//! Entries that do not parse are passed over.
+
+use super::messages::{KeyValue, Put};
+use crate::{Peer, escape, unescape};
+
+pub const MEMBERS: &str = "/chainload/members/";
+pub const SEATS: &str = "/chainload/seats/";
+pub const ROLLOUTS: &str = "/chainload/rollouts/";
+
+pub fn domain_prefix(domain: &str) -> String {
+    format!("{MEMBERS}{}/", escape(domain))
+}
+
+pub fn put_member(peer: &Peer, lease: i64) -> Put {
+    Put { key: domain_prefix(&peer.domain) + &peer.node, value: peer.addr.to_string(), lease }
+}
+
+pub fn put_seat(peer: &Peer, lease: i64) -> Put {
+    Put {
+        key: format!("{SEATS}{}", escape(&peer.domain)),
+        value: format!("{} {}", peer.addr, peer.node),
+        lease,
+    }
+}
+
+pub fn member(entry: &KeyValue) -> Option<Peer> {
+    let (key, addr) = text(entry, MEMBERS)?;
+    let (domain, node) = key.split_once('/')?;
+    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
+}
+
+pub fn seat(entry: &KeyValue) -> Option<Peer> {
+    let (domain, value) = text(entry, SEATS)?;
+    let (addr, node) = value.split_once(' ')?;
+    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
+}
+
+pub fn rollout(entry: &KeyValue) -> Option<(String, serde_json::Value)> {
+    let (id, json) = text(entry, ROLLOUTS)?;
+    Some((id.to_owned(), serde_json::from_str(json).ok()?))
+}
+
+fn text<'a>(entry: &'a KeyValue, prefix: &str) -> Option<(&'a str, &'a str)> {
+    Some((str::from_utf8(&entry.key).ok()?.strip_prefix(prefix)?, str::from_utf8(&entry.value).ok()?))
+}

@@ -1,0 +1,224 @@
+//! Who is in the fleet, and in what order of seniority: in etcd or, on one machine, in a directory.
+//!
+//! Seniority is the election. The longest-standing member of a domain holds that domain's seat, and
+//! seats are ranked by age in turn. A [`View`] is advice: it may be stale, and when the registry is
+//! down the last one stands for ever, across restarts too.
+
+mod directory;
+mod etcd;
+mod memory;
+mod publisher;
+
+use std::{collections::BTreeMap, io, net::SocketAddr, path::PathBuf, sync::Arc};
+
+pub use etcd::{EtcdConfig, EtcdLogin};
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, task::AbortHandle};
+
+use crate::{
+    directory::Directory,
+    etcd::Etcd,
+    publisher::{Reporter, Term},
+};
+
+/// This many of a domain's most senior members know every seat: its planner, and two to succeed it.
+const SEAT_WATCHERS: usize = 3;
+/// The others know only this many of the most senior seats: enough to find the fleet's planner.
+const SEATS_FOR_JUNIORS: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub node: String,
+    pub domain: String,
+    pub addr: SocketAddr,
+}
+
+/// Most senior first. No address appears twice in a list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// This agent's domain, always including the agent itself.
+    pub members: Vec<Peer>,
+    /// Each domain's senior member. Junior members know only the first few.
+    pub seats: Vec<Peer>,
+}
+
+/// Wanted rollouts by id. The registry does not look inside them.
+pub type Rollouts = BTreeMap<String, serde_json::Value>;
+
+#[derive(Clone, Debug)]
+pub struct RegistryConfig {
+    pub me: Peer,
+    pub backend: Backend,
+    /// Where the last view is remembered across restarts.
+    pub state_dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Backend {
+    Etcd(EtcdConfig),
+    /// Shared by the agents of one machine.
+    Directory(PathBuf),
+    Alone,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RegistryError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot use {}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+    #[error("etcd is unavailable: {0}")]
+    Etcd(String),
+}
+
+/// One agent's membership. Dropping the last clone ends it as a crash would.
+#[derive(Clone)]
+pub struct Registry(Arc<Inner>);
+
+struct Inner {
+    me: Peer,
+    service: Service,
+    reporter: Reporter,
+    view: watch::Receiver<Option<View>>,
+    membership: Option<AbortHandle>,
+}
+
+enum Service {
+    Etcd(Arc<Etcd>),
+    Directory(Arc<Directory>),
+    Alone,
+}
+
+impl Registry {
+    /// Joins in the background, on the current runtime. Fails only for a bad configuration.
+    pub fn start(config: RegistryConfig) -> Result<Self, RegistryError> {
+        let RegistryConfig { me, backend, state_dir } = config;
+        check_label("a node's name", &me.node)?;
+        check_label("a domain's name", &me.domain)?;
+        let state_dir = state_dir.filter(|_| matches!(backend, Backend::Etcd(_)));
+        let (reporter, view) = publisher::start(me.clone(), state_dir);
+        let (service, task) = match backend {
+            Backend::Etcd(config) => {
+                let etcd = Arc::new(Etcd::new(config)?);
+                let task = tokio::spawn(etcd.clone().stay_registered(me.clone(), reporter.clone()));
+                (Service::Etcd(etcd), Some(task))
+            }
+            Backend::Directory(path) => {
+                let directory = Arc::new(Directory::open(path)?);
+                let task = tokio::spawn(directory.clone().stay_registered(me.clone(), reporter.clone()));
+                (Service::Directory(directory), Some(task))
+            }
+            Backend::Alone => {
+                reporter.listed(View::alone(&me), Term::default());
+                reporter.set_rollouts(Rollouts::new());
+                (Service::Alone, None)
+            }
+        };
+        let membership = task.map(|task| task.abort_handle());
+        Ok(Self(Arc::new(Inner { me, service, reporter, view, membership })))
+    }
+
+    /// `None` only at the start, for at most 15 s.
+    pub fn view(&self) -> watch::Receiver<Option<View>> {
+        self.0.view.clone()
+    }
+
+    /// Whether the view is being kept up to date.
+    pub fn is_connected(&self) -> bool {
+        self.0.reporter.is_current()
+    }
+
+    /// The whole fleet: by domain, then by seniority. This is for people; it grows with the fleet.
+    pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
+        let mut members = match &self.0.service {
+            Service::Etcd(etcd) => etcd.all_members().await?,
+            Service::Directory(directory) => directory.all_members()?,
+            Service::Alone => vec![self.0.me.clone()],
+        };
+        members.sort_by(|a, b| a.domain.cmp(&b.domain));
+        Ok(members)
+    }
+
+    /// `None` until the registry has answered. The last value stands while it is down.
+    pub fn watch_rollouts(&self) -> watch::Receiver<Option<Rollouts>> {
+        self.0.reporter.rollouts().subscribe()
+    }
+
+    /// Asks the registry, so it includes every write that has returned.
+    pub async fn list_rollouts(&self) -> Result<Rollouts, RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.rollouts().await,
+            Service::Directory(directory) => directory.rollouts(),
+            Service::Alone => Ok(self.watch_rollouts().borrow().clone().unwrap_or_default()),
+        }
+    }
+
+    pub async fn put_rollout(&self, id: &str, value: &serde_json::Value) -> Result<(), RegistryError> {
+        check_label("a rollout's id", id)?;
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.put_rollout(id, value).await?,
+            Service::Directory(directory) => directory.put_rollout(id, value)?,
+            Service::Alone => self.0.reporter.rollouts().send_modify(|rollouts| {
+                rollouts.get_or_insert_default().insert(id.to_owned(), value.clone());
+            }),
+        }
+        Ok(())
+    }
+
+    /// Returns whether there was such a rollout.
+    pub async fn delete_rollout(&self, id: &str) -> Result<bool, RegistryError> {
+        check_label("a rollout's id", id)?;
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.delete_rollout(id).await,
+            Service::Directory(directory) => directory.delete_rollout(id),
+            Service::Alone => {
+                let remove = |all: &mut Option<Rollouts>| all.get_or_insert_default().remove(id).is_some();
+                Ok(self.0.reporter.rollouts().send_if_modified(remove))
+            }
+        }
+    }
+
+    /// Gives up membership and seat now, instead of when the lease runs out. Takes at most a second.
+    pub async fn leave(&self) {
+        if let Some(task) = &self.0.membership {
+            task.abort();
+        }
+        self.0.reporter.failed();
+        if let Service::Etcd(etcd) = &self.0.service {
+            etcd.leave().await;
+        }
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        if let Some(task) = &self.membership {
+            task.abort();
+        }
+    }
+}
+
+impl View {
+    fn alone(me: &Peer) -> Self {
+        Self { members: vec![me.clone()], seats: vec![me.clone()] }
+    }
+}
+
+fn check_label(what: &str, label: &str) -> Result<(), RegistryError> {
+    if label.is_empty() || escape(label).len() > 253 || label.contains(char::is_control) {
+        return Err(RegistryError::Invalid(format!(
+            "{what} must be 1 to 253 printable bytes, not {label:?}"
+        )));
+    }
+    Ok(())
+}
+
+/// Makes a label fit for one part of a key or a path.
+fn escape(label: &str) -> String {
+    let escaped = label.replace('%', "%25").replace('/', "%2F");
+    escaped.strip_prefix('.').map_or(escaped.clone(), |rest| format!("%2E{rest}"))
+}
+
+fn unescape(part: &str) -> String {
+    part.replace("%2E", ".").replace("%2F", "/").replace("%25", "%")
+}

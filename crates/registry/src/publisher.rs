@@ -1,0 +1,198 @@
+//! Turns what a backend hears, or fails to hear, into the view that the agent acts on.
+
+use std::{
+    collections::HashSet,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, sleep_until},
+};
+
+use crate::{Peer, Rollouts, View, memory};
+
+/// Remembered peers are nearly always right, so there is little to gain by waiting for better.
+const WAIT_WITH_MEMORY: Duration = Duration::from_secs(1);
+/// An agent that thinks itself alone reads storage alone, so this is the last resort.
+const WAIT_UNREACHABLE: Duration = Duration::from_secs(3);
+const WAIT_SLOW: Duration = Duration::from_secs(15);
+/// After the registry has forgotten everyone, peers get three leases' time to come back.
+const LINGER: Duration = Duration::from_secs(30);
+
+/// A backend's way to tell the publisher.
+#[derive(Clone)]
+pub struct Reporter {
+    /// Unbounded, because its reader never waits for anything else and a backend waits between reports.
+    reports: mpsc::UnboundedSender<Report>,
+    rollouts: watch::Sender<Option<Rollouts>>,
+    current: Arc<AtomicBool>,
+}
+
+enum Report {
+    Connected,
+    Failed,
+    Listed { view: View, term: Term },
+}
+
+/// Changes whenever we have had to register anew. Others may then be missing for the same reason.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Term {
+    pub lease: i64,
+    pub entry: i64,
+}
+
+pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver<Option<View>>) {
+    let (reports, inbox) = mpsc::unbounded_channel();
+    let (views, view) = watch::channel(None);
+    let remembered = state_dir.as_deref().and_then(|dir| memory::recall(dir, &me));
+    if let Some(dir) = state_dir {
+        tokio::spawn(memory::keep(dir, view.clone()));
+    }
+    tokio::spawn(run(Publisher::new(me, remembered, Instant::now()), inbox, views));
+    (Reporter { reports, rollouts: watch::Sender::new(None), current: Arc::default() }, view)
+}
+
+async fn run(
+    mut publisher: Publisher,
+    mut inbox: mpsc::UnboundedReceiver<Report>,
+    views: watch::Sender<Option<View>>,
+) {
+    loop {
+        let deadline = publisher.deadline();
+        tokio::select! {
+            biased;
+            report = inbox.recv() => match report {
+                Some(report) => publisher.handle_report(report, Instant::now()),
+                None => return,
+            },
+            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                publisher.handle_time(Instant::now());
+            }
+        }
+        let view = publisher.view();
+        if *views.borrow() != view {
+            views.send_replace(view);
+        }
+    }
+}
+
+impl Reporter {
+    /// The registry is reachable, though it has yet to answer.
+    pub fn connected(&self) {
+        _ = self.reports.send(Report::Connected);
+    }
+
+    pub fn failed(&self) {
+        self.current.store(false, Relaxed);
+        _ = self.reports.send(Report::Failed);
+    }
+
+    pub fn listed(&self, view: View, term: Term) {
+        self.current.store(true, Relaxed);
+        _ = self.reports.send(Report::Listed { view, term });
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.current.load(Relaxed)
+    }
+
+    pub fn rollouts(&self) -> &watch::Sender<Option<Rollouts>> {
+        &self.rollouts
+    }
+
+    pub fn set_rollouts(&self, rollouts: Rollouts) {
+        if self.rollouts.borrow().as_ref() != Some(&rollouts) {
+            self.rollouts.send_replace(Some(rollouts));
+        }
+    }
+}
+
+struct Publisher {
+    me: Peer,
+    started: Instant,
+    /// What to publish if nothing has been listed by `give_up`.
+    remembered: Option<View>,
+    give_up: Instant,
+    listed: Option<View>,
+    term: Option<Term>,
+    /// Known before the last rejoin, and not listed since.
+    lingering: View,
+    linger_until: Option<Instant>,
+}
+
+impl Publisher {
+    fn new(me: Peer, remembered: Option<View>, now: Instant) -> Self {
+        let give_up = now + if remembered.is_some() { WAIT_WITH_MEMORY } else { WAIT_UNREACHABLE };
+        Self {
+            me,
+            started: now,
+            remembered,
+            give_up,
+            listed: None,
+            term: None,
+            lingering: View::default(),
+            linger_until: None,
+        }
+    }
+
+    fn handle_report(&mut self, report: Report, now: Instant) {
+        match report {
+            Report::Connected if self.remembered.is_some() => {}
+            Report::Connected => self.give_up = self.started + WAIT_SLOW,
+            Report::Failed if self.remembered.is_some() => self.give_up = now,
+            Report::Failed => self.give_up = self.give_up.min(now + WAIT_UNREACHABLE),
+            Report::Listed { view, term } => {
+                let rejoined = self.term.replace(term) != Some(term);
+                if let Some(before) = self.view().filter(|_| rejoined) {
+                    (self.lingering, self.linger_until) = (before, Some(now + LINGER));
+                }
+                self.lingering.members.retain(|old| view.members.iter().all(|new| new.node != old.node));
+                self.lingering.seats.retain(|old| view.seats.iter().all(|new| new.domain != old.domain));
+                // Our own domain's seat follows from its members, and needs no guess.
+                self.lingering.seats.retain(|old| old.domain != self.me.domain);
+                self.listed = Some(view);
+            }
+        }
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        if self.listed.is_none() { Some(self.give_up) } else { self.linger_until }
+    }
+
+    fn handle_time(&mut self, now: Instant) {
+        if self.listed.is_none() && now >= self.give_up {
+            let view = self.remembered.take().unwrap_or_else(|| View::alone(&self.me));
+            let (members, seats) = (view.members.len(), view.seats.len());
+            tracing::warn!(members, seats, "no answer from the registry; going on with the peers last known");
+            self.listed = Some(view);
+        }
+        if self.linger_until.take_if(|until| now >= *until).is_some() {
+            self.lingering = View::default();
+        }
+    }
+
+    fn view(&self) -> Option<View> {
+        let listed = self.listed.as_ref()?;
+        let me = &self.me;
+        // An entry with our name or our address is us, or is left from an earlier life.
+        let is_me = |peer: &Peer| peer.domain == me.domain && (peer.node == me.node || peer.addr == me.addr);
+        let tidy = |lists: [&[Peer]; 3]| {
+            let mut seen = HashSet::new();
+            let peers = lists.into_iter().flatten().map(|peer| if is_me(peer) { me } else { peer });
+            peers
+                .filter(|peer| (*peer == me || peer.addr != me.addr) && seen.insert(peer.addr))
+                .cloned()
+                .collect()
+        };
+        Some(View {
+            members: tidy([&listed.members, &self.lingering.members, std::slice::from_ref(me)]),
+            seats: tidy([&listed.seats, &self.lingering.seats, &[]]),
+        })
+    }
+}

@@ -1,0 +1,207 @@
+//! What a store says about itself: manifests, version records and tags.
+
+use std::{collections::BTreeMap, fmt, str::FromStr, time::Duration};
+
+use chainload_model::{Digest, Manifest, ModelRef, check_name};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+use serde::{Deserialize, Serialize};
+
+use crate::{OWN_FOLDER, Store, StoreError, parse_path};
+
+const MAX_RECORD_BYTES: usize = 16 << 10;
+const RECORDS_IN_FLIGHT: usize = 16;
+/// Pauses of 0.1 s, doubling: about 6 s in all before a person is told.
+const RETRIES: u32 = 6;
+
+/// Writing this is what publishes a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// A file of the version is at `{folder}/{path}`. Empty for the store's root.
+    pub folder: String,
+    pub files: usize,
+    pub bytes: u64,
+    pub published_unix_seconds: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Version {
+    pub model: ModelRef,
+    pub tags: Vec<String>,
+    #[serde(flatten)]
+    pub record: Record,
+}
+
+/// `NAME:TAG`: a movable pointer to one version of that name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tag {
+    name: String,
+    label: String,
+}
+
+impl Store {
+    /// One attempt, like [`Self::read`].
+    pub async fn manifest(&self, model: &ModelRef) -> Result<Manifest, StoreError> {
+        let path = manifest_path(model.digest);
+        let bytes = self.read_whole(&path, Manifest::MAX_ENCODED_BYTES).await.map_err(unknown(model))?;
+        Manifest::decode(&bytes, model.digest).map_err(|cause| StoreError::damaged(path, cause))
+    }
+
+    /// The folder that holds the version's files. One attempt, like [`Self::read`].
+    pub async fn locate(&self, model: &ModelRef) -> Result<String, StoreError> {
+        Ok(self.record(model).await?.folder)
+    }
+
+    async fn record(&self, model: &ModelRef) -> Result<Record, StoreError> {
+        let path = record_path(model);
+        let bytes = self.read_whole(&path, MAX_RECORD_BYTES).await.map_err(unknown(model))?;
+        Record::decode(&bytes).map_err(|cause| StoreError::damaged(path, cause))
+    }
+
+    /// The manifest goes first, so an interruption leaves at most a manifest that no record names.
+    pub(crate) async fn enter(
+        &self,
+        model: &ModelRef,
+        manifest: &Manifest,
+        record: &Record,
+    ) -> Result<(), StoreError> {
+        self.write(&manifest_path(model.digest), manifest.encode()).await?;
+        self.write(&record_path(model), serde_json::to_vec(record).expect("a record is plain data")).await
+    }
+
+    /// Every published version, or those of one name: by name, and newest first.
+    pub async fn versions(&self, name: Option<&str>) -> Result<Vec<Version>, StoreError> {
+        let wanted = |other: &str| name.is_none_or(|name| name == other);
+        let tags = self.entries("tags").await?.into_iter();
+        let tags = tags.filter_map(|entry| entry.replace('@', ":").parse::<Tag>().ok());
+        let mut resolved = stream::iter(tags.filter(|tag| wanted(&tag.name)))
+            .map(|tag| async move { self.resolve(&tag).await.map(|model| (model, tag.label)) })
+            .buffered(RECORDS_IN_FLIGHT);
+        let mut labels = BTreeMap::<ModelRef, Vec<String>>::new();
+        while let Some((model, label)) = resolved.try_next().await? {
+            labels.entry(model).or_default().push(label);
+        }
+
+        let models = self.entries("versions").await?.into_iter();
+        let models = models.filter_map(|entry| entry.parse::<ModelRef>().ok());
+        let describe = |model: ModelRef| {
+            let tags = labels.remove(&model).unwrap_or_default();
+            async move { Ok(Version { record: retrying(|| self.record(&model)).await?, model, tags }) }
+        };
+        let versions = stream::iter(models.filter(|model| wanted(&model.name))).map(describe);
+        let mut versions: Vec<_> = versions.buffered(RECORDS_IN_FLIGHT).try_collect().await?;
+        versions.sort_by_key(|version| {
+            (version.model.name.clone(), std::cmp::Reverse(version.record.published_unix_seconds))
+        });
+        Ok(versions)
+    }
+
+    /// Points `NAME:label` at a published version, atomically.
+    pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
+        let tag: Tag = format!("{}:{label}", model.name).parse()?;
+        retrying(|| self.record(model)).await?;
+        self.write(&tag.path(), format!("{}\n", model.digest).into_bytes()).await?;
+        Ok(tag)
+    }
+
+    pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
+        let path = tag.path();
+        let bytes = match retrying(|| self.read_whole(&path, MAX_RECORD_BYTES)).await {
+            Err(StoreError::Missing(_)) => return Err(StoreError::UnknownTag(tag.to_string())),
+            other => other?,
+        };
+        let digest = String::from_utf8_lossy(&bytes).trim().parse().map_err(|cause| {
+            StoreError::Invalid(format!("the tag {tag} is damaged ({cause}); set it with `chainload tag`"))
+        })?;
+        Ok(ModelRef { name: tag.name.clone(), digest })
+    }
+
+    async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
+        let (objects, path) = (self.objects()?, parse_path(path)?);
+        let payload = object_store::PutPayload::from(bytes);
+        let put = || async {
+            objects.put(&path, payload.clone()).await.map_err(|error| StoreError::from_objects(&path, error))
+        };
+        retrying(put).await.map(drop)
+    }
+
+    /// The sorted paths under one of our folders, relative to it.
+    async fn entries(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let (objects, folder) = (self.objects()?, parse_path(&format!("{OWN_FOLDER}/{folder}"))?);
+        let list = || async {
+            let found = objects.list(Some(&folder)).try_collect::<Vec<_>>().await;
+            found.map_err(|error| StoreError::from_objects(&folder, error))
+        };
+        let (found, prefix) = (retrying(list).await?, format!("{folder}/"));
+        let entries = found.iter().filter_map(|object| object.location.as_ref().strip_prefix(&prefix));
+        let mut entries: Vec<_> = entries.map(str::to_owned).collect();
+        entries.sort();
+        Ok(entries)
+    }
+}
+
+impl Record {
+    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        let record: Self = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
+        match parse_path(&record.folder) {
+            Ok(folder) if folder.as_ref() == record.folder => Ok(record),
+            _ => Err(format!("its folder {:?} is not inside the store", record.folder)),
+        }
+    }
+}
+
+impl Tag {
+    fn path(&self) -> String {
+        format!("{OWN_FOLDER}/tags/{}@{}", self.name, self.label)
+    }
+}
+
+impl FromStr for Tag {
+    type Err = StoreError;
+
+    fn from_str(text: &str) -> Result<Self, StoreError> {
+        let is_label = |label: &str| check_name(label).is_ok() && label.len() <= 64 && !label.contains('/');
+        match text.split_once(':') {
+            Some((name, label)) if check_name(name).is_ok() && is_label(label) => {
+                Ok(Self { name: name.to_owned(), label: label.to_owned() })
+            }
+            _ => Err(StoreError::Invalid(format!(
+                "`{text}` is not a tag; use NAME:TAG, where TAG is up to 64 letters, digits and `._-`"
+            ))),
+        }
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.name, self.label)
+    }
+}
+
+/// For commands that a person waits on. Agents retry by their own rules.
+pub async fn retrying<T, F>(attempt: impl Fn() -> F) -> Result<T, StoreError>
+where
+    F: Future<Output = Result<T, StoreError>>,
+{
+    for retry in 0..RETRIES {
+        match attempt().await {
+            Err(error) if !error.is_permanent() => {
+                tokio::time::sleep(Duration::from_millis(100 << retry)).await
+            }
+            outcome => return outcome,
+        }
+    }
+    attempt().await
+}
+
+fn manifest_path(digest: Digest) -> String {
+    format!("{OWN_FOLDER}/manifests/{digest}")
+}
+
+fn record_path(model: &ModelRef) -> String {
+    format!("{OWN_FOLDER}/versions/{model}")
+}
+
+fn unknown(model: &ModelRef) -> impl Fn(StoreError) -> StoreError {
+    |error| if error.is_not_found() { StoreError::UnknownVersion(model.clone()) } else { error }
+}

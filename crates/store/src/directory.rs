@@ -1,0 +1,167 @@
+//! A store that is a directory, usually an NFS mount.
+//!
+//! Model files are walked and read directly, because `object_store` passes over broken symlinks
+//! and names like `shard#1` in silence, and a version must not lose a file that way. Reads have no
+//! timeout: a call stuck in the kernel cannot be abandoned, and a retry would strand another thread.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek, SeekFrom},
+    os::unix::fs::MetadataExt,
+    path::{self, Component, PathBuf},
+    sync::Arc,
+};
+
+use chainload_model::Digest;
+use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
+
+use crate::{Listed, OWN_FOLDER, StoreError, blocking, parse_path};
+
+/// Fits a core's own cache, so that bytes are hashed where the read left them.
+const HASH_BUFFER_BYTES: usize = 256 << 10;
+
+pub struct Directory {
+    root: PathBuf,
+}
+
+impl Directory {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root }
+    }
+
+    pub fn root(&self) -> &path::Path {
+        &self.root
+    }
+
+    pub fn objects(&self) -> Result<Arc<dyn ObjectStore>, StoreError> {
+        match LocalFileSystem::new_with_prefix(&self.root) {
+            Ok(objects) if self.root.is_dir() => Ok(Arc::new(objects.with_fsync(true))),
+            _ => Err(StoreError::Invalid(format!("the store {} is not a directory", self.root.display()))),
+        }
+    }
+
+    pub async fn read(&self, path: &Path, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
+        self.with_file(path, offset, move |file| {
+            let mut bytes = Vec::with_capacity(len as usize);
+            if file.take(len.into()).read_to_end(&mut bytes)? < len as usize {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            Ok(bytes)
+        })
+        .await
+    }
+
+    /// The whole file, or its first `max_bytes`.
+    pub async fn read_start(&self, path: &Path, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
+        self.with_file(path, 0, move |file| {
+            let mut bytes = Vec::new();
+            file.take(max_bytes as u64).read_to_end(&mut bytes)?;
+            Ok(bytes)
+        })
+        .await
+    }
+
+    /// The hash of each chunk in `len` bytes from `offset`.
+    pub async fn hash(
+        &self,
+        path: &Path,
+        offset: u64,
+        len: u32,
+        chunk_bytes: u32,
+    ) -> Result<Vec<Digest>, StoreError> {
+        self.with_file(path, offset, move |mut file| {
+            let mut buffer = vec![0; HASH_BUFFER_BYTES.min(len as usize)];
+            let hash_chunk = |start: u32| {
+                let (mut hasher, mut left) = (blake3::Hasher::new(), chunk_bytes.min(len - start) as usize);
+                while left > 0 {
+                    let piece = &mut buffer[..left.min(HASH_BUFFER_BYTES)];
+                    file.read_exact(piece)?;
+                    hasher.update(piece);
+                    left -= piece.len();
+                }
+                Ok(hasher.finalize().into())
+            };
+            (0..len).step_by(chunk_bytes as usize).map(hash_chunk).collect()
+        })
+        .await
+    }
+
+    async fn with_file<T: Send + 'static>(
+        &self,
+        path: &Path,
+        offset: u64,
+        work: impl FnOnce(File) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let place = self.root.join(path.as_ref());
+        let outcome = blocking(move || {
+            let mut file = File::open(place)?;
+            file.seek(SeekFrom::Start(offset))?;
+            work(file)
+        });
+        outcome.await.map_err(|error| StoreError::from_io(path, error))
+    }
+
+    /// Where `given` lies in the store. It is relative to the store; failing that, it is any path
+    /// that leads inside the store.
+    pub fn find(&self, given: &str) -> Result<Path, StoreError> {
+        let given = path::Path::new(given);
+        let plain = given.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
+        let inside: PathBuf = if plain && self.root.join(given).exists() {
+            given.components().filter(|part| *part != Component::CurDir).collect()
+        } else {
+            let (shown, store) = (given.display(), self.root.display());
+            if !given.exists() {
+                return Err(StoreError::Invalid(format!("there is no {shown} in the store {store}")));
+            }
+            self.path_from_root(given).ok_or_else(|| {
+                StoreError::Invalid(format!(
+                    "{shown} is outside the store {store}, and publishing copies nothing; move it there first"
+                ))
+            })?
+        };
+        parse_path(utf8(&inside)?)
+    }
+
+    /// Symlinks below the root keep their names: those are what agents will ask for.
+    fn path_from_root(&self, given: &path::Path) -> Option<PathBuf> {
+        let root = self.root.canonicalize().ok()?;
+        let below_root = |place: PathBuf| {
+            let top = place.ancestors().find(|above| above.canonicalize().is_ok_and(|real| real == root))?;
+            let rest = place.strip_prefix(top).ok()?;
+            rest.components().all(|part| part != Component::ParentDir).then(|| rest.to_owned())
+        };
+        below_root(path::absolute(given).ok()?).or_else(|| below_root(given.canonicalize().ok()?))
+    }
+
+    /// Every file under `start`, or `start` itself if it is a file. Follows symlinks.
+    pub async fn list(&self, start: &Path) -> Result<Vec<Listed>, StoreError> {
+        let root = self.root.clone();
+        let top = if start.is_root() { root.clone() } else { root.join(start.as_ref()) };
+        blocking(move || {
+            let unreadable = |error: walkdir::Error| StoreError::Invalid(format!("cannot index: {error}"));
+            let walk = walkdir::WalkDir::new(top).follow_links(true).into_iter();
+            let mut files = Vec::new();
+            for entry in walk.filter_entry(|entry| entry.file_name() != OWN_FOLDER) {
+                let entry = entry.map_err(unreadable)?;
+                if entry.file_type().is_dir() {
+                    continue;
+                }
+                let path = utf8(entry.path().strip_prefix(&root).expect("the walk began under the root"))?;
+                if !entry.file_type().is_file() {
+                    return Err(StoreError::Invalid(format!(
+                        "cannot index {path}: it is not a regular file"
+                    )));
+                }
+                let meta = entry.metadata().map_err(unreadable)?;
+                let stamp = format!("{} {}.{}", meta.ino(), meta.mtime(), meta.mtime_nsec());
+                files.push(Listed { path: parse_path(path)?.into(), size: meta.len(), stamp });
+            }
+            Ok(files)
+        })
+        .await
+    }
+}
+
+fn utf8(path: &path::Path) -> Result<&str, StoreError> {
+    path.to_str().ok_or_else(|| StoreError::Invalid(format!("the name {path:?} is not UTF-8; rename it")))
+}

@@ -1,0 +1,79 @@
+use std::{error::Error, fmt::Display, io};
+
+use chainload_model::ModelRef;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("{0} is not published in this store; `chainload versions` lists what is")]
+    UnknownVersion(ModelRef),
+    #[error("{0} is not a tag in this store; `chainload versions` lists tags, and `chainload tag` sets one")]
+    UnknownTag(String),
+    #[error("{0} is missing from the store")]
+    Missing(String),
+    #[error("{0} is shorter than when it was indexed")]
+    Shrunk(String),
+    #[error("access to {path} was denied; check the store's credentials and permissions: {cause}")]
+    Denied { path: String, cause: String },
+    #[error("{path} is damaged; publishing the version again mends it: {cause}")]
+    Damaged { path: String, cause: String },
+    /// The request or the configuration is wrong.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("storage failed on {path}: {cause}")]
+    Unavailable { path: String, cause: String },
+}
+
+impl StoreError {
+    /// Whether trying again is pointless until a person has acted.
+    pub fn is_permanent(&self) -> bool {
+        !matches!(self, Self::Unavailable { .. })
+    }
+
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::UnknownVersion(_) | Self::UnknownTag(_) | Self::Missing(_))
+    }
+
+    pub(crate) fn damaged(path: impl Display, cause: impl Display) -> Self {
+        Self::Damaged { path: path.to_string(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn from_io(path: impl Display, error: io::Error) -> Self {
+        use io::ErrorKind::*;
+        let (path, cause) = (path.to_string(), error.to_string());
+        match error.kind() {
+            NotFound | NotADirectory | IsADirectory => Self::Missing(path),
+            UnexpectedEof => Self::Shrunk(path),
+            PermissionDenied | ReadOnlyFilesystem => Self::Denied { path, cause },
+            _ => Self::Unavailable { path, cause },
+        }
+    }
+
+    pub(crate) fn from_objects(path: impl Display, error: object_store::Error) -> Self {
+        use object_store::Error::*;
+        let path = path.to_string();
+        let causes =
+            || std::iter::successors(Some(&error as &(dyn Error + 'static)), |&error| error.source());
+        // The outer layers repeat the path and the URL; the innermost says what happened.
+        let cause: String = causes().last().unwrap_or(&error).to_string().chars().take(300).collect();
+        let status = causes().find_map(|cause| cause.downcast_ref::<object_store::RetryError>()?.status());
+        let io_kind = causes().find_map(|cause| Some(cause.downcast_ref::<io::Error>()?.kind()));
+        let read_only = matches!(io_kind, Some(io::ErrorKind::ReadOnlyFilesystem));
+        match (&error, status.map(|status| status.as_u16())) {
+            (NotFound { .. }, _) | (_, Some(404 | 410)) => Self::Missing(path),
+            (PermissionDenied { .. } | Unauthenticated { .. }, _) | (_, Some(401 | 403)) => {
+                Self::Denied { path, cause }
+            }
+            (_, Some(416)) => Self::Shrunk(path),
+            (NotSupported { .. }, _) => Self::Invalid(format!(
+                "the server did not answer for {path} with a range: the file is now empty, \
+                 or the server does not support `Range`"
+            )),
+            (Generic { store: "LocalFileSystem", .. }, _)
+                if read_only || io_kind == Some(io::ErrorKind::PermissionDenied) =>
+            {
+                Self::Denied { path, cause }
+            }
+            _ => Self::Unavailable { path, cause },
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Shared storage: where versions are published, and where their bytes first come from.
+//!
+//! A model's files stay where they lie. All that Chainload adds to a store is:
+//!
+//! ```text
+//! .chainload/manifests/DIGEST        the manifest
+//! .chainload/versions/NAME@DIGEST    which folder holds the files
+//! .chainload/tags/NAME@TAG           the digest that a tag points to
+//! ```
+//!
+//! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
+
+mod catalog;
+mod directory;
+mod error;
+mod patience;
+mod publish;
+mod remote;
+
+use std::{fmt, path::PathBuf, sync::Arc};
+
+pub use catalog::{Record, Tag, Version};
+pub use error::StoreError;
+use object_store::{ObjectStore, path::Path};
+pub use publish::DEFAULT_CHUNK_BYTES;
+
+use crate::{directory::Directory, remote::Remote};
+
+const OWN_FOLDER: &str = ".chainload";
+
+#[derive(Clone)]
+pub struct Store(Arc<Backend>);
+
+enum Backend {
+    Directory(Directory),
+    Remote(Remote),
+}
+
+/// A file that `publish` found. `stamp` changes when the file does.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Listed {
+    path: String,
+    size: u64,
+    stamp: String,
+}
+
+impl Store {
+    /// `location` is a directory, or a `file`, `http`, `https`, `s3`, `gs` or `az` URL. The store is
+    /// not contacted, and need not be up.
+    pub fn open(location: &str) -> Result<Self, StoreError> {
+        let invalid = |cause: String| StoreError::Invalid(format!("cannot use the store: {cause}"));
+        let backend = if location.contains("://") {
+            let url = url::Url::parse(location).map_err(|cause| invalid(format!("bad URL: {cause}")))?;
+            if url.scheme() == "file" {
+                let root = url.to_file_path().map_err(|()| invalid(format!("{url} is not on this host")))?;
+                Backend::Directory(Directory::new(root))
+            } else {
+                Backend::Remote(Remote::open(url).map_err(invalid)?)
+            }
+        } else if location.is_empty() {
+            return Err(invalid("its location is empty; give a directory or a URL".to_owned()));
+        } else {
+            Backend::Directory(Directory::new(PathBuf::from(location)))
+        };
+        Ok(Self(Arc::new(backend)))
+    }
+
+    /// Exactly `len` bytes of a file, in one attempt: the caller decides when to try again.
+    pub async fn read(&self, path: &str, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
+        let path = parse_path(path)?;
+        match &*self.0 {
+            Backend::Directory(directory) => directory.read(&path, offset, len).await,
+            Backend::Remote(remote) => remote.read(&path, offset, len).await,
+        }
+    }
+
+    async fn read_whole(&self, path: &str, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
+        let path = parse_path(path)?;
+        let bytes = match &*self.0 {
+            Backend::Directory(directory) => directory.read_start(&path, max_bytes + 1).await?,
+            Backend::Remote(remote) => remote.read_start(&path, max_bytes + 1).await?,
+        };
+        if bytes.len() > max_bytes {
+            return Err(StoreError::damaged(&path, format!("it is larger than {max_bytes} bytes")));
+        }
+        Ok(bytes)
+    }
+
+    /// For listing and for atomic, durable writes, which agents never need.
+    fn objects(&self) -> Result<Arc<dyn ObjectStore>, StoreError> {
+        match &*self.0 {
+            Backend::Directory(directory) => directory.objects(),
+            Backend::Remote(remote) => remote.objects(),
+        }
+    }
+}
+
+/// Never shows credentials.
+impl fmt::Display for Store {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &*self.0 {
+            Backend::Directory(directory) => directory.root().display().fmt(f),
+            Backend::Remote(remote) => remote.name().fmt(f),
+        }
+    }
+}
+
+/// Refuses `..`, so that no record can send an agent outside the store.
+fn parse_path(path: &str) -> Result<Path, StoreError> {
+    Path::parse(path).map_err(|_| {
+        StoreError::Invalid(format!(
+            "{path:?} cannot be a path in a store: it has `.`, `..`, `//` or a control character"
+        ))
+    })
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and will drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

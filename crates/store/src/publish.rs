@@ -1,0 +1,155 @@
+//! Indexes a checkpoint where it lies. Nothing is written until every byte has been hashed.
+
+use std::time::SystemTime;
+
+use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+
+use crate::{
+    Backend, Listed, OWN_FOLDER, Record, Store, StoreError, blocking, catalog::retrying, parse_path,
+};
+
+/// A third of a millisecond on a 100 Gbit/s link, and a manifest of 5 MB for 640 GB.
+pub const DEFAULT_CHUNK_BYTES: u32 = 4 << 20;
+
+/// Small chunks are read many at a time, so that each request or `open` is worth its cost.
+const SPAN_BYTES: u32 = 8 << 20;
+/// A bucket gives about 90 MB/s to a request, and NFS too needs many reads under way.
+const LEAST_SPANS_IN_FLIGHT: usize = 32;
+/// Spans from a bucket are held whole.
+const MAX_BYTES_IN_FLIGHT: usize = 512 << 20;
+
+/// Whole chunks of one file, read and hashed as one job.
+struct Span<'a> {
+    file: &'a Listed,
+    offset: u64,
+    len: u32,
+}
+
+impl Store {
+    /// Publishes the folder (or the one file) at `path` as a version of `name`.
+    /// `progress` is told the bytes hashed so far, and the bytes in all.
+    pub async fn publish(
+        &self,
+        path: &str,
+        name: &str,
+        chunk_bytes: u32,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<ModelRef, StoreError> {
+        check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
+        // Fail now, not after the hashing, if the store cannot be written at all.
+        self.objects()?;
+        let start = match &*self.0 {
+            Backend::Directory(directory) => directory.find(path)?,
+            Backend::Remote(remote) => {
+                let path = path.strip_prefix(remote.name()).unwrap_or(path);
+                parse_path(if path == "." { "" } else { path })?
+            }
+        };
+        let listed = self.list(&start).await?;
+        let folder = match &listed[..] {
+            [] => return Err(StoreError::Invalid(format!("there are no files under {path} in {self}"))),
+            [only] if only.path == start.as_ref() => {
+                only.path.rsplit_once('/').map_or("", |(folder, _)| folder)
+            }
+            _ => start.as_ref(),
+        };
+        check_chunk_size(&listed, chunk_bytes)?;
+
+        let hashes = self.hash_files(&listed, chunk_bytes, progress).await?;
+        let now = self.list(&start).await?;
+        let differs = listed.iter().zip(&now).find(|(before, after)| before != after);
+        if differs.is_some() || listed.len() != now.len() {
+            let changed = differs.map_or(path, |(before, after)| &before.min(after).path);
+            return Err(StoreError::Invalid(format!(
+                "{changed} changed while it was being indexed; publish again once it is complete"
+            )));
+        }
+
+        let entry = |file: &Listed| FileEntry {
+            path: file.path[folder.len()..].trim_start_matches('/').to_owned(),
+            size: file.size,
+        };
+        let manifest = Manifest::new(chunk_bytes, listed.iter().map(entry).collect(), hashes)
+            .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
+        let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
+        let record = Record {
+            folder: folder.to_owned(),
+            files: listed.len(),
+            bytes: manifest.total_bytes(),
+            published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        };
+        self.enter(&model, &manifest, &record).await?;
+        Ok(model)
+    }
+
+    async fn list(&self, start: &Path) -> Result<Vec<Listed>, StoreError> {
+        let mut files = match &*self.0 {
+            Backend::Directory(directory) => directory.list(start).await?,
+            Backend::Remote(remote) => retrying(|| remote.list(start)).await?,
+        };
+        files.retain(|file| file.path.split('/').all(|part| part != OWN_FOLDER));
+        files.sort();
+        Ok(files)
+    }
+
+    async fn hash_files(
+        &self,
+        files: &[Listed],
+        chunk_bytes: u32,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<Vec<Digest>, StoreError> {
+        let span_bytes = (SPAN_BYTES / chunk_bytes).max(1) * chunk_bytes;
+        let mut spans = Vec::new();
+        for file in files {
+            for offset in (0..file.size).step_by(span_bytes as usize) {
+                spans.push(Span { file, offset, len: (file.size - offset).min(span_bytes.into()) as u32 });
+            }
+        }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let in_flight = match &*self.0 {
+            Backend::Directory(_) => cores.max(LEAST_SPANS_IN_FLIGHT),
+            Backend::Remote(_) => LEAST_SPANS_IN_FLIGHT.min(MAX_BYTES_IN_FLIGHT / span_bytes as usize),
+        };
+
+        let (mut done, total) = (0, files.iter().map(|file| file.size).sum());
+        progress(done, total);
+        let mut hashes = vec![Vec::new(); spans.len()];
+        let spans = &spans;
+        let hash = |at: usize| async move {
+            retrying(|| self.hash_span(&spans[at], chunk_bytes)).await.map(|hashed| (at, hashed))
+        };
+        let mut finished = stream::iter(0..spans.len()).map(hash).buffer_unordered(in_flight);
+        while let Some((at, hashed)) = finished.try_next().await? {
+            hashes[at] = hashed;
+            done += u64::from(spans[at].len);
+            progress(done, total);
+        }
+        Ok(hashes.concat())
+    }
+
+    async fn hash_span(&self, span: &Span<'_>, chunk_bytes: u32) -> Result<Vec<Digest>, StoreError> {
+        let path = parse_path(&span.file.path)?;
+        match &*self.0 {
+            Backend::Directory(directory) => directory.hash(&path, span.offset, span.len, chunk_bytes).await,
+            Backend::Remote(remote) => {
+                let bytes = remote.read(&path, span.offset, span.len).await?;
+                Ok(blocking(move || bytes.chunks(chunk_bytes as usize).map(Digest::of).collect()).await)
+            }
+        }
+    }
+}
+
+fn check_chunk_size(files: &[Listed], chunk_bytes: u32) -> Result<(), StoreError> {
+    if !(1..=Manifest::MAX_CHUNK_BYTES).contains(&chunk_bytes) {
+        return Err(StoreError::Invalid("the chunk size must be between 1 byte and 256 MiB".to_owned()));
+    }
+    let chunks: u64 = files.iter().map(|file| file.size.div_ceil(chunk_bytes.into())).sum();
+    if chunks > MAX_CHUNKS.into() {
+        return Err(StoreError::Invalid(format!(
+            "that makes {chunks} chunks, and a version holds {MAX_CHUNKS}; use a larger --chunk-size"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,175 @@
+//! Stores behind a URL: a plain HTTP server, S3, GCS or Azure.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::{
+    ClientConfigKey, ClientOptions, GetOptions, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    azure::{AzureConfigKey, MicrosoftAzureBuilder},
+    gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
+    http::HttpBuilder,
+    path::Path,
+    prefix::PrefixStore,
+};
+use url::Url;
+
+use crate::{Listed, StoreError, patience::Patience};
+
+/// Shorter than the least patience, so that a store that is down is not taken for a slow one.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// With TLS the store may be far away, and connecting takes a lookup and several round trips.
+const TLS_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Remote {
+    name: String,
+    objects: Arc<dyn ObjectStore>,
+    read_only: bool,
+    patience: Patience,
+}
+
+impl Remote {
+    pub fn open(url: Url) -> Result<Self, String> {
+        let read_only = matches!(url.scheme(), "http" | "https");
+        let objects = if read_only { open_http(&url) } else { open_bucket(&url) };
+        let name =
+            format!("{}://{}", url.scheme(), &url[url::Position::BeforeHost..url::Position::AfterPath]);
+        let objects = objects.map_err(|cause| format!("{name}: {cause}"))?;
+        Ok(Self { name, objects, read_only, patience: Patience::new() })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn objects(&self) -> Result<Arc<dyn ObjectStore>, StoreError> {
+        if self.read_only {
+            return Err(StoreError::Invalid(format!(
+                "{} can only be read; use the directory or bucket that it serves as --store",
+                self.name
+            )));
+        }
+        Ok(self.objects.clone())
+    }
+
+    pub async fn read(&self, path: &Path, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
+        let options = GetOptions::new().with_range(Some(offset..offset + u64::from(len)));
+        let (bytes, promised) = self.get(path, options, len as usize).await?;
+        if promised < len.into() {
+            return Err(StoreError::Shrunk(path.to_string()));
+        }
+        Ok(bytes)
+    }
+
+    /// The whole file, or its first `max_bytes`.
+    pub async fn read_start(&self, path: &Path, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
+        Ok(self.get(path, GetOptions::new(), max_bytes).await?.0)
+    }
+
+    /// One request. Returns up to `max_bytes`, and how many the server promised.
+    async fn get(
+        &self,
+        path: &Path,
+        options: GetOptions,
+        max_bytes: usize,
+    ) -> Result<(Vec<u8>, u64), StoreError> {
+        let unavailable = |cause: String| StoreError::Unavailable { path: path.to_string(), cause };
+        let stalled = |waited: Duration| unavailable(format!("no byte came for {waited:.0?}"));
+        let failed = |error| StoreError::from_objects(path, error);
+        let mut watch = self.patience.start();
+        let answer =
+            watch.wait(self.objects.get_opts(path, options)).await.map_err(stalled)?.map_err(failed)?;
+        let promised = answer.range.end.saturating_sub(answer.range.start);
+        let wanted = promised.min(max_bytes as u64) as usize;
+        let (mut body, mut bytes) = (answer.into_stream(), Vec::with_capacity(wanted));
+        // Reading on to the end of the body is what frees the connection for the next request.
+        while let Some(piece) = watch.wait(body.next()).await.map_err(stalled)? {
+            let piece = piece.map_err(failed)?;
+            let room = wanted - bytes.len();
+            bytes.extend_from_slice(&piece[..piece.len().min(room)]);
+            if piece.len() > room {
+                break;
+            }
+        }
+        if bytes.len() < wanted {
+            return Err(unavailable("the answer ended early".to_owned()));
+        }
+        watch.finish();
+        Ok((bytes, promised))
+    }
+
+    /// Every file under `start`, or `start` itself if it is a file.
+    pub async fn list(&self, start: &Path) -> Result<Vec<Listed>, StoreError> {
+        use object_store::ObjectStoreExt;
+        let objects = self.objects()?;
+        let failed = |error| StoreError::from_objects(format!("{}/{start}", self.name), error);
+        let mut found: Vec<_> = objects.list(Some(start)).try_collect().await.map_err(failed)?;
+        if found.is_empty() && !start.is_root() {
+            found.push(objects.head(start).await.map_err(failed)?);
+        }
+        let listed = found.into_iter().map(|object| Listed {
+            path: object.location.into(),
+            size: object.size,
+            stamp: format!("{} {:?}", object.last_modified, object.e_tag),
+        });
+        let mut listed: Vec<_> = listed.collect();
+        // Consoles mark a folder with an empty object, which lists under the folder's own name.
+        let folders: std::collections::HashSet<_> = listed
+            .iter()
+            .flat_map(|file| file.path.match_indices('/').map(|(at, _)| file.path[..at].to_owned()))
+            .collect();
+        listed.retain(|file| file.size > 0 || !folders.contains(&file.path));
+        Ok(listed)
+    }
+}
+
+type Opened = Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
+
+fn one_attempt() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+fn open_http(url: &Url) -> Opened {
+    let plain = url.scheme() == "http";
+    let options = ClientOptions::new()
+        .with_allow_http(plain)
+        .with_no_system_certificates(plain)
+        .with_timeout_disabled()
+        .with_connect_timeout(if plain { CONNECT_TIMEOUT } else { TLS_CONNECT_TIMEOUT });
+    let mut url = url.clone();
+    url.path_segments_mut().map_err(|()| "it has no host")?.pop_if_empty();
+    let builder = HttpBuilder::new().with_url(url).with_client_options(options);
+    Ok(Arc::new(builder.with_retry(one_attempt()).build()?))
+}
+
+/// Settings come from the provider's usual environment variables, then from the URL's query.
+fn open_bucket(url: &Url) -> Opened {
+    let connect_timeout = format!("{}s", TLS_CONNECT_TIMEOUT.as_secs());
+    // Whoever names an `http://` endpoint means it. Silence ends a read, never its length.
+    let client = [
+        (ClientConfigKey::AllowHttp, "true"),
+        (ClientConfigKey::Timeout, "1day"),
+        (ClientConfigKey::ConnectTimeout, &connect_timeout),
+    ];
+    let bucket = &url[..url::Position::BeforePath];
+    let prefix = Path::from_url_path(url.path())?;
+    // The three builders have the same methods, but no trait in common.
+    macro_rules! build {
+        ($builder:ty, $key:ty) => {{
+            let mut builder = <$builder>::from_env().with_url(bucket).with_retry(one_attempt());
+            for (key, value) in client {
+                builder = builder.with_config(<$key>::Client(key), value);
+            }
+            for (key, value) in url.query_pairs() {
+                builder = builder.with_config(key.parse()?, value);
+            }
+            Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+        }};
+    }
+    match url.scheme() {
+        "s3" | "s3a" => build!(AmazonS3Builder, AmazonS3ConfigKey),
+        "gs" => build!(GoogleCloudStorageBuilder, GoogleConfigKey),
+        "az" | "azure" | "abfs" | "abfss" => build!(MicrosoftAzureBuilder, AzureConfigKey),
+        _ => Err("unknown scheme; use a directory, or file, http, https, s3, gs or az".into()),
+    }
+}
