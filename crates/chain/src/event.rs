@@ -1,0 +1,146 @@
+//! What goes into a [`Node`](crate::Node), and what comes out.
+
+use std::sync::Arc;
+
+use chainload_model::{ChunkId, ChunkSet, Manifest};
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, ConnId, Level, Message};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Addr,
+    /// Off only to measure what stealing is worth.
+    pub stealing: bool,
+    pub budget: Budget,
+}
+
+/// What the whole fleet may ask of storage for this version. The fleet planner's copy counts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Budget {
+    pub readers: u32,
+    pub bytes_per_second: Option<u64>,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// Due every [`Node::TICK`](crate::Node::TICK).
+    Tick,
+    Directory(Arc<Directory>),
+    Budget(Budget),
+    /// The local cache or its readers changed, other than by a fetch.
+    Stock(Stock),
+    Message(ConnId, Message),
+    /// The connection broke, or could not be made. Never sent after [`Action::Close`].
+    Closed(ConnId),
+    /// Exactly one answers each [`Action::Fetch`].
+    Fetched(Source, ChunkId, Outcome),
+    /// A permanent failure ends the load. Success arrives as [`Event::Stock`].
+    ManifestFailed(Option<Failure>),
+}
+
+/// Who is registered, most senior first. It may be stale, and nodes may disagree.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Directory {
+    /// The agents of our own domain.
+    pub members: Vec<Addr>,
+    /// The senior agent of each domain.
+    pub seats: Vec<Addr>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Stock {
+    pub manifest: Option<Arc<Manifest>>,
+    /// What peers can fetch from us. While we want chunks, what the load already has.
+    pub have: ChunkSet,
+    pub want: Want,
+    /// Wall-clock milliseconds, which order chains by arrival. Skew only changes that order.
+    pub wall_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Want {
+    #[default]
+    Nothing,
+    Manifest,
+    Chunks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    Peer(Addr),
+    Storage,
+    /// Storage, through an idle agent's link to it.
+    Lender(Addr),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    /// Verified and servable.
+    Landed,
+    /// Unreachable, stalled, aborted, or no longer there. A fetch that gets no byte for
+    /// [`Node::STALL`](crate::Node::STALL) must end like this.
+    Failed,
+    /// A peer or lender sent bytes that do not match.
+    Corrupt,
+    /// Storage does not hold what was published.
+    BadSource(String),
+}
+
+/// Why every load of a version must fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Failure {
+    UnknownVersion(String),
+    BadManifest(String),
+    BadSource(ChunkId, String),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Messages may be sent at once. They arrive in order, or the connection closes.
+    Open(ConnId, Addr),
+    Send(ConnId, Message),
+    /// What was sent before still arrives.
+    Close(ConnId),
+    Fetch(Source, ChunkId),
+    /// Give up every fetch from this source. Each still gets its [`Event::Fetched`].
+    Abort(Source),
+    /// Replaces any earlier manifest fetch.
+    FetchManifest(Source),
+    /// The local load has failed. Answer with a [`Stock`] that wants nothing.
+    Fail(Failure),
+    Note(Note),
+}
+
+/// A decision worth logging and counting.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Note {
+    Following {
+        level: Level,
+        planner: Addr,
+    },
+    Bypass {
+        peer: Addr,
+        reason: &'static str,
+    },
+    Steal {
+        level: Level,
+        victim: Addr,
+        chunks: u64,
+    },
+    /// Chunks that were, or may have been, read from storage and must be read again.
+    Reread {
+        chunks: u64,
+        reason: &'static str,
+    },
+    /// A planner changed its opinion of a follower.
+    Judged {
+        level: Level,
+        peer: Addr,
+        verdict: &'static str,
+    },
+    /// The planner answers, but the peers it names do not; we carry on without it.
+    Seceded {
+        level: Level,
+    },
+}

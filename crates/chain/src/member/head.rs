@@ -1,0 +1,168 @@
+//! Reading storage, as the head of a chain. Only granted chunks are read, and a chunk is claimed the
+//! moment its read begins: this is the one place that orders claims against steals.
+
+use std::{collections::BTreeMap, mem};
+
+use chainload_model::{ChunkId, ChunkSet};
+
+use super::{
+    needs::Needs,
+    window::{Scale, Window},
+};
+use crate::{
+    Failure, Note, Outcome, Source, Time, ms,
+    talk::{Lines, Permit},
+};
+
+/// We ask for this much work at a time: few messages, and little to recover if we die.
+const GRANT: Time = ms(1000);
+const MIN_GRANT_CHUNKS: f64 = 6.0;
+/// Reads are buffered whole. 64 of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
+const MAX_READS: usize = 64;
+const MAX_READ_BYTES: f64 = (256 << 20) as f64;
+
+#[derive(Default)]
+pub struct Head {
+    permit: Permit,
+    /// Ours to read, and not yet begun.
+    granted: ChunkSet,
+    /// Given up, which the planner has yet to hear.
+    pub returned: ChunkSet,
+    channels: BTreeMap<Source, Channel>,
+    /// Chunks that failed their checksum once. One more, from storage itself, fails the load.
+    doubted: ChunkSet,
+}
+
+/// Our own link to storage, or a lender's.
+#[derive(Default)]
+struct Channel {
+    window: Window,
+    failures: u32,
+    rest_until: Time,
+    /// When the rate cap next allows a read.
+    paid_until: Time,
+}
+
+impl Head {
+    pub fn set_permit(&mut self, permit: Permit) {
+        for source in permit.lenders.iter().map(|&lender| Source::Lender(lender)).chain([Source::Storage]) {
+            self.channels.entry(source).or_default();
+        }
+        self.permit = permit;
+    }
+
+    pub fn grant(&mut self, chunks: &ChunkSet) {
+        self.granted.add_all(chunks);
+    }
+
+    /// Returns the tail of what we have not claimed.
+    pub fn give_back(&mut self, count: usize) {
+        self.returned.add_all(&self.granted.take_last(count));
+    }
+
+    /// All that a planner must not grant to another.
+    pub fn outstanding(&self) -> ChunkSet {
+        self.granted.iter().chain(self.in_flight()).collect()
+    }
+
+    pub fn in_flight(&self) -> impl Iterator<Item = ChunkId> {
+        self.channels.values().flat_map(|channel| channel.window.chunks()).map(|(chunk, _)| chunk)
+    }
+
+    pub fn rate(&self, now: Time, scale: Scale) -> f64 {
+        self.channels.values().map(|channel| channel.window.rate(now, scale)).sum()
+    }
+
+    /// Since the last good read, on our best channel.
+    pub fn failures(&self) -> u32 {
+        let in_use = self.channels.iter().filter(|(source, _)| self.may_use(**source, true));
+        in_use.map(|(_, channel)| channel.failures).min().unwrap_or(0)
+    }
+
+    /// Starts what reads it can, and returns how many more chunks to ask for.
+    pub fn pump(&mut self, use_lenders: bool, scale: Scale, needs: &mut Needs, lines: &mut Lines) -> u32 {
+        let now = lines.now;
+        let rate = self.rate(now, scale);
+        while let Some(chunk) = self.granted.min() {
+            if !needs.wanted.contains(chunk) {
+                self.granted.remove(chunk);
+                self.returned.insert(chunk);
+                continue;
+            }
+            let use_lenders = use_lenders && !self.doubted.contains(chunk);
+            let Some(source) = self.free_channel(use_lenders, rate, scale, now) else { break };
+            let channel = self.channels.entry(source).or_default();
+            self.granted.remove(chunk);
+            let len = needs.fetch(chunk, source, &mut channel.window, lines);
+            if let Some(cap) = self.permit.bytes_per_second {
+                let cost = Time::from_secs_f64(f64::from(len) / cap.max(1) as f64);
+                channel.paid_until = channel.paid_until.max(now.saturating_sub(ms(100))) + cost;
+            }
+        }
+        let enough = (rate * GRANT.as_secs_f64() / scale.chunk).max(MIN_GRANT_CHUNKS);
+        let is_rested = self.channels.iter().any(|(&s, c)| self.may_use(s, true) && c.rest_until <= now);
+        let is_low = (self.granted.len() as f64) < enough / 3.0;
+        if self.permit.heads > 0 && is_rested && is_low { enough as u32 } else { 0 }
+    }
+
+    pub fn handle_fetched(
+        &mut self,
+        (source, chunk, outcome): (Source, ChunkId, &Outcome),
+        scale: Scale,
+        lines: &mut Lines,
+    ) -> Option<Failure> {
+        let channel = self.channels.get_mut(&source)?;
+        channel.window.end(chunk, *outcome == Outcome::Landed, lines.now, scale)?;
+        if *outcome == Outcome::Landed {
+            channel.failures = 0;
+            return None;
+        }
+        self.granted.insert(chunk);
+        if let Outcome::BadSource(why) = outcome {
+            if !self.doubted.insert(chunk) && source == Source::Storage {
+                mem::take(&mut self.doubted);
+                return Some(Failure::BadSource(chunk, why.clone()));
+            }
+            lines.note(Note::Reread { chunks: 1, reason: "source looked wrong" });
+            return None;
+        }
+        lines.note(Note::Reread { chunks: 1, reason: "read failed" });
+        if channel.rest_until <= lines.now {
+            // The chunk number is jitter enough to keep heads out of step.
+            channel.rest_until =
+                lines.now + ms((100 << channel.failures.min(3)) + u64::from(chunk * 37 % 100));
+            channel.failures += 1;
+        }
+        if self.failures() > 0 {
+            self.give_back(usize::MAX);
+        }
+        None
+    }
+
+    fn may_use(&self, source: Source, use_lenders: bool) -> bool {
+        match source {
+            Source::Lender(addr) => use_lenders && self.permit.lenders.contains(&addr),
+            _ => true,
+        }
+    }
+
+    /// Our own link if it has room, else the least busy lender while our link can take more.
+    fn free_channel(&self, use_lenders: bool, rate: f64, scale: Scale, now: Time) -> Option<Source> {
+        let windows = || self.channels.values().map(|channel| &channel.window);
+        let (reads, bytes) =
+            (windows().map(Window::len).sum::<usize>(), windows().map(Window::bytes).sum::<f64>());
+        if reads >= MAX_READS || bytes >= MAX_READ_BYTES {
+            return None;
+        }
+        let sustaining = windows().map(|window| window.bytes_for(rate)).fold(0.0, f64::max);
+        let use_lenders = use_lenders && bytes < 6.0 * scale.chunk + sustaining.min(rate) * 1.25;
+        let is_free = |channel: &Channel| {
+            let has_room = channel.window.has_room(if channel.failures == 0 { 2.0 } else { 1.0 }, now, scale);
+            has_room && channel.rest_until <= now && channel.paid_until <= now
+        };
+        let free =
+            self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
+        free.min_by_key(|(source, c)| (**source != Source::Storage, c.window.len()))
+            .map(|(&source, _)| source)
+    }
+}

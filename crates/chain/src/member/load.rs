@@ -1,0 +1,130 @@
+//! A version whose manifest we have: what we hold of it, and the fetching of the rest.
+
+use std::sync::Arc;
+
+use chainload_model::{ChunkId, ChunkSet, Manifest};
+
+use super::{head::Head, intake::Intake, needs::Needs, pace::Pace};
+use crate::{
+    Failure, Outcome, Source, Time, ms,
+    talk::{Lines, Plan, Speed},
+};
+
+/// A head reads storage only while its chain has less than this waiting for it. So a slow node
+/// stops being a head by itself, and few chunks ever exist on one node alone.
+const READ_AHEAD: Time = ms(500);
+/// No chunk for this long, from upstreams that are at fault, and the plan is no use to us.
+const STUCK: Time = ms(6000);
+
+pub struct Load {
+    pub needs: Needs,
+    pub intake: Intake,
+    pub head: Head,
+    pub is_running: bool,
+    progressed: Time,
+}
+
+impl Load {
+    pub fn new(manifest: Arc<Manifest>, now: Time) -> Self {
+        let mean_chunk = (manifest.total_bytes() / u64::from(manifest.chunk_count().max(1))).max(1);
+        let intake = Intake::new(Pace::new(mean_chunk as f64, now));
+        Self {
+            needs: Needs::new(manifest),
+            intake,
+            head: Head::default(),
+            is_running: false,
+            progressed: now,
+        }
+    }
+
+    pub fn restock(&mut self, have: ChunkSet, should_run: bool, lines: &mut Lines) {
+        let needs = &mut self.needs;
+        needs.have = have;
+        needs.wanted = ChunkSet::all(needs.manifest.chunk_count()).without(&needs.have);
+        let in_flight = self.intake.in_flight().map(|(chunk, _)| chunk).chain(self.head.in_flight());
+        needs.wanted.remove_all(&in_flight.collect());
+        self.progressed = lines.now;
+        self.stop(lines);
+        self.is_running = should_run && !self.needs.is_complete();
+    }
+
+    pub fn follow(&mut self, plan: &Plan, lines: &mut Lines) {
+        if self.is_running {
+            self.intake.set_feeds(&plan.feeds, &self.needs, lines);
+            self.head.set_permit(plan.permit.clone());
+        }
+    }
+
+    /// Fetches in flight still land, so that a cancelled load wastes no storage read.
+    pub fn stop(&mut self, lines: &mut Lines) {
+        self.is_running = false;
+        self.intake.set_feeds(&[], &self.needs, lines);
+        self.head.give_back(usize::MAX);
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.intake.in_flight().next().is_some() || self.head.in_flight().next().is_some()
+    }
+
+    pub fn handle_fetched(
+        &mut self,
+        source: Source,
+        chunk: ChunkId,
+        outcome: &Outcome,
+        lines: &mut Lines,
+    ) -> Option<Failure> {
+        let mut failure = None;
+        match source {
+            Source::Peer(peer) => self.intake.handle_fetched(peer, chunk, outcome, lines.now),
+            _ => failure = self.head.handle_fetched((source, chunk, outcome), self.intake.pace.scale, lines),
+        }
+        if *outcome == Outcome::Landed {
+            self.needs.have.insert(chunk);
+            self.intake.pace.record(self.needs.manifest.chunk(chunk).len);
+            self.progressed = lines.now;
+        } else if !self.needs.have.contains(chunk) {
+            self.needs.wanted.insert(chunk);
+            self.intake.retry(chunk);
+        }
+        if !self.is_running || self.needs.is_complete() {
+            self.stop(lines);
+        }
+        failure
+    }
+
+    /// Starts every fetch that there is room for, and returns how many chunks to ask the planner for.
+    pub fn pump(&mut self, lines: &mut Lines) -> u32 {
+        if !self.is_running {
+            return 0;
+        }
+        let scale = self.intake.pace.scale;
+        self.intake.pump(self.head.rate(lines.now, scale), &mut self.needs, lines);
+        let backlog = self.intake.backlog(lines) as f64;
+        let read_ahead = self.rate(lines.now) * READ_AHEAD.as_secs_f64() / scale.chunk;
+        if backlog > read_ahead.max(4.0) {
+            return 0;
+        }
+        self.head.pump(backlog == 0.0, scale, &mut self.needs, lines)
+    }
+
+    pub fn tick(&mut self, lines: &mut Lines) -> Option<Speed> {
+        if self.intake.is_crawling(lines.now) {
+            self.progressed = lines.now;
+        }
+        let storage_rate = self.head.rate(lines.now, self.intake.pace.scale);
+        self.intake.tick(storage_rate, &self.needs, lines).filter(|_| self.is_running)
+    }
+
+    /// If faulty upstreams have stopped us, whether any of them is in our own domain.
+    pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
+        let primaries = self.intake.accused(lines.now).filter(|feed| feed.rank == 0);
+        let in_domain =
+            primaries.map(|feed| feed.in_domain).max().filter(|_| lines.waited(self.progressed) > STUCK)?;
+        self.progressed = lines.now;
+        Some(in_domain)
+    }
+
+    pub fn rate(&self, now: Time) -> f64 {
+        self.intake.rate(now) + self.head.rate(now, self.intake.pace.scale)
+    }
+}

@@ -1,0 +1,279 @@
+//! The part of a node that holds, fetches and relays chunks, under its domain planner's advice.
+
+mod head;
+mod intake;
+mod link;
+mod load;
+mod needs;
+mod outlet;
+mod pace;
+mod window;
+
+use std::mem;
+
+use chainload_model::{ChunkId, ChunkSet};
+
+use self::{load::Load, outlet::Outlet};
+use crate::{
+    Action, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
+    talk::{ConnId, Follower, Level, Lines, Message, Order, Plan, Standing},
+};
+
+/// A manifest is not a chunk: when peers are slow to supply it, storage may be asked.
+const MANIFEST_FALLBACK: Time = ms(5000);
+/// How long we stay off duty as an importer, after failing as one.
+const CUT_OFF: Time = ms(20_000);
+
+pub struct Member {
+    pub follower: Follower,
+    /// Summoned, and not yet dismissed.
+    pub is_enlisted: bool,
+    want: Want,
+    since: Option<u64>,
+    load: Option<Load>,
+    outlet: Outlet,
+    plan: Plan,
+    /// When to ask storage for the manifest unbidden. `None` while it is being fetched from there.
+    manifest_fallback: Option<Time>,
+    cut_off_until: Option<Time>,
+}
+
+impl Member {
+    pub fn new() -> Self {
+        Self {
+            follower: Follower::new(Level::Domain),
+            is_enlisted: false,
+            want: Want::Nothing,
+            since: None,
+            load: None,
+            outlet: Outlet::default(),
+            plan: Plan::default(),
+            manifest_fallback: None,
+            cut_off_until: None,
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_enlisted || self.want != Want::Nothing || self.load.as_ref().is_some_and(Load::is_fetching)
+    }
+
+    pub fn handle_stock(&mut self, Stock { manifest, have, want, wall_ms }: Stock, lines: &mut Lines) {
+        if want == Want::Manifest && self.want != Want::Manifest {
+            self.manifest_fallback = Some(lines.now + MANIFEST_FALLBACK);
+        }
+        if want == Want::Chunks && self.want != Want::Chunks {
+            self.since = Some(wall_ms);
+        }
+        self.is_enlisted |= want != Want::Nothing;
+        self.want = want;
+        if self.load.is_none() {
+            self.load = manifest.map(|manifest| Load::new(manifest, lines.now));
+        }
+        let Some(load) = &mut self.load else { return };
+        let (gained, lost) = (have.without(&load.needs.have), load.needs.have.without(&have));
+        if !lost.is_empty() {
+            self.outlet.hang_up(lines);
+        }
+        gained.iter().for_each(|chunk| self.outlet.offer(chunk));
+        let news = &mut self.follower.news;
+        news.gained.remove_all(&lost);
+        news.gained.add_all(&gained);
+        news.lost.add_all(&lost);
+        load.restock(have, want == Want::Chunks, lines);
+        load.follow(&self.plan, lines);
+        self.want = if load.is_running { Want::Chunks } else { Want::Nothing };
+    }
+
+    pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, outcome: Outcome, lines: &mut Lines) {
+        let Some(load) = &mut self.load else { return };
+        let failure = load.handle_fetched(source, chunk, &outcome, lines);
+        if !load.is_running {
+            self.want = Want::Nothing;
+        }
+        if outcome == Outcome::Landed {
+            self.outlet.offer(chunk);
+            self.follower.news.gained.insert(chunk);
+        }
+        if let Some(failure) = failure {
+            self.announce(failure, lines);
+        }
+    }
+
+    pub fn handle_manifest_failed(&mut self, failure: Option<Failure>, lines: &mut Lines) {
+        self.manifest_fallback = Some(lines.now + ms(1000));
+        if let Some(failure) = failure {
+            self.announce(failure, lines);
+        }
+    }
+
+    /// After a pause our grant may be someone else's.
+    pub fn handle_pause(&mut self) {
+        if let Some(load) = &mut self.load {
+            load.head.give_back(usize::MAX);
+        }
+    }
+
+    pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        match self.follower.handle_message(conn, message) {
+            Some(Message::Order(order)) => self.obey(order, lines),
+            Some(Message::Fail(failure)) => self.fail(failure, lines),
+            _ => {}
+        }
+    }
+
+    pub fn handle_upstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
+        match (&mut self.load, message) {
+            (Some(load), Some(message)) => load.intake.handle_message(conn, message, &load.needs, lines.now),
+            (Some(load), None) => load.intake.handle_closed(conn, lines),
+            (None, _) => {}
+        }
+    }
+
+    pub fn handle_downstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
+        match message {
+            None => self.outlet.handle_closed(conn),
+            Some(Message::Subscribe { lane, have }) => {
+                let useful = self.load.as_ref().map(|load| load.needs.have.without(&have));
+                self.outlet.subscribe(conn, lane, &useful.unwrap_or_default());
+            }
+            Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
+            Some(Message::Defer(chunks)) => {
+                if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
+                    let new = chunks.common(&load.needs.wanted).without(&load.needs.deferred);
+                    load.needs.deferred.add_all(&new);
+                    load.intake.defer(&new, lines);
+                }
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn tick(&mut self, lines: &mut Lines) {
+        if self.want == Want::Manifest && self.manifest_fallback.is_some_and(|at| at <= lines.now) {
+            self.obey(Order::ManifestFrom(Source::Storage), lines);
+        }
+        self.cut_off_until.take_if(|until| *until < lines.now);
+        let Some(load) = &mut self.load else { return };
+        self.follower.news.speed = load.tick(lines).or(self.follower.news.speed);
+        match load.poll_stuck(lines) {
+            Some(true) => self.follower.secede(lines),
+            Some(false) => self.cut_off_until = Some(lines.now + CUT_OFF),
+            None => {}
+        }
+    }
+
+    /// Does whatever the last events have made possible.
+    pub fn poll(&mut self, directory: Option<&Directory>, lines: &mut Lines) {
+        if let Some(directory) = directory.filter(|_| self.is_active()) {
+            if self.follower.poll_election(directory, lines) {
+                let (have, permit) = self.load.as_mut().map_or_else(Default::default, |load| {
+                    load.head.returned.clear();
+                    (load.needs.have.clone(), load.head.outstanding())
+                });
+                self.follower.join(self.standing(lines), have, permit, lines);
+            }
+        } else {
+            self.follower.leave(lines);
+        }
+        if let Some(load) = &mut self.load {
+            self.follower.ask(load.pump(lines));
+            self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
+            self.outlet.flush(load.is_running.then_some(load.intake.pace.best as u64), lines);
+        }
+        self.follower.set_standing(self.standing(lines));
+        self.follower.poll_report(lines);
+    }
+
+    pub fn status(&self, now: Time) -> Status {
+        let load = self.load.as_ref().filter(|load| load.is_running);
+        let waiting_for = match (self.want, load) {
+            (Want::Nothing, _) => None,
+            (_, Some(load)) if load.is_fetching() && load.head.failures() == 0 => None,
+            _ if self.follower.planner().is_none() => Some("a planner"),
+            (_, None) => Some("the manifest"),
+            (_, Some(load)) if load.head.failures() > 0 => Some("storage, which is failing"),
+            _ => Some("upstream nodes to have more"),
+        };
+        Status {
+            rate: load.map_or(0, |load| load.rate(now) as u64),
+            waiting_for: waiting_for.map(str::to_owned),
+            domain_planner: self.follower.planner(),
+            upstreams: load.map(|load| load.intake.status(now)).unwrap_or_default(),
+            ..Status::default()
+        }
+    }
+
+    fn obey(&mut self, order: Order, lines: &mut Lines) {
+        match (order, &mut self.load) {
+            (Order::ManifestFrom(source), None) if self.want == Want::Manifest => {
+                let is_reading_storage = self.manifest_fallback.is_none();
+                if source != Source::Storage || !is_reading_storage {
+                    self.manifest_fallback =
+                        (source != Source::Storage).then_some(lines.now + MANIFEST_FALLBACK);
+                    lines.act(Action::FetchManifest(source));
+                }
+            }
+            (Order::Dismiss, _) => {
+                self.follower.leave(lines);
+                self.is_enlisted = self.want != Want::Nothing;
+                self.since = self.since.filter(|_| self.is_enlisted);
+            }
+            (Order::Plan(plan), load) => {
+                load.iter_mut().for_each(|load| load.follow(&plan, lines));
+                self.plan = plan;
+            }
+            (Order::Grant(chunks), Some(load)) => {
+                self.follower.has_asked = false;
+                load.head.grant(&chunks.common(&ChunkSet::all(load.needs.manifest.chunk_count())));
+                if !load.is_running {
+                    load.head.give_back(usize::MAX);
+                }
+            }
+            (Order::Revoke(count), Some(load)) => load.head.give_back(count as usize),
+            (Order::Covered { chunks, replace: false }, Some(load)) => load.needs.covered.add_all(&chunks),
+            (Order::Covered { chunks, replace: true }, Some(load)) => {
+                let has_shrunk = !load.needs.covered.is_subset(&chunks);
+                load.needs.covered = chunks;
+                if has_shrunk {
+                    load.intake.requeue(&load.needs);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn announce(&mut self, failure: Failure, lines: &mut Lines) {
+        self.follower.send(Message::Fail(failure.clone()), lines);
+        self.fail(failure, lines);
+    }
+
+    fn fail(&mut self, failure: Failure, lines: &mut Lines) {
+        match (&failure, &mut self.load) {
+            (Failure::BadSource(chunk, _), Some(load))
+                if load.is_running && !load.needs.have.contains(*chunk) =>
+            {
+                load.stop(lines);
+            }
+            (Failure::UnknownVersion(_) | Failure::BadManifest(_), None) if self.want == Want::Manifest => {}
+            _ => return,
+        }
+        self.want = Want::Nothing;
+        lines.act(Action::Fail(failure));
+    }
+
+    fn standing(&self, lines: &Lines) -> Standing {
+        let load = self.load.as_ref();
+        let running = load.filter(|load| load.is_running);
+        Standing {
+            want: self.want,
+            since: self.since,
+            chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
+            manifest_at: load.map(|_| lines.me),
+            loaders: running.iter().count() as u32,
+            lenders: if self.want == Want::Nothing { vec![lines.me] } else { Vec::new() },
+            storage_failures: running.map_or(0, |load| load.head.failures()),
+            accused: running.iter().flat_map(|l| l.intake.accused(lines.now)).map(|feed| feed.from).collect(),
+            cut_off: self.cut_off_until.is_some(),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Telling downstream nodes what we hold. They fetch it from the cache, at their own speed, so a
+//! slow one holds up nobody above it.
+
+use std::{collections::BTreeMap, mem};
+
+use chainload_model::{ChunkId, ChunkSet};
+
+use crate::{
+    Time,
+    lanes::Lane,
+    ms,
+    talk::{ConnId, Lines, Message},
+};
+
+/// How often a subscriber that is not waiting hears from us.
+const BATCH: Time = ms(200);
+
+#[derive(Default)]
+pub struct Outlet {
+    subscribers: BTreeMap<ConnId, Subscriber>,
+}
+
+struct Subscriber {
+    lane: Lane,
+    is_eager: bool,
+    unsent: ChunkSet,
+    sent_at: Time,
+}
+
+impl Outlet {
+    pub fn subscribe(&mut self, conn: ConnId, lane: Lane, useful: &ChunkSet) {
+        let is_eager = self.subscribers.get(&conn).is_none_or(|old| old.is_eager);
+        let subscriber = Subscriber { lane, is_eager, unsent: lane.select(useful), sent_at: Time::ZERO };
+        self.subscribers.insert(conn, subscriber);
+    }
+
+    pub fn set_eager(&mut self, conn: ConnId, is_eager: bool) {
+        self.subscribers.entry(conn).and_modify(|subscriber| subscriber.is_eager = is_eager);
+    }
+
+    pub fn handle_closed(&mut self, conn: ConnId) {
+        self.subscribers.remove(&conn);
+    }
+
+    pub fn offer(&mut self, chunk: ChunkId) {
+        for subscriber in self.subscribers.values_mut().filter(|subscriber| subscriber.lane.contains(chunk)) {
+            subscriber.unsent.insert(chunk);
+        }
+    }
+
+    /// Offers cannot be taken back, so after losing chunks we make everyone subscribe again.
+    pub fn hang_up(&mut self, lines: &mut Lines) {
+        mem::take(&mut self.subscribers).into_keys().for_each(|conn| lines.close(conn));
+    }
+
+    /// `pace` is `None` once we have stopped loading, and then nothing is worth holding back.
+    pub fn flush(&mut self, pace: Option<u64>, lines: &mut Lines) {
+        for (&conn, subscriber) in self.subscribers.iter_mut().filter(|(_, s)| !s.unsent.is_empty()) {
+            if subscriber.is_eager || pace.is_none() || subscriber.sent_at + BATCH <= lines.now {
+                subscriber.sent_at = lines.now;
+                lines.send(conn, Message::Offer { chunks: mem::take(&mut subscriber.unsent), pace });
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! How much to have in flight from one source, found without being told any link's speed.
+
+use std::collections::BTreeMap;
+
+use chainload_model::ChunkId;
+
+use crate::{Time, ms};
+
+/// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
+pub const SLACK: Time = ms(30);
+
+/// The units that rates and windows are measured in. They follow the version and the link.
+#[derive(Clone, Copy)]
+pub struct Scale {
+    /// The mean chunk, in bytes.
+    pub chunk: f64,
+    /// How far back a rate looks: long enough to span several chunks.
+    pub memory: Time,
+}
+
+#[derive(Default)]
+pub struct Window {
+    /// Each chunk in flight, with its length and when we asked for it.
+    in_flight: BTreeMap<ChunkId, (u32, Time)>,
+    bytes: u64,
+    /// Bytes a second, as of `measured`.
+    rate: f64,
+    measured: Time,
+    /// The quickest that a whole chunk has come.
+    fastest: Option<Time>,
+}
+
+impl Window {
+    pub fn rate(&self, now: Time, scale: Scale) -> f64 {
+        self.rate * (-now.saturating_sub(self.measured).div_duration_f64(scale.memory)).exp()
+    }
+
+    /// The bytes that sustain `rate`. A window of this size grows until queues add `SLACK`.
+    pub fn bytes_for(&self, rate: f64) -> f64 {
+        rate * (SLACK + self.fastest.unwrap_or_default()).as_secs_f64()
+    }
+
+    pub fn has_room(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
+        self.bytes() + scale.chunk / 2.0 < spare_chunks * scale.chunk + self.bytes_for(self.rate(now, scale))
+    }
+
+    pub fn bytes(&self) -> f64 {
+        self.bytes as f64
+    }
+
+    pub fn len(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    /// Each chunk in flight, and when we asked for it.
+    pub fn chunks(&self) -> impl Iterator<Item = (ChunkId, Time)> {
+        self.in_flight.iter().map(|(&chunk, &(_, asked))| (chunk, asked))
+    }
+
+    pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
+        self.in_flight.insert(chunk, (len, now));
+        self.bytes += u64::from(len);
+    }
+
+    /// Returns how long the fetch took.
+    pub fn end(&mut self, chunk: ChunkId, has_landed: bool, now: Time, scale: Scale) -> Option<Time> {
+        let (len, asked) = self.in_flight.remove(&chunk)?;
+        self.bytes -= u64::from(len);
+        let took = now - asked;
+        if has_landed {
+            self.rate = self.rate(now, scale) + f64::from(len) / scale.memory.as_secs_f64();
+            self.measured = now;
+            if f64::from(len) >= scale.chunk {
+                self.fastest = Some(self.fastest.map_or(took, |fastest| fastest.min(took)));
+            }
+        }
+        Some(took)
+    }
+}

@@ -1,0 +1,209 @@
+//! One agent's part in one version: always a member, and a planner when others choose it.
+
+use std::{mem, sync::Arc};
+
+use crate::{
+    Action, Config, ConnId, Directory, Event, Level, Message, Status, Time,
+    member::Member,
+    ms,
+    plan::{DomainPlanner, FleetPlanner},
+    talk::{Lines, Role},
+};
+
+pub struct Node {
+    config: Config,
+    lines: Lines,
+    /// Until the registry has spoken, we answer others but choose nothing.
+    directory: Option<Arc<Directory>>,
+    member: Member,
+    domain: Option<DomainPlanner>,
+    fleet: Option<FleetPlanner>,
+    due: Due,
+}
+
+/// Which parts have had an event since they last acted.
+#[derive(Default)]
+struct Due {
+    member: bool,
+    planners: bool,
+    tick: bool,
+}
+
+impl Node {
+    /// Only timers wait for a tick; chunks move on events.
+    pub const TICK: Time = ms(50);
+    /// See [`Outcome::Failed`](crate::Outcome::Failed).
+    pub const STALL: Time = ms(3000);
+
+    pub fn new(config: Config, now: Time) -> Self {
+        let lines = Lines::new(config.me, now);
+        Self {
+            config,
+            lines,
+            directory: None,
+            member: Member::new(),
+            domain: None,
+            fleet: None,
+            due: Due::default(),
+        }
+    }
+
+    /// Names a connection that a peer has opened.
+    pub fn accept(&mut self, now: Time) -> ConnId {
+        self.advance(now);
+        self.lines.add(Role::New)
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        self.advance(now);
+        self.dispatch(event);
+    }
+
+    /// Call until it returns `None` after each event, or after each batch of them.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        while self.lines.actions.is_empty() {
+            while let Some(event) = self.lines.inbox.pop_front() {
+                self.dispatch(event);
+            }
+            if !(self.due.member || self.due.planners) {
+                break;
+            }
+            self.act();
+        }
+        self.lines.actions.pop_front()
+    }
+
+    /// Nothing is going on, and the node may be dropped.
+    pub fn is_idle(&self) -> bool {
+        !self.member.is_active() && self.lines.is_empty()
+    }
+
+    /// Whether this node is sharing out the storage budget, which versions then have to share too.
+    pub fn is_granting(&self) -> bool {
+        self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
+    }
+
+    pub fn status(&self) -> Status {
+        let rosters = self.domain.iter().map(|p| &p.roster).chain(self.fleet.iter().map(|p| &p.roster));
+        Status {
+            fleet_planner: self.domain.as_ref().and_then(|planner| planner.follower.planner()),
+            slow: rosters.flat_map(|roster| roster.suspects()).collect(),
+            ..self.member.status(self.lines.now)
+        }
+    }
+
+    fn advance(&mut self, now: Time) {
+        if self.lines.advance(now) {
+            self.member.handle_pause();
+            // Our followers have moved on, and what we knew of them is stale. Start afresh.
+            (self.domain, self.fleet) = (None, None);
+            let planners = [Role::Planner(Level::Domain), Role::Planner(Level::Fleet)];
+            for role in planners.into_iter().chain([Role::Follower(Level::Fleet), Role::Border]) {
+                self.lines.close_all(role);
+            }
+        }
+    }
+
+    fn act(&mut self) {
+        let (due, lines, directory) = (mem::take(&mut self.due), &mut self.lines, self.directory.as_deref());
+        if due.member {
+            self.member.poll(directory, lines);
+        }
+        if let Some(directory) = directory.filter(|_| due.planners) {
+            self.domain.take_if(|planner| !planner.poll(due.tick, directory, lines));
+            self.fleet.take_if(|planner| !planner.poll(due.tick, self.config.budget, directory, lines));
+        }
+    }
+
+    fn dispatch(&mut self, event: Event) {
+        let lines = &mut self.lines;
+        match event {
+            Event::Message(conn, message) => return self.route(conn, Some(message)),
+            Event::Closed(conn) => return self.route(conn, None),
+            Event::Tick => {
+                self.member.tick(lines);
+                lines.tick();
+                (self.due.planners, self.due.tick) = (true, true);
+            }
+            Event::Directory(directory) => (self.directory, self.due.planners) = (Some(directory), true),
+            Event::Budget(budget) => {
+                self.config.budget = budget;
+                self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
+            }
+            Event::Stock(stock) => self.member.handle_stock(stock, lines),
+            Event::Fetched(source, chunk, outcome) => {
+                self.member.handle_fetched(source, chunk, outcome, lines)
+            }
+            Event::ManifestFailed(failure) => self.member.handle_manifest_failed(failure, lines),
+        }
+        self.due.member = true;
+    }
+
+    /// Hands a message, or `None` for the end of its connection, to the part that owns it.
+    fn route(&mut self, conn: ConnId, message: Option<Message>) {
+        if let (Some(Role::New), Some(first)) = (self.lines.role(conn), &message) {
+            self.greet(conn, first);
+        }
+        let lines = &mut self.lines;
+        let Some(role) = lines.role(conn) else { return };
+        match &message {
+            Some(message) => lines.handle_message(conn, message),
+            None => lines.close(conn),
+        }
+        match role {
+            Role::Intake | Role::Outlet | Role::Follower(Level::Domain) => self.due.member = true,
+            _ => self.due.planners |= !matches!(message, Some(Message::Beat { .. })),
+        }
+        match (role, message, &mut self.domain, &mut self.fleet) {
+            (Role::Intake, message, ..) => self.member.handle_upstream(conn, message, lines),
+            (Role::Outlet, message, ..) => self.member.handle_downstream(conn, message, lines),
+            (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
+            (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
+            (Role::Planner(Level::Domain), Some(m), Some(domain), _) => domain.handle_member(conn, m, lines),
+            (Role::Planner(Level::Domain), None, Some(domain), _) => domain.roster.handle_closed(conn, lines),
+            (Role::Follower(Level::Fleet), Some(m), Some(domain), _) => domain.handle_fleet(conn, m, lines),
+            (Role::Follower(Level::Fleet), None, Some(domain), _) => domain.follower.handle_closed(conn),
+            (Role::Border, Some(m), Some(domain), _) => {
+                domain.roster.is_dirty |= domain.border.handle_message(conn, m, lines);
+            }
+            (Role::Border, None, Some(domain), _) => domain.border.handle_closed(conn),
+            (Role::Planner(Level::Fleet), Some(m), _, Some(fleet)) => fleet.handle_domain(conn, m, lines),
+            (Role::Planner(Level::Fleet), None, _, Some(fleet)) => fleet.roster.handle_closed(conn, lines),
+            _ => {}
+        }
+    }
+
+    /// The first message on a connection says what it is for.
+    fn greet(&mut self, conn: ConnId, first: &Message) {
+        let (lines, stealing) = (&mut self.lines, self.config.stealing);
+        match *first {
+            Message::Beat { .. } => {}
+            Message::Knock => lines.send(conn, Message::Present),
+            Message::Summon { level, planner } => {
+                let follower = match level {
+                    Level::Domain => Some(&mut self.member.follower),
+                    Level::Fleet => self.domain.as_mut().map(|domain| &mut domain.follower),
+                };
+                if let (Some(follower), Some(directory)) = (follower, &self.directory) {
+                    follower.handle_summon(planner, directory, lines.me);
+                }
+                lines.send(conn, Message::Present);
+                (self.member.is_enlisted, self.due.member) = (true, true);
+            }
+            Message::Join { level, .. } => {
+                match level {
+                    Level::Domain => {
+                        _ = self.domain.get_or_insert_with(|| DomainPlanner::new(stealing, lines.now))
+                    }
+                    Level::Fleet => {
+                        _ = self.fleet.get_or_insert_with(|| FleetPlanner::new(stealing, lines.now))
+                    }
+                }
+                lines.set_role(conn, Role::Planner(level));
+            }
+            Message::WatchExits if self.domain.is_some() => lines.set_role(conn, Role::Border),
+            Message::Subscribe { .. } => lines.set_role(conn, Role::Outlet),
+            _ => lines.close(conn),
+        }
+    }
+}

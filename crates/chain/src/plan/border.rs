@@ -1,0 +1,78 @@
+//! Neighbouring domain planners tell each other where their lanes leave, without the fleet planner.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    Addr, Time, ms,
+    talk::{ConnId, Exit, Lines, Message, Role, Route},
+};
+
+const REDIAL: Time = ms(250);
+const UNREACHABLE: Time = ms(2500);
+
+#[derive(Default)]
+pub struct Border {
+    upstream: BTreeMap<Addr, Neighbour>,
+    watchers: BTreeSet<ConnId>,
+    ours: Vec<Exit>,
+}
+
+struct Neighbour {
+    conn: Option<ConnId>,
+    dialled: Option<Time>,
+    heard: Time,
+    /// Kept when its planner goes away: its nodes are probably still there.
+    exits: Vec<Exit>,
+}
+
+impl Border {
+    pub fn exits_of(&self, domain: Addr) -> &[Exit] {
+        self.upstream.get(&domain).map_or(&[], |neighbour| &neighbour.exits)
+    }
+
+    pub fn unreachable(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
+        self.upstream.iter().filter(|(_, n)| lines.waited(n.heard) > UNREACHABLE).map(|(&addr, _)| addr)
+    }
+
+    /// Returns whether an upstream domain's exits have changed.
+    pub fn handle_message(&mut self, conn: ConnId, message: Message, lines: &mut Lines) -> bool {
+        if let Message::WatchExits = message {
+            self.watchers.insert(conn);
+            lines.send(conn, Message::Exits(self.ours.clone()));
+        } else if let Some(neighbour) = self.upstream.values_mut().find(|n| n.conn == Some(conn)) {
+            neighbour.heard = lines.now;
+            if let Message::Exits(exits) = message {
+                neighbour.exits = exits;
+                return true;
+            }
+        }
+        false
+    }
+
+    pub fn handle_closed(&mut self, conn: ConnId) {
+        self.watchers.remove(&conn);
+        self.upstream.values_mut().for_each(|neighbour| _ = neighbour.conn.take_if(|line| *line == conn));
+    }
+
+    pub fn watch(&mut self, route: &Route, lines: &mut Lines) {
+        let domains = || route.primaries.iter().chain(&route.standbys);
+        for (_, gone) in self.upstream.extract_if(.., |addr, _| !domains().any(|domain| domain == addr)) {
+            gone.conn.into_iter().for_each(|conn| lines.close(conn));
+        }
+        for &addr in domains() {
+            let new = Neighbour { conn: None, dialled: None, heard: lines.now, exits: Vec::new() };
+            let neighbour = self.upstream.entry(addr).or_insert(new);
+            if neighbour.conn.is_none() && neighbour.dialled.is_none_or(|at| at + REDIAL <= lines.now) {
+                neighbour.dialled = Some(lines.now);
+                neighbour.conn = Some(lines.open(Role::Border, addr, Message::WatchExits));
+            }
+        }
+    }
+
+    pub fn publish(&mut self, exits: Vec<Exit>, lines: &mut Lines) {
+        if exits != self.ours {
+            self.watchers.iter().for_each(|&conn| lines.send(conn, Message::Exits(exits.clone())));
+            self.ours = exits;
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! The domain planner. It grants only chunks that no member holds or may be reading, whatever the
+//! fleet planner says, so promise 5 is kept here.
+
+use std::mem;
+
+use chainload_model::ChunkSet;
+
+use super::{
+    border::Border,
+    layout::Layout,
+    roster::{Health, Roster},
+};
+use crate::{
+    Addr, Directory, Source, Time, Want, ms,
+    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Standing},
+};
+
+/// We join the fleet planner when our roll call is over, or after this long.
+const JOIN_ANYWAY: Time = ms(250);
+/// Enough to fill a link, when each lends a sixteenth of one.
+const MAX_LENDERS: usize = 16;
+/// Nothing new has entered the domain for this long, and the domain before it does not answer.
+const STUCK: Time = ms(8000);
+
+pub struct DomainPlanner {
+    pub roster: Roster,
+    pub follower: Follower,
+    pub border: Border,
+    stealing: bool,
+    born: Time,
+    route: Route,
+    layout: Layout,
+    /// Chunks that healthy members hold or may read: as the importers were last told.
+    covered: ChunkSet,
+    /// What the fleet planner believes that we may read, and that we hold.
+    fleet_grant: ChunkSet,
+    fleet_credit: ChunkSet,
+    /// Chunks that a thief in another domain is waiting for, and until when.
+    owed: Option<(u32, Time)>,
+    /// Where to get the manifest, and how many members to send there.
+    manifest_from: (Source, usize),
+    grew: Time,
+    is_dismissed: bool,
+}
+
+impl DomainPlanner {
+    pub fn new(stealing: bool, now: Time) -> Self {
+        Self {
+            roster: Roster::new(Level::Domain),
+            follower: Follower::new(Level::Fleet),
+            border: Border::default(),
+            stealing,
+            born: now,
+            route: Route::default(),
+            layout: Layout::default(),
+            covered: ChunkSet::default(),
+            fleet_grant: ChunkSet::default(),
+            fleet_credit: ChunkSet::default(),
+            owed: None,
+            manifest_from: (Source::Storage, 0),
+            grew: now,
+            is_dismissed: false,
+        }
+    }
+
+    pub fn handle_member(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        if let Message::Fail(_) = message {
+            self.roster.tell_all(&message, lines);
+            self.follower.send(message, lines);
+        } else if let Some(joined) = self.roster.handle_message(conn, message, lines) {
+            self.layout.plans.remove(&joined);
+        }
+    }
+
+    pub fn handle_fleet(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        match self.follower.handle_message(conn, message) {
+            Some(Message::Order(order)) => self.obey(order, lines),
+            Some(message @ Message::Fail(_)) => self.roster.tell_all(&message, lines),
+            _ => {}
+        }
+    }
+
+    /// Returns false once there is nothing left to plan.
+    pub fn poll(&mut self, is_tick: bool, directory: &Directory, lines: &mut Lines) -> bool {
+        if is_tick {
+            self.roster.tick(lines);
+            self.border.watch(&self.route, lines);
+        }
+        if is_tick || !self.roster.roll_call.is_over() {
+            self.roster.call_roll(&directory.members, lines);
+        }
+        self.roster.recount();
+        if self.roster.is_deserted() || (mem::take(&mut self.is_dismissed) && self.want() == Want::Nothing) {
+            self.roster.dismiss(lines);
+            self.follower.leave(lines);
+            lines.close_all(Role::Border);
+            return false;
+        }
+        let is_ready = self.roster.roll_call.is_over() || lines.waited(self.born) > JOIN_ANYWAY;
+        if is_ready && self.follower.poll_election(directory, lines) {
+            (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
+            self.follower.join(
+                self.standing(lines),
+                self.fleet_credit.clone(),
+                self.fleet_grant.clone(),
+                lines,
+            );
+        }
+        let is_dirty = mem::take(&mut self.roster.is_dirty);
+        if is_dirty {
+            self.replan(lines);
+        } else if is_tick {
+            self.announce_covered(lines);
+        }
+        self.grant(lines);
+        if is_dirty || is_tick {
+            self.roster.spread_manifest(self.manifest_from, lines);
+            self.follower.set_standing(self.standing(lines));
+            self.secede_if_stuck(lines);
+        }
+        self.settle_with_fleet();
+        self.follower.poll_report(lines);
+        true
+    }
+
+    fn obey(&mut self, order: Order, lines: &mut Lines) {
+        match order {
+            Order::Route(route) => {
+                self.border.watch(&route, lines);
+                (self.route, self.roster.is_dirty) = (route, true);
+            }
+            Order::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
+            Order::Grant(chunks) => {
+                self.roster.recount();
+                self.follower.has_asked = false;
+                self.fleet_grant.add_all(&chunks);
+                let unread = chunks.without(&self.roster.held).without(&self.roster.ledger.granted());
+                self.roster.ledger.pool.add_all(&unread);
+            }
+            Order::Revoke(count) => {
+                let short = count - self.roster.ledger.pool.take_last(count as usize).len() as u32;
+                if let Some((head, order)) = self.roster.ledger.reclaim(short, lines.now) {
+                    self.roster.order(head, order, lines);
+                    self.owed = Some((short, lines.now + ms(300)));
+                }
+            }
+            Order::Census(chunks) => {
+                self.credit(chunks.common(&self.roster.held));
+                self.follower.report(lines);
+            }
+            Order::Dismiss => {
+                self.follower.leave(lines);
+                self.is_dismissed = true;
+            }
+            Order::Plan(_) | Order::Covered { .. } => {}
+        }
+    }
+
+    fn replan(&mut self, lines: &mut Lines) {
+        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
+        let covered = self.count_covered();
+        let has_shrunk = !self.covered.is_subset(&covered);
+        for import in &self.layout.imports {
+            if has_shrunk || !old.imports.contains(import) || !old.plans.contains_key(&import.addr) {
+                let chunks = import.lane.select(&covered.without(&self.roster.entries[&import.addr].have));
+                self.roster.order(import.addr, Order::Covered { chunks, replace: true }, lines);
+            }
+        }
+        self.announce_covered(lines);
+        for (&addr, plan) in self.layout.plans.iter().filter(|(addr, plan)| old.plans.get(addr) != Some(plan))
+        {
+            self.roster.order(addr, Order::Plan(plan.clone()), lines);
+        }
+        self.border.publish(self.layout.exits.clone(), lines);
+    }
+
+    fn count_covered(&self) -> ChunkSet {
+        let mut covered = ChunkSet::default();
+        for entry in self.roster.entries.values().filter(|entry| entry.health <= Health::Halved) {
+            covered.add_all(&entry.have);
+        }
+        covered
+    }
+
+    /// Tells importers of chunks in their lanes that came in some other way.
+    fn announce_covered(&mut self, lines: &mut Lines) {
+        let covered = self.count_covered();
+        let new = covered.without(&mem::replace(&mut self.covered, covered.clone()));
+        if new.is_empty() {
+            return;
+        }
+        self.grew = lines.now;
+        for import in self.layout.imports.iter().filter(|_| !self.route.primaries.is_empty()) {
+            let chunks = import.lane.select(&new.without(&self.roster.entries[&import.addr].have));
+            if !chunks.is_empty() {
+                self.roster.order(import.addr, Order::Covered { chunks, replace: false }, lines);
+            }
+        }
+    }
+
+    fn grant(&mut self, lines: &mut Lines) {
+        let ledger = &mut self.roster.ledger;
+        self.owed.take_if(|(count, until)| {
+            *count -= ledger.pool.take_last(*count as usize).len() as u32;
+            *count == 0 || *until < lines.now
+        });
+        let is_head = |addr: Addr| self.layout.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0);
+        if !self.layout.plans.keys().any(|&addr| is_head(addr)) {
+            ledger.pool.clear();
+        } else if self.roster.roll_call.is_over() {
+            let orders = ledger.poll_orders(is_head, self.stealing, lines.now);
+            self.follower.ask(ledger.demand(is_head).saturating_mul(2));
+            orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));
+        }
+    }
+
+    /// The fleet planner hears only of chunks that it granted us, and of our having them all.
+    fn settle_with_fleet(&mut self) {
+        let held = &self.roster.held;
+        let lost = self.fleet_credit.without(held);
+        let is_complete = self.roster.chunk_count().is_some_and(|count| held.len() >= count.into());
+        let gained =
+            if is_complete { held.without(&self.fleet_credit) } else { self.fleet_grant.common(held) };
+        self.fleet_grant.remove_all(held);
+        self.fleet_credit.remove_all(&lost);
+        self.follower.news.gained.remove_all(&lost);
+        self.follower.news.lost.add_all(&lost);
+        self.credit(gained);
+        self.roster.lost.clear();
+        if !self.fleet_grant.is_empty() {
+            let returned = self.fleet_grant.without(&self.outstanding());
+            self.fleet_grant.remove_all(&returned);
+            self.follower.news.returned.add_all(&returned);
+        }
+    }
+
+    fn credit(&mut self, chunks: ChunkSet) {
+        self.fleet_credit.add_all(&chunks);
+        self.follower.news.gained.add_all(&chunks);
+    }
+
+    fn outstanding(&self) -> ChunkSet {
+        let mut outstanding = self.roster.ledger.granted();
+        outstanding.add_all(&self.roster.ledger.pool);
+        outstanding
+    }
+
+    fn secede_if_stuck(&mut self, lines: &mut Lines) {
+        let is_walled_in =
+            self.border.unreachable(lines).any(|domain| self.route.primaries.contains(&domain));
+        let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
+        if self.layout.plans.is_empty() {
+            self.grew = lines.now;
+        } else if (is_walled_in || has_no_importer) && lines.waited(self.grew) > STUCK {
+            self.follower.secede(lines);
+            (self.route, self.roster.is_dirty, self.grew) = (Route::default(), true, lines.now);
+        }
+    }
+
+    fn want(&self) -> Want {
+        self.roster.present().map(|entry| entry.standing.want).max().unwrap_or_default()
+    }
+
+    fn standing(&self, lines: &Lines) -> Standing {
+        let members = || self.roster.present().map(|entry| &entry.standing);
+        let loaders = || members().filter(|standing| standing.want == Want::Chunks);
+        let accuses = |addr| loaders().any(|standing| standing.accused.contains(&addr));
+        let is_faulty = |domain: &Addr| {
+            let exits = self.border.exits_of(*domain);
+            !exits.is_empty() && exits.iter().all(|exit| accuses(exit.addr))
+        };
+        let upstream = self.route.primaries.iter().chain(&self.route.standbys).copied();
+        let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
+        accused.sort();
+        accused.dedup();
+        Standing {
+            want: self.want(),
+            since: members().filter_map(|standing| standing.since).min(),
+            chunk_count: self.roster.chunk_count(),
+            manifest_at: members().find_map(|standing| standing.manifest_at),
+            // The fleet planner needs to know only whether we could use the whole budget.
+            loaders: loaders().count() as u32,
+            lenders: members()
+                .filter(|s| s.since.is_none())
+                .flat_map(|s| s.lenders.clone())
+                .take(MAX_LENDERS)
+                .collect(),
+            storage_failures: loaders().map(|standing| standing.storage_failures).min().unwrap_or(0),
+            accused,
+            cut_off: false,
+        }
+    }
+}

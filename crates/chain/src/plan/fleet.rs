@@ -1,0 +1,147 @@
+//! The fleet planner orders domains into a ring, and shares one read of storage among them. It
+//! talks only to domain planners, and hears of chunks only in batches, as they leave storage.
+
+use std::{collections::BTreeMap, mem};
+
+use chainload_model::ChunkSet;
+
+use super::{
+    permits,
+    ring::Ring,
+    roster::{Health, Roster},
+};
+use crate::{
+    Addr, Budget, Directory, Note, Source, Time, Want, ms,
+    talk::{ConnId, Level, Lines, Message, Order, Permit, Route},
+};
+
+/// How long domains have to say that they hold chunks which were thought lost.
+const CENSUS: Time = ms(400);
+/// Everyone stays in touch this long after the last load, in case another follows.
+const LINGER: Time = ms(2000);
+/// Domains that may read the manifest from storage at once; the rest get it from these.
+const MANIFEST_READERS: usize = 8;
+
+pub struct FleetPlanner {
+    pub roster: Roster,
+    stealing: bool,
+    routes: BTreeMap<Addr, Route>,
+    /// Chunks under a census, and since when.
+    doubtful: Option<(ChunkSet, Time)>,
+    last_wanted: Time,
+}
+
+impl FleetPlanner {
+    pub fn new(stealing: bool, now: Time) -> Self {
+        Self {
+            roster: Roster::new(Level::Fleet),
+            stealing,
+            routes: BTreeMap::new(),
+            doubtful: None,
+            last_wanted: now,
+        }
+    }
+
+    /// Whether this version is drawing on the storage budget.
+    pub fn is_reading(&self) -> bool {
+        !self.routes.is_empty()
+            && self.roster.chunk_count().is_some_and(|n| self.roster.held.len() < n.into())
+    }
+
+    pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        if let Message::Fail(_) = message {
+            self.roster.tell_all(&message, lines);
+        } else if let Some(joined) = self.roster.handle_message(conn, message, lines) {
+            self.routes.remove(&joined);
+        }
+    }
+
+    /// Returns false once there is nothing left to plan.
+    pub fn poll(&mut self, is_tick: bool, budget: Budget, directory: &Directory, lines: &mut Lines) -> bool {
+        if is_tick {
+            self.roster.tick(lines);
+        }
+        let is_wanted = self.roster.entries.values().any(|entry| entry.standing.want != Want::Nothing);
+        let was_calling = !self.roster.roll_call.is_over();
+        if is_wanted {
+            self.last_wanted = lines.now;
+            if is_tick || was_calling {
+                self.roster.call_roll(&directory.seats, lines);
+            }
+        }
+        if self.roster.is_deserted() || self.last_wanted + LINGER < lines.now {
+            self.roster.dismiss(lines);
+            return false;
+        }
+        self.roster.recount();
+        self.take_census(lines);
+        if !self.roster.roll_call.is_over() {
+            return true;
+        }
+        let is_dirty = mem::take(&mut self.roster.is_dirty);
+        if is_dirty {
+            self.reroute(budget, lines);
+        }
+        if is_dirty || is_tick {
+            self.roster.spread_manifest((Source::Storage, MANIFEST_READERS), lines);
+            self.refill_pool();
+        }
+        let may_read = |addr| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0);
+        for (domain, order) in self.roster.ledger.poll_orders(may_read, self.stealing, lines.now) {
+            self.roster.order(domain, order, lines);
+        }
+        true
+    }
+
+    /// Domains do not report what they get from each other, so ask before calling a chunk lost.
+    fn take_census(&mut self, lines: &mut Lines) {
+        let mut lost = mem::take(&mut self.roster.lost).without(&self.roster.held);
+        if !lost.is_empty() {
+            self.roster.tell_all(&Message::Order(Order::Census(lost.clone())), lines);
+            self.doubtful.iter().for_each(|(earlier, _)| lost.add_all(earlier));
+            self.doubtful = Some((lost, self.doubtful.as_ref().map_or(lines.now, |(_, since)| *since)));
+        } else if let Some((doubtful, _)) = self.doubtful.take_if(|(_, since)| lines.waited(*since) > CENSUS)
+        {
+            let chunks = doubtful.difference_len(&self.roster.held);
+            if chunks > 0 && !self.routes.is_empty() {
+                lines.note(Note::Reread { chunks, reason: "every copy was lost" });
+            }
+        }
+    }
+
+    fn refill_pool(&mut self) {
+        let mut pool = ChunkSet::all(self.roster.chunk_count().unwrap_or(0)).without(&self.roster.held);
+        pool.remove_all(&self.roster.ledger.granted());
+        self.doubtful.iter().for_each(|(doubtful, _)| pool.remove_all(doubtful));
+        self.roster.ledger.pool = pool;
+    }
+
+    fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
+        let ring = Ring::new(self.roster.entries.values());
+        let loaders = ring.loaders();
+        let heads =
+            loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
+        let mut lending: Vec<_> =
+            self.roster.present().filter(|entry| entry.health == Health::Good).collect();
+        lending.sort_by_key(|entry| !entry.is_loading());
+        let lenders = lending.iter().flat_map(|entry| &entry.standing.lenders).copied();
+        let lenders: Vec<_> = lenders.take((budget.readers - heads) as usize).collect();
+        let readers = (u64::from(heads) + lenders.len() as u64).max(1);
+        let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
+        let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders);
+
+        let old = mem::take(&mut self.routes);
+        for (addr, mut upstreams) in ring.upstreams() {
+            upstreams.standbys.truncate(2);
+            let permit = permits.remove(&addr).unwrap_or_default();
+            let route = Route { primaries: upstreams.primaries, standbys: upstreams.standbys, permit };
+            if old.get(&addr) != Some(&route) {
+                self.roster.order(addr, Order::Route(route.clone()), lines);
+            }
+            self.routes.insert(addr, route);
+        }
+        for &addr in old.keys().filter(|addr| !self.routes.contains_key(addr)) {
+            self.roster.order(addr, Order::Route(Route::default()), lines);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! A domain's plan, as a pure function of its members and its route.
+//!
+//! Each member imports one lane from the domain before, and exports the same lane to the domain
+//! after. It need not pass its successor's lane around the ring, which frees just the upload that
+//! exporting takes. So every link carries one copy, and crossing a domain costs one hop.
+
+use std::collections::BTreeMap;
+
+use super::{
+    border::Border,
+    permits,
+    ring::Ring,
+    roster::{Entry, Health, Roster},
+};
+use crate::{
+    Addr,
+    lanes::Lane,
+    talk::{Exit, Feed, Plan, Route},
+};
+
+/// Bounds the connections into a small domain from a large one.
+const MAX_LANES: usize = 32;
+
+#[derive(Default)]
+pub struct Layout {
+    pub plans: BTreeMap<Addr, Plan>,
+    pub imports: Vec<Exit>,
+    pub exits: Vec<Exit>,
+}
+
+impl Layout {
+    pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
+        let ring = Ring::new(roster.entries.values());
+        let mut permits = permits::deal(&route.permit, ring.loaders());
+        let upstreams = ring.upstreams();
+        let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
+        let imports = deal_lanes(importers.collect());
+
+        let exits = if ring.places.is_empty() && ring.seeds.is_empty() {
+            ring.partial.iter().map(|entry| Exit { addr: entry.addr, lane: Lane::ALL }).collect()
+        } else {
+            // Chains that start at seeds leave their tails, and any spare seeds, with nothing to send.
+            let is_free =
+                |entry: &&Entry| !upstreams.iter().any(|(_, up)| up.primaries.contains(&entry.addr));
+            let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
+            let tails: Vec<_> =
+                ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good).collect();
+            match () {
+                _ if !spare_seeds.is_empty() => deal_lanes(spare_seeds),
+                _ if !ring.seeds.is_empty() && !tails.is_empty() => deal_lanes(tails),
+                _ => deal_lanes(ring.places.iter().chain(&ring.seeds).copied().collect()),
+            }
+        };
+
+        let mut plans = BTreeMap::new();
+        for (addr, up) in upstreams {
+            let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
+            let mut feeds = Vec::new();
+            ranked.for_each(|(rank, from)| {
+                add(&mut feeds, Feed { from, lane: Lane::ALL, in_domain: true, rank })
+            });
+            if let Some(import) = imports.iter().find(|import| import.addr == addr) {
+                add_imports(&mut feeds, import.lane, route, border);
+            }
+            feeds.retain(|feed| feed.from != addr);
+            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
+        }
+        Self { plans, imports, exits }
+    }
+}
+
+/// Lanes go to the healthiest, in proportion to their speed.
+fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
+    let best = entries.iter().map(|entry| entry.health.max(Health::Halved)).min();
+    entries.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
+    entries.truncate(MAX_LANES);
+    let weights: Vec<_> =
+        entries.iter().map(|entry| if entry.health == Health::Good { 5 } else { 2 }).collect();
+    entries.iter().zip(Lane::split(&weights)).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
+}
+
+fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, route: &Route, border: &Border) {
+    let mut add_exit = |rank, from, lane: Lane| {
+        if let Some(lane) = lane.overlap(ours) {
+            add(feeds, Feed { from, lane, in_domain: false, rank });
+        }
+    };
+    let ranked = route.primaries.iter().map(|domain| (0, domain)).chain((1..).zip(&route.standbys));
+    for (rank, &domain) in ranked {
+        border.exits_of(domain).iter().for_each(|exit| add_exit(rank, exit.addr, exit.lane));
+    }
+    // Where no other domain has a lane, the next node in its exit's ring has it too.
+    for &domain in &route.primaries {
+        let exits = border.exits_of(domain);
+        for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
+            add_exit(2, next.addr, exit.lane);
+        }
+    }
+}
+
+/// There is one link to each peer: the first named, widened by any others of its rank.
+fn add(feeds: &mut Vec<Feed>, feed: Feed) {
+    match feeds.iter_mut().find(|known| known.from == feed.from) {
+        Some(known) if known.rank == feed.rank => known.lane = known.lane.span(feed.lane),
+        Some(_) => {}
+        None => feeds.push(feed),
+    }
+}

@@ -1,0 +1,154 @@
+//! Who may read which chunks from storage, and work stealing between them.
+//!
+//! A chunk is in the pool or granted to one reader, never both. A steal only asks the victim to
+//! return chunks that it has not begun; they reach the thief through the pool. So nothing is read twice.
+
+use std::collections::BTreeMap;
+
+use chainload_model::ChunkSet;
+
+use crate::{Addr, Time, ms, talk::Order};
+
+/// Time for a victim to answer, and for its rate to show the effect.
+const BETWEEN_STEALS: Time = ms(300);
+/// Rates look back over about this many busy seconds.
+const MEMORY: f64 = 1.5;
+
+#[derive(Default)]
+pub struct Ledger {
+    pub pool: ChunkSet,
+    readers: BTreeMap<Addr, Reader>,
+    updated: Time,
+}
+
+#[derive(Default)]
+struct Reader {
+    granted: ChunkSet,
+    asked: u32,
+    /// Chunks read, and seconds spent holding a grant. Both fade.
+    landed: f64,
+    busy: f64,
+    robbed: Option<Time>,
+}
+
+impl Reader {
+    /// Chunks a second. A newcomer is taken to be slow but not hopeless.
+    fn rate(&self) -> f64 {
+        (self.landed + 0.25) / (self.busy + 0.25)
+    }
+
+    fn left(&self) -> f64 {
+        self.granted.len() as f64
+    }
+}
+
+impl Ledger {
+    /// Takes a joining reader's word for what it may read.
+    pub fn adopt(&mut self, reader: Addr, granted: ChunkSet) {
+        self.pool.remove_all(&granted);
+        self.readers.insert(reader, Reader { granted, ..Reader::default() });
+    }
+
+    /// Returns what the reader may or may not have read.
+    pub fn forget(&mut self, reader: Addr) -> ChunkSet {
+        self.readers.remove(&reader).map(|reader| reader.granted).unwrap_or_default()
+    }
+
+    pub fn granted(&self) -> ChunkSet {
+        let mut all = ChunkSet::default();
+        self.readers.values().for_each(|reader| all.add_all(&reader.granted));
+        all
+    }
+
+    /// Returns how many chunks went back to the pool at our request.
+    pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
+        let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
+        reader.landed += reader.granted.intersection_len(landed) as f64;
+        reader.granted.remove_all(landed);
+        let returned = returned.common(&reader.granted);
+        reader.granted.remove_all(&returned);
+        self.pool.add_all(&returned);
+        reader.asked = reader.asked.max(ask);
+        if reader.robbed.is_some() { returned.len() } else { 0 }
+    }
+
+    /// Chunks asked for and not yet granted.
+    pub fn demand(&self, may_read: impl Fn(Addr) -> bool) -> u32 {
+        let asks = self.readers.iter().filter(|(addr, reader)| reader.asked > 0 && may_read(**addr));
+        asks.fold(0, |sum, (_, reader)| sum.saturating_add(reader.asked))
+    }
+
+    pub fn poll_orders(
+        &mut self,
+        may_read: impl Fn(Addr) -> bool,
+        may_steal: bool,
+        now: Time,
+    ) -> Vec<(Addr, Order)> {
+        let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
+        let fade = (-elapsed / MEMORY).exp();
+        let (mut orders, mut thieves) = (Vec::new(), Vec::new());
+        for (&addr, reader) in &mut self.readers {
+            reader.robbed.take_if(|at| *at + BETWEEN_STEALS < now);
+            if !reader.granted.is_empty() {
+                (reader.landed, reader.busy) = (reader.landed * fade, reader.busy * fade + elapsed);
+            }
+            if reader.asked == 0 || !may_read(addr) {
+                continue;
+            }
+            let chunks = self.pool.take_first(reader.asked as usize);
+            if chunks.is_empty() {
+                thieves.push((reader.left(), reader.rate()));
+            } else {
+                reader.asked = 0;
+                reader.granted.add_all(&chunks);
+                orders.push((addr, Order::Grant(chunks)));
+            }
+        }
+        for (left, rate) in thieves.into_iter().filter(|_| may_steal) {
+            // Take as much as makes both finish together.
+            orders.extend(self.rob(now, |victim| {
+                (victim.left() * rate - left * victim.rate()) / (rate + victim.rate()) + 0.25
+            }));
+        }
+        orders
+    }
+
+    /// Asks the slowest reader for `count` chunks, on behalf of a thief elsewhere.
+    pub fn reclaim(&mut self, count: u32, now: Time) -> Option<(Addr, Order)> {
+        self.rob(now, |_| count.into())
+    }
+
+    /// The victim is whoever would finish last.
+    fn rob(&mut self, now: Time, share: impl Fn(&Reader) -> f64) -> Option<(Addr, Order)> {
+        let victims = self.readers.iter_mut().filter(|(_, r)| r.robbed.is_none() && !r.granted.is_empty());
+        let finish = |reader: &Reader| reader.left() / reader.rate();
+        let (&addr, victim) = victims.max_by(|(_, a), (_, b)| finish(a).total_cmp(&finish(b)))?;
+        let count = Some(share(victim) as u32).filter(|&count| count > 0)?;
+        victim.robbed = Some(now);
+        Some((addr, Order::Revoke(count)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fast_thief_takes_nearly_all_from_a_slow_victim_and_only_once_it_is_returned() {
+        let (fast, slow): (Addr, Addr) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:1".parse().unwrap());
+        let (mut ledger, none) = (Ledger::default(), ChunkSet::default());
+        ledger.adopt(fast, (0..100).collect());
+        ledger.adopt(slow, (100..200).collect());
+        assert!(ledger.poll_orders(|_| true, true, ms(1000)).is_empty());
+        ledger.update(slow, &(100..105).collect(), &none, 0);
+        ledger.update(fast, &(0..100).collect(), &none, 100);
+
+        let orders = ledger.poll_orders(|_| true, true, ms(1000));
+        assert!(matches!(orders[..], [(victim, Order::Revoke(88..=92))] if victim == slow), "{orders:?}");
+        assert!(ledger.poll_orders(|_| true, true, ms(1001)).is_empty());
+
+        assert_eq!(ledger.update(slow, &none, &(120..200).collect(), 0), 80);
+        let orders = ledger.poll_orders(|_| true, true, ms(1002));
+        assert!(matches!(&orders[..], [(to, Order::Grant(chunks))] if *to == fast && chunks.len() == 80));
+    }
+}

@@ -1,0 +1,16 @@
+//! Planners order followers into chains and grant storage reads. They hold nothing that a
+//! successor cannot rebuild from a roll call, and chains keep running while there is none.
+
+mod border;
+mod domain;
+mod fleet;
+mod herald;
+mod layout;
+mod ledger;
+mod permits;
+mod ring;
+mod roll_call;
+mod roster;
+
+pub use domain::DomainPlanner;
+pub use fleet::FleetPlanner;

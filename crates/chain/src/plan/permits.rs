@@ -1,0 +1,42 @@
+//! Sharing out the storage budget: to loaders first, and to idle lenders only if some is left.
+
+use std::collections::BTreeMap;
+
+use super::roster::{Entry, Health};
+use crate::{Addr, talk::Permit};
+
+/// Deals `whole` among `loaders`, one reader at a time.
+pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> {
+    let best = loaders.iter().map(|entry| entry.health.max(Health::Halved)).min();
+    loaders.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
+    // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
+    // are in a scattered but stable order, so that an arrival moves at most one reader.
+    loaders.sort_by_key(|entry| (entry.standing.storage_failures, scatter(entry.addr)));
+
+    let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
+    let mut permits = vec![empty; loaders.len()];
+    let most = loaders.iter().map(|entry| entry.standing.loaders).max().unwrap_or(0).min(whole.heads);
+    let turns = (0..most).flat_map(|round| {
+        loaders.iter().enumerate().filter(move |(_, entry)| entry.standing.loaders > round).map(|(n, _)| n)
+    });
+    turns.take(whole.heads as usize).for_each(|n| permits[n].heads += 1);
+
+    let with_heads = permits.iter().take_while(|permit| permit.heads > 0).count();
+    for (number, lender) in whole.lenders.iter().enumerate().filter(|_| with_heads > 0) {
+        let neighbour =
+            loaders[..with_heads].iter().position(|entry| entry.standing.lenders.contains(lender));
+        permits[neighbour.unwrap_or(number % with_heads)].lenders.push(*lender);
+    }
+    loaders.iter().map(|entry| entry.addr).zip(permits).take(with_heads).collect()
+}
+
+fn scatter(addr: Addr) -> u64 {
+    let ip = match addr.ip() {
+        std::net::IpAddr::V4(ip) => ip.to_bits().into(),
+        std::net::IpAddr::V6(ip) => ip.to_bits() as u64,
+    };
+    (ip.rotate_left(16) ^ u64::from(addr.port()))
+        .wrapping_mul(0x9E37_79B9_7F4A_7C15)
+        .rotate_left(29)
+        .wrapping_mul(31)
+}

@@ -1,0 +1,85 @@
+//! Who feeds whom, for nodes in a domain and for domains in the fleet alike.
+//!
+//! Loaders form a ring in order of arrival. A chunk may enter anywhere and travels until it meets
+//! one who has it, so each point of entry heads a chain of its own, and every link is busy.
+
+use super::roster::{Entry, Health};
+use crate::{Addr, Want};
+
+/// Two slow neighbours in a row are gone around at once; more, as soon as the planner knows of them.
+const STANDBYS: usize = 3;
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Upstreams {
+    pub primaries: Vec<Addr>,
+    /// Nearest first.
+    pub standbys: Vec<Addr>,
+}
+
+pub struct Ring<'a> {
+    /// Loaders, and those that finished, which keep their places so that finishing changes nothing.
+    pub places: Vec<&'a Entry>,
+    /// Outside the ring, with every chunk.
+    pub seeds: Vec<&'a Entry>,
+    /// Outside the ring, with some.
+    pub partial: Vec<&'a Entry>,
+}
+
+impl<'a> Ring<'a> {
+    pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
+        let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new() };
+        for entry in entries.filter(|entry| entry.health != Health::Silent) {
+            if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some()) {
+                ring.places.push(entry);
+            } else if entry.is_complete() && entry.health != Health::Outcast {
+                ring.seeds.push(entry);
+            } else if !entry.have.is_empty() && entry.health != Health::Outcast {
+                ring.partial.push(entry);
+            }
+        }
+        ring.places.sort_by_key(|entry| (entry.standing.since, entry.addr));
+        ring
+    }
+
+    pub fn loaders(&self) -> Vec<&'a Entry> {
+        self.places.iter().copied().filter(|entry| entry.standing.want == Want::Chunks).collect()
+    }
+
+    /// The upstreams of each loader.
+    pub fn upstreams(&self) -> Vec<(Addr, Upstreams)> {
+        let loaders: Vec<_> =
+            (0..self.places.len()).filter(|&place| self.places[place].is_loading()).collect();
+        let mut all: Vec<_> =
+            loaders.iter().map(|&place| (self.places[place].addr, self.before(place))).collect();
+        let relays: Vec<_> =
+            (0..all.len()).filter(|&n| self.places[loaders[n]].health != Health::Outcast).collect();
+        if relays.is_empty() {
+            return all;
+        }
+        // Each seed heads a stretch of the ring, and so sends one copy, however many are loading.
+        let seeds = &self.seeds[..self.seeds.len().min(relays.len())];
+        for (number, seed) in seeds.iter().enumerate() {
+            let upstreams = &mut all[relays[number * relays.len() / seeds.len()]].1;
+            let next_seed = self.seeds[(number + seeds.len()) % self.seeds.len()].addr;
+            let displaced = std::mem::replace(&mut upstreams.primaries, vec![seed.addr]);
+            upstreams
+                .standbys
+                .splice(..0, Some(next_seed).filter(|&next| next != seed.addr).into_iter().chain(displaced));
+            upstreams.standbys.truncate(STANDBYS);
+        }
+        for (number, holder) in self.partial.iter().enumerate().filter(|_| seeds.is_empty()) {
+            all[relays[number % relays.len()]].1.primaries.push(holder.addr);
+        }
+        all
+    }
+
+    fn before(&self, place: usize) -> Upstreams {
+        let (after, before) = (&self.places[place + 1..], &self.places[..place]);
+        let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Outcast);
+        let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
+        let healthy = back.filter(|entry| entry.health != Health::Slow).chain(&self.seeds);
+        let mut standbys: Vec<_> = healthy.map(|entry| entry.addr).take(STANDBYS).collect();
+        standbys.dedup();
+        Upstreams { primaries, standbys }
+    }
+}

@@ -1,0 +1,74 @@
+//! Before a planner grants any read, it hears from everyone who might already hold the chunk or be
+//! reading it. That is how promise 5 survives staggered arrivals and a change of planner. It goes
+//! on summoning the absent, which is how groups merge when a partition heals.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Addr, Time, ms,
+    talk::{ConnId, Level, Lines, Message, Role},
+};
+
+const REPEAT: Time = ms(1500);
+
+pub struct RollCall {
+    level: Level,
+    began: Option<Time>,
+    is_over: bool,
+    absent: BTreeMap<Addr, Call>,
+}
+
+struct Call {
+    conn: ConnId,
+    at: Time,
+    is_present: Option<bool>,
+}
+
+impl RollCall {
+    pub fn new(level: Level) -> Self {
+        Self { level, began: None, is_over: false, absent: BTreeMap::new() }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
+    pub fn handle_answer(&mut self, conn: ConnId, is_present: bool, lines: &mut Lines) {
+        if let Some(call) = self.absent.values_mut().find(|call| call.conn == conn) {
+            call.is_present = Some(is_present);
+            lines.close(conn);
+        }
+    }
+
+    pub fn poll(&mut self, absent: &[Addr], lines: &mut Lines) {
+        let waited = lines.waited(*self.began.insert(self.began.unwrap_or(lines.now)));
+        self.absent.retain(|addr, call| {
+            let is_current = absent.contains(addr) && lines.now < call.at + REPEAT;
+            if !is_current {
+                lines.close(call.conn);
+            }
+            is_current
+        });
+        for &addr in absent {
+            self.absent.entry(addr).or_insert_with(|| {
+                let summon = Message::Summon { level: self.level, planner: lines.me };
+                Call {
+                    conn: lines.open(Role::Planner(self.level), addr, summon),
+                    at: lines.now,
+                    is_present: None,
+                }
+            });
+        }
+        // One that answers and does not join still follows another planner, who may be granting.
+        // Missing a domain only costs a second copy, so the fleet planner is less patient.
+        let (for_silent, for_present) = match self.level {
+            Level::Domain => (ms(1000), ms(5000)),
+            Level::Fleet => (ms(400), ms(2000)),
+        };
+        self.is_over |= self.absent.values().all(|call| match call.is_present {
+            None => waited > for_silent && lines.waited(call.at) > ms(200),
+            Some(true) => waited > for_present,
+            Some(false) => true,
+        });
+    }
+}

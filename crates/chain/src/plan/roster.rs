@@ -1,0 +1,280 @@
+//! The upper end of the conversation with followers: what each holds, and how far it is counted on.
+
+use std::{collections::BTreeMap, mem};
+
+use chainload_model::ChunkSet;
+
+use super::{herald::Herald, ledger::Ledger, roll_call::RollCall};
+use crate::{
+    Addr, Note, Source, Time, Want, ms,
+    talk::{ConnId, Level, Lines, Message, Order, Report, Role, Speed, Standing},
+};
+
+/// Chains close around a follower this late. A mistake costs a reconnection.
+const SILENT: Time = ms(450);
+/// Its chunks and its grant are given up for lost. A mistake costs a second storage read.
+const WRITTEN_OFF: Time = ms(2000);
+const OUTCAST: Time = ms(20_000);
+const BEAT: Time = ms(250);
+/// Beats slow down as followers grow, so that a planner hears about 100 a second at most.
+const BEAT_PER_FOLLOWER: Time = ms(10);
+
+pub struct Roster {
+    level: Level,
+    pub entries: BTreeMap<Addr, Entry>,
+    by_conn: BTreeMap<ConnId, Addr>,
+    /// What those we count on hold between them.
+    pub held: ChunkSet,
+    /// What has dropped out of `held` or out of a grant, until the planner takes it.
+    pub lost: ChunkSet,
+    pub ledger: Ledger,
+    pub roll_call: RollCall,
+    herald: Herald,
+    /// Something that plans depend on has changed.
+    pub is_dirty: bool,
+    must_recount: bool,
+}
+
+pub struct Entry {
+    pub addr: Addr,
+    conn: ConnId,
+    closed_at: Option<Time>,
+    pub standing: Standing,
+    pub have: ChunkSet,
+    speed: Speed,
+    pub health: Health,
+    outcast_until: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Good,
+    /// Gets a narrower lane.
+    Halved,
+    /// Stays in the ring, with no other duty.
+    Slow,
+    /// Others cannot fetch from it. It is fed, and feeds nobody.
+    Outcast,
+    Silent,
+}
+
+impl Health {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Good => "healthy",
+            Self::Halved => "at half speed",
+            Self::Slow => "slow",
+            Self::Outcast => "unreachable or corrupt",
+            Self::Silent => "silent",
+        }
+    }
+}
+
+impl Entry {
+    pub fn is_loading(&self) -> bool {
+        self.standing.want == Want::Chunks
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.standing.chunk_count.is_some_and(|count| self.have.len() >= count.into())
+    }
+}
+
+impl Roster {
+    pub fn new(level: Level) -> Self {
+        Self {
+            level,
+            entries: BTreeMap::new(),
+            by_conn: BTreeMap::new(),
+            held: ChunkSet::default(),
+            lost: ChunkSet::default(),
+            ledger: Ledger::default(),
+            roll_call: RollCall::new(level),
+            herald: Herald::default(),
+            is_dirty: true,
+            must_recount: false,
+        }
+    }
+
+    /// Those who have not gone quiet.
+    pub fn present(&self) -> impl Iterator<Item = &Entry> + Clone {
+        self.entries.values().filter(|entry| entry.health != Health::Silent)
+    }
+
+    pub fn chunk_count(&self) -> Option<u32> {
+        self.entries.values().find_map(|entry| entry.standing.chunk_count)
+    }
+
+    pub fn is_deserted(&self) -> bool {
+        self.by_conn.is_empty()
+    }
+
+    /// Returns who has joined, if that is what the message was.
+    pub fn handle_message(&mut self, conn: ConnId, message: Message, lines: &mut Lines) -> Option<Addr> {
+        match message {
+            Message::Join { follower: addr, standing, have, permit, .. }
+                if !self.by_conn.contains_key(&conn) =>
+            {
+                let outcast_until = self.remove(addr, lines).and_then(|old| old.outcast_until);
+                self.ledger.adopt(addr, permit);
+                self.by_conn.insert(conn, addr);
+                let (standing, speed, health) = (*standing, Speed::default(), Health::Good);
+                let entry =
+                    Entry { addr, conn, closed_at: None, standing, have, speed, health, outcast_until };
+                self.entries.insert(addr, entry);
+                (self.is_dirty, self.must_recount) = (true, true);
+                return Some(addr);
+            }
+            Message::Report(report) => self.handle_report(conn, *report, lines),
+            Message::Present => self.roll_call.handle_answer(conn, true, lines),
+            _ => {}
+        }
+        None
+    }
+
+    pub fn handle_closed(&mut self, conn: ConnId, lines: &mut Lines) {
+        self.roll_call.handle_answer(conn, false, lines);
+        if let Some(entry) = self.by_conn.remove(&conn).and_then(|addr| self.entries.get_mut(&addr)) {
+            (entry.closed_at, entry.health, self.is_dirty) = (Some(lines.now), Health::Silent, true);
+        }
+    }
+
+    /// Judges everyone afresh, and writes off those long gone.
+    pub fn tick(&mut self, lines: &mut Lines) {
+        self.cast_out(lines.now);
+        let loaders = self.present().filter(|entry| entry.is_loading());
+        let fastest = loaders.map(|entry| entry.speed.bytes_per_second).max().unwrap_or(0).max(1) as f64;
+        let beat = BEAT.max(BEAT_PER_FOLLOWER * (self.entries.len() as u32).next_multiple_of(25));
+        let mut gone = Vec::new();
+        for entry in self.entries.values_mut() {
+            let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
+            let is_limited = entry.speed.is_limit && entry.is_loading();
+            // A verdict is easier to earn than to shed, so that it does not flap.
+            let share = entry.speed.bytes_per_second as f64 / fastest;
+            let is_under =
+                |limit, verdict| is_limited && share < limit + f64::from(entry.health == verdict) * 0.1;
+            let health = match () {
+                _ if late > SILENT || entry.closed_at.is_some() => Health::Silent,
+                _ if entry.outcast_until.is_some() => Health::Outcast,
+                _ if is_under(0.25, Health::Slow) => Health::Slow,
+                _ if is_under(0.68, Health::Halved) => Health::Halved,
+                _ => Health::Good,
+            };
+            if mem::replace(&mut entry.health, health) != health {
+                lines.note(Note::Judged { level: self.level, peer: entry.addr, verdict: health.name() });
+                self.is_dirty = true;
+            }
+            let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
+            lines.set_beat(entry.conn, if is_bystander { beat.max(ms(1000)) } else { beat });
+            gone.extend((late > WRITTEN_OFF).then_some(entry.addr));
+        }
+        for peer in gone {
+            lines.note(Note::Judged { level: self.level, peer, verdict: "written off" });
+            self.remove(peer, lines);
+        }
+    }
+
+    pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
+        let has_joined = |addr: &Addr| self.entries.get(addr).is_some_and(|entry| entry.closed_at.is_none());
+        let absent: Vec<_> = known.iter().copied().filter(|addr| !has_joined(addr)).collect();
+        self.roll_call.poll(&absent, lines);
+    }
+
+    /// Brings `held` up to date. Call it before granting anything.
+    pub fn recount(&mut self) {
+        if mem::take(&mut self.must_recount) {
+            self.lost.add_all(&mem::take(&mut self.held));
+            for entry in self.entries.values().filter(|entry| entry.outcast_until.is_none()) {
+                self.held.add_all(&entry.have);
+            }
+            self.lost.remove_all(&self.held);
+            self.lost.remove_all(&self.ledger.granted());
+            self.ledger.pool.remove_all(&self.held);
+        }
+    }
+
+    pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
+        let is_seeking =
+            |standing: &Standing| standing.want == Want::Manifest && standing.manifest_at.is_none();
+        let seekers: Vec<_> = self.present().filter(|e| is_seeking(&e.standing)).map(|e| e.addr).collect();
+        let able = self.present().filter(|entry| entry.health <= Health::Halved);
+        let holders: Vec<_> = able.filter_map(|entry| entry.standing.manifest_at).collect();
+        for (seeker, source) in self.herald.poll(&seekers, &holders, outside, lines.now) {
+            self.order(seeker, Order::ManifestFrom(source), lines);
+        }
+    }
+
+    pub fn order(&self, addr: Addr, order: Order, lines: &mut Lines) {
+        if let Some(entry) = self.entries.get(&addr) {
+            lines.send(entry.conn, Message::Order(order));
+        }
+    }
+
+    pub fn tell_all(&self, message: &Message, lines: &mut Lines) {
+        self.by_conn.keys().for_each(|&conn| lines.send(conn, message.clone()));
+    }
+
+    pub fn dismiss(&self, lines: &mut Lines) {
+        self.tell_all(&Message::Order(Order::Dismiss), lines);
+        lines.close_all(Role::Planner(self.level));
+    }
+
+    pub fn suspects(&self) -> impl Iterator<Item = (Addr, String)> {
+        let unwell = self.entries.values().filter(|entry| entry.health != Health::Good);
+        unwell.map(|entry| (entry.addr, entry.health.name().to_owned()))
+    }
+
+    fn handle_report(&mut self, conn: ConnId, report: Report, lines: &mut Lines) {
+        let Some(entry) = self.by_conn.get(&conn).and_then(|addr| self.entries.get_mut(addr)) else { return };
+        let was_complete = entry.is_complete();
+        entry.have.remove_all(&report.lost);
+        entry.have.add_all(&report.gained);
+        entry.speed = report.speed.unwrap_or(entry.speed);
+        self.must_recount |= !report.lost.is_empty();
+        self.is_dirty |=
+            report.standing.is_some() || !report.lost.is_empty() || was_complete != entry.is_complete();
+        if let Some(standing) = report.standing {
+            entry.standing = standing;
+        }
+        let chunks = self.ledger.update(entry.addr, &report.gained, &report.returned, report.ask);
+        if chunks > 0 {
+            lines.note(Note::Steal { level: self.level, victim: entry.addr, chunks });
+        }
+        if entry.outcast_until.is_none() {
+            self.held.add_all(&report.gained);
+            self.ledger.pool.remove_all(&report.gained);
+        } else {
+            self.lost.add_all(&report.gained.without(&self.held));
+        }
+        self.ledger.pool.remove_all(&report.returned.common(&self.held));
+    }
+
+    /// One accuser may be the faulty one itself, so it takes two, or all there are.
+    fn cast_out(&mut self, now: Time) {
+        let mut accusers = BTreeMap::<Addr, usize>::new();
+        let trusted = || self.present().filter(|entry| entry.is_loading() && entry.outcast_until.is_none());
+        for addr in trusted().flat_map(|entry| &entry.standing.accused) {
+            *accusers.entry(*addr).or_default() += 1;
+        }
+        let mut loaders = trusted().count();
+        for entry in self.entries.values_mut() {
+            let is_needed = loaders == 0 && entry.is_loading();
+            self.must_recount |= entry.outcast_until.take_if(|until| *until < now || is_needed).is_some();
+            let others = loaders.saturating_sub(entry.is_loading().into());
+            let is_accused =
+                accusers.get(&entry.addr).is_some_and(|&count| others > 0 && count >= others.min(2));
+            if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
+                (entry.outcast_until, self.must_recount, loaders) = (Some(now + OUTCAST), true, others);
+            }
+        }
+    }
+
+    fn remove(&mut self, addr: Addr, lines: &mut Lines) -> Option<Entry> {
+        let entry = self.entries.remove(&addr)?;
+        self.by_conn.remove(&entry.conn);
+        lines.close(entry.conn);
+        self.lost.add_all(&self.ledger.forget(addr));
+        (self.is_dirty, self.must_recount) = (true, true);
+        Some(entry)
+    }
+}

@@ -1,0 +1,168 @@
+//! Each connection is one conversation, named by its first message. State lasts as long as the
+//! connection, so a node that returns on an old address cannot be mistaken for its former self.
+
+use chainload_model::ChunkSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, Failure, Source, Want, lanes::Lane};
+
+/// Members follow a domain planner, and domain planners follow the fleet planner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Level {
+    Domain,
+    Fleet,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// "You will hear from me at least this often."
+    Beat {
+        every_ms: u16,
+    },
+
+    /// To a candidate for planner.
+    Knock,
+    /// From a planner, to one who has not joined.
+    Summon {
+        level: Level,
+        planner: Addr,
+    },
+    /// Answers either.
+    Present,
+
+    /// From a follower, with all that a new planner needs to know of it.
+    Join {
+        level: Level,
+        follower: Addr,
+        standing: Box<Standing>,
+        have: ChunkSet,
+        permit: ChunkSet,
+    },
+    Report(Box<Report>),
+    Order(Order),
+    /// Travels up to the fleet planner, and from there to everyone.
+    Fail(Failure),
+
+    /// From a domain planner, to the planner of a domain that feeds it.
+    WatchExits,
+    Exits(Vec<Exit>),
+
+    /// From downstream. Sent again, it changes the lane.
+    Subscribe {
+        lane: Lane,
+        have: ChunkSet,
+    },
+    /// From downstream: nobody below waits for these, so fetch others first.
+    Defer(ChunkSet),
+    /// From downstream: whether it is waiting for offers, or has enough to get on with.
+    Eager(bool),
+    /// From upstream. `pace` is how fast it has shown that it can receive, in bytes a second.
+    Offer {
+        chunks: ChunkSet,
+        pace: Option<u64>,
+    },
+}
+
+/// The slowly changing facts about a follower.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub want: Want,
+    /// When it began to load. `None` for one that only holds.
+    pub since: Option<u64>,
+    pub chunk_count: Option<u32>,
+    pub manifest_at: Option<Addr>,
+    /// Loading nodes, each of which can read storage.
+    pub loaders: u32,
+    /// Idle nodes, which can read storage for others.
+    pub lenders: Vec<Addr>,
+    /// Failed storage reads since the last good one.
+    pub storage_failures: u32,
+    /// Upstreams that stay unreachable or send garbage.
+    pub accused: Vec<Addr>,
+    /// It gets nothing from other domains.
+    pub cut_off: bool,
+}
+
+/// What has changed since a follower last spoke.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub standing: Option<Standing>,
+    pub speed: Option<Speed>,
+    pub gained: ChunkSet,
+    pub lost: ChunkSet,
+    /// Granted chunks that it will not read.
+    pub returned: ChunkSet,
+    /// It would like this many chunks to read from storage.
+    pub ask: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Speed {
+    pub bytes_per_second: u64,
+    /// Its own domain had more for it all along, so this is the best it can do.
+    pub is_limit: bool,
+}
+
+/// From a planner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    ManifestFrom(Source),
+    /// Read these from storage. Nobody else will.
+    Grant(ChunkSet),
+    /// Return up to this many granted chunks whose reads have not begun.
+    Revoke(u32),
+    /// Nobody wants this version any more.
+    Dismiss,
+
+    Plan(Plan),
+    /// Chunks of the member's lane that are in the domain already, and must not be imported.
+    Covered {
+        chunks: ChunkSet,
+        replace: bool,
+    },
+
+    Route(Route),
+    /// Report which of these the domain holds.
+    Census(ChunkSet),
+}
+
+/// A member's place in its domain.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub feeds: Vec<Feed>,
+    pub permit: Permit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Feed {
+    pub from: Addr,
+    pub lane: Lane,
+    pub in_domain: bool,
+    /// 0 for the chain itself. Higher ranks stand by, and are used only as far as lower ones fall short.
+    pub rank: u8,
+}
+
+/// A domain's place in the fleet. Domains go by their planners' addresses.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Route {
+    pub primaries: Vec<Addr>,
+    pub standbys: Vec<Addr>,
+    pub permit: Permit,
+}
+
+/// A share of the storage budget.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Permit {
+    /// Loading nodes that may read storage themselves.
+    pub heads: u32,
+    pub lenders: Vec<Addr>,
+    /// For each head and each lender.
+    pub bytes_per_second: Option<u64>,
+}
+
+/// Where another domain can fetch a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exit {
+    pub addr: Addr,
+    pub lane: Lane,
+}

@@ -1,0 +1,10 @@
+//! Conversations between nodes: what they say, the lines they say it on, and finding a planner.
+
+mod election;
+mod follower;
+mod lines;
+mod message;
+
+pub use follower::Follower;
+pub use lines::{ConnId, Lines, Role};
+pub use message::{Exit, Feed, Level, Message, Order, Permit, Plan, Report, Route, Speed, Standing};
