@@ -5,6 +5,7 @@ use std::{io, process::ExitCode};
 
 use chainload_client::{Error, RefusalKind};
 use chainload_model::BadReference;
+use chainload_store::StoreError;
 
 use crate::{commands::run::CannotStart, output};
 
@@ -32,6 +33,15 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
 fn code(error: &anyhow::Error) -> u8 {
     if let Some(CannotStart { source, .. }) = error.downcast_ref() {
         return if source.kind() == io::ErrorKind::NotFound { NO_SUCH_COMMAND } else { CANNOT_START };
+    }
+    if let Some(error) = error.downcast_ref() {
+        return match error {
+            StoreError::Invalid(_) => BAD_REQUEST,
+            StoreError::UnknownVersion(_) | StoreError::UnknownTag(_) => NO_SUCH_VERSION,
+            StoreError::Missing(_) | StoreError::Shrunk(_) | StoreError::Damaged { .. } => BAD_DATA,
+            StoreError::Denied { .. } => DENIED,
+            StoreError::Unavailable { .. } => FAILED,
+        };
     }
     if error.is::<BadReference>() {
         return BAD_REQUEST;

@@ -3,16 +3,29 @@
 mod evict;
 mod ls;
 mod pin;
+mod publish;
+mod resolve;
 pub mod run;
+mod tag;
+mod versions;
 
 use std::path::PathBuf;
 
 use chainload_client::{Client, DEFAULT_SOCKET};
+use chainload_store::{Store, StoreError};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Load a model, then run a command that reads it
     Run(run::Args),
+    /// Index a checkpoint where it lies in the store, and print its exact version
+    Publish(publish::Args),
+    /// List the versions published in a store
+    Versions(versions::Args),
+    /// Point a movable tag at a published version
+    Tag(tag::Args),
+    /// Print the exact version that a tag points to
+    Resolve(resolve::Args),
     /// List the versions that this node holds
     Ls(ls::Args),
     /// Keep a cached version in memory, even while nobody reads it
@@ -27,6 +40,10 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Run(args) => run::run(args),
+            Self::Publish(args) => publish::run(args),
+            Self::Versions(args) => versions::run(args),
+            Self::Tag(args) => tag::run(args),
+            Self::Resolve(args) => resolve::run(args),
             Self::Ls(args) => ls::run(args),
             Self::Pin(args) => pin::pin(args),
             Self::Unpin(args) => pin::unpin(args),
@@ -45,5 +62,19 @@ struct Socket {
 impl Socket {
     fn client(&self) -> Client {
         Client::new(&self.socket)
+    }
+}
+
+#[derive(clap::Args)]
+struct StoreLocation {
+    /// Shared storage: a directory, or an http, https, s3, gs or az URL
+    #[arg(long, env = "CHAINLOAD_STORE", hide_env_values = true)]
+    store: String,
+}
+
+impl StoreLocation {
+    fn with<T>(&self, work: impl AsyncFnOnce(Store) -> Result<T, StoreError>) -> anyhow::Result<T> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(runtime.block_on(work(Store::open(&self.store)?))?)
     }
 }

@@ -1,0 +1,43 @@
+use std::time::Instant;
+
+use chainload_model::Manifest;
+use chainload_store::DEFAULT_CHUNK_BYTES;
+
+use super::StoreLocation;
+use crate::{
+    output,
+    progress::Meter,
+    units::{parse_size, size},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The checkpoint's folder, or its one file, inside the store
+    path: String,
+    #[command(flatten)]
+    store: StoreLocation,
+    /// The model's name, such as meta/llama-3.1-8b
+    #[arg(long, env = "CHAINLOAD_NAME")]
+    name: String,
+    /// The unit that is checked and relayed; part of the version [default: 4MiB]
+    #[arg(long, env = "CHAINLOAD_CHUNK_SIZE", value_name = "SIZE", value_parser = parse_chunk_size)]
+    chunk_size: Option<u32>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (mut meter, started) = (Meter::new(&args.name), Instant::now());
+    let progress = |done, total| {
+        let rate = done as f64 / started.elapsed().as_secs_f64();
+        meter.show(done, total, &format!("hashing at {}/s", size(rate as u64)));
+    };
+    let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
+    let model =
+        args.store.with(async |store| store.publish(&args.path, &args.name, chunk_bytes, progress).await)?;
+    meter.finish("published");
+    Ok(output::line(model)?)
+}
+
+fn parse_chunk_size(text: &str) -> Result<u32, &'static str> {
+    let bytes = u32::try_from(parse_size(text)?).ok();
+    bytes.filter(|bytes| (1..=Manifest::MAX_CHUNK_BYTES).contains(bytes)).ok_or("a chunk is 1 byte to 256MiB")
+}

@@ -1,0 +1,38 @@
+use std::time::{Duration, SystemTime};
+
+use chainload_store::Version;
+use clap::builder::BoolishValueParser;
+
+use super::StoreLocation;
+use crate::{output, units::size};
+
+/// The last second of the year 9999, beyond which a date cannot be shown.
+const LATEST_UNIX_SECONDS: u64 = 253_402_300_799;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this model's versions
+    name: Option<String>,
+    #[command(flatten)]
+    store: StoreLocation,
+    /// Print JSON
+    #[arg(long, env = "CHAINLOAD_JSON", value_parser = BoolishValueParser::new())]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let versions = args.store.with(async |store| store.versions(args.name.as_deref()).await)?;
+    if args.json {
+        return Ok(output::json(&versions)?);
+    }
+    let header = "VERSION\tTAGS\tSIZE\tFILES\tPUBLISHED\tFOLDER";
+    Ok(output::line(output::table(header, versions.iter().map(row)))?)
+}
+
+fn row(Version { model, tags, record }: &Version) -> String {
+    let tags = if tags.is_empty() { "-".into() } else { tags.join(",") };
+    let since_epoch = Duration::from_secs(record.published_unix_seconds.min(LATEST_UNIX_SECONDS));
+    let published = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_epoch);
+    let folder = if record.folder.is_empty() { "." } else { &record.folder };
+    format!("{model}\t{tags}\t{}\t{}\t{published}\t{folder}", size(record.bytes), record.files)
+}
