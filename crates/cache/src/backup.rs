@@ -1,0 +1,162 @@
+//! The ways down: accelerator to RAM when its space is wanted, and memory to disk behind every load.
+//!
+//! Both copy first and leave the dropping to the ledger, so a crash part-way loses nothing. Nothing
+//! waits on the disk for long, and its errors end here: a bad disk costs the disk tier, never a load.
+
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicBool},
+    thread,
+};
+
+use chainload_model::Digest;
+
+use crate::{
+    Cache, Placement, Tier,
+    admission::POLL_INTERVAL,
+    layout::Shape,
+    ledger::{Claim, Entry, Ledger, Purpose, Version, held_by},
+    plan::Step,
+    replica::ReplicaId,
+    restore::Pace,
+};
+
+/// Whether a thread is writing a version to disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Backup {
+    Idle,
+    Running,
+    /// The disk was full or failing. The version's next load tries again.
+    GaveUp,
+}
+
+impl Cache {
+    /// Starts copying an accelerator replica to RAM, if the space there is free by now.
+    pub(crate) fn demote(&self, ledger: &mut Ledger, id: ReplicaId) {
+        let source = ledger.find(id).expect("planned under the same lock").1.replica.clone();
+        let layout = Shape::new(&source.manifest, ledger.tiers.granules).all_in(Tier::Ram);
+        if !layout.space.fits_in(ledger.free()) {
+            return;
+        }
+        // Tried once: if it fails, the replica is evicted like any other.
+        ledger.entry_mut(id).expect("just found").demoted_bytes = None;
+        let claim = ledger.reserve(&source.name, &source.manifest, layout).claim(Purpose::Demotion);
+        let cache = self.clone();
+        let work = move || {
+            let copied =
+                claim.0.create().and_then(|()| cache.restore(&claim, Pace::Urgent, &AtomicBool::new(false)));
+            let mut ledger = cache.ledger();
+            match copied {
+                Ok(_) => ledger.counters.demotions += 1,
+                Err(error) => tracing::warn!(model = source.name, %error, "cannot demote to RAM"),
+            }
+            drop(claim);
+            ledger.refresh();
+        };
+        if let Err(error) = thread::Builder::new().name("cache-demote".into()).spawn(work) {
+            tracing::warn!(%error, "cannot start a demotion");
+        }
+    }
+
+    /// Keeps the disk's copy of a version up with memory's, until that stops growing.
+    pub(crate) fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
+        let Some(version) = ledger.versions.get_mut(&digest) else { return };
+        let is_done = !is_behind(version) && !version.in_memory().any(Entry::is_loading);
+        if is_done || version.backup == Backup::Running || ledger.tiers.root(Tier::Disk).is_none() {
+            return;
+        }
+        let (cache, thread) = (self.clone(), thread::Builder::new().name("cache-backup".into()));
+        let work = move || {
+            let Err(error) = cache.write_behind(digest) else { return };
+            tracing::warn!(version = digest.short(), %error, "not kept on disk");
+            let mut ledger = cache.ledger();
+            ledger.counters.disk_errors += 1;
+            set_backup(&mut ledger, digest, Backup::GaveUp);
+        };
+        version.backup = if thread.spawn(work).is_ok() { Backup::Running } else { Backup::GaveUp };
+    }
+
+    /// Would evicting this memory replica now lose chunks that the disk is about to have?
+    pub(crate) fn is_on_its_way_to_disk(&self, ledger: &mut Ledger, id: ReplicaId) -> bool {
+        let in_memory = ledger.find(id).filter(|(_, entry)| !entry.replica.is_on_disk());
+        let Some((digest, backup)) = in_memory.map(|(version, _)| (version.model.digest, version.backup))
+        else {
+            return false;
+        };
+        if backup == Backup::Idle {
+            self.back_up(ledger, digest);
+        }
+        ledger.versions[&digest].backup == Backup::Running && is_behind(&ledger.versions[&digest])
+    }
+
+    fn write_behind(&self, digest: Digest) -> io::Result<()> {
+        let Some(claim) = self.reserve_disk(digest) else { return Ok(()) };
+        claim.0.create()?;
+        let mut synced = false;
+        loop {
+            let copied = self.restore(&claim, Pace::Background, &AtomicBool::new(false))?;
+            synced &= copied == 0;
+            let mut ledger = self.ledger();
+            let version = &ledger.versions[&digest];
+            if is_behind(version) || version.in_memory().any(Entry::is_loading) {
+                drop(ledger);
+                thread::sleep(2 * POLL_INTERVAL);
+            } else if synced {
+                drop(claim);
+                set_backup(&mut ledger, digest, Backup::Idle);
+                return Ok(());
+            } else {
+                drop(ledger);
+                claim.0.sync()?;
+                synced = true;
+            }
+        }
+    }
+
+    /// `None` if the version is gone, or the disk has no room that can be had.
+    fn reserve_disk(&self, digest: Digest) -> Option<Arc<Claim>> {
+        loop {
+            let mut ledger = self.ledger();
+            ledger.refresh();
+            let version = ledger.versions.get(&digest)?;
+            let (name, manifest) = (version.model.name.clone(), version.manifest.clone());
+            let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth()));
+            let shape = Shape::new(&manifest, ledger.tiers.granules);
+            // A version that is waiting for memory is about to be read from its disk replica.
+            let is_queued =
+                |id| ledger.find(id).is_some_and(|(version, _)| ledger.queue.wants(version.model.digest));
+            let plan = ledger.plan(true, false).among(|resident| !is_queued(resident.id));
+            let free = ledger.free();
+            match plan.admit(&shape, Placement::Only(Tier::Disk), partial) {
+                Step::Place(layout) if layout.space.fits_in(free) => {
+                    return Some(ledger.reserve(&name, &manifest, layout).claim(Purpose::Backup));
+                }
+                Step::Resume(id) if partial.is_some_and(|(_, growth)| growth.fits_in(free)) => {
+                    return Some(ledger.entry_mut(id)?.claim(Purpose::Backup));
+                }
+                Step::Place(_) | Step::Resume(_) => {}
+                Step::Evict(victims) => {
+                    for id in victims {
+                        ledger.counters.evictions += u64::from(ledger.evict(id));
+                    }
+                }
+                Step::Wait { .. } | Step::Demote(_) | Step::Preempt(_) => {
+                    set_backup(&mut ledger, digest, Backup::GaveUp);
+                    return None;
+                }
+            }
+            drop(ledger);
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+}
+
+fn is_behind(version: &Version) -> bool {
+    !held_by(version.in_memory()).is_subset(&held_by(version.on_disk().into_iter()))
+}
+
+fn set_backup(ledger: &mut Ledger, digest: Digest, backup: Backup) {
+    if let Some(version) = ledger.versions.get_mut(&digest) {
+        version.backup = backup;
+    }
+}

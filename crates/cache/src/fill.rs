@@ -1,0 +1,120 @@
+//! A load's hold on a reserved version, from admission until its reader has the lease.
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use chainload_model::{ChunkId, ChunkSet, Manifest};
+use tokio::sync::watch;
+
+use crate::{Cache, Slot, SlotError, Tier, ledger::Claim, replica::Replica, restore::Pace};
+
+/// Fills of one version share one reservation and one set of chunks. It cannot be evicted while any of
+/// them, or any of their slots, lives. After that, an unfinished one keeps its chunks and gives back the rest.
+pub struct Fill {
+    cache: Cache,
+    claim: Arc<Claim>,
+    preempted: Option<watch::Receiver<()>>,
+}
+
+/// A whole, verified version in memory. Keep the [`Fill`] until the reader has its lease.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sealed {
+    /// Exactly the version's files, read-only.
+    pub dir: PathBuf,
+    /// To lease: open this, take a shared `flock`, and check that it still has a link. If it has none,
+    /// the agent restarted and evicted the version in between, and the reader must ask again.
+    pub lease: PathBuf,
+}
+
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Fill {
+    pub(crate) fn new(cache: Cache, claim: Arc<Claim>, preempted: Option<watch::Receiver<()>>) -> Self {
+        Self { cache, claim, preempted }
+    }
+
+    pub(crate) fn replica(&self) -> &Arc<Replica> {
+        &self.claim.0
+    }
+
+    pub fn manifest(&self) -> &Arc<Manifest> {
+        &self.replica().manifest
+    }
+
+    pub fn tiers(&self) -> Vec<Tier> {
+        self.replica().layout.tiers().collect()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.replica().is_complete()
+    }
+
+    pub fn missing(&self) -> ChunkSet {
+        ChunkSet::all(self.manifest().chunk_count()).without(&self.replica().chunks.lock().held)
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.replica().chunks.lock().bytes.0.iter().sum()
+    }
+
+    /// # Panics
+    /// If the version has no such chunk.
+    pub fn slot(&self, id: ChunkId) -> Result<Slot, SlotError> {
+        Slot::open(&self.claim, id)
+    }
+
+    /// Copies in every missing chunk that the node has in another tier or another version, and returns
+    /// the bytes copied. Drop the future to stop.
+    pub async fn restore(&self) -> io::Result<u64> {
+        if self.is_complete() || self.cache.ledger().entries().count() == 1 {
+            return Ok(0);
+        }
+        let cancel = CancelOnDrop(Arc::default());
+        let (cache, claim, cancelled) = (self.cache.clone(), self.claim.clone(), cancel.0.clone());
+        let copied =
+            tokio::task::spawn_blocking(move || cache.restore(&claim, Pace::Urgent, &cancelled)).await??;
+        self.cache.ledger().counters.restored_bytes += copied;
+        Ok(copied)
+    }
+
+    /// Ends when a reader needs this prefetch's space: drop the fill, and ask to be admitted again.
+    /// Never ends for a reader's fill.
+    pub async fn preempted(&self) {
+        match self.preempted.clone() {
+            Some(mut preempted) => drop(preempted.changed().await),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Readies a complete version for its readers. One on disk is synced instead, and gives `None`.
+    pub async fn seal(&self) -> io::Result<Option<Sealed>> {
+        if !self.is_complete() {
+            return Err(io::Error::other(format!("{} chunks are missing", self.missing().len())));
+        }
+        let replica = self.replica().clone();
+        let Some(lease) = replica.leases().map(|leases| leases.file()) else {
+            return tokio::task::spawn_blocking(move || replica.sync()).await?.map(|()| None);
+        };
+        replica.seal()?;
+        // Drops the replica that this one was promoted from.
+        self.cache.ledger().refresh();
+        Ok(Some(Sealed { dir: replica.model_dir(), lease }))
+    }
+
+    /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.
+    pub fn tie_to_process(&self, pid: u32) -> io::Result<()> {
+        self.replica().leases().map_or(Ok(()), |leases| leases.tie_to_process(pid))
+    }
+}
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}

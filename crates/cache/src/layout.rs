@@ -1,0 +1,120 @@
+//! Which tier each file of a version goes to, and all that it will occupy there. No I/O.
+
+use std::cmp::Reverse;
+
+use chainload_model::Manifest;
+
+use crate::{
+    Placement,
+    Tier::{self, Accel, Disk, Ram},
+    record,
+    tier::Space,
+};
+
+/// On disk a version is one file, in which each of its files starts at a multiple of this.
+pub(crate) const DISK_ALIGN_BYTES: u64 = 4096;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Layout {
+    /// The tier with the bookkeeping and the model's directory, which links to files in the other one.
+    pub home: Tier,
+    pub files: Vec<Tier>,
+    /// An upper bound on what the version occupies once it is all there.
+    pub space: Space,
+}
+
+/// A version's sizes, rounded as each tier rounds them.
+pub(crate) struct Shape<'a> {
+    manifest: &'a Manifest,
+    granules: Space,
+    bookkeeping: Space,
+    whole: Space,
+}
+
+impl<'a> Shape<'a> {
+    pub fn new(manifest: &'a Manifest, granules: Space) -> Self {
+        let mut shape = Self { manifest, granules, bookkeeping: Space::default(), whole: Space::default() };
+        let chunks = u64::from(manifest.chunk_count());
+        for tier in Tier::ALL {
+            let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);
+            // A disk also spends blocks on the folder, and on the list of the data file's extents.
+            let file_system = if tier == Disk { round(1) + round(16 * chunks + 1) } else { 0 };
+            shape.bookkeeping[tier] = round(record::most_bytes(manifest, tier)) + round(chunks) + file_system;
+            let files: u64 = (0..manifest.files().len()).map(|file| shape.size(file, tier)).sum();
+            shape.whole[tier] = shape.bookkeeping[tier] + files;
+        }
+        shape
+    }
+
+    /// What it takes to hold all of the version in one tier.
+    pub fn whole(&self, tier: Tier) -> Space {
+        Space::only(tier, self.whole[tier])
+    }
+
+    pub fn all_in(&self, tier: Tier) -> Layout {
+        Layout { home: tier, files: vec![tier; self.manifest.files().len()], space: self.whole(tier) }
+    }
+
+    pub fn layout(&self, home: Tier, files: Vec<Tier>) -> Layout {
+        let mut space = Space::only(home, self.bookkeeping[home]);
+        for (file, &tier) in files.iter().enumerate() {
+            space[tier] += self.size(file, tier);
+            if tier != home {
+                // A long symbolic link takes a page.
+                space[home] += self.granules[home];
+            }
+        }
+        Layout { home, files, space }
+    }
+
+    pub fn place(&self, placement: Placement, room: Space) -> Option<Layout> {
+        let all_in = |tier| self.whole(tier).fits_in(room).then(|| self.all_in(tier));
+        match placement {
+            Placement::Only(tier) => all_in(tier),
+            Placement::Memory => all_in(Accel).or_else(|| self.spread(room)).or_else(|| all_in(Ram)),
+        }
+    }
+
+    /// Largest files first, into the accelerator while they fit. The exact answer is a subset sum;
+    /// trying again with RAM first catches most of what that misses.
+    fn spread(&self, room: Space) -> Option<Layout> {
+        let count = self.manifest.files().len();
+        if room[Accel].saturating_add(room[Ram]) < self.manifest.total_bytes() {
+            return None;
+        }
+        let mut largest_first: Vec<usize> = (0..count).collect();
+        largest_first.sort_by_key(|&file| Reverse(self.manifest.files()[file].size));
+        let links = count as u64 * self.granules[Ram];
+        let ram_room = room[Ram].saturating_sub(self.bookkeeping[Ram] + links);
+        [(Accel, room[Accel], Ram), (Ram, ram_room, Accel)].into_iter().find_map(
+            |(first, mut left, second)| {
+                let mut files = vec![second; count];
+                for &file in &largest_first {
+                    match self.size(file, first) {
+                        0 => files[file] = Ram,
+                        size if size <= left => (files[file], left) = (first, left - size),
+                        _ => {}
+                    }
+                }
+                Some(self.layout(Ram, files)).filter(|layout| layout.space.fits_in(room))
+            },
+        )
+    }
+
+    fn size(&self, file: usize, tier: Tier) -> u64 {
+        self.manifest.files()[file].size.next_multiple_of(self.granules[tier].max(DISK_ALIGN_BYTES))
+    }
+}
+
+impl Layout {
+    pub fn satisfies(&self, placement: Placement) -> bool {
+        match placement {
+            Placement::Memory | Placement::Only(Ram) => self.home != Disk,
+            Placement::Only(tier) => self.home == tier,
+        }
+    }
+
+    pub fn tiers(&self) -> impl Iterator<Item = Tier> {
+        Tier::ALL.into_iter().filter(|&tier| self.space[tier] > 0)
+    }
+}

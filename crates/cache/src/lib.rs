@@ -1,0 +1,34 @@
+//! A node's tiers, leases, admission and eviction.
+//!
+//! A load is [`Cache::admit`], which reserves the whole version; [`Fill::restore`], which copies what
+//! the node already has; a [`Slot`] for each chunk still missing; and [`Fill::seal`], which gives the
+//! directory and the lease file. `docs/tiers.md` has the rules, and what a crash does at each step.
+
+mod admission;
+mod backup;
+mod cache;
+mod crash;
+mod device;
+mod fill;
+mod layout;
+mod lease;
+mod ledger;
+mod plan;
+pub mod policy;
+mod record;
+mod recovery;
+mod removal;
+mod replica;
+mod request;
+mod restore;
+mod slot;
+mod status;
+mod tier;
+
+pub use cache::{Cache, Extent, Parts};
+pub use device::{Device, Region, SharedMemory, Window};
+pub use fill::{Fill, Sealed};
+pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
+pub use slot::{CommitError, Slot, SlotError};
+pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};
+pub use tier::{Config, OpenError, Tier, TierConfig};

@@ -1,0 +1,146 @@
+//! Decides the next step towards room for a load. No I/O, no clock.
+//!
+//! Promise 3 is kept here, beneath every policy: a policy only orders the residents, and nothing but a
+//! [`Hold::Free`] one is ever evicted or demoted. Nothing is evicted unless that makes the load fit.
+
+use crate::{
+    Obstacle, Placement,
+    Tier::{Accel, Ram},
+    layout::{Layout, Shape},
+    replica::ReplicaId,
+    tier::Space,
+};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub caps: Space,
+    /// Without what is about to be freed anyway. Above the caps only if they were lowered.
+    pub used: Space,
+    /// The first is the best one to lose.
+    pub residents: Vec<Resident>,
+    pub may_preempt: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Resident {
+    pub id: ReplicaId,
+    pub space: Space,
+    pub hold: Hold,
+    /// What a copy of it in RAM would take, if it can be demoted.
+    pub demoted_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Hold {
+    Free,
+    Prefetch,
+    Kept(Obstacle),
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Step {
+    Place(Layout),
+    /// Grow the partial replica back to its whole reservation.
+    Resume(ReplicaId),
+    Demote(ReplicaId),
+    Evict(Vec<ReplicaId>),
+    Preempt(Vec<ReplicaId>),
+    /// With `on_pins`, no end of a lease or a load would help.
+    Wait {
+        on_pins: bool,
+    },
+}
+
+impl Plan {
+    /// `partial` is an unfinished replica of the same version, with the space it still lacks.
+    pub fn admit(&self, shape: &Shape, placement: Placement, partial: Option<(ReplicaId, Space)>) -> Step {
+        if let Some((id, growth)) = partial {
+            let others = self.among(|resident| resident.id != id);
+            match others.make_room(|room| growth.fits_in(room)) {
+                None => return Step::Resume(id),
+                Some(Step::Wait { .. }) => {}
+                Some(step) => return step,
+            }
+        }
+        if matches!(placement, Placement::Memory | Placement::Only(Accel))
+            && let Some(step) = self.promote(shape)
+        {
+            return step;
+        }
+        match self.make_room(|room| shape.place(placement, room).is_some()) {
+            None => Step::Place(shape.place(placement, self.caps - self.used).expect("it fits")),
+            Some(Step::Evict(victims)) if placement == Placement::Only(Accel) => {
+                self.save(victims[0]).unwrap_or(Step::Evict(victims))
+            }
+            Some(step) => step,
+        }
+    }
+
+    /// The way to put a whole version in the accelerator while nothing leaves memory, if there is one.
+    pub fn promote(&self, shape: &Shape) -> Option<Step> {
+        let fits = |freed: Space| shape.whole(Accel).fits_in(self.caps - (self.used - freed));
+        if fits(Space::default()) {
+            return Some(Step::Place(shape.all_in(Accel)));
+        }
+        let (mut ram_left, mut demoted) = ((self.caps - self.used)[Ram], Vec::new());
+        for resident in self.residents.iter().filter(|resident| resident.hold == Hold::Free) {
+            if let Some(left) = resident.demoted_bytes.and_then(|bytes| ram_left.checked_sub(bytes)) {
+                ram_left = left;
+                demoted.push(*resident);
+            }
+        }
+        fewest(&demoted, fits).map(|ids| Step::Demote(ids[0]))
+    }
+
+    /// `None` if it fits as things are.
+    pub fn make_room(&self, fits: impl Fn(Space) -> bool) -> Option<Step> {
+        let fits = |freed: Space| fits(self.caps - (self.used - freed));
+        if fits(Space::default()) {
+            return None;
+        }
+        let held = |hold| self.residents.iter().copied().filter(move |resident| resident.hold == hold);
+        let free: Vec<_> = held(Hold::Free).collect();
+        if let Some(victims) = fewest(&free, fits) {
+            return Some(Step::Evict(victims));
+        }
+        let freed: Space = free.iter().map(|resident| resident.space).sum();
+        let prefetches: Vec<_> = held(Hold::Prefetch).filter(|_| self.may_preempt).collect();
+        if let Some(victims) = fewest(&prefetches, |more| fits(freed + more)) {
+            return Some(Step::Preempt(victims));
+        }
+        let pinned: Space = held(Hold::Kept(Obstacle::Pinned)).map(|resident| resident.space).sum();
+        Some(Step::Wait { on_pins: !fits(self.used - pinned) })
+    }
+
+    pub fn among(&self, keep: impl FnMut(&Resident) -> bool) -> Self {
+        Self { residents: self.residents.iter().copied().filter(keep).collect(), ..*self }
+    }
+
+    /// Moves a victim down to RAM instead, at the cost of residents there that are worth less.
+    fn save(&self, victim: ReplicaId) -> Option<Step> {
+        let at = self.residents.iter().position(|resident| resident.id == victim)?;
+        let bytes = self.residents[at].demoted_bytes?;
+        let worth_less = Self { residents: self.residents[..at].to_vec(), may_preempt: false, ..*self };
+        match worth_less.make_room(|room| bytes <= room[Ram]) {
+            None => Some(Step::Demote(victim)),
+            Some(Step::Wait { .. }) => None,
+            step => step,
+        }
+    }
+}
+
+/// The shortest run of candidates that frees enough, less any that turn out not to be needed.
+fn fewest(candidates: &[Resident], enough: impl Fn(Space) -> bool) -> Option<Vec<ReplicaId>> {
+    let mut freed = Space::default();
+    let last = candidates.iter().position(|candidate| {
+        freed = freed + candidate.space;
+        enough(freed)
+    })?;
+    let mut chosen = candidates[..=last].to_vec();
+    for at in (0..last).rev() {
+        if enough(freed - chosen[at].space) {
+            freed = freed - chosen.remove(at).space;
+        }
+    }
+    Some(chosen.iter().map(|resident| resident.id).collect())
+}

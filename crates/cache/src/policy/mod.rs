@@ -1,0 +1,16 @@
+//! Which version to lose first. A policy only gives an order; leases, pins and caps are kept beneath it.
+
+mod lru;
+mod reuse_gap;
+
+use chainload_model::{Digest, ModelRef};
+pub use lru::Lru;
+pub use reuse_gap::ReuseGap;
+
+pub trait Policy: Send {
+    /// Called for each admitted load, whether or not the version was cached.
+    fn handle_use(&mut self, model: &ModelRef);
+
+    /// The version with the least worth goes first.
+    fn worth(&self, version: Digest) -> i64;
+}

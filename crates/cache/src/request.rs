@@ -1,0 +1,115 @@
+//! What a load asks of the cache, and the reasons it may have to wait or be refused.
+
+use std::{fmt, io, sync::Arc};
+
+use chainload_model::{Manifest, ModelRef};
+use serde::{Deserialize, Serialize};
+
+use crate::Tier;
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// For listings, and to tell that one version replaces another.
+    pub name: String,
+    pub manifest: Arc<Manifest>,
+    pub placement: Placement,
+    pub priority: Priority,
+    /// Refuse rather than wait for other loads and leases. Eviction and demotion are still waited for.
+    pub no_wait: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// The best memory tier with room, or both.
+    Memory,
+    /// `Only(Ram)` is content with a version that is already in the accelerator.
+    Only(Tier),
+}
+
+/// Readers go ahead of prefetches, and take their space if they need it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Reader,
+    Prefetch,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WaitingFor {
+    /// This many loads came first and also need space.
+    Turn { ahead: usize },
+    /// These versions occupy the space and cannot be evicted.
+    Space { needed_bytes: u64, held_by: Vec<(ModelRef, Obstacle)> },
+    /// The same version is being loaded into another tier.
+    OtherLoad,
+    /// Space is being made: versions are moving down a tier, or being unlinked.
+    Eviction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    Leased,
+    Loading,
+    Pinned,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdmitError {
+    #[error(
+        "it can never fit: it needs {} (its largest file is {}), and the caps are {}; raise {}",
+        size(*.needed_bytes), size(*.largest_file_bytes),
+        join(.caps, " and ", |(tier, cap)| format!("{} of {tier}", size(*cap))),
+        join(.caps, " or ", |(tier, _)| format!("--{tier}-size")),
+    )]
+    NeverFits { needed_bytes: u64, largest_file_bytes: u64, caps: Vec<(Tier, u64)> },
+    #[error("it would have to wait for {0}")]
+    WouldWait(WaitingFor),
+    #[error("cannot write to its tier: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl Placement {
+    pub(crate) fn tiers(self) -> Vec<Tier> {
+        match self {
+            Self::Memory => vec![Tier::Accel, Tier::Ram],
+            Self::Only(tier) => vec![tier],
+        }
+    }
+
+    pub(crate) fn is_disk(self) -> bool {
+        self == Self::Only(Tier::Disk)
+    }
+}
+
+/// Completes "waiting for ...".
+impl fmt::Display for WaitingFor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Turn { ahead: 1 } => write!(f, "space, behind 1 earlier load"),
+            Self::Turn { ahead } => write!(f, "space, behind {ahead} earlier loads"),
+            Self::Space { needed_bytes, held_by } if held_by.is_empty() => {
+                write!(f, "{} of space, held by evicted files that are still open", size(*needed_bytes))
+            }
+            Self::Space { needed_bytes, held_by } => {
+                let describe = |(model, obstacle): &(ModelRef, Obstacle)| {
+                    let why = ["leased", "loading", "pinned"][*obstacle as usize];
+                    format!("{}@{} ({why})", model.name, model.digest.short())
+                };
+                write!(f, "{} of space, held by {}", size(*needed_bytes), join(held_by, ", ", describe))
+            }
+            Self::OtherLoad => write!(f, "a load of the same version into another tier"),
+            Self::Eviction => write!(f, "unleased versions to be demoted or evicted"),
+        }
+    }
+}
+
+pub(crate) fn join<T>(items: &[T], between: &str, describe: impl Fn(&T) -> String) -> String {
+    items.iter().map(describe).collect::<Vec<_>>().join(between)
+}
+
+fn size(bytes: u64) -> String {
+    let units = [(1e12, "TB"), (1e9, "GB"), (1e6, "MB"), (1e3, "kB")];
+    match units.into_iter().find(|(unit, _)| bytes as f64 >= *unit) {
+        Some((unit, name)) => format!("{:.1} {name}", bytes as f64 / unit),
+        None => format!("{bytes} B"),
+    }
+}

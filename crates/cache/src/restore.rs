@@ -1,0 +1,153 @@
+//! Fills a replica from what the node already has: the same version in another tier, and any other
+//! version's chunks with the same hash. Everything passes through a slot, so everything is verified.
+
+use std::{
+    collections::HashMap,
+    io,
+    os::unix::fs::FileExt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use chainload_model::{ChunkId, ChunkSet};
+
+use crate::{
+    Cache, CommitError, Slot, SlotError,
+    ledger::Claim,
+    replica::{RECORD, Replica},
+};
+
+/// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.
+const COPY_THREADS: usize = 8;
+/// Less than this is not worth another thread.
+const BYTES_PER_THREAD: u64 = 32 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pace {
+    /// Someone is waiting: many threads, and every source.
+    Urgent,
+    /// One thread, from the same version in memory.
+    Background,
+}
+
+/// A chunk of the source, and the chunk of the target that has the same hash.
+struct Pair {
+    from: ChunkId,
+    to: ChunkId,
+}
+
+impl Cache {
+    /// Blocks. Returns the bytes copied. Only the target's errors are errors; a bad source is skipped.
+    pub(crate) fn restore(&self, claim: &Arc<Claim>, pace: Pace, cancelled: &AtomicBool) -> io::Result<u64> {
+        let target = &claim.0;
+        let _copying = target.copying.lock();
+        let is_other_version = |source: &Replica| source.manifest.digest() != target.manifest.digest();
+        let mut sources: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
+        sources.retain(|source| {
+            source.id != target.id
+                && (pace == Pace::Urgent || !(source.is_on_disk() || is_other_version(source)))
+        });
+        sources.sort_by_key(|source| (source.is_on_disk(), is_other_version(source)));
+        let mut copied = 0;
+        for source in sources {
+            let missing = ChunkSet::all(target.manifest.chunk_count()).without(&target.held());
+            if missing.is_empty() {
+                break;
+            }
+            let pairs = if is_other_version(&source) {
+                shared_chunks(&source, target, &missing)
+            } else {
+                source.held().common(&missing).iter().map(|id| Pair { from: id, to: id }).collect()
+            };
+            let most_bytes = pairs.len() as u64 * u64::from(target.manifest.chunk_bytes());
+            let threads = if pace == Pace::Urgent { (most_bytes / BYTES_PER_THREAD) as usize } else { 1 };
+            copied += self.copy_all(&source, claim, &pairs, threads.min(COPY_THREADS), cancelled)?;
+        }
+        Ok(copied)
+    }
+
+    /// A chunk of `source` could not be read, or failed its checksum.
+    pub(crate) fn report_rot(&self, source: &Replica, id: ChunkId) {
+        // Unless it was only evicted under our feet.
+        if self.ledger().find(source.id).is_none() || source.is_on_disk() && !source.forget(id) {
+            return;
+        }
+        tracing::warn!(model = source.name, tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
+        let mut ledger = self.ledger();
+        ledger.counters.rotten_chunks += 1;
+        if source.is_on_disk() {
+            let _ = ledger.losses.send(source.manifest.digest());
+        } else if ledger.find(source.id).is_some_and(|(_, entry)| !entry.is_claimed()) {
+            // Files in memory are never rewritten, so the whole replica goes, and must not be recovered.
+            let _ = std::fs::remove_file(source.home().join(RECORD));
+            ledger.withdraw(source.id);
+        }
+    }
+
+    fn copy_all(
+        &self,
+        source: &Replica,
+        claim: &Arc<Claim>,
+        pairs: &[Pair],
+        threads: usize,
+        cancelled: &AtomicBool,
+    ) -> io::Result<u64> {
+        let (next, copied) = (AtomicUsize::new(0), AtomicU64::new(0));
+        let work = || -> io::Result<()> {
+            while let Some(pair) = pairs.get(next.fetch_add(1, Relaxed)).filter(|_| !cancelled.load(Relaxed))
+            {
+                let bytes =
+                    self.copy(source, claim, pair).inspect_err(|_| next.store(pairs.len(), Relaxed))?;
+                copied.fetch_add(bytes, Relaxed);
+            }
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let spawn = |_| thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, work).ok();
+            let others: Vec<_> = (1..threads).filter_map(spawn).collect();
+            others
+                .into_iter()
+                .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
+        })?;
+        Ok(copied.into_inner())
+    }
+
+    fn copy(&self, source: &Replica, claim: &Arc<Claim>, pair: &Pair) -> io::Result<u64> {
+        let extent = match source.extent(pair.from) {
+            Ok(extent) => extent,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.report_rot(source, pair.from);
+                return Ok(0);
+            }
+            Err(_) => return Ok(0),
+        };
+        let mut slot = match Slot::open(claim, pair.to) {
+            Ok(slot) => slot,
+            Err(SlotError::Present | SlotError::Busy) => return Ok(0),
+            Err(SlotError::Io(error)) => return Err(error),
+        };
+        if extent.file.read_exact_at(slot.spare(), extent.offset).is_ok() {
+            slot.advance(extent.len as usize)?;
+        }
+        match slot.commit() {
+            Ok(()) => Ok(extent.len.into()),
+            Err(CommitError::Io(error)) => Err(error),
+            Err(CommitError::Mismatch) => {
+                self.report_rot(source, pair.from);
+                Ok(0)
+            }
+        }
+    }
+}
+
+fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {
+    let key = |replica: &Replica, id| {
+        let chunk = replica.manifest.chunk(id);
+        (chunk.hash, chunk.len)
+    };
+    let by_hash: HashMap<_, _> = source.held().iter().map(|id| (key(source, id), id)).collect();
+    missing.iter().filter_map(|to| Some(Pair { from: *by_hash.get(&key(target, to))?, to })).collect()
+}

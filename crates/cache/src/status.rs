@@ -1,0 +1,76 @@
+//! What the cache tells an operator.
+
+use std::{fmt, io};
+
+use chainload_model::ModelRef;
+use serde::{Deserialize, Serialize};
+
+use crate::{Tier, request::join};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionStatus {
+    pub model: ModelRef,
+    pub total_bytes: u64,
+    /// Verified bytes in each tier that has a place for this version, best first.
+    pub tiers: Vec<(Tier, u64)>,
+    /// All of it is in memory, so a reader would start at once.
+    pub ready: bool,
+    pub loading: bool,
+    pub pinned: bool,
+    /// Can be true with no `holders`: one in another pid namespace cannot be named.
+    pub leased: bool,
+    pub holders: Vec<Holder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub pid: u32,
+    pub command: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierUsage {
+    pub tier: Tier,
+    pub cap_bytes: u64,
+    /// With reservations, rounding, bookkeeping, and evicted files that are not yet freed.
+    pub used_bytes: u64,
+}
+
+/// Totals since the agent started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub evictions: u64,
+    pub demotions: u64,
+    /// Copied into memory from another tier or another version, instead of being fetched.
+    pub restored_bytes: u64,
+    pub rotten_chunks: u64,
+    pub disk_errors: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ManageError {
+    #[error("it is not cached on this node")]
+    NotCached,
+    #[error("it is leased by {}; stop the reader first", holders(.0))]
+    Leased(Vec<Holder>),
+    #[error("it is being loaded; wait for the load, or cancel it")]
+    Loading,
+    #[error("it is pinned; unpin it first")]
+    Pinned,
+    #[error("cannot record that in its tier: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "pid {} ({})", self.pid, self.command)
+    }
+}
+
+fn holders(holders: &[Holder]) -> String {
+    if holders.is_empty() {
+        "a process that the agent cannot see".into()
+    } else {
+        join(holders, ", ", Holder::to_string)
+    }
+}
