@@ -5,13 +5,14 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::Path,
     process::Command,
+    str::FromStr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rustix::{
     process::{Pid, Signal},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
@@ -26,7 +27,6 @@ use crate::{
 /// Busy loops that share the one processor left to starved agents.
 const CPU_HOGS: usize = 8;
 
-/// The faults from `StorageDown` on strike the whole cluster, and ignore the nodes named.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
@@ -71,6 +71,57 @@ pub enum Fault {
 #[must_use = "dropping it heals the fault"]
 pub struct Strike<'c> {
     cures: Vec<Box<dyn FnOnce() -> anyhow::Result<()> + Send + 'c>>,
+}
+
+impl Fault {
+    /// Every kind, by the name that `bench --fault` takes. Links are slowed to 5% unless told otherwise.
+    pub const KINDS: [(&str, Self); 18] = [
+        ("slow", Self::Slow(0.05)),
+        ("slow-uplink", Self::SlowUplink(0.05)),
+        ("slow-storage", Self::SlowStorage(0.05)),
+        ("freeze", Self::Freeze),
+        ("starve", Self::Starve),
+        ("crash", Self::Crash),
+        ("reboot", Self::Reboot),
+        ("wipe", Self::Wipe),
+        ("cut", Self::Cut),
+        ("mute", Self::Mute),
+        ("deaf", Self::Deaf),
+        ("unplug", Self::Unplug),
+        ("corrupt", Self::Corrupt),
+        ("storage-down", Self::StorageDown),
+        ("storage-errors", Self::StorageErrors),
+        ("storage-rot", Self::StorageRot),
+        ("etcd-down", Self::EtcdDown),
+        ("etcd-emptied", Self::EtcdEmptied),
+    ];
+
+    /// Whether it strikes what all nodes share, and so ignores the nodes named.
+    pub fn is_shared(self) -> bool {
+        use Fault::*;
+        matches!(self, StorageDown | StorageErrors | StorageRot | EtcdDown | EtcdEmptied)
+    }
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (name, share) = text.split_once('=').map_or((text, None), |(name, share)| (name, Some(share)));
+        let Some(&(_, mut fault)) = Self::KINDS.iter().find(|(known, _)| *known == name) else {
+            bail!("a fault is one of {}", Self::KINDS.map(|(name, _)| name).join(", "));
+        };
+        match (&mut fault, share.map(str::parse)) {
+            (_, None) => {}
+            (Self::Slow(to) | Self::SlowUplink(to) | Self::SlowStorage(to), Some(Ok(share)))
+                if (0.001..=1.0).contains(&share) =>
+            {
+                *to = share;
+            }
+            _ => bail!("only the slow faults take a share, which is between 0.001 and 1"),
+        }
+        Ok(fault)
+    }
 }
 
 impl Cluster {

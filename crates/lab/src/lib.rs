@@ -14,6 +14,8 @@
 //! ```
 
 mod address;
+pub mod bench;
+pub mod chaos;
 mod cluster;
 mod etcd;
 mod fault;
@@ -22,6 +24,7 @@ mod load;
 mod model;
 mod network;
 mod node;
+mod schedule;
 mod spec;
 mod storage;
 
@@ -32,6 +35,7 @@ pub use fault::{Fault, Strike};
 pub use load::{Load, Outcome};
 pub use model::{Model, Shape};
 pub use node::Node;
+pub use schedule::{Blow, Planned, Victims};
 pub use spec::{Rates, Registry, Spec, Tiers};
 pub use storage::{Read, Reads};
 

@@ -86,6 +86,14 @@ impl Node {
         self.agent.lock().as_mut()?.0.try_wait().ok()?
     }
 
+    /// The processor time that its present agent has used.
+    pub fn cpu_seconds(&self) -> Option<f64> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid()?.as_raw_nonzero())).ok()?;
+        let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: f64 = user_and_system.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
+        Some(ticks / rustix::param::clock_ticks_per_second() as f64)
+    }
+
     pub fn kill_agent(&self) {
         self.agent.lock().take();
     }

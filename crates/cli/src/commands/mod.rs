@@ -1,6 +1,11 @@
 //! One file for each subcommand.
 
+mod bench;
+mod chaos;
+mod cluster;
+mod demo;
 mod evict;
+mod lab_flags;
 mod ls;
 mod pin;
 mod publish;
@@ -34,6 +39,14 @@ pub enum Command {
     Unpin(pin::Args),
     /// Drop a version from every tier of this node
     Evict(evict::Args),
+    /// Watch a few racks of agents load a model on this machine
+    Demo(demo::Args),
+    /// Start a cluster on this machine, and leave it running to try commands on
+    Cluster(cluster::Args),
+    /// Time a mass restart on a cluster on this machine
+    Bench(bench::Args),
+    /// Strike a loaded cluster on this machine at random, and check every promise
+    Chaos(chaos::Args),
 }
 
 impl Command {
@@ -48,6 +61,10 @@ impl Command {
             Self::Pin(args) => pin::pin(args),
             Self::Unpin(args) => pin::unpin(args),
             Self::Evict(args) => evict::run(args),
+            Self::Demo(args) => demo::run(args),
+            Self::Cluster(args) => cluster::run(args),
+            Self::Bench(args) => bench::run(args),
+            Self::Chaos(args) => chaos::run(args),
         }
     }
 }

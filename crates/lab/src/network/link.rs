@@ -37,7 +37,6 @@ impl Link {
     pub fn slow_to(&self, share: f64) -> anyhow::Result<()> {
         let mut state = self.0.lock();
         anyhow::ensure!(state.full_rate.is_finite(), "only a throttled link can be slowed; give it a rate");
-        anyhow::ensure!(share > 0.0, "a link cannot be slowed to nothing; cut it instead");
         state.rate = state.full_rate * share;
         Ok(())
     }
