@@ -69,7 +69,8 @@ impl<'c> Schedule<'c> {
             match fault {
                 Fault::SlowUplink(_) => {
                     let racks: Vec<_> = nodes.iter().map(|&node| self.cluster.nodes[node].rack).collect();
-                    nodes = self.cluster.all().filter(|&n| racks.contains(&self.cluster.nodes[n].rack)).collect();
+                    nodes =
+                        self.cluster.all().filter(|&n| racks.contains(&self.cluster.nodes[n].rack)).collect();
                 }
                 fault if fault.is_shared() => nodes.clear(),
                 _ => {}
@@ -98,7 +99,8 @@ impl<'c> Schedule<'c> {
 
     /// The faults that a node is under now.
     pub fn faults_on(&self, node: NodeId) -> impl Iterator<Item = Fault> {
-        let blows = self.blows.iter().filter(move |blow| blow.healed_at.is_none() && blow.nodes.contains(&node));
+        let blows =
+            self.blows.iter().filter(move |blow| blow.healed_at.is_none() && blow.nodes.contains(&node));
         blows.map(|blow| blow.fault)
     }
 

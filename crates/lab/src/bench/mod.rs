@@ -50,7 +50,11 @@ struct Before {
 
 impl Restart<'_> {
     /// Loads through the agents. `progress` hears, often, which nodes have their model.
-    pub fn with_agents(&self, faults: Vec<Planned>, mut progress: impl FnMut(&[NodeId])) -> anyhow::Result<Report> {
+    pub fn with_agents(
+        &self,
+        faults: Vec<Planned>,
+        mut progress: impl FnMut(&[NodeId]),
+    ) -> anyhow::Result<Report> {
         let (cluster, before) = (self.cluster, self.before());
         let mut schedule = Schedule::new(cluster, faults);
         schedule.advance(Duration::ZERO, self.model)?;
@@ -76,7 +80,12 @@ impl Restart<'_> {
             if healthy.peek().is_some() && healthy.all(|node| ready.contains(node)) {
                 schedule.relent(now)?;
             }
-            ensure!(now < self.timeout, "only {} of {} nodes had the model in time", ready.len(), loads.len());
+            ensure!(
+                now < self.timeout,
+                "only {} of {} nodes had the model in time",
+                ready.len(),
+                loads.len()
+            );
             std::thread::sleep(TICK);
         }
         let wait = |(load, first): (&Load<'_>, Instant)| Ok(load.served()? + (load.asked - first));
@@ -88,7 +97,8 @@ impl Restart<'_> {
     pub fn direct(&self) -> anyhow::Result<Report> {
         let (cluster, before) = (self.cluster, self.before());
         let downloads = self.nodes.iter().map(|&node| direct::start(cluster, node, self.model));
-        let all = async { tokio::time::timeout(self.timeout, futures::future::try_join_all(downloads)).await };
+        let all =
+            async { tokio::time::timeout(self.timeout, futures::future::try_join_all(downloads)).await };
         let waits = cluster.runtime.block_on(all)??.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
         for &node in &self.nodes {
             self.model.check(&cluster.nodes[node].ram_dir)?;
@@ -108,7 +118,8 @@ impl Restart<'_> {
     fn report(&self, before: &Before, waits: &[Duration], faults: Vec<Blow>) -> Report {
         let sorted_waits = |struck: bool| {
             let waits = self.nodes.iter().zip(waits);
-            let chosen = waits.filter(|(node, _)| faults.iter().any(|blow| blow.nodes.contains(node)) == struck);
+            let chosen =
+                waits.filter(|(node, _)| faults.iter().any(|blow| blow.nodes.contains(node)) == struck);
             let mut seconds: Vec<_> = chosen.map(|(_, wait)| wait.as_secs_f64()).collect();
             seconds.sort_by(f64::total_cmp);
             seconds
@@ -133,7 +144,13 @@ impl Restart<'_> {
             storage_copies: in_models(reads.bytes()),
             rack_rereads: in_models(reads.rack_repeated_bytes()),
             received_ratio: spec.rates.need_proxies().then(|| received / self.nodes.len() as f64),
-            agent_cpu_seconds: self.cluster.nodes.iter().zip(&before.cpu_seconds).filter_map(cpu).fold(0.0, |a, b| a + b),
+            agent_cpu_seconds: self
+                .cluster
+                .nodes
+                .iter()
+                .zip(&before.cpu_seconds)
+                .filter_map(cpu)
+                .fold(0.0, |a, b| a + b),
             faults,
         }
     }

@@ -37,7 +37,8 @@ impl Chaos {
             record.versions.insert(model.reference.clone(), Sight::of(&model.source));
             versions.push(model);
             let clients = draw::clients(&mut random, cluster.nodes.len(), number, span);
-            let faults = if number == 0 { Vec::new() } else { draw::faults(&mut random, &cluster.spec, span) };
+            let faults =
+                if number == 0 { Vec::new() } else { draw::faults(&mut random, &cluster.spec, span) };
             let (requests, faults) = round::play(&cluster, &versions, clients, faults)?;
             let rack_reread_bytes = cluster.reads(&versions[number]).rack_repeated_bytes();
             record.rounds.push(Round { faults, requests, rack_reread_bytes, tiers: weigh_tiers(&cluster)? });
@@ -69,9 +70,11 @@ fn weigh_tiers(cluster: &Cluster) -> anyhow::Result<Vec<TierUse>> {
     let (mut tiers, caps) = (Vec::new(), cluster.spec.tiers);
     for (id, node) in cluster.nodes.iter().enumerate() {
         node.signal(Signal::STOP)?;
-        for (tier, dir, cap_bytes) in
-            [("accel", &node.accel_dir, caps.accel), ("ram", &node.ram_dir, caps.ram), ("disk", &node.disk_dir, caps.disk)]
-        {
+        for (tier, dir, cap_bytes) in [
+            ("accel", &node.accel_dir, caps.accel),
+            ("ram", &node.ram_dir, caps.ram),
+            ("disk", &node.disk_dir, caps.disk),
+        ] {
             tiers.push(TierUse { node: id, tier, used_bytes: allocated_bytes(dir), cap_bytes });
         }
         node.signal(Signal::CONT)?;
@@ -81,6 +84,7 @@ fn weigh_tiers(cluster: &Cluster) -> anyhow::Result<Vec<TierUse>> {
 
 fn allocated_bytes(dir: &Path) -> u64 {
     let entries = walkdir::WalkDir::new(dir).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
-    let by_inode: std::collections::HashMap<_, _> = entries.map(|file| (file.ino(), file.blocks() * 512)).collect();
+    let by_inode: std::collections::HashMap<_, _> =
+        entries.map(|file| (file.ino(), file.blocks() * 512)).collect();
     by_inode.values().sum()
 }

@@ -43,7 +43,10 @@ pub struct Request {
 #[serde(rename_all = "snake_case")]
 pub enum Got {
     /// What the reader saw as it started and, unless its node rebooted, as it let go.
-    Model { first: Sight, last: Option<Sight> },
+    Model {
+        first: Sight,
+        last: Option<Sight>,
+    },
     /// The client gave up, as planned, or its node rebooted.
     Cancelled,
     Error(String),
@@ -72,7 +75,8 @@ pub struct Violation {
 
 impl Sight {
     pub fn of(dir: &Path) -> Self {
-        let hash = |path: &Path| Some((path.display().to_string(), Digest::of(&fs::read(dir.join(path)).ok()?)));
+        let hash =
+            |path: &Path| Some((path.display().to_string(), Digest::of(&fs::read(dir.join(path)).ok()?)));
         Self(list_files(dir).unwrap_or_default().iter().filter_map(|(path, _)| hash(path)).collect())
     }
 }
@@ -85,12 +89,18 @@ impl Record {
             for request in &round.requests {
                 if let Some((promise, what)) = self.judge(request) {
                     let Request { node, version, asked_at, .. } = request;
-                    report(promise, format!("node {node} asked for {version} at {asked_at:.2} s, and {what}"));
+                    report(
+                        promise,
+                        format!("node {node} asked for {version} at {asked_at:.2} s, and {what}"),
+                    );
                 }
             }
             for TierUse { node, tier, used_bytes, cap_bytes } in &round.tiers {
                 if *used_bytes > cap_bytes + BOOKKEEPING_BYTES {
-                    report(3, format!("node {node} holds {used_bytes} bytes in {tier}, capped at {cap_bytes}"));
+                    report(
+                        3,
+                        format!("node {node} holds {used_bytes} bytes in {tier}, capped at {cap_bytes}"),
+                    );
                 }
             }
             let is_calm = self.rounds[..=number].iter().all(|round| round.faults.is_empty());
@@ -118,7 +128,9 @@ impl Record {
                 false => (1, format!("saw wrong bytes in {path}")),
             });
         }
-        last.as_ref().is_some_and(|last| last != first).then(|| (3, "its files changed under its lease".into()))
+        last.as_ref()
+            .is_some_and(|last| last != first)
+            .then(|| (3, "its files changed under its lease".into()))
     }
 }
 

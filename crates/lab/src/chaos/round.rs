@@ -38,7 +38,9 @@ pub fn play(
         }
         let is_excused = |visit: &Visit<'_>| {
             use Fault::*;
-            schedule.faults_on(visit.client.node).any(|fault| matches!(fault, Freeze | Crash | Reboot | Wipe | Unplug))
+            schedule
+                .faults_on(visit.client.node)
+                .any(|fault| matches!(fault, Freeze | Crash | Reboot | Wipe | Unplug))
         };
         visits.retain_mut(|visit| {
             let is_overdue = now > deadline && !is_excused(visit);
@@ -62,7 +64,9 @@ impl Visit<'_> {
     /// What it got, once it is time to leave.
     fn advance(&mut self, now: Duration, is_overdue: bool) -> Option<Got> {
         if self.load.was_killed() {
-            return Some(self.served.take().map_or(Got::Cancelled, |(_, first)| Got::Model { first, last: None }));
+            return Some(
+                self.served.take().map_or(Got::Cancelled, |(_, first)| Got::Model { first, last: None }),
+            );
         }
         match self.load.outcome() {
             Some(Outcome::Served { dir, .. }) => {
