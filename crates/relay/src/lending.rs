@@ -1,0 +1,100 @@
+//! An idle agent lends its link to storage: it reads a chunk, verifies it, passes it on and forgets
+//! it. It needs no manifest and no room in any tier.
+
+use std::{collections::HashMap, io, net::SocketAddr, time::Duration};
+
+use chainload_chain::Outcome;
+use chainload_model::{Digest, Manifest, VerifiedChunk};
+use chainload_wire::{Connection, frame};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Shared,
+    job::Job,
+    protocol::{Hello, step},
+    storage::{outcome_of, wrong_bytes},
+};
+
+/// All that lending may hold at once, but for a single larger chunk: eight of the default size.
+pub const BUFFER_BYTES: u32 = 32 << 20;
+const MAX_FRAME_BYTES: usize = 16 << 10;
+const STILL_READING: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Errand {
+    path: String,
+    offset: u64,
+    len: u32,
+    hash: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    StillReading,
+    /// The bytes follow.
+    Read,
+    Failed,
+    BadSource(String),
+}
+
+/// Connections to lenders, between errands.
+#[derive(Default)]
+pub struct Lenders(Mutex<HashMap<SocketAddr, Vec<Connection>>>);
+
+impl Lenders {
+    pub async fn borrow(
+        &self,
+        lender: SocketAddr,
+        path: String,
+        job: &mut Job,
+        shared: &Shared,
+    ) -> io::Result<()> {
+        let idle = self.0.lock().get_mut(&lender).and_then(Vec::pop);
+        let mut connection = match idle {
+            Some(connection) => connection,
+            None => step(shared.call(lender, &Hello::Lend)).await?,
+        };
+        let errand = Errand { path, offset: job.chunk.offset, len: job.chunk.len, hash: job.chunk.hash };
+        step(frame::write(&mut connection, &errand)).await?;
+        loop {
+            match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
+                Reply::StillReading => continue,
+                Reply::Read => job.receive(&mut connection).await?,
+                Reply::Failed => {}
+                Reply::BadSource(why) => job.outcome = Outcome::BadSource(why),
+            }
+            self.0.lock().entry(lender).or_default().push(connection);
+            return Ok(());
+        }
+    }
+}
+
+/// Runs one errand.
+pub async fn lend(connection: &mut Connection, shared: &Shared) -> io::Result<()> {
+    let Errand { path, offset, len, hash } = frame::read(connection, MAX_FRAME_BYTES).await?;
+    if len > Manifest::MAX_CHUNK_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut read = std::pin::pin!(async {
+        let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
+        let bytes = shared.store.read(&path, offset, len).await.map_err(|error| outcome_of(&error))?;
+        shared.counters.add("lent_bytes", "", len.into());
+        Ok((VerifiedChunk::check(bytes, hash).map_err(|_| wrong_bytes(&path, offset))?, room))
+    });
+    loop {
+        let reply = match tokio::time::timeout(STILL_READING, &mut read).await {
+            Ok(Ok((chunk, _room))) => {
+                frame::write(connection, &Reply::Read).await?;
+                return shared.send_bytes(connection, chunk.bytes()).await;
+            }
+            Ok(Err(Outcome::BadSource(why))) => Reply::BadSource(why),
+            Ok(Err(_)) => Reply::Failed,
+            Err(_) => Reply::StillReading,
+        };
+        frame::write(connection, &reply).await?;
+        if !matches!(reply, Reply::StillReading) {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The I/O around `chainload-chain`: connections, chunk streams, storage reads and lending.
+//!
+//! Each version in play has a session, which feeds one [`chainload_chain::Node`] and does what it
+//! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
+
+mod control;
+mod counters;
+mod job;
+mod lending;
+mod pipe;
+mod protocol;
+mod server;
+mod session;
+mod storage;
+mod threads;
+mod waiters;
+
+use std::{
+    collections::HashMap,
+    io,
+    net::SocketAddr,
+    sync::{Arc, OnceLock},
+};
+
+use chainload_cache::{Cache, Fill};
+use chainload_chain::Status;
+pub use chainload_chain::UpstreamStatus;
+use chainload_model::{Digest, Manifest, ModelRef};
+use chainload_registry::View;
+use chainload_store::Store;
+use chainload_wire::{Dialer, Listener, Throttle, frame};
+pub use counters::Counter;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+pub use protocol::Hello;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, oneshot, watch};
+
+use crate::{
+    counters::Counters,
+    protocol::MAX_MESSAGE_BYTES,
+    session::{Handle, Input},
+};
+
+#[derive(Clone, Debug)]
+pub struct RelayConfig {
+    pub advertise: SocketAddr,
+    /// Bytes a second that this agent may send to peers.
+    pub max_send_rate: Option<u64>,
+    /// Bytes a second that the whole fleet may read from storage.
+    pub max_storage_rate: Option<u64>,
+    /// Nodes in the whole fleet that may read storage at once.
+    pub storage_readers: u32,
+    pub stealing: bool,
+    /// Off, each domain reads storage for itself.
+    pub cross_domain: bool,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RelayError {
+    #[error("{0}")]
+    UnknownVersion(String),
+    #[error("{0}")]
+    BadManifest(String),
+    #[error("{0}")]
+    BadSource(String),
+    #[error("{0}")]
+    Cache(String),
+}
+
+/// This agent's part in moving one version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferStatus {
+    pub version: Digest,
+    pub loading: bool,
+    pub held_bytes: u64,
+    pub total_bytes: u64,
+    pub bytes_from_domain: u64,
+    pub bytes_from_fleet: u64,
+    pub bytes_from_storage: u64,
+    pub chain: Status,
+}
+
+#[derive(Clone)]
+pub struct Relay(Arc<Shared>);
+
+type Answerer = Box<dyn Fn(Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
+
+struct Shared {
+    config: RelayConfig,
+    dialer: Dialer,
+    cache: Cache,
+    store: Store,
+    view: watch::Receiver<Option<View>>,
+    sessions: Mutex<HashMap<Digest, Handle>>,
+    send_throttle: Throttle,
+    lending_bytes: Semaphore,
+    counters: Counters,
+    answerer: OnceLock<Answerer>,
+}
+
+impl Relay {
+    /// Starts serving peers, on the current runtime.
+    pub fn start(
+        config: RelayConfig,
+        listener: Listener,
+        dialer: Dialer,
+        cache: Cache,
+        store: Store,
+        view: watch::Receiver<Option<View>>,
+    ) -> Self {
+        let shared = Arc::new(Shared {
+            send_throttle: Throttle::new(config.max_send_rate),
+            config,
+            dialer,
+            cache,
+            store,
+            view,
+            sessions: Mutex::default(),
+            lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
+            counters: Counters::default(),
+            answerer: OnceLock::new(),
+        });
+        tokio::spawn(server::serve(listener, shared.clone()));
+        Self(shared)
+    }
+
+    /// From peers or storage. It waits out outages; drop it to cancel.
+    pub async fn manifest(&self, model: &ModelRef) -> Result<Arc<Manifest>, RelayError> {
+        let (reply, answer) = oneshot::channel();
+        session::send(&self.0, model.digest, Input::Seek(model.clone(), reply));
+        answer.await.expect("a session outlives its waiters")
+    }
+
+    /// Fetches what `fill` is missing. Drop it to cancel; fetches in flight still land.
+    pub async fn fill(&self, model: &ModelRef, fill: Arc<Fill>) -> Result<(), RelayError> {
+        let (reply, answer) = oneshot::channel();
+        session::send(&self.0, model.digest, Input::Fill(model.clone(), fill, reply));
+        answer.await.expect("a session outlives its waiters")
+    }
+
+    pub fn transfers(&self) -> Vec<TransferStatus> {
+        self.0.sessions.lock().values().filter_map(|handle| handle.status.clone()).collect()
+    }
+
+    pub fn counters(&self) -> Vec<Counter> {
+        self.0.counters.list()
+    }
+
+    /// Sets how this agent answers [`Self::ask`]. Only the first call counts.
+    pub fn answer_with(
+        &self,
+        answer: impl Fn(Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
+    ) {
+        _ = self.0.answerer.set(Box::new(answer));
+    }
+
+    /// Puts a question to another agent. It has no timeout of its own.
+    pub async fn ask(&self, peer: SocketAddr, question: Vec<u8>) -> io::Result<Vec<u8>> {
+        let mut connection = self.0.call(peer, &Hello::Ask(question)).await?;
+        frame::read(&mut connection, MAX_MESSAGE_BYTES).await
+    }
+}

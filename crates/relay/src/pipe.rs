@@ -1,0 +1,132 @@
+//! Fetching chunks from one peer. One stream on the agent's own thread carries a slow link; as more
+//! is kept in flight, streams with threads of their own are added.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use chainload_chain::Outcome;
+use chainload_model::Digest;
+use tokio::{
+    io::AsyncWriteExt,
+    sync::{mpsc, oneshot},
+};
+
+use crate::{
+    Shared,
+    job::Job,
+    protocol::{Hello, step},
+    threads,
+};
+
+/// With this much queued on every stream, the link is fast enough to need another core.
+const STREAM_BYTES: u64 = 8 << 20;
+/// A stream receives and verifies 1 to 2 GB/s, so these fill a 100 Gb/s link.
+const MAX_STREAMS: usize = 12;
+const IDLE: Duration = Duration::from_secs(5);
+
+/// Dropping it aborts its fetches.
+pub struct Pipe {
+    peer: SocketAddr,
+    version: Digest,
+    streams: Vec<Stream>,
+}
+
+struct Stream {
+    jobs: mpsc::UnboundedSender<Job>,
+    queued_bytes: Arc<AtomicU64>,
+    is_bulk: bool,
+    _open: oneshot::Sender<()>,
+}
+
+impl Pipe {
+    pub fn new(peer: SocketAddr, version: Digest) -> Self {
+        Self { peer, version, streams: Vec::new() }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.streams.iter().all(|stream| stream.jobs.is_closed())
+    }
+
+    pub fn fetch(&mut self, job: Job, shared: &Arc<Shared>) {
+        self.streams.retain(|stream| !stream.jobs.is_closed());
+        let queued = |stream: &Stream| stream.queued_bytes.load(Relaxed);
+        // Once there are bulk streams, the agent's own thread is left to plan.
+        let has_bulk = self.streams.iter().any(|stream| stream.is_bulk);
+        let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == has_bulk);
+        let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
+            Some((place, stream)) if queued(stream) < STREAM_BYTES || self.streams.len() > MAX_STREAMS => {
+                place
+            }
+            least_busy => {
+                let stream = self.open(least_busy.is_some(), shared.clone());
+                self.streams.push(stream);
+                self.streams.len() - 1
+            }
+        };
+        self.streams[place].queued_bytes.fetch_add(job.chunk.len.into(), Relaxed);
+        _ = self.streams[place].jobs.send(job);
+    }
+
+    fn open(&self, is_bulk: bool, shared: Arc<Shared>) -> Stream {
+        let (jobs, queue) = mpsc::unbounded_channel();
+        let (_open, aborted) = oneshot::channel();
+        let queued_bytes = Arc::new(AtomicU64::new(0));
+        let (peer, hello, queued) =
+            (self.peer, Hello::Chunks { version: self.version, is_bulk }, queued_bytes.clone());
+        let run = move || async move {
+            tokio::select! {
+                Err(error) = stream(peer, hello, queue, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
+                _ = aborted => {}
+            }
+        };
+        if is_bulk {
+            threads::spawn("receive", run);
+        } else {
+            tokio::spawn(run());
+        }
+        Stream { jobs, queued_bytes, is_bulk, _open }
+    }
+}
+
+async fn stream(
+    peer: SocketAddr,
+    hello: Hello,
+    mut jobs: mpsc::UnboundedReceiver<Job>,
+    queued_bytes: &AtomicU64,
+    shared: &Shared,
+) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(step(shared.call(peer, &hello)).await?);
+    let (asked, mut awaited) = mpsc::unbounded_channel();
+    let ask = async {
+        let mut batch = Vec::new();
+        while jobs.recv_many(&mut batch, 256).await > 0 {
+            let numbers: Vec<u8> = batch.iter().flat_map(|job| job.id.to_le_bytes()).collect();
+            batch.drain(..).for_each(|job| _ = asked.send(job));
+            writer.write_all(&numbers).await?;
+            writer.flush().await?;
+        }
+        Ok(())
+    };
+    let receive = async {
+        while let Some(mut job) = tokio::time::timeout(IDLE, awaited.recv()).await? {
+            job.receive(&mut reader).await?;
+            queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
+            if job.outcome == Outcome::Corrupt {
+                tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");
+                shared.counters.add("corrupt_chunks", "", 1);
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = ask => result,
+        result = receive => result,
+    }
+}

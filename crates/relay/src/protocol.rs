@@ -1,0 +1,51 @@
+//! What follows the handshake on a connection between agents.
+
+use std::{future::Future, io, net::SocketAddr};
+
+use chainload_chain::Node;
+use chainload_model::Digest;
+use chainload_wire::{Connection, WireError, frame};
+use serde::{Deserialize, Serialize};
+
+use crate::Shared;
+
+/// The worst chunk set of the largest version is 4 MiB, and a message has at most three.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// The first frame, which says what the connection is for.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Hello {
+    /// Frames of [`chainload_chain::Message`], both ways.
+    Control(Digest),
+    /// Chunk numbers of four bytes one way, and the chunks' bare bytes the other, in order.
+    /// A chunk that cannot be served ends the connection. A bulk stream gets a thread at each end.
+    Chunks { version: Digest, is_bulk: bool },
+    /// Answered by a length of four bytes, and the manifest.
+    Manifest(Digest),
+    /// Storage reads on the caller's behalf: see `lending`.
+    Lend,
+    /// Answered by one frame.
+    Ask(Vec<u8>),
+}
+
+impl Shared {
+    pub(crate) async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
+        let mut connection = self.dialer.dial(peer).await.map_err(|error| match error {
+            WireError::Io(error) => error,
+            // An operator has to fix these, and each retry would repeat the line.
+            refusal => {
+                if self.counters.add("refused_handshakes", "", 1).is_power_of_two() {
+                    tracing::warn!(%peer, "cannot talk to a peer: {refusal}");
+                }
+                io::Error::other(refusal)
+            }
+        })?;
+        frame::write(&mut connection, hello).await?;
+        Ok(connection)
+    }
+}
+
+/// One step of a transfer, which fails if it stalls. A whole transfer may take as long as it needs.
+pub async fn step<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(Node::STALL, work).await?
+}

@@ -1,0 +1,106 @@
+//! Serving peers. Chunks go straight from the cache, which holds only verified ones; the state
+//! machines are not involved.
+
+use std::{io, sync::Arc};
+
+use chainload_model::Digest;
+use chainload_wire::{Connection, Listener, frame};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+
+use crate::{
+    Shared, lending,
+    protocol::{Hello, MAX_MESSAGE_BYTES, step},
+    session::{self, Input},
+    threads,
+};
+
+/// Under a rate cap, small enough that every stream keeps hearing from us.
+const CAPPED_PIECE_BYTES: usize = 32 << 10;
+/// Frees what a peer that vanished without a word would hold for ever.
+const ABANDONED: std::time::Duration = std::time::Duration::from_secs(300);
+
+pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
+    loop {
+        tokio::spawn(answer(listener.accept().await, shared.clone()));
+    }
+}
+
+async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
+    match step(frame::read(&mut connection, MAX_MESSAGE_BYTES)).await? {
+        Hello::Control(version) => session::send(&shared, version, Input::Accepted(connection)),
+        Hello::Chunks { version, is_bulk: false } => serve_chunks(connection, version, &shared).await?,
+        Hello::Chunks { version, is_bulk: true } => {
+            let detached = connection.detach()?;
+            threads::spawn("send", move || async move {
+                serve_chunks(detached.attach()?, version, &shared).await
+            });
+        }
+        Hello::Manifest(version) => {
+            let in_session = shared.sessions.lock().get(&version).and_then(|handle| handle.manifest.clone());
+            if let Some(manifest) = in_session.or_else(|| shared.cache.manifest(version)) {
+                let bytes = manifest.encode();
+                let bytes = [&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat();
+                unless_abandoned(shared.send_bytes(&mut connection, &bytes)).await?;
+            }
+        }
+        Hello::Lend => loop {
+            unless_abandoned(lending::lend(&mut connection, &shared)).await?;
+        },
+        Hello::Ask(question) => {
+            if let Some(answerer) = shared.answerer.get() {
+                unless_abandoned(frame::write(&mut connection, &answerer(question).await)).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(ABANDONED, work).await?
+}
+
+async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) -> io::Result<()> {
+    let mut connection = BufReader::with_capacity(256, connection);
+    loop {
+        unless_abandoned(serve_chunk(&mut connection, version, shared)).await?;
+    }
+}
+
+async fn serve_chunk(
+    connection: &mut BufReader<Connection>,
+    version: Digest,
+    shared: &Shared,
+) -> io::Result<()> {
+    let chunk = connection.read_u32_le().await?;
+    let Some(extent) = shared.cache.chunk_in_memory(version, chunk) else {
+        let cache = shared.cache.clone();
+        let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, chunk)).await?;
+        return shared.send_bytes(connection.get_mut(), chunk.ok_or(io::ErrorKind::NotFound)?.bytes()).await;
+    };
+    let len = extent.len as usize;
+    for start in (0..len).step_by(shared.piece_bytes()) {
+        let piece = shared.piece_bytes().min(len - start);
+        shared.pay(piece).await;
+        connection.get_mut().send_file(&extent.file, extent.offset + start as u64, piece).await?;
+    }
+    Ok(())
+}
+
+impl Shared {
+    pub(crate) async fn send_bytes(&self, connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
+        for piece in bytes.chunks(self.piece_bytes()) {
+            self.pay(piece.len()).await;
+            connection.write_all(piece).await?;
+        }
+        connection.flush().await
+    }
+
+    fn piece_bytes(&self) -> usize {
+        if self.config.max_send_rate.is_some() { CAPPED_PIECE_BYTES } else { usize::MAX }
+    }
+
+    async fn pay(&self, bytes: usize) {
+        self.send_throttle.take(bytes).await;
+        self.counters.add("sent_bytes", "", bytes as u64);
+    }
+}

@@ -1,0 +1,331 @@
+//! One version's state machine, and the task that feeds it and carries out its actions.
+
+use std::{
+    collections::HashMap,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Instant, SystemTime},
+};
+
+use chainload_cache::{Fill, SlotError};
+use chainload_chain::{
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
+};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
+use chainload_registry::{Peer, View};
+use chainload_wire::Connection;
+use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
+
+use crate::{
+    RelayError, Shared, TransferStatus,
+    control::Control,
+    job::Job,
+    pipe::Pipe,
+    protocol::Hello,
+    storage::{Origin, fetch_manifest},
+    waiters::{Reply, Waiters},
+};
+
+/// Status, budget and idle stock are refreshed five times a second.
+const CHORE_TICKS: u32 = 4;
+
+pub type Inbox = mpsc::UnboundedSender<Input>;
+
+pub enum Input {
+    Event(Event),
+    Accepted(Connection),
+    Seek(ModelRef, Reply<Arc<Manifest>>),
+    Fill(ModelRef, Arc<Fill>, Reply<()>),
+    Manifest(Manifest),
+    Fail(RelayError),
+}
+
+/// What the rest of the agent sees of a session.
+pub struct Handle {
+    inbox: Inbox,
+    pub manifest: Option<Arc<Manifest>>,
+    pub status: Option<TransferStatus>,
+    is_granting: bool,
+}
+
+/// Starts the version's session if there is none.
+pub fn send(shared: &Arc<Shared>, version: Digest, input: Input) {
+    let mut sessions = shared.sessions.lock();
+    let handle = sessions.entry(version).or_insert_with(|| {
+        let (inbox, inputs) = mpsc::unbounded_channel();
+        tokio::spawn(Session::new(shared.clone(), version, inbox.clone()).run(inputs));
+        Handle { inbox, manifest: None, status: None, is_granting: false }
+    });
+    _ = handle.inbox.send(input);
+}
+
+struct Session {
+    shared: Arc<Shared>,
+    inbox: Inbox,
+    began: Instant,
+    node: Node,
+    budget: Budget,
+    directory: Arc<Directory>,
+    manifest: Option<Arc<Manifest>>,
+    /// What the node was last told that we hold, and what has landed since.
+    have: ChunkSet,
+    waiters: Waiters,
+    model: Option<ModelRef>,
+    origin: Option<Arc<Origin>>,
+    manifest_fetch: Option<AbortHandle>,
+    controls: HashMap<ConnId, Control>,
+    pipes: HashMap<SocketAddr, Pipe>,
+    status: TransferStatus,
+}
+
+impl Session {
+    fn new(shared: Arc<Shared>, version: Digest, inbox: Inbox) -> Self {
+        let config = &shared.config;
+        let budget =
+            Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate };
+        let node =
+            Node::new(Config { me: config.advertise, stealing: config.stealing, budget }, Default::default());
+        let status = TransferStatus {
+            version,
+            loading: false,
+            held_bytes: 0,
+            total_bytes: 0,
+            bytes_from_domain: 0,
+            bytes_from_fleet: 0,
+            bytes_from_storage: 0,
+            chain: Status::default(),
+        };
+        Self {
+            shared,
+            inbox,
+            began: Instant::now(),
+            node,
+            budget,
+            directory: Arc::default(),
+            manifest: None,
+            have: ChunkSet::default(),
+            waiters: Waiters::default(),
+            model: None,
+            origin: None,
+            manifest_fetch: None,
+            controls: HashMap::new(),
+            pipes: HashMap::new(),
+            status,
+        }
+    }
+
+    async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        let (mut view, mut losses) = (self.shared.view.clone(), self.shared.cache.losses());
+        let mut ticker = tokio::time::interval(Node::TICK);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut batch, mut ticks) = (Vec::new(), 0u32);
+        self.handle_view(view.borrow_and_update().as_ref());
+        self.restock();
+        loop {
+            tokio::select! {
+                _ = inputs.recv_many(&mut batch, 256) => batch.drain(..).for_each(|input| self.handle_input(input)),
+                Ok(()) = view.changed() => self.handle_view(view.borrow_and_update().as_ref()),
+                lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
+                    self.restock();
+                },
+                _ = ticker.tick() => {
+                    self.tell(Event::Tick);
+                    ticks = (ticks + 1) % CHORE_TICKS;
+                    if ticks == 0 && !self.do_chores(&inputs) {
+                        return;
+                    }
+                }
+            }
+            if self.waiters.settle(self.manifest.as_ref()) {
+                self.restock();
+            }
+            while let Some(action) = self.node.poll_action() {
+                self.carry_out(action);
+            }
+        }
+    }
+
+    fn tell(&mut self, event: Event) {
+        self.node.handle(self.began.elapsed(), event);
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Event(event) => {
+                match event {
+                    Event::Fetched(source, chunk, Outcome::Landed) => self.count(source, chunk),
+                    Event::Closed(conn) if !self.controls.contains_key(&conn) => return,
+                    _ => {}
+                }
+                return self.tell(event);
+            }
+            Input::Accepted(connection) => {
+                let conn = self.node.accept(self.began.elapsed());
+                let control =
+                    Control::start(conn, async { Ok(connection) }, self.inbox.clone(), self.shared.clone());
+                self.controls.insert(conn, control);
+                return;
+            }
+            Input::Seek(model, reply) => {
+                self.model = Some(model);
+                self.waiters.seekers.push(reply);
+            }
+            Input::Fill(model, fill, reply) => {
+                self.origin = Some(Arc::new(Origin::new(model)));
+                self.manifest = Some(fill.manifest().clone());
+                self.waiters.fills.push((fill, reply));
+            }
+            Input::Manifest(manifest) => _ = self.manifest.get_or_insert_with(|| manifest.into()),
+            Input::Fail(error) => self.waiters.fail(&error),
+        }
+        self.restock();
+    }
+
+    fn handle_view(&mut self, view: Option<&View>) {
+        let Some(view) = view else { return };
+        let addrs = |peers: &[Peer]| peers.iter().map(|peer| peer.addr).collect();
+        let seats = if self.shared.config.cross_domain { addrs(&view.seats) } else { Vec::new() };
+        self.directory = Arc::new(Directory { members: addrs(&view.members), seats });
+        self.tell(Event::Directory(self.directory.clone()));
+    }
+
+    /// Tells the node what the cache holds and what local loads want.
+    fn restock(&mut self) {
+        let (cache, version) = (&self.shared.cache, self.status.version);
+        self.manifest = self.manifest.take().or_else(|| cache.manifest(version));
+        if let Some(manifest) = &self.manifest {
+            self.have = match self.waiters.fill() {
+                Some(fill) => ChunkSet::all(manifest.chunk_count()).without(&fill.missing()),
+                None => cache.held(version),
+            };
+            self.status.total_bytes = manifest.total_bytes();
+            self.status.held_bytes = self.have.iter().map(|chunk| u64::from(manifest.chunk(chunk).len)).sum();
+            self.shared
+                .sessions
+                .lock()
+                .entry(version)
+                .and_modify(|handle| handle.manifest = Some(manifest.clone()));
+        }
+        let want = self.waiters.want();
+        self.status.loading = want != Want::Nothing;
+        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.tell(Event::Stock(Stock {
+            manifest: self.manifest.clone(),
+            have: self.have.clone(),
+            want,
+            wall_ms,
+        }));
+        self.publish_status();
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        let (shared, inbox, version) = (self.shared.clone(), self.inbox.clone(), self.status.version);
+        match action {
+            Action::Open(conn, peer) => {
+                let connect = async move { shared.call(peer, &Hello::Control(version)).await };
+                self.controls.insert(conn, Control::start(conn, connect, inbox, self.shared.clone()));
+            }
+            Action::Send(conn, message) => {
+                if let Some(control) = self.controls.get(&conn) {
+                    control.send(message);
+                }
+            }
+            Action::Close(conn) => _ = self.controls.remove(&conn),
+            Action::Fetch(source, chunk) => self.fetch(source, chunk),
+            Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
+            Action::Abort(_) => {}
+            Action::FetchManifest(source) => {
+                let Some(model) = self.model.clone() else { return };
+                let fetch = tokio::spawn(async move {
+                    let fetched = fetch_manifest(source, &model, &shared).await;
+                    _ = inbox.send(
+                        fetched.map_or_else(|why| Input::Event(Event::ManifestFailed(why)), Input::Manifest),
+                    );
+                });
+                self.manifest_fetch.replace(fetch.abort_handle()).inspect(|earlier| earlier.abort());
+            }
+            Action::Fail(failure) => self.handle_input(Input::Fail(match failure {
+                Failure::UnknownVersion(why) => RelayError::UnknownVersion(why),
+                Failure::BadManifest(why) => RelayError::BadManifest(why),
+                Failure::BadSource(_, why) => RelayError::BadSource(why),
+            })),
+            Action::Note(note) => shared.counters.note(version, note),
+        }
+    }
+
+    fn fetch(&mut self, source: Source, id: ChunkId) {
+        let answer = |outcome| _ = self.inbox.send(Input::Event(Event::Fetched(source, id, outcome)));
+        let (Some(fill), Some(origin)) = (self.waiters.fill(), &self.origin) else {
+            return answer(Outcome::Failed);
+        };
+        let slot = match fill.slot(id) {
+            Ok(slot) => slot,
+            Err(SlotError::Present) => return answer(Outcome::Landed),
+            Err(SlotError::Busy) => return answer(Outcome::Failed),
+            Err(error) => {
+                _ = self.inbox.send(Input::Fail(RelayError::Cache(error.to_string())));
+                return answer(Outcome::Failed);
+            }
+        };
+        let chunk = fill.manifest().chunk(id);
+        let job = Job::new(source, id, chunk, slot, self.inbox.clone());
+        if let Source::Peer(peer) = source {
+            self.pipes
+                .entry(peer)
+                .or_insert_with(|| Pipe::new(peer, self.status.version))
+                .fetch(job, &self.shared);
+        } else {
+            let file = fill.manifest().files()[chunk.file].path.clone();
+            tokio::spawn(origin.clone().read(source, file, job, self.shared.clone()));
+        }
+    }
+
+    fn count(&mut self, source: Source, chunk: ChunkId) {
+        let bytes = self.manifest.as_ref().map_or(0, |manifest| manifest.chunk(chunk).len.into());
+        let status = &mut self.status;
+        if self.have.insert(chunk) {
+            status.held_bytes += bytes;
+        }
+        let (label, total) = match source {
+            Source::Peer(peer) if self.directory.members.contains(&peer) => {
+                ("domain", &mut status.bytes_from_domain)
+            }
+            Source::Peer(_) => ("fleet", &mut status.bytes_from_fleet),
+            Source::Storage | Source::Lender(_) => ("storage", &mut status.bytes_from_storage),
+        };
+        *total += bytes;
+        self.shared.counters.add("received_bytes", label, bytes);
+    }
+
+    /// Returns false if the session has ended.
+    fn do_chores(&mut self, inputs: &mpsc::UnboundedReceiver<Input>) -> bool {
+        let (shared, version) = (self.shared.clone(), self.status.version);
+        self.pipes.retain(|_, pipe| !pipe.is_closed());
+        // Chunks also arrive by being copied from other versions.
+        if !self.status.loading && shared.cache.held(version) != self.have {
+            self.restock();
+        }
+        self.publish_status();
+        let mut sessions = shared.sessions.lock();
+        if self.node.is_idle() && !self.status.loading && inputs.is_empty() {
+            sessions.remove(&version);
+            return false;
+        }
+        let sharers = sessions.values().filter(|handle| handle.is_granting).count().max(1) as u32;
+        let budget = Budget {
+            readers: (shared.config.storage_readers / sharers).max(1),
+            bytes_per_second: shared.config.max_storage_rate.map(|rate| rate / u64::from(sharers)),
+        };
+        if std::mem::replace(&mut self.budget, budget) != budget {
+            self.tell(Event::Budget(budget));
+        }
+        true
+    }
+
+    fn publish_status(&self) {
+        if let Some(handle) = self.shared.sessions.lock().get_mut(&self.status.version) {
+            handle.status = Some(TransferStatus { chain: self.node.status(), ..self.status.clone() });
+            handle.is_granting = self.node.is_granting();
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The local loads that are waiting on a session.
+
+use std::sync::Arc;
+
+use chainload_cache::Fill;
+use chainload_chain::Want;
+use chainload_model::Manifest;
+use tokio::sync::oneshot;
+
+use crate::RelayError;
+
+pub type Reply<T> = oneshot::Sender<Result<T, RelayError>>;
+
+#[derive(Default)]
+pub struct Waiters {
+    pub seekers: Vec<Reply<Arc<Manifest>>>,
+    /// The first is the one being filled.
+    pub fills: Vec<(Arc<Fill>, Reply<()>)>,
+}
+
+impl Waiters {
+    pub fn want(&self) -> Want {
+        match (self.fills.is_empty(), self.seekers.is_empty()) {
+            (false, _) => Want::Chunks,
+            (true, false) => Want::Manifest,
+            (true, true) => Want::Nothing,
+        }
+    }
+
+    pub fn fill(&self) -> Option<&Arc<Fill>> {
+        self.fills.first().map(|(fill, _)| fill)
+    }
+
+    /// Answers those who can be answered, and forgets those who left. Returns whether any went.
+    pub fn settle(&mut self, manifest: Option<&Arc<Manifest>>) -> bool {
+        let before = self.seekers.len() + self.fills.len();
+        if let Some(manifest) = manifest {
+            self.seekers.drain(..).for_each(|reply| _ = reply.send(Ok(manifest.clone())));
+        }
+        self.seekers.retain(|reply| !reply.is_closed());
+        let done = self.fills.extract_if(.., |(fill, reply)| reply.is_closed() || fill.is_complete());
+        done.for_each(|(_, reply)| _ = reply.send(Ok(())));
+        self.seekers.len() + self.fills.len() < before
+    }
+
+    pub fn fail(&mut self, error: &RelayError) {
+        self.seekers.drain(..).for_each(|reply| _ = reply.send(Err(error.clone())));
+        self.fills.drain(..).for_each(|(_, reply)| _ = reply.send(Err(error.clone())));
+    }
+}
