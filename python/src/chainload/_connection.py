@@ -1,0 +1,76 @@
+"""One connection to one life of an agent. `docs/socket-protocol.md` describes what it carries."""
+
+import json
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from ._errors import REFUSALS, Denied, Error, ProtocolError
+
+PROTOCOL = 1
+
+
+class AgentGone(Exception):
+    """The agent is starting or restarting."""
+
+
+class DeadlinePassed(Exception):
+    pass
+
+
+class Connection:
+    def __init__(self, path: str, deadline: float | None) -> None:
+        self._path = path
+        self._deadline = deadline
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        self._replies = self._socket.makefile("rb")
+
+    def connect(self) -> None:
+        with self._io():
+            self._socket.connect(self._path)
+
+    def send(self, **request: object) -> None:
+        line = json.dumps({"protocol": PROTOCOL, **request}) + "\n"
+        with self._io():
+            self._socket.sendall(line.encode(), socket.MSG_NOSIGNAL)
+
+    def receive(self, *expected: str) -> dict[str, Any]:
+        """The next reply, which must be one of the expected events. A refusal is raised."""
+        with self._io():
+            line = self._replies.readline()
+        if not line.endswith(b"\n"):
+            raise AgentGone
+        try:
+            reply: dict[str, Any] = json.loads(line)
+            if reply["event"] in expected:
+                return reply
+            refusal = REFUSALS.get(reply["kind"], Error)(reply["message"])
+        except (ValueError, KeyError, TypeError):
+            advice = "use the same release for client and agent"
+            raise ProtocolError(f"unexpected reply {line[:200]!r} from {self._path}; {advice}") from None
+        raise refusal
+
+    def close(self) -> None:
+        self._replies.close()
+        self._socket.close()
+
+    @contextmanager
+    def _io(self) -> Iterator[None]:
+        left = None if self._deadline is None else self._deadline - time.monotonic()
+        if left is not None and left <= 0:
+            raise DeadlinePassed
+        self._socket.settimeout(left)
+        try:
+            yield
+        except TimeoutError:
+            raise DeadlinePassed from None
+        # BlockingIOError is a full backlog.
+        except (FileNotFoundError, ConnectionError, BlockingIOError):
+            raise AgentGone from None
+        except PermissionError as cause:
+            advice = "see the agent's --socket-mode and --socket-group"
+            raise Denied(f"this user may not open {self._path}; {advice}") from cause
+        except OSError as cause:
+            raise Error(f"cannot use {self._path} as the agent's socket: {cause}") from cause

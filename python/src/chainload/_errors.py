@@ -1,0 +1,55 @@
+from ._progress import Progress
+
+
+class Error(Exception):
+    """The model could not be had. The message says why, and what to do."""
+
+
+class BadRequest(Error, ValueError):
+    """The reference is not `NAME@DIGEST`, or the agent speaks another protocol version."""
+
+
+class UnknownVersion(Error, LookupError):
+    """Nobody has published this version."""
+
+
+class BadManifest(Error):
+    """The version's manifest is damaged or unsafe."""
+
+
+class BadSource(Error):
+    """A file in storage changed, shrank or went after it was published."""
+
+
+class TooLarge(Error):
+    """The version can never fit this node's tiers."""
+
+
+class NoRoom(Error):
+    """The version does not fit now, and the caller would not wait."""
+
+
+class Denied(Error):
+    """This user may not load from this agent."""
+
+
+class ProtocolError(Error):
+    """What answers on the socket makes no sense."""
+
+
+class TimedOut(Error, TimeoutError):
+    """The model was not ready in time."""
+
+    last: Progress
+    """How far the load got."""
+
+
+REFUSALS: dict[str, type[Error]] = {
+    "bad_request": BadRequest,
+    "unknown_version": UnknownVersion,
+    "bad_manifest": BadManifest,
+    "bad_source": BadSource,
+    "too_large": TooLarge,
+    "no_room": NoRoom,
+    "denied": Denied,
+}

@@ -1,0 +1,50 @@
+from __future__ import annotations
+
+import fcntl
+import os
+from pathlib import Path
+
+
+class Model:
+    """One version, kept in memory until it is closed or the process ends.
+
+    The lease is a shared `flock`, so it outlives the agent and needs no renewing. It is a bare descriptor
+    on purpose: an engine usually keeps only the path, and collecting this object must not end its lease.
+    """
+
+    ref: str
+    """`NAME@DIGEST`."""
+    path: Path
+    """A read-only directory with exactly the version's files."""
+
+    def __init__(self, ref: str, path: Path, lock_path: Path) -> None:
+        self.ref = ref
+        self.path = path
+        self._lock: int | None = os.open(lock_path, os.O_RDONLY)
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_SH)
+        except BaseException:
+            self.close()
+            raise
+
+    def fileno(self) -> int:
+        """The lease's descriptor. A process that inherits it shares the lease."""
+        if self._lock is None:
+            raise ValueError(f"the lease on {self.ref} has ended")
+        return self._lock
+
+    def close(self) -> None:
+        """Ends the lease. Files that are already open or mapped keep their bytes."""
+        # Unlocking, rather than closing, would also end the lease of a forked child.
+        lock, self._lock = self._lock, None
+        if lock is not None:
+            os.close(lock)
+
+    def __enter__(self) -> Model:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<chainload.Model {self.ref} at {self.path}>"

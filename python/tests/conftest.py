@@ -1,0 +1,77 @@
+"""Real agent processes, from the binary that `CHAINLOAD_TEST_BINARY` names."""
+
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+BINARY = os.environ.get("CHAINLOAD_TEST_BINARY", "chainload")
+
+
+class Agent:
+    def __init__(self, cluster, name, domain, flags):
+        self.dir = cluster.dir / name
+        self.dir.mkdir()
+        self.socket = self.dir / "socket"
+        options = {
+            "node": name,
+            "domain": domain,
+            "listen": "127.0.0.1:0",
+            "socket": self.socket,
+            "store": cluster.store,
+            "registry_dir": cluster.dir / "registry",
+            "secret_file": cluster.secret,
+            "state_dir": self.dir / "state",
+            "ram_dir": self.dir / "ram",
+            "ram_size": "256MB",
+            "accel_size": 0,
+            "disk_size": 0,
+            **flags,
+        }
+        self.argv = [BINARY, "agent", *(f"--{k.replace('_', '-')}={v}" for k, v in options.items())]
+        self.start()
+
+    def start(self):
+        self.process = subprocess.Popen(self.argv)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def command(self, verb, *args, **kwargs):
+        argv = [BINARY, verb, "--socket", self.socket, *args]
+        return subprocess.run(argv, stdout=subprocess.PIPE, text=True, **kwargs)
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.dir = directory
+        self.store = directory / "store"
+        self.store.mkdir()
+        self.secret = directory / "secret"
+        self.secret.write_text(os.urandom(32).hex())
+        self.secret.chmod(0o600)
+        self.agents = []
+
+    def publish(self, name, files):
+        for path, content in files.items():
+            (self.store / name / path).parent.mkdir(parents=True, exist_ok=True)
+            (self.store / name / path).write_bytes(content)
+        argv = [BINARY, "publish", self.store / name, "--store", self.store, "--name", name]
+        return subprocess.check_output([*argv, "--chunk-size", "256KiB"], text=True).split()[-1]
+
+    def add_agent(self, domain="rack", **flags):
+        self.agents.append(Agent(self, f"node{len(self.agents)}", domain, flags))
+        return self.agents[-1]
+
+
+@pytest.fixture
+def cluster():
+    # Not pytest's own directory, whose path can be too long for a socket.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        cluster = Cluster(Path(directory))
+        yield cluster
+        for agent in cluster.agents:
+            agent.kill()

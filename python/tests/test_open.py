@@ -1,0 +1,108 @@
+import gc
+import os
+import signal
+import subprocess
+
+import pytest
+
+import chainload
+
+FILES = {"config.json": b"{}", "empty": b"", "shards/weights": os.urandom(3_000_000)}
+IN_USE = 76
+
+
+def contents(model):
+    files = (path for path in model.path.rglob("*") if path.is_file())
+    return {str(path.relative_to(model.path)): path.read_bytes() for path in files}
+
+
+def test_the_block_has_exactly_the_files_and_holds_the_lease(cluster, monkeypatch):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    monkeypatch.setenv("CHAINLOAD_SOCKET", str(agent.socket))
+    with chainload.open(ref) as model:
+        assert contents(model) == FILES
+        assert agent.command("evict", ref).returncode == IN_USE
+    assert agent.command("evict", ref).returncode == 0
+    with pytest.raises(ValueError, match="has ended"):
+        model.fileno()
+
+
+def test_keeping_only_the_path_keeps_the_lease(cluster):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    lease = chainload.open(ref, socket=agent.socket).fileno()
+    gc.collect()
+    assert agent.command("evict", ref).returncode == IN_USE
+    os.close(lease)
+
+
+def test_a_child_keeps_the_lease_until_it_is_killed(cluster):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    with chainload.open(ref, socket=agent.socket) as model:
+        child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[model.fileno()])
+    with child:
+        assert agent.command("evict", ref).returncode == IN_USE
+        child.kill()
+    assert agent.command("evict", ref).returncode == 0
+
+
+def test_a_load_reports_progress_and_outlasts_a_killed_agent(cluster):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent(max_storage_rate="1MB")
+    killed_at = []
+
+    def strike_once(progress):
+        if not killed_at and 0 < progress.held_bytes < progress.total_bytes:
+            killed_at.append(progress)
+            agent.kill()
+        elif progress.stage == "connecting" and agent.process.poll() is not None:
+            agent.start()
+
+    with chainload.open(ref, socket=agent.socket, on_progress=strike_once) as model:
+        assert contents(model) == FILES
+    assert killed_at[0].total_bytes == sum(map(len, FILES.values()))
+
+
+def test_a_full_tier_refuses_or_queues_as_asked(cluster):
+    first = cluster.publish("first", {"w": os.urandom(3_000_000)})
+    second = cluster.publish("second", FILES)
+    socket = cluster.add_agent(ram_size="4MB").socket
+    with chainload.open(first, socket=socket) as occupant:
+        with pytest.raises(chainload.NoRoom):
+            chainload.open(second, socket=socket, wait_for_room=False)
+
+        def make_room(progress):
+            if progress.stage == "queued":
+                occupant.close()
+
+        with chainload.open(second, socket=socket, on_progress=make_room) as model:
+            assert contents(model) == FILES
+
+
+def test_each_refusal_has_its_own_exception(cluster):
+    socket = cluster.add_agent(ram_size="4MB").socket
+    large = cluster.publish("large", {"w": bytes(5_000_000)})
+    changed = cluster.publish("changed", {"weights.bin": b"before"})
+    (cluster.store / "changed/weights.bin").write_bytes(b"after!")
+
+    with pytest.raises(chainload.BadRequest, match="exact version"):
+        chainload.open("large", socket=socket)
+    with pytest.raises(chainload.UnknownVersion):
+        chainload.open("large@" + "0" * 64, socket=socket)
+    with pytest.raises(chainload.TooLarge):
+        chainload.open(large, socket=socket)
+    with pytest.raises(chainload.TooLarge):
+        chainload.open(changed, socket=socket, tier="accel")
+    with pytest.raises(chainload.BadSource, match="weights.bin"):
+        chainload.open(changed, socket=socket)
+
+
+def test_a_timeout_covers_an_absent_agent_and_a_frozen_one(cluster):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    with pytest.raises(chainload.TimedOut, match="waiting for an agent at") as absent:
+        chainload.open(ref, socket=cluster.dir / "nothing", timeout=0.3)
+    assert absent.value.last.stage == "connecting"
+
+    chainload.open(ref, socket=agent.socket).close()
+    agent.process.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.process.pid, os.WUNTRACED)
+    with pytest.raises(TimeoutError):
+        chainload.open(ref, socket=agent.socket, timeout=0.3)

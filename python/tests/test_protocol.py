@@ -1,0 +1,56 @@
+"""Moments that a real agent cannot be made to hit, played from a script."""
+
+import fcntl
+import json
+import socket
+import threading
+
+import pytest
+
+import chainload
+
+
+def play(directory, *lives):
+    """Each life of the agent answers each request with one reply, and dies when it has none left."""
+    listener = socket.socket(socket.AF_UNIX)
+    listener.bind(str(directory / "socket"))
+    listener.listen()
+
+    def serve():
+        with listener:
+            for replies in lives:
+                with listener.accept()[0] as client, client.makefile() as requests:
+                    for reply in replies:
+                        requests.readline()
+                        client.sendall(json.dumps(reply).encode() + b"\n")
+
+    threading.Thread(target=serve, daemon=True).start()
+    return directory / "socket"
+
+
+def ready(path, lease):
+    return {"event": "ready", "path": path, "lease": str(lease), "from_the_future": 1}
+
+
+def test_an_offer_is_void_if_the_agent_dies_before_confirming_it(tmp_path):
+    lock = tmp_path / "lock"
+    lock.touch()
+    lives = [ready("/stale", lock)], [ready("/gone", "/gone")], [ready("/fresh", lock), {"event": "done"}]
+    with chainload.open("m@0", socket=play(tmp_path, *lives)) as model:
+        assert str(model.path) == "/fresh"
+    with lock.open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.parametrize(
+    ("replies", "expected", "message"),
+    [
+        ([ready("/m", "/not/mounted"), {"event": "done"}], chainload.Error, "at the same paths"),
+        ([{"event": "error", "kind": "new", "message": "why"}], chainload.Error, "why"),
+        ([{"event": "done"}], chainload.ProtocolError, "same release"),
+        (["nonsense"], chainload.ProtocolError, "same release"),
+    ],
+)
+def test_odd_replies_are_explained(tmp_path, replies, expected, message):
+    with pytest.raises(expected, match=message):
+        chainload.open("m@0", socket=play(tmp_path, replies))
