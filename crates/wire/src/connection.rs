@@ -6,7 +6,8 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
+
+use crate::tls::Encrypted;
 
 /// Four TLS records, which is what rustls buffers, and few enough bytes to stay in the CPU's cache.
 const ENCRYPT_BYTES: usize = 64 * 1024;
@@ -21,7 +22,7 @@ pub struct Connection(Stream);
 #[derive(Debug)]
 enum Stream {
     Plain(Socket),
-    Encrypted(Box<TlsStream<Socket>>),
+    Encrypted(Box<Encrypted>),
 }
 
 /// A connection on its way to another thread's runtime.
@@ -36,7 +37,7 @@ impl Connection {
         Self(Stream::Plain(Socket::new(tcp)))
     }
 
-    pub(crate) fn encrypted(stream: TlsStream<Socket>) -> Self {
+    pub(crate) fn encrypted(stream: Encrypted) -> Self {
         Self(Stream::Encrypted(Box::new(stream)))
     }
 
@@ -44,7 +45,7 @@ impl Connection {
     pub fn tcp(&self) -> &TcpStream {
         match &self.0 {
             Stream::Plain(socket) => socket.tcp(),
-            Stream::Encrypted(stream) => stream.get_ref().0.tcp(),
+            Stream::Encrypted(stream) => stream.get_ref().0.get_ref().tcp(),
         }
     }
 
@@ -85,7 +86,7 @@ impl Connection {
     fn socket(&mut self) -> &mut Socket {
         match &mut self.0 {
             Stream::Plain(socket) => socket,
-            Stream::Encrypted(stream) => stream.get_mut().0,
+            Stream::Encrypted(stream) => stream.get_mut().0.get_mut(),
         }
     }
 

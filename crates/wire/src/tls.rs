@@ -11,6 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -20,6 +21,11 @@ use crate::connection::Socket;
 /// The DNS name in every agent's certificate. Agents are equals that dial whatever address the registry
 /// gives, so a certificate vouches for membership and not for an address.
 const AGENT_NAME: &str = "chainload";
+
+/// rustls asks for 4 KiB at a time, which would be four system calls for each record.
+const READ_AHEAD_BYTES: usize = 64 * 1024;
+
+pub(crate) type Encrypted = TlsStream<BufReader<Socket>>;
 
 /// PEM files. The certificate must carry the DNS name `chainload` and suit both clients and servers.
 #[derive(Clone, Debug)]
@@ -70,18 +76,22 @@ impl Tls {
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
     }
 
-    pub async fn connect(&self, tcp: TcpStream) -> io::Result<TlsStream<Socket>> {
+    pub async fn connect(&self, tcp: TcpStream) -> io::Result<Encrypted> {
         let name = ServerName::try_from(AGENT_NAME).expect("a valid DNS name");
-        Ok(self.connector.connect(name, Socket::new(tcp)).await?.into())
+        Ok(self.connector.connect(name, buffered(tcp)).await?.into())
     }
 
-    pub async fn accept(&self, tcp: TcpStream) -> io::Result<TlsStream<Socket>> {
-        Ok(self.acceptor.accept(Socket::new(tcp)).await?.into())
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<Encrypted> {
+        Ok(self.acceptor.accept(buffered(tcp)).await?.into())
     }
 }
 
+fn buffered(tcp: TcpStream) -> BufReader<Socket> {
+    BufReader::with_capacity(READ_AHEAD_BYTES, Socket::new(tcp))
+}
+
 /// A value that only the two ends of this very session can compute (RFC 9266).
-pub(crate) fn channel_binding(stream: &TlsStream<Socket>) -> io::Result<[u8; 32]> {
+pub(crate) fn channel_binding(stream: &Encrypted) -> io::Result<[u8; 32]> {
     const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
     match stream {
         TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),

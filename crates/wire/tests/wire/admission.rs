@@ -5,7 +5,7 @@ use chainload_wire::{Dialer, Listener, PROTOCOL_VERSION, Secret, Security, TlsFi
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Authority, OPENING_BYTES, Server, secret};
+use crate::{Authority, OPENING_BYTES, Server, pass_on, read, secret};
 
 #[tokio::test]
 async fn only_the_same_secret_is_admitted() {
@@ -158,16 +158,4 @@ async fn exchange(addr: SocketAddr, request: &[u8]) -> Vec<u8> {
     let mut reply = Vec::new();
     (&mut tcp).take(1000).read_to_end(&mut reply).await.unwrap();
     reply
-}
-
-async fn pass_on(from: &mut TcpStream, to: &mut TcpStream, len: usize) -> Vec<u8> {
-    let bytes = read(from, len).await;
-    to.write_all(&bytes).await.unwrap();
-    bytes
-}
-
-async fn read(tcp: &mut TcpStream, len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    tcp.read_exact(&mut bytes).await.unwrap();
-    bytes
 }

@@ -7,7 +7,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::{Authority, Server, secret};
+use crate::{Authority, OPENING_BYTES, Server, pass_on, secret};
 
 const MAX_STRANGERS: usize = 512;
 /// Shorter than a handshake's own timeout, so that it is the cap which has closed connections.
@@ -20,19 +20,7 @@ async fn a_flood_displaces_itself_and_not_a_slow_member() {
     // A member that has connected, and whose first packet is held up until the flood is in.
     let mut held_up = TcpStream::connect(server.addr).await.unwrap();
 
-    let mut flood = JoinSet::new();
-    for _ in 0..3 * MAX_STRANGERS {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, 66], 0).into()).unwrap();
-        let mut tcp = socket.connect(server.addr).await.unwrap();
-        flood.spawn(async move { tcp.read_u8().await });
-    }
-    let all_but_the_cap_are_closed = async {
-        while flood.len() > MAX_STRANGERS {
-            flood.join_next().await.unwrap().unwrap().unwrap_err();
-        }
-    };
-    timeout(PATIENCE, all_but_the_cap_are_closed).await.unwrap();
+    let _flood = flood(&server, [127, 0, 0, 66]).await;
 
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let addr = proxy.local_addr().unwrap();
@@ -47,6 +35,23 @@ async fn a_flood_displaces_itself_and_not_a_slow_member() {
 }
 
 #[tokio::test]
+async fn a_member_that_has_knocked_outlasts_a_flood_from_its_own_address() {
+    allow_many_descriptors();
+    let mut server = Server::start(secret("s"));
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (dialer, addr) = (Dialer::new(secret("s"), None), proxy.local_addr().unwrap());
+    let _member = tokio::spawn(async move { dialer.dial(addr).await });
+    let mut near = proxy.accept().await.unwrap().0;
+    let mut far = TcpStream::connect(server.addr).await.unwrap();
+    pass_on(&mut near, &mut far, OPENING_BYTES).await;
+    pass_on(&mut far, &mut near, OPENING_BYTES).await;
+
+    let _flood = flood(&server, [127, 0, 0, 1]).await;
+    pass_on(&mut near, &mut far, 32).await;
+    timeout(PATIENCE, server.admitted.recv()).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_crowd_of_members_larger_than_the_caps_all_get_in() {
     admit_crowd(secret("s"), 3 * MAX_STRANGERS).await;
 }
@@ -54,6 +59,24 @@ async fn a_crowd_of_members_larger_than_the_caps_all_get_in() {
 #[tokio::test]
 async fn a_crowd_of_members_all_get_in_under_tls() {
     admit_crowd(Authority::new("ours").member(Some("s")), 2 * MAX_STRANGERS).await;
+}
+
+/// Returns the silent connections that are still open.
+async fn flood(server: &Server, from: [u8; 4]) -> JoinSet<std::io::Result<u8>> {
+    let mut flood = JoinSet::new();
+    for _ in 0..3 * MAX_STRANGERS {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((from, 0).into()).unwrap();
+        let mut tcp = socket.connect(server.addr).await.unwrap();
+        flood.spawn(async move { tcp.read_u8().await });
+    }
+    let all_but_the_cap_are_closed = async {
+        while flood.len() > MAX_STRANGERS {
+            flood.join_next().await.unwrap().unwrap().unwrap_err();
+        }
+    };
+    timeout(PATIENCE, all_but_the_cap_are_closed).await.unwrap();
+    flood
 }
 
 async fn admit_crowd(security: Security, members: usize) {

@@ -11,6 +11,8 @@ use std::net::SocketAddr;
 
 use chainload_wire::{Connection, Dialer, Listener, Secret, Security, TlsFiles, WireError};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
 /// A greeting and the proof that follows it.
@@ -18,6 +20,18 @@ const OPENING_BYTES: usize = 25 + 32;
 
 fn secret(text: &str) -> Security {
     Security::new(Some(Secret::new(text.as_bytes())), None).unwrap()
+}
+
+async fn pass_on(from: &mut TcpStream, to: &mut TcpStream, len: usize) -> Vec<u8> {
+    let bytes = read(from, len).await;
+    to.write_all(&bytes).await.unwrap();
+    bytes
+}
+
+async fn read(tcp: &mut TcpStream, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    tcp.read_exact(&mut bytes).await.unwrap();
+    bytes
 }
 
 /// A listener that accepts in the background.
