@@ -196,3 +196,59 @@ impl Publisher {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn peer(number: u8) -> Peer {
+        Peer { node: number.to_string(), domain: "rack".into(), addr: ([10, 0, 0, number], 1).into() }
+    }
+
+    fn listing(members: &[Peer], lease: i64) -> Report {
+        Report::Listed {
+            view: View { members: members.into(), seats: vec![] },
+            term: Term { lease, entry: 1 },
+        }
+    }
+
+    #[test]
+    fn a_slow_registry_is_awaited_longer_than_an_unreachable_one_unless_peers_are_remembered() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let wait = |remembered: bool, reports: Vec<Report>| {
+            let mut publisher = Publisher::new(peer(1), remembered.then(View::default), start);
+            reports.into_iter().for_each(|report| publisher.handle_report(report, start + second / 2));
+            (publisher.deadline().unwrap() - start).as_secs_f64()
+        };
+        assert_eq!(wait(false, vec![Report::Failed]), 3.0);
+        assert_eq!(wait(false, vec![Report::Connected]), 15.0);
+        assert_eq!(wait(false, vec![Report::Connected, Report::Failed]), 3.5);
+        assert_eq!(wait(true, vec![Report::Connected]), 1.0);
+        assert_eq!(wait(true, vec![Report::Failed]), 0.5);
+    }
+
+    #[test]
+    fn peers_linger_only_after_a_rejoin_and_only_until_they_are_seen_or_time_is_up() {
+        let now = Instant::now();
+        let mut publisher = Publisher::new(peer(1), None, now);
+        let mut step = |members: &[u8], lease| {
+            publisher.handle_report(listing(&Vec::from_iter(members.iter().copied().map(peer)), lease), now);
+            publisher.view().unwrap().members
+        };
+        step(&[4, 3, 2, 1], 1);
+        assert_eq!(step(&[3, 2, 1], 1), [3, 2, 1].map(peer));
+        assert_eq!(step(&[1], 2), [1, 3, 2].map(peer));
+        assert_eq!(step(&[1, 2], 2), [1, 2, 3].map(peer));
+        assert_eq!(step(&[1], 2), [1, 3].map(peer));
+        publisher.handle_time(publisher.deadline().unwrap());
+        assert_eq!((publisher.view().unwrap().members, publisher.deadline()), (vec![peer(1)], None));
+    }
+
+    #[test]
+    fn an_earlier_life_under_another_name_is_not_a_peer() {
+        let mut publisher = Publisher::new(peer(1), None, Instant::now());
+        let earlier = Peer { node: "old".into(), ..peer(1) };
+        publisher.handle_report(listing(&[earlier, peer(2), peer(1)], 1), Instant::now());
+        assert_eq!(publisher.view().unwrap().members, [1, 2].map(peer));
+    }
+}

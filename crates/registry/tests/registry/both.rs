@@ -1,0 +1,110 @@
+//! One suite, run against etcd and against the embedded registry.
+
+use serde_json::json;
+
+use crate::*;
+
+macro_rules! on_both_backends {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn etcd() {
+                let etcd = crate::server::Etcd::start().await;
+                super::$test(&crate::server::backend([&etcd])).await;
+            }
+
+            #[tokio::test]
+            async fn directory() {
+                let dir = tempfile::tempdir().unwrap();
+                super::$test(&crate::Backend::Directory(dir.path().into())).await;
+            }
+        }
+    )*};
+}
+
+on_both_backends!(
+    the_first_view_is_complete_and_in_order_of_arrival,
+    the_seat_passes_on_when_its_holder_leaves_or_dies,
+    juniors_know_eight_seats_until_they_are_promoted,
+    agents_that_start_together_agree,
+    rollouts_reach_members_present_and_future,
+);
+
+async fn the_first_view_is_complete_and_in_order_of_arrival(backend: &Backend) {
+    // One domain's name begins with the other's, and is no plain file name.
+    let z9 = join(backend, "z9").await;
+    assert_eq!(first_view(&z9).await, view(&["z9"], &["z9"]));
+    let other = join(backend, "z/../%2F1").await;
+    assert_eq!(first_view(&other).await, view(&["z/../%2F1"], &["z9", "z/../%2F1"]));
+    let z1 = join(backend, "z1").await;
+    assert_eq!(first_view(&z1).await, view(&["z9", "z1"], &["z9", "z/../%2F1"]));
+    sees(&z9, &["z9", "z1"], &["z9", "z/../%2F1"]).await;
+    assert_eq!(other.all_members().await.unwrap(), ["z9", "z1", "z/../%2F1"].map(peer));
+}
+
+async fn the_seat_passes_on_when_its_holder_leaves_or_dies(backend: &Backend) {
+    let (a1, a2, a3) = (join(backend, "a1").await, join(backend, "a2").await, join(backend, "a3").await);
+    let b1 = join(backend, "b1").await;
+    a1.leave().await;
+    tokio::task::yield_now().await;
+    assert_eq!(b1.all_members().await.unwrap(), ["a2", "a3", "b1"].map(peer));
+    sees(&a3, &["a2", "a3"], &["b1", "a2"]).await;
+    drop(a2);
+    sees(&a3, &["a3"], &["b1", "a3"]).await;
+    sees(&b1, &["b1"], &["b1", "a3"]).await;
+    let _back = join(backend, "a1").await;
+    sees(&a3, &["a3", "a1"], &["b1", "a3"]).await;
+}
+
+async fn juniors_know_eight_seats_until_they_are_promoted(backend: &Backend) {
+    let seats = ["a1", "b1", "c1", "d1", "e1", "f1", "g1", "h1", "i1", "j1"];
+    let mut agents = Vec::new();
+    for node in ["a1", "a2", "a3", "a4"].iter().chain(&seats[1..]) {
+        agents.push(join(backend, node).await);
+    }
+    sees(&agents[2], &["a1", "a2", "a3", "a4"], &seats).await;
+    sees(&agents[3], &["a1", "a2", "a3", "a4"], &seats[..8]).await;
+    sees(&join(backend, "j2").await, &["j1", "j2"], &seats).await;
+    agents[1].leave().await;
+    sees(&agents[3], &["a1", "a3", "a4"], &seats).await;
+}
+
+async fn agents_that_start_together_agree(backend: &Backend) {
+    let nodes = ('a'..='f').flat_map(|domain| (0..8).map(move |number| format!("{domain}{number}")));
+    let agents: Vec<_> = nodes.map(|node| start(backend, &node, None)).collect();
+    until("agreement", || {
+        let views: Vec<_> =
+            agents.iter().map(|agent| agent.view().borrow().clone().unwrap_or_default()).collect();
+        let agrees = |domain: &[View]| {
+            let View { members, seats } = &domain[0];
+            let complete = members.len() == 8 && seats.len() == 6 && seats.contains(&members[0]);
+            complete && *seats == views[0].seats && domain.iter().all(|view| *view == domain[0])
+        };
+        views.chunks(8).all(agrees)
+    })
+    .await;
+}
+
+async fn rollouts_reach_members_present_and_future(backend: &Backend) {
+    let (a1, b1) = (join(backend, "a1").await, join(backend, "b1").await);
+    let has = |agent: &Registry, rollouts| json!(*agent.watch_rollouts().borrow()) == rollouts;
+    a1.put_rollout("org/m@1", &json!({"tier": "disk"})).await.unwrap();
+    a1.put_rollout("org/m@1", &json!({"tier": "ram"})).await.unwrap();
+    a1.put_rollout("..", &json!(2)).await.unwrap();
+    let both = json!({"org/m@1": {"tier": "ram"}, "..": 2});
+    assert_eq!(json!(b1.list_rollouts().await.unwrap()), both);
+    let late = join(backend, "c1").await;
+    until("the rollouts", || has(&b1, both.clone()) && has(&late, both.clone())).await;
+    assert!(b1.delete_rollout("org/m@1").await.unwrap());
+    assert!(!b1.delete_rollout("org/m@1").await.unwrap());
+    until("the cancellation", || has(&late, json!({"..": 2}))).await;
+}
+
+#[tokio::test]
+async fn an_agent_alone_is_its_own_senior_and_keeps_its_own_rollouts() {
+    let alone = start(&Backend::Alone, "a1", None);
+    assert_eq!(first_view(&alone).await, view(&["a1"], &["a1"]));
+    alone.put_rollout("m", &json!(1)).await.unwrap();
+    assert_eq!(json!(alone.list_rollouts().await.unwrap()), json!({"m": 1}));
+    assert!(alone.delete_rollout("m").await.unwrap());
+}

@@ -1,0 +1,115 @@
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    server::{Etcd, backend},
+    *,
+};
+
+#[tokio::test]
+async fn peers_are_kept_while_etcd_is_down_even_across_a_restart() {
+    let (mut etcd, state) = (Etcd::start().await, tempfile::tempdir().unwrap());
+    let backend = backend([&etcd]);
+    let (a1, _b1) = (join(&backend, "a1").await, join(&backend, "b1").await);
+    let a2 = start(&backend, "a2", Some(state.path()));
+    let (file, known) = (state.path().join("peers"), view(&["a1", "a2"], &["a1", "b1"]));
+    until("the save", || std::fs::read(&file).is_ok_and(|bytes| bytes == known.encode())).await;
+    sees(&a1, &["a1", "a2"], &["a1", "b1"]).await;
+
+    etcd.kill();
+    until("the loss of etcd", || !a1.is_connected()).await;
+    assert!(a1.all_members().await.is_err());
+    drop(a2);
+    assert_eq!(first_view(&start(&backend, "a2", Some(state.path()))).await, known);
+
+    let rotten = tempfile::tempdir().unwrap();
+    let text = String::from_utf8(known.encode()).unwrap();
+    std::fs::write(rotten.path().join("peers"), text.replace("b1", "b7")).unwrap();
+    let a3 = start(&backend, "a3", Some(rotten.path()));
+    assert_eq!(first_view(&a3).await, view(&["a3"], &["a3"]));
+    assert_eq!(first_view(&a1).await, known);
+
+    etcd.spawn("http", &[]);
+    sees(&a3, &["a1", "a3"], &["a1", "b1"]).await;
+}
+
+#[tokio::test]
+async fn an_emptied_etcd_is_filled_again_and_nobody_is_forgotten_meanwhile() {
+    let mut etcd = Etcd::start().await;
+    let backend = backend([&etcd]);
+    let (a1, a2, b1) = (join(&backend, "a1").await, join(&backend, "a2").await, join(&backend, "b1").await);
+    sees(&a2, &["a1", "a2"], &["a1", "b1"]).await;
+    etcd.empty();
+    drop((a1, b1));
+    sees(&a2, &["a2", "a1"], &["a2", "b1"]).await;
+    assert_eq!(a2.all_members().await.unwrap(), [peer("a2")]);
+    let _a3 = join(&backend, "a3").await;
+    sees(&a2, &["a2", "a3", "a1"], &["a2", "b1"]).await;
+}
+
+#[tokio::test]
+async fn a_quick_restart_keeps_seniority_and_outlives_the_old_lease() {
+    let etcd = Etcd::start().await;
+    let backend = backend([&etcd]);
+    let (a1, a2, b1) = (join(&backend, "a1").await, join(&backend, "a2").await, join(&backend, "b1").await);
+    drop(a1);
+    let a1 = join(&backend, "a1").await;
+    assert_eq!(first_view(&a1).await, view(&["a1", "a2"], &["a1", "b1"]));
+    // Its lease is younger than the first a1's, so it runs out no sooner.
+    drop(join(&backend, "c1").await);
+    sees(&b1, &["b1"], &["a1", "b1", "c1"]).await;
+    sees(&b1, &["b1"], &["a1", "b1"]).await;
+    sees(&a2, &["a1", "a2"], &["a1", "b1"]).await;
+}
+
+#[tokio::test]
+async fn an_agent_whose_entry_is_deleted_joins_again_at_the_back() {
+    let etcd = Etcd::start().await;
+    let backend = backend([&etcd]);
+    let (a1, a2) = (join(&backend, "a1").await, join(&backend, "a2").await);
+    // "/chainload/members/a/a1"
+    assert!(etcd.post("kv/deleterange", r#"{"key":"L2NoYWlubG9hZC9tZW1iZXJzL2EvYTE="}"#));
+    sees(&a1, &["a2", "a1"], &["a2"]).await;
+    sees(&a2, &["a2", "a1"], &["a2"]).await;
+}
+
+#[tokio::test]
+async fn a_silent_etcd_is_noticed() {
+    let etcd = Etcd::start().await;
+    let backend = backend([&etcd]);
+    let a1 = join(&backend, "a1").await;
+    etcd.signal(Signal::STOP);
+    until("the silence", || !a1.is_connected()).await;
+    etcd.signal(Signal::CONT);
+    let _b1 = join(&backend, "b1").await;
+    until("news", || a1.view().borrow().as_ref().unwrap().seats.contains(&peer("b1"))).await;
+}
+
+#[tokio::test]
+async fn agents_move_to_another_member_when_theirs_dies() {
+    let mut cluster = Etcd::cluster(3).await;
+    let all = backend(&cluster);
+    // Until the other two are needed, they do not accept: these agents can only be on the first.
+    let gates = [1, 2].map(|at| SocketAddr::from((cluster[at].ip, 12381)));
+    let mut endpoints = gates.map(|gate| format!("http://{gate}")).to_vec();
+    endpoints.push(cluster[0].url("http"));
+    let gated = Backend::Etcd(chainload_registry::EtcdConfig { endpoints, ..Default::default() });
+    let (a1, a2) = (join(&gated, "a1").await, join(&gated, "a2").await);
+    for gate in gates {
+        tokio::spawn(forward(tokio::net::TcpListener::bind(gate).await.unwrap(), (gate.ip(), 12379).into()));
+    }
+
+    cluster[0].kill();
+    let b1 = join(&all, "b1").await;
+    sees(&a1, &["a1", "a2"], &["a1", "b1"]).await;
+    sees(&a2, &["a1", "a2"], &["a1", "b1"]).await;
+    a1.put_rollout("m", &json!(1)).await.unwrap();
+    assert_eq!(b1.list_rollouts().await.unwrap().len(), 1);
+}
+
+async fn forward(listener: tokio::net::TcpListener, to: SocketAddr) {
+    while let Ok((mut near, _)) = listener.accept().await {
+        let mut far = tokio::net::TcpStream::connect(to).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+    }
+}

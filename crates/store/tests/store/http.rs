@@ -1,0 +1,171 @@
+//! A plain file server that knows only GET and Range, and misbehaves to order.
+
+use std::{collections::VecDeque, path::PathBuf, sync::Arc, time::Duration};
+
+use chainload_store::StoreError;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+    time::sleep,
+};
+
+use crate::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Status(u16),
+    CloseHalfway,
+    StallHalfway,
+    AnswerAfter(Duration),
+    BytePer(Duration),
+    IgnoreRange,
+}
+
+#[derive(Default)]
+struct Script {
+    faults: VecDeque<Fault>,
+    requests: usize,
+    connections: usize,
+}
+
+struct Server {
+    root: tempfile::TempDir,
+    script: Arc<Mutex<Script>>,
+    store: Store,
+}
+
+impl Server {
+    /// Serves the file `ten`, and whatever else is put under `root/models`.
+    async fn start(faults: &[Fault]) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        write(root.path(), &[("models/ten", (0..10).collect())]);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = Store::open(&format!("http://{}/models/", listener.local_addr().unwrap())).unwrap();
+        let script = Arc::new(Mutex::new(Script { faults: faults.to_vec().into(), ..Script::default() }));
+        let (served, shared) = (root.path().to_owned(), script.clone());
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                shared.lock().connections += 1;
+                stream.set_nodelay(true).unwrap();
+                tokio::spawn(serve(BufReader::new(stream), served.clone(), shared.clone()));
+            }
+        });
+        Self { root, script, store }
+    }
+}
+
+async fn serve(mut stream: BufReader<TcpStream>, root: PathBuf, script: Arc<Mutex<Script>>) -> Option<()> {
+    loop {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            stream.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
+        }
+        script.lock().requests += 1;
+        let fault = script.lock().faults.pop_front();
+        let (head, body) = answer(&head, &root, fault);
+        if let Some(Fault::AnswerAfter(delay)) = fault {
+            sleep(delay).await;
+        }
+        stream
+            .write_all(format!("HTTP/1.1 {head}\r\ncontent-length: {}\r\n\r\n", body.len()).as_bytes())
+            .await
+            .ok()?;
+        match fault {
+            Some(Fault::CloseHalfway) => return stream.write_all(&body[..body.len() / 2]).await.ok(),
+            Some(Fault::StallHalfway) => {
+                stream.write_all(&body[..body.len() / 2]).await.ok()?;
+                std::future::pending().await
+            }
+            Some(Fault::BytePer(gap)) => {
+                for byte in body {
+                    sleep(gap).await;
+                    stream.write_u8(byte).await.ok()?;
+                }
+            }
+            _ => stream.write_all(&body).await.ok()?,
+        }
+    }
+}
+
+fn answer(request: &str, root: &Path, fault: Option<Fault>) -> (String, Vec<u8>) {
+    let bare = |status: u16| (format!("{status} Sorry"), Vec::new());
+    let Some(target) = request.strip_prefix("GET ").and_then(|rest| rest.split(' ').next()) else {
+        return bare(501);
+    };
+    if let Some(Fault::Status(status)) = fault {
+        return bare(status);
+    }
+    let path =
+        url::Url::parse(&format!("file://{}{target}", root.display())).unwrap().to_file_path().unwrap();
+    let Some(file) = fs::read(path).ok().filter(|_| !target.contains("//")) else { return bare(404) };
+    let range = request.lines().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+    let Some((first, last)) = range.filter(|_| !matches!(fault, Some(Fault::IgnoreRange))) else {
+        return ("200 OK\r\netag: \"1\"".to_owned(), file);
+    };
+    let (first, last): (usize, usize) = (first.parse().unwrap(), last.parse().unwrap());
+    if first >= file.len() {
+        return bare(416);
+    }
+    let last = last.min(file.len() - 1);
+    let head = format!("206 Partial\r\netag: \"1\"\r\ncontent-range: bytes {first}-{last}/{}", file.len());
+    (head, file[first..=last].to_vec())
+}
+
+#[tokio::test]
+async fn a_version_loads_with_one_get_for_each_chunk_on_a_kept_connection() {
+    let (server, files) = (Server::start(&[]).await, checkpoint());
+    write(&server.root.path().join("models/my model"), &files);
+    let directory = open(&server.root.path().join("models"));
+    let model = publish(&directory, "my model", "org/m").await;
+    assert_holds(&server.store, &model, &files).await;
+    let chunks = directory.manifest(&model).await.unwrap().chunk_count() as usize;
+    assert_eq!(server.script.lock().requests, chunks + 2);
+    assert_eq!(server.script.lock().connections, 1);
+
+    let tag = directory.tag(&model, "prod").await.unwrap();
+    server.script.lock().faults.extend([Fault::Status(503), Fault::CloseHalfway]);
+    assert_eq!(server.store.resolve(&tag).await.unwrap(), model);
+    let unknown = ModelRef { digest: Digest::of(b""), ..model };
+    assert!(matches!(server.store.manifest(&unknown).await, Err(StoreError::UnknownVersion(_))));
+    assert!(server.store.versions(None).await.unwrap_err().to_string().contains("can only be read"));
+}
+
+#[tokio::test]
+async fn failures_are_sorted_by_who_can_mend_them_and_never_retried() {
+    use Fault::*;
+    let passing =
+        [Status(429), Status(500), Status(503), CloseHalfway, StallHalfway].map(|fault| (fault, false));
+    let lasting = [Status(401), Status(403), Status(404), IgnoreRange].map(|fault| (fault, true));
+    for (fault, permanent) in passing.into_iter().chain(lasting) {
+        let server = Server::start(&[fault]).await;
+        let error = server.store.read("ten", 2, 4).await.unwrap_err();
+        assert_eq!(error.is_permanent(), permanent, "{fault:?}: {error}");
+        assert!(error.to_string().contains("ten"), "{error}");
+        assert_eq!(server.script.lock().requests, 1, "{fault:?}");
+        assert_eq!(server.store.read("ten", 2, 4).await.unwrap(), [2, 3, 4, 5]);
+    }
+}
+
+#[tokio::test]
+async fn a_shrunk_file_is_told_from_a_store_that_is_down() {
+    let server = Server::start(&[]).await;
+    assert!(matches!(server.store.read("ten", 8, 4).await, Err(StoreError::Shrunk(_))));
+    assert!(matches!(server.store.read("ten", 10, 4).await, Err(StoreError::Shrunk(_))));
+    let down = Store::open("http://127.0.0.1:1").unwrap();
+    assert!(!down.read("ten", 0, 4).await.unwrap_err().is_permanent());
+}
+
+#[tokio::test]
+async fn a_trickle_is_not_a_stall() {
+    let server = Server::start(&[Fault::BytePer(Duration::from_millis(400))]).await;
+    assert_eq!(server.store.read("ten", 0, 10).await.unwrap(), Vec::from_iter(0..10));
+}
+
+#[tokio::test]
+async fn a_store_that_is_always_slow_to_answer_is_learnt() {
+    let server = Server::start(&[Fault::AnswerAfter(Duration::from_secs(3)); 3]).await;
+    assert!(!server.store.read("ten", 0, 1).await.unwrap_err().is_permanent());
+    assert_eq!(server.store.read("ten", 1, 1).await.unwrap(), [1]);
+    assert_eq!(server.store.read("ten", 2, 1).await.unwrap(), [2]);
+}
