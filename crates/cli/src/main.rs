@@ -1,6 +1,7 @@
 //! The `chainload` binary. Results go to standard output; progress and errors go to standard error.
 
 mod commands;
+mod config_file;
 mod exit;
 mod output;
 mod progress;
@@ -8,7 +9,7 @@ mod units;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// Gets huge models into the memory of hundreds of inference servers at once
 #[derive(Parser)]
@@ -19,5 +20,10 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    Cli::parse().command.run().map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
+    run().map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
+}
+
+fn run() -> anyhow::Result<()> {
+    let matches = config_file::apply(Cli::command())?.get_matches();
+    Cli::from_arg_matches(&matches)?.command.run()
 }

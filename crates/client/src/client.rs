@@ -9,6 +9,7 @@ use crate::{
     CachedVersion, Error, Lease, ModelRef, Progress, Stage, Tier,
     connection::Connection,
     protocol::{Reply, Request},
+    status::{FleetStatus, Rollout, Targets},
 };
 
 /// An absent agent is tried again after a tenth of the time that it has been absent, within these
@@ -31,6 +32,8 @@ pub struct LoadOptions {
     pub no_wait: bool,
     /// Bounds the whole load, the wait for the agent included.
     pub timeout: Option<Duration>,
+    /// Keep the lease until this process ends, even if the [`Lease`] is dropped or its descriptor closed.
+    pub whole_process: bool,
 }
 
 impl Client {
@@ -46,10 +49,9 @@ impl Client {
         mut on_progress: impl FnMut(&Progress),
     ) -> Result<Lease, Error> {
         let deadline = options.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        let request = Request::Load { model: model.clone(), tier: options.tier, no_wait: options.no_wait };
         let (mut last, mut last_heard) = (Progress::default(), Instant::now());
         loop {
-            let attempt = self.try_load(request.clone(), deadline, |progress| {
+            let attempt = self.try_load(model, options, deadline, |progress| {
                 on_progress(&progress);
                 (last, last_heard) = (progress, Instant::now());
             });
@@ -90,15 +92,48 @@ impl Client {
         self.command(Request::Evict { model: model.clone() })
     }
 
+    /// Asks the targets, through the local agent, what they are doing.
+    pub fn status(&self, targets: &Targets) -> Result<FleetStatus, Error> {
+        match self.ask(Request::Status { targets: targets.clone() })? {
+            Reply::Status(status) => Ok(status),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Starts a rollout, and returns at once. It replaces any of the same name, tier and targets.
+    pub fn prefetch(
+        &self,
+        model: &ModelRef,
+        tier: Option<Tier>,
+        targets: &Targets,
+        lifetime: Duration,
+    ) -> Result<Rollout, Error> {
+        let (model, targets, lifetime_seconds) = (model.clone(), targets.clone(), lifetime.as_secs());
+        match self.ask(Request::Prefetch { model, tier, targets, lifetime_seconds })? {
+            Reply::Rollout(rollout) => Ok(rollout),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Ends every rollout of this version. What has been staged stays, as evictable cache.
+    pub fn cancel_prefetch(&self, model: &ModelRef) -> Result<(), Error> {
+        self.command(Request::CancelPrefetch { model: model.clone() })
+    }
+
     /// `None` at the deadline.
     fn try_load(
         &self,
-        request: Request,
+        model: &ModelRef,
+        options: &LoadOptions,
         deadline: Option<Instant>,
         mut on_progress: impl FnMut(Progress),
     ) -> Result<Option<Lease>, Error> {
         let mut connection = Connection::open(&self.socket)?;
-        connection.send(request)?;
+        connection.send(Request::Load {
+            model: model.clone(),
+            tier: options.tier,
+            no_wait: options.no_wait,
+        })?;
         let lease = loop {
             match connection.receive(deadline)? {
                 Some(Reply::Progress(progress)) => on_progress(progress),
@@ -108,7 +143,7 @@ impl Client {
             }
         };
         // An answer proves that the same agent kept the version in place until we had our lock.
-        connection.send(Request::Leased)?;
+        connection.send(Request::Leased { whole_process: options.whole_process })?;
         match connection.receive(deadline)? {
             Some(Reply::Done) => lease.map(Some),
             Some(other) => Err(unexpected(&other)),

@@ -15,6 +15,7 @@ mod connection;
 mod error;
 mod lease;
 pub mod protocol;
+pub mod status;
 
 pub use chainload_model::ModelRef;
 pub use client::{Client, LoadOptions};

@@ -6,6 +6,8 @@ use std::{collections::BTreeMap, fmt, path::PathBuf, str::FromStr};
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
 
+use crate::status::{FleetStatus, Rollout, Targets};
+
 /// Changes only when an old client would misunderstand a new agent. Unknown fields are ignored.
 pub const PROTOCOL: u32 = 1;
 
@@ -27,7 +29,11 @@ pub enum Request {
         no_wait: bool,
     },
     /// Follows [`Reply::Ready`], once the client holds the lock.
-    Leased,
+    Leased {
+        /// Hold the lease for as long as the client's process lives, even if it closes the lock.
+        #[serde(default)]
+        whole_process: bool,
+    },
     List,
     Pin {
         model: ModelRef,
@@ -36,6 +42,21 @@ pub enum Request {
         model: ModelRef,
     },
     Evict {
+        model: ModelRef,
+    },
+    Status {
+        #[serde(default)]
+        targets: Targets,
+    },
+    Prefetch {
+        model: ModelRef,
+        #[serde(default)]
+        tier: Option<Tier>,
+        #[serde(default)]
+        targets: Targets,
+        lifetime_seconds: u64,
+    },
+    CancelPrefetch {
         model: ModelRef,
     },
 }
@@ -52,6 +73,8 @@ pub enum Reply {
     Versions {
         versions: Vec<CachedVersion>,
     },
+    Status(FleetStatus),
+    Rollout(Rollout),
     Done,
     Error(Refusal),
 }
@@ -95,6 +118,8 @@ pub struct CachedVersion {
     /// Whole, verified and in memory.
     pub ready: bool,
     pub pinned: bool,
+    /// Can be true with no `holders`: the agent cannot name one in another pid namespace.
+    pub leased: bool,
     pub holders: Vec<Holder>,
 }
 

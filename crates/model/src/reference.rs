@@ -35,6 +35,13 @@ pub fn check_name(name: &str) -> Result<(), BadReference> {
     }
 }
 
+impl ModelRef {
+    /// For logs and tables. It cannot be loaded by.
+    pub fn short(&self) -> String {
+        format!("{}@{}", self.name, self.digest.short())
+    }
+}
+
 impl FromStr for ModelRef {
     type Err = BadReference;
 

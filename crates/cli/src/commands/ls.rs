@@ -33,6 +33,10 @@ fn row(version: &CachedVersion) -> String {
     };
     let pinned = if version.pinned { ", pinned" } else { "" };
     let holders: Vec<_> = version.holders.iter().map(ToString::to_string).collect();
-    let holders = if holders.is_empty() { "-".into() } else { holders.join(", ") };
+    let holders = match (version.leased, holders.is_empty()) {
+        (false, _) => "-".into(),
+        (true, true) => "a process that the agent cannot see".into(),
+        (true, false) => holders.join(", "),
+    };
     format!("{}\t{}\t{tiers}\t{state}{pinned}\t{holders}", version.model, size(version.total_bytes))
 }

@@ -1,5 +1,6 @@
 //! One file for each subcommand.
 
+mod agent;
 mod bench;
 mod chaos;
 mod cluster;
@@ -23,6 +24,8 @@ use chainload_store::{Store, StoreError};
 pub enum Command {
     /// Load a model, then run a command that reads it
     Run(run::Args),
+    /// Serve this node: cache models, and relay them to its peers
+    Agent(Box<agent::Args>),
     /// Index a checkpoint where it lies in the store, and print its exact version
     Publish(publish::Args),
     /// List the versions published in a store
@@ -53,6 +56,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Run(args) => run::run(args),
+            Self::Agent(args) => agent::run(*args),
             Self::Publish(args) => publish::run(args),
             Self::Versions(args) => versions::run(args),
             Self::Tag(args) => tag::run(args),

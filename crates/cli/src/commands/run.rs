@@ -46,8 +46,13 @@ pub struct CannotStart {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let options = LoadOptions { tier: Some(args.tier), no_wait: args.no_wait, timeout: args.timeout };
-    let label = format!("{}@{}", args.model.name, args.model.digest.short());
+    let options = LoadOptions {
+        tier: Some(args.tier),
+        no_wait: args.no_wait,
+        timeout: args.timeout,
+        whole_process: true,
+    };
+    let label = args.model.short();
     let mut meter = Meter::new(&label);
     let show = |progress: &Progress| meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
     let lease = args.socket.client().load(&args.model, &options, show);

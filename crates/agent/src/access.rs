@@ -1,0 +1,44 @@
+//! Whoever can open the socket may load and look. Changing what others get takes more.
+
+use anyhow::Context;
+use chainload_client::{Refusal, RefusalKind};
+use nix::unistd::{Gid, Group, Uid, User};
+use tokio::net::unix::UCred;
+
+use crate::blocking;
+
+pub struct Access {
+    admin_group: Option<Gid>,
+}
+
+impl Access {
+    pub fn new(admin_group: Option<&str>) -> anyhow::Result<Self> {
+        Ok(Self { admin_group: admin_group.map(find_group).transpose()? })
+    }
+
+    pub async fn require_admin(&self, client: UCred) -> Result<(), Refusal> {
+        let uid = Uid::from_raw(client.uid());
+        if uid.is_root() || uid == Uid::effective() {
+            return Ok(());
+        }
+        if let Some(gid) = self.admin_group
+            && (gid.as_raw() == client.gid() || blocking(move || is_member(uid, gid)).await)
+        {
+            return Ok(());
+        }
+        let rule = "only root, the agent's user and its --admin-group may pin, unpin, evict or prefetch";
+        Err(Refusal::new(RefusalKind::Denied, rule))
+    }
+}
+
+/// A number needs no entry in the group database, which containers often lack.
+pub fn find_group(group: &str) -> anyhow::Result<Gid> {
+    match group.parse() {
+        Ok(number) => Ok(Gid::from_raw(number)),
+        Err(_) => Ok(Group::from_name(group)?.with_context(|| format!("there is no group `{group}`"))?.gid),
+    }
+}
+
+fn is_member(uid: Uid, gid: Gid) -> bool {
+    matches!((User::from_uid(uid), Group::from_gid(gid)), (Ok(Some(user)), Ok(Some(group))) if group.mem.contains(&user.name))
+}

@@ -1,0 +1,48 @@
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+};
+
+use anyhow::Context;
+use chainload_registry::Backend;
+use chainload_wire::Security;
+
+pub struct Config {
+    pub node: String,
+    pub domain: String,
+    pub listen: SocketAddr,
+    pub advertise: Option<SocketAddr>,
+    pub metrics_listen: Option<SocketAddr>,
+    pub security: Security,
+    /// Allows an agent that lets anyone in to listen beyond loopback.
+    pub insecure: bool,
+    pub socket: PathBuf,
+    pub socket_mode: u32,
+    pub socket_group: Option<String>,
+    pub admin_group: Option<String>,
+    pub store: String,
+    pub registry: Backend,
+    pub state_dir: PathBuf,
+    pub tiers: chainload_cache::Config,
+    pub max_send_rate: Option<u64>,
+    pub max_storage_rate: Option<u64>,
+    pub storage_readers: u32,
+    pub stealing: bool,
+    pub cross_domain: bool,
+}
+
+impl Config {
+    /// Where peers reach an agent that listens on `bound`.
+    pub(crate) fn advertised(&self, bound: SocketAddr) -> anyhow::Result<SocketAddr> {
+        if let Some(addr) = self.advertise {
+            return Ok(addr);
+        }
+        if !bound.ip().is_unspecified() || matches!(self.registry, Backend::Alone) {
+            return Ok(bound);
+        }
+        let mut named = (self.node.as_str(), bound.port()).to_socket_addrs().into_iter().flatten();
+        named.find(|addr| !addr.ip().is_loopback() && addr.is_ipv4() == bound.is_ipv4()).with_context(|| {
+            format!("{} resolves to no address that peers can reach; give --advertise IP:PORT", self.node)
+        })
+    }
+}

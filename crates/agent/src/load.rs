@@ -1,0 +1,211 @@
+//! A load's steps: the manifest, admission, what the node already has, what it must fetch, and the seal.
+//! A version that is in memory passes them all without waiting, and the relay never hears of it.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, Sealed};
+use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Stage};
+use chainload_model::{Digest, Manifest};
+use chainload_relay::{RelayError, TransferStatus};
+use tokio::sync::watch;
+
+use crate::{Agent, shared::SharedWork};
+
+/// Every load on this node.
+#[derive(Default)]
+pub struct Loads {
+    next_id: AtomicU64,
+    states: watch::Sender<BTreeMap<u64, LoadState>>,
+    manifests: SharedWork<ModelRef, Result<Arc<Manifest>, Refusal>>,
+    transfers: SharedWork<Digest, Result<(), Refusal>>,
+}
+
+#[derive(Clone)]
+pub struct LoadState {
+    pub model: ModelRef,
+    pub priority: Priority,
+    step: Step,
+}
+
+#[derive(Clone)]
+enum Step {
+    Manifest,
+    Queued { total_bytes: u64, waiting_for: String },
+    Filling(Weak<Fill>),
+}
+
+/// One reader's or one rollout's wish for a version. It shows in status until it is dropped.
+pub struct Load<'a> {
+    agent: &'a Arc<Agent>,
+    id: u64,
+    model: ModelRef,
+    priority: Priority,
+}
+
+impl<'a> Load<'a> {
+    pub fn begin(agent: &'a Arc<Agent>, model: ModelRef, priority: Priority) -> Self {
+        let id = agent.loads.next_id.fetch_add(1, Ordering::Relaxed);
+        let load = Self { agent, id, model, priority };
+        load.enter(Step::Manifest);
+        load
+    }
+
+    /// The version stays in place while the fill is held.
+    pub async fn for_reader(
+        &self,
+        placement: Placement,
+        no_wait: bool,
+    ) -> Result<(Arc<Fill>, Sealed), Refusal> {
+        let fill = self.admit(self.manifest().await?, placement, no_wait).await?;
+        let sealed = self.complete(&fill).await?.expect("a version in memory has a directory");
+        Ok((fill, sealed))
+    }
+
+    /// Stands aside whenever a reader needs the node's link or the space, and then carries on.
+    pub async fn ahead_of_readers(&self, placement: Placement) -> Result<(), Refusal> {
+        let manifest = self.manifest().await?;
+        let mut states = self.agent.loads.states.subscribe();
+        let is_rival = |other: &LoadState| {
+            let is_filling = matches!(&other.step, Step::Filling(_));
+            is_filling && other.priority == Priority::Reader && other.model.digest != self.model.digest
+        };
+        loop {
+            let waiting_for = "the loads that readers wait for".into();
+            self.enter(Step::Queued { total_bytes: manifest.total_bytes(), waiting_for });
+            let _ = states.wait_for(|all| !all.values().any(is_rival)).await;
+            let fill = self.admit(manifest.clone(), placement, false).await?;
+            let rival_appears = async { drop(states.wait_for(|all| all.values().any(is_rival)).await) };
+            tokio::select! {
+                outcome = self.complete(&fill) => return outcome.map(drop),
+                () = fill.preempted() => {}
+                () = rival_appears => {}
+            }
+            tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.agent.loads.states.borrow()[&self.id].progress(&self.agent.relay.transfers())
+    }
+
+    async fn manifest(&self) -> Result<Arc<Manifest>, Refusal> {
+        if let Some(manifest) = self.agent.cache.manifest(self.model.digest) {
+            return Ok(manifest);
+        }
+        let (agent, model) = (self.agent.clone(), self.model.clone());
+        let fetch =
+            async move { agent.relay.manifest(&model).await.map_err(|e| from_relay(&agent, &model, e)) };
+        self.agent.loads.manifests.join(self.model.clone(), fetch).await
+    }
+
+    async fn admit(
+        &self,
+        manifest: Arc<Manifest>,
+        placement: Placement,
+        no_wait: bool,
+    ) -> Result<Arc<Fill>, Refusal> {
+        let (name, total_bytes) = (self.model.name.clone(), manifest.total_bytes());
+        let request = Request { name, manifest, placement, priority: self.priority, no_wait };
+        let admitted = self.agent.cache.admit(request, |reason| {
+            tracing::info!(model = %self.model.short(), waiting_for = %reason, "load queued");
+            self.enter(Step::Queued { total_bytes, waiting_for: reason.to_string() });
+        });
+        admitted.await.map_err(|error| {
+            let kind = match error {
+                AdmitError::NeverFits { .. } => RefusalKind::TooLarge,
+                AdmitError::WouldWait(_) => RefusalKind::NoRoom,
+                AdmitError::Io(_) => RefusalKind::Failed,
+            };
+            self.agent.refusal(kind, &self.model, error)
+        })
+    }
+
+    async fn complete(&self, fill: &Arc<Fill>) -> Result<Option<Sealed>, Refusal> {
+        // Again only if the transfer that we joined was into another tier.
+        while !fill.is_complete() {
+            self.enter(Step::Filling(Arc::downgrade(fill)));
+            let work = transfer(self.agent.clone(), self.model.clone(), fill.clone());
+            self.agent.loads.transfers.join(self.model.digest, work).await?;
+        }
+        fill.seal().await.map_err(|error| from_tier(self.agent, &self.model, &error))
+    }
+
+    fn enter(&self, step: Step) {
+        let state = LoadState { model: self.model.clone(), priority: self.priority, step };
+        self.agent.loads.states.send_modify(|all| drop(all.insert(self.id, state)));
+    }
+}
+
+impl Drop for Load<'_> {
+    fn drop(&mut self) {
+        self.agent.loads.states.send_modify(|all| drop(all.remove(&self.id)));
+    }
+}
+
+impl Loads {
+    /// Oldest first.
+    pub fn states(&self) -> Vec<LoadState> {
+        self.states.borrow().values().cloned().collect()
+    }
+}
+
+impl LoadState {
+    pub fn progress(&self, transfers: &[TransferStatus]) -> Progress {
+        let transfer = transfers.iter().find(|transfer| transfer.version == self.model.digest);
+        let waiting_for = transfer.and_then(|transfer| transfer.chain.waiting_for.clone());
+        match (&self.step, transfer.filter(|transfer| transfer.loading)) {
+            (Step::Manifest, _) => Progress { waiting_for, ..Progress::default() },
+            (Step::Queued { total_bytes, waiting_for }, _) => Progress {
+                stage: Stage::Queued,
+                total_bytes: *total_bytes,
+                waiting_for: Some(waiting_for.clone()),
+                ..Progress::default()
+            },
+            (Step::Filling(_), Some(transfer)) => Progress {
+                stage: Stage::Fetching,
+                held_bytes: transfer.held_bytes,
+                total_bytes: transfer.total_bytes,
+                bytes_per_second: transfer.chain.rate,
+                waiting_for,
+            },
+            (Step::Filling(fill), None) => fill.upgrade().map(|fill| restoring(&fill)).unwrap_or_default(),
+        }
+    }
+}
+
+async fn transfer(agent: Arc<Agent>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
+    let restored_bytes = fill.restore().await.map_err(|error| from_tier(&agent, &model, &error))?;
+    if !fill.is_complete() {
+        let missing_chunks = fill.missing().len();
+        tracing::info!(model = %model.short(), restored_bytes, missing_chunks, "fetching");
+        agent.relay.fill(&model, fill).await.map_err(|error| from_relay(&agent, &model, error))?;
+    }
+    Ok(())
+}
+
+fn restoring(fill: &Fill) -> Progress {
+    let (held_bytes, total_bytes) = (fill.held_bytes(), fill.manifest().total_bytes());
+    Progress { stage: Stage::Restoring, held_bytes, total_bytes, ..Progress::default() }
+}
+
+fn from_relay(agent: &Agent, model: &ModelRef, error: RelayError) -> Refusal {
+    let kind = match error {
+        RelayError::UnknownVersion(_) => RefusalKind::UnknownVersion,
+        RelayError::BadManifest(_) => RefusalKind::BadManifest,
+        RelayError::BadSource(_) => RefusalKind::BadSource,
+        RelayError::Cache(_) => RefusalKind::Failed,
+    };
+    agent.refusal(kind, model, error)
+}
+
+fn from_tier(agent: &Agent, model: &ModelRef, error: &io::Error) -> Refusal {
+    let advice = "check that the tier's directory is writable, and has room for its cap";
+    agent.refusal(RefusalKind::Failed, model, format_args!("cannot write to its tier: {error}; {advice}"))
+}

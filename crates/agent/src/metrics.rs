@@ -1,0 +1,138 @@
+//! Prometheus metrics. Apart from loads' outcomes, they are read from their owners at each scrape.
+
+use std::collections::BTreeMap;
+
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+        info::Info,
+    },
+    registry::Registry,
+};
+
+use crate::Agent;
+
+type Labels = Vec<(&'static str, String)>;
+
+pub struct LoadMetrics {
+    outcomes: Family<[(&'static str, &'static str); 1], Counter>,
+    wait_seconds: Histogram,
+}
+
+impl Default for LoadMetrics {
+    fn default() -> Self {
+        // From 10 ms for a warm load to 22 minutes.
+        Self { outcomes: Family::default(), wait_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 18)) }
+    }
+}
+
+impl LoadMetrics {
+    pub fn served(&self, seconds: f64) {
+        self.count("served");
+        self.wait_seconds.observe(seconds);
+    }
+
+    pub fn refused(&self) {
+        self.count("refused");
+    }
+
+    pub fn withdrawn(&self) {
+        self.count("withdrawn");
+    }
+
+    fn count(&self, outcome: &'static str) {
+        self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
+    }
+}
+
+pub fn render(agent: &Agent) -> String {
+    let mut scrape = Scrape(Registry::with_prefix("chainload"));
+    let (status, own) = (agent.node_status(), &agent.metrics);
+    let identity =
+        [("node", &*agent.me.node), ("domain", &agent.me.domain), ("version", env!("CARGO_PKG_VERSION"))];
+    let identity: Labels = identity.map(|(key, value)| (key, escape(value))).into();
+    scrape.0.register("agent", "Who this agent is", Info::new(identity));
+    scrape.0.register("loads", "Readers' loads, by how they ended", own.outcomes.clone());
+    scrape.0.register(
+        "load_wait_seconds",
+        "From a reader's asking to its being served",
+        own.wait_seconds.clone(),
+    );
+
+    let connected = [(Vec::new(), agent.registry.is_connected().into())];
+    scrape.gauge("registry_connected", "Whether the view of the fleet is kept up to date", connected);
+    let tiers = || status.tiers.iter().map(|it| (vec![("tier", it.tier.to_string())], it));
+    scrape.gauge("tier_cap_bytes", "A tier's cap", tiers().map(|(labels, it)| (labels, it.cap_bytes)));
+    scrape.gauge(
+        "tier_used_bytes",
+        "What a tier holds or has reserved",
+        tiers().map(|(labels, it)| (labels, it.used_bytes)),
+    );
+    let loads = || status.loads.iter().map(|it| (vec![("model", it.model.short())], it));
+    scrape.gauge(
+        "load_readers",
+        "Readers waiting for a version",
+        loads().map(|(labels, it)| (labels, it.readers.into())),
+    );
+    let missing =
+        loads().map(|(labels, it)| (labels, it.progress.total_bytes.saturating_sub(it.progress.held_bytes)));
+    scrape.gauge("load_missing_bytes", "What a load still lacks", missing);
+
+    let cache = agent.cache.counters();
+    for (name, help, value) in [
+        ("evictions", "Versions evicted from a tier", cache.evictions),
+        ("demotions", "Versions moved down a tier", cache.demotions),
+        (
+            "restored_bytes",
+            "Copied from another tier or version, instead of being fetched",
+            cache.restored_bytes,
+        ),
+        ("rotten_chunks", "Cached chunks that failed their checksum", cache.rotten_chunks),
+        ("disk_errors", "Failed reads and writes in the disk tier", cache.disk_errors),
+    ] {
+        scrape.counter(name, help, [(Vec::new(), value)]);
+    }
+    let mut relay = BTreeMap::<_, Vec<_>>::new();
+    for counter in agent.relay.counters() {
+        let key = if counter.name == "received_bytes" { "source" } else { "reason" };
+        let labels =
+            if counter.label.is_empty() { Vec::new() } else { vec![(key, counter.label.to_owned())] };
+        relay.entry(counter.name).or_default().push((labels, counter.value));
+    }
+    for (name, series) in relay {
+        scrape.counter(name, &format!("The relay's {}", name.replace('_', " ")), series);
+    }
+
+    let mut text = String::new();
+    encode(&mut text, &scrape.0).expect("a String takes any length");
+    text
+}
+
+struct Scrape(Registry);
+
+impl Scrape {
+    fn gauge(&mut self, name: &str, help: &str, series: impl IntoIterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Gauge>::default();
+        for (labels, value) in series {
+            family.get_or_create(&labels).set(value.try_into().unwrap_or(i64::MAX));
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, series: impl IntoIterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Counter>::default();
+        for (labels, value) in series {
+            family.get_or_create(&labels).inc_by(value);
+        }
+        self.0.register(name, help, family);
+    }
+}
+
+/// The encoder writes label values as they are.
+fn escape(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', r#"\""#)
+}

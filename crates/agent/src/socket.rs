@@ -1,0 +1,87 @@
+//! The Unix socket. A lock beside it, not the socket's file, says whether an agent is alive.
+
+use std::{
+    fs::{self, File, Permissions, TryLockError},
+    os::unix::fs::{FileTypeExt, OpenOptionsExt, PermissionsExt, chown},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use tokio::{
+    net::{UnixListener, UnixSocket},
+    sync::Semaphore,
+};
+
+use crate::{Agent, access::find_group, session};
+
+/// Each may buffer a request of 64 KiB, so 32 MiB in all. More wait in the kernel's backlog.
+const MAX_CLIENTS: usize = 512;
+const BACKLOG: u32 = 4096;
+/// Out of descriptors, accepting again at once would spin.
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// The sole right to a socket's path. Dropping it removes the socket.
+pub struct Socket {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Socket {
+    pub fn claim(path: &Path) -> anyhow::Result<Self> {
+        let unusable = || format!("cannot create the socket {}; choose another --socket", path.display());
+        fs::create_dir_all(path.parent().with_context(unusable)?).with_context(unusable)?;
+        let lock =
+            File::options().create(true).append(true).mode(0o600).open(path.with_added_extension("lock"));
+        let lock = lock.with_context(unusable)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another agent is serving {}; stop it, or choose another --socket", path.display())
+            }
+            locked => locked.with_context(unusable)?,
+        }
+        if let Ok(stale) = fs::symlink_metadata(path) {
+            let is_disposable = stale.file_type().is_socket() || (stale.is_file() && stale.len() == 0);
+            ensure!(is_disposable, "{} exists and is not a socket; choose another --socket", path.display());
+            fs::remove_file(path).with_context(unusable)?;
+        }
+        Ok(Self { path: path.into(), _lock: lock })
+    }
+
+    /// Nobody can connect before the permissions are in place.
+    pub fn listen(&self, mode: u32, group: Option<&str>) -> anyhow::Result<UnixListener> {
+        let group = group.map(find_group).transpose()?.map(|gid| gid.as_raw());
+        let open = || {
+            let socket = UnixSocket::new_stream()?;
+            socket.bind(&self.path)?;
+            chown(&self.path, None, group)?;
+            fs::set_permissions(&self.path, Permissions::from_mode(mode))?;
+            socket.listen(BACKLOG)
+        };
+        open().with_context(|| format!("cannot listen on {}", self.path.display()))
+    }
+
+    pub async fn serve(agent: &Arc<Agent>, listener: UnixListener) {
+        let places = Arc::new(Semaphore::new(MAX_CLIENTS));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let Ok((stream, _)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            let agent = agent.clone();
+            tokio::spawn(async move {
+                if let Err(error) = session::serve(&agent, stream).await {
+                    tracing::debug!(%error, "a client went away");
+                }
+                drop(place);
+            });
+        }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}

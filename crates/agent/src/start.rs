@@ -1,0 +1,110 @@
+//! An agent's start and end. Nothing here waits for the network.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use chainload_cache::Cache;
+use chainload_client::status::Member;
+use chainload_registry::{Peer, Registry, RegistryConfig};
+use chainload_relay::{Relay, RelayConfig};
+use chainload_store::Store;
+use chainload_wire::{Dialer, Listener};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+use tracing::{info, warn};
+
+use crate::{Agent, Config, access::Access, http, rollout, socket::Socket, status};
+
+/// A thousand agents on one test machine share 32,768 process ids.
+const MAX_BLOCKING_THREADS: usize = 8;
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
+
+/// Serves until SIGTERM or SIGINT.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    // Every file of a version that is being filled or served takes a descriptor.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        warn!(%error, "cannot raise the limit on open files");
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_keep_alive(IDLE_THREAD_LIFE)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve(config));
+    // A read that hangs on a dead mount must not keep a successor waiting.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: Config) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    ensure!(
+        config.listen.ip().is_loopback() || config.security.authenticates() || config.insecure,
+        "anyone who reaches {} could read every cached model; give --secret-file, or accept that with --insecure",
+        config.listen
+    );
+    let socket = Socket::claim(&config.socket)?;
+    let agent = assemble(&config)?;
+    if let Some(addr) = config.metrics_listen {
+        let listener = TcpListener::bind(addr).await;
+        let listener = listener.with_context(|| format!("cannot listen on {addr} (--metrics-listen)"))?;
+        tokio::spawn(http::serve(agent.clone(), listener));
+    }
+    let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
+    status::answer_peers(&agent);
+    let Member { node, domain, addr } = &agent.me;
+    info!(%node, %domain, %addr, socket = %config.socket.display(), "serving");
+
+    tokio::select! {
+        () = Socket::serve(&agent, listener) => {}
+        () = rollout::follow(&agent) => {}
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    info!("handing over: the cache and its leases stay, and waiting readers resume with the next agent");
+    agent.registry.leave().await;
+    Ok(())
+}
+
+fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
+    let access = Access::new(config.admin_group.as_deref())?;
+    let store = Store::open(&config.store)?;
+    let cache = Cache::open(config.tiers.clone())?;
+    let listener = Listener::bind(config.listen, config.security.clone())
+        .with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
+    let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
+    let dialer = Dialer::new(config.security.clone(), source);
+    let (node, domain) = (config.node.clone(), config.domain.clone());
+    let addr = config.advertised(listener.local_addr())?;
+
+    if let Err(error) = fs::create_dir_all(&config.state_dir) {
+        warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
+    }
+    let registry = Registry::start(RegistryConfig {
+        me: Peer { node: node.clone(), domain: domain.clone(), addr },
+        backend: config.registry.clone(),
+        state_dir: Some(config.state_dir.clone()),
+    })?;
+    let relay_config = RelayConfig {
+        advertise: addr,
+        max_send_rate: config.max_send_rate,
+        max_storage_rate: config.max_storage_rate,
+        storage_readers: config.storage_readers,
+        stealing: config.stealing,
+        cross_domain: config.cross_domain,
+    };
+    Ok(Arc::new(Agent {
+        me: Member { node, domain, addr },
+        relay: Relay::start(relay_config, listener, dialer, cache.clone(), store, registry.view()),
+        cache,
+        registry,
+        access,
+        loads: Default::default(),
+        rollouts: Default::default(),
+        metrics: Default::default(),
+    }))
+}

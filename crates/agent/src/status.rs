@@ -1,0 +1,174 @@
+//! Fleet status, gathered only when somebody asks. The asked agent talks to one agent in each domain,
+//! which asks the others, so an uplink carries one question and one answer.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use chainload_cache::Priority;
+use chainload_client::{
+    Stage,
+    status::{FleetStatus, LoadStatus, Member, NodeStatus, Sources, Targets, TierUsage, Upstream},
+};
+use chainload_registry::Peer;
+use chainload_relay::TransferStatus;
+use futures::{FutureExt, StreamExt, future::join, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Agent, load::LoadState, manage::client_tier};
+
+/// An answer may queue behind chunks on a full link.
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough for a spokesman to give up on a silent node.
+const DOMAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this many silent ones, the domain is probably cut off.
+const MAX_SPOKESMEN: usize = 3;
+/// Larger domains are asked in parts, which bounds an answer and the connections behind it.
+const MAX_NODES_PER_SPOKESMAN: usize = 64;
+const MAX_QUESTIONS_AT_ONCE: usize = 128;
+
+/// Answered with a `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
+#[derive(Serialize, Deserialize)]
+struct Question {
+    others: Vec<SocketAddr>,
+}
+
+pub fn answer_peers(agent: &Arc<Agent>) {
+    let answerer = agent.clone();
+    agent.relay.answer_with(move |question| {
+        let agent = answerer.clone();
+        async move {
+            let others = postcard::from_bytes(&question).map_or(Vec::new(), |it: Question| it.others);
+            postcard::to_stdvec(&agent.speak_for(others).await).expect("a Vec takes any length")
+        }
+        .boxed()
+    });
+}
+
+impl Agent {
+    pub async fn fleet_status(&self, targets: &Targets) -> FleetStatus {
+        let mut status = FleetStatus::default();
+        let listing =
+            timeout(REGISTRY_TIMEOUT, join(self.registry.all_members(), self.live_rollouts())).await;
+        let listing = match listing {
+            Ok((Ok(peers), Ok(rollouts))) => Ok((peers, rollouts)),
+            Ok((Err(error), _) | (_, Err(error))) => Err(error.to_string()),
+            Err(_) => Err("the registry does not answer".into()),
+        };
+        let peers;
+        (peers, status.rollouts) = listing.unwrap_or_else(|error| {
+            status.registry_error = Some(error);
+            let view = self.registry.view().borrow().clone().unwrap_or_default();
+            ([view.members, view.seats].concat(), Vec::new())
+        });
+
+        let mut seen = HashSet::new();
+        let members = peers.into_iter().map(|Peer { node, domain, addr }| Member { node, domain, addr });
+        let mut members: Vec<_> = [self.me.clone()].into_iter().chain(members).collect();
+        members.retain(|member| targets.include(member) && seen.insert(member.addr));
+        let mut domains = BTreeMap::<_, Vec<_>>::new();
+        for member in &members {
+            domains.entry(&member.domain).or_default().push(member.addr);
+        }
+        let groups = domains.values().flat_map(|addrs| addrs.chunks(MAX_NODES_PER_SPOKESMAN));
+        let questions: Vec<_> = groups.map(|group| self.ask_group(group)).collect();
+        status.nodes = stream::iter(questions).buffer_unordered(MAX_QUESTIONS_AT_ONCE).concat().await;
+        status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
+
+        let answered: HashSet<_> = status.nodes.iter().map(|node| node.member.addr).collect();
+        status.silent = members.into_iter().filter(|member| !answered.contains(&member.addr)).collect();
+        status
+    }
+
+    pub fn node_status(&self) -> NodeStatus {
+        let counters = self.relay.counters();
+        let received = |source| {
+            counters
+                .iter()
+                .filter(|it| it.name == "received_bytes" && it.label == source)
+                .map(|it| it.value)
+                .sum()
+        };
+        let tiers = self.cache.usage().into_iter();
+        NodeStatus {
+            member: self.me.clone(),
+            tiers: tiers
+                .map(|it| TierUsage {
+                    tier: client_tier(it.tier),
+                    used_bytes: it.used_bytes,
+                    cap_bytes: it.cap_bytes,
+                })
+                .collect(),
+            loads: by_version(self.loads.states(), &self.relay.transfers()),
+            received: Sources {
+                tier: self.cache.counters().restored_bytes,
+                domain: received("domain"),
+                fleet: received("fleet"),
+                storage: received("storage"),
+            },
+            staging: self.rollouts.staging(),
+        }
+    }
+
+    async fn ask_group(&self, group: &[SocketAddr]) -> Vec<NodeStatus> {
+        for (place, &spokesman) in group.iter().enumerate().take(MAX_SPOKESMEN) {
+            let others = group[place + 1..].to_vec();
+            if spokesman == self.me.addr {
+                return self.speak_for(others).await;
+            }
+            if let Some(nodes) = self.ask(spokesman, Question { others }, DOMAIN_TIMEOUT).await {
+                return nodes;
+            }
+        }
+        Vec::new()
+    }
+
+    async fn speak_for(&self, others: Vec<SocketAddr>) -> Vec<NodeStatus> {
+        let others = others.into_iter().take(MAX_NODES_PER_SPOKESMAN);
+        let answers = others.map(|addr| self.ask(addr, Question { others: Vec::new() }, NODE_TIMEOUT));
+        let answers = futures::future::join_all(answers).await;
+        answers.into_iter().flatten().flatten().chain([self.node_status()]).collect()
+    }
+
+    async fn ask(&self, addr: SocketAddr, question: Question, patience: Duration) -> Option<Vec<NodeStatus>> {
+        let question = postcard::to_stdvec(&question).expect("a Vec takes any length");
+        postcard::from_bytes(&timeout(patience, self.relay.ask(addr, question)).await.ok()?.ok()?).ok()
+    }
+}
+
+/// Loads of one version appear as one, with the progress of the furthest.
+fn by_version(states: Vec<LoadState>, transfers: &[TransferStatus]) -> Vec<LoadStatus> {
+    let mut loads = BTreeMap::new();
+    for state in states {
+        let (progress, digest) = (state.progress(transfers), state.model.digest);
+        let load = loads.entry(digest).or_insert_with(|| {
+            let transfer = transfers.iter().find(|transfer| transfer.version == digest);
+            let upstreams =
+                transfer.iter().flat_map(|transfer| &transfer.chain.upstreams).map(|it| Upstream {
+                    addr: it.addr,
+                    standby: it.standby,
+                    bytes_per_second: it.rate,
+                    bypassed: it.bypassed.clone(),
+                });
+            LoadStatus {
+                model: state.model.clone(),
+                readers: 0,
+                progress: progress.clone(),
+                upstreams: upstreams.collect(),
+                slow: transfer.map(|transfer| transfer.chain.slow.clone()).unwrap_or_default(),
+                domain_planner: transfer.and_then(|transfer| transfer.chain.domain_planner),
+                fleet_planner: transfer.and_then(|transfer| transfer.chain.fleet_planner),
+            }
+        });
+        load.readers += u32::from(state.priority == Priority::Reader);
+        if matches!(progress.stage, Stage::Restoring | Stage::Fetching) {
+            load.progress = progress;
+        }
+    }
+    loads.into_values().collect()
+}

@@ -1,0 +1,268 @@
+use std::{fs, io, net::SocketAddr, path::PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use chainload_agent::Config;
+use chainload_cache::TierConfig;
+use chainload_client::DEFAULT_SOCKET;
+use chainload_registry::{Backend, EtcdConfig, EtcdLogin};
+use chainload_wire::{Secret, Security, TlsFiles};
+use clap::{ArgAction, builder::BoolishValueParser, value_parser};
+use tracing_subscriber::{Layer, filter::Targets, prelude::*};
+
+use super::StoreLocation;
+use crate::units::parse_size;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A TOML file whose keys are these flags; flags and variables override it
+    #[arg(long, env = "CHAINLOAD_CONFIG", value_name = "PATH")]
+    config: Option<PathBuf>,
+    /// This node's name [default: the host name]
+    #[arg(long, env = "CHAINLOAD_NODE", value_name = "NAME")]
+    node: Option<String>,
+    /// Its affinity domain: the nodes that share an uplink, such as a rack
+    #[arg(long, env = "CHAINLOAD_DOMAIN", value_name = "NAME", default_value = "default")]
+    domain: String,
+    #[command(flatten)]
+    store: StoreLocation,
+    /// Where to listen for peers
+    #[arg(long, env = "CHAINLOAD_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
+    listen: SocketAddr,
+    /// Where peers reach this agent [default: --listen, or for 0.0.0.0 what the node's name resolves to]
+    #[arg(long, env = "CHAINLOAD_ADVERTISE", value_name = "IP:PORT")]
+    advertise: Option<SocketAddr>,
+    /// Where to listen for this node's readers
+    #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
+    socket: PathBuf,
+    /// Where to remember peers across restarts [default: under --disk-dir, or beside the socket]
+    #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+    #[command(flatten)]
+    tiers: Tiers,
+    #[command(flatten)]
+    membership: Membership,
+    #[command(flatten)]
+    transfers: Transfers,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    monitoring: Monitoring,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tiers (a size is like 640GB, 4MiB or 4096; 0 turns a tier off)")]
+struct Tiers {
+    /// A shared-memory directory that stands in for accelerator memory
+    #[arg(long, env = "CHAINLOAD_ACCEL_DIR", value_name = "DIR", default_value = "/dev/shm/chainload/accel")]
+    accel_dir: PathBuf,
+    /// Its cap
+    #[arg(long, env = "CHAINLOAD_ACCEL_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "0")]
+    accel_size: u64,
+    /// A directory on tmpfs
+    #[arg(long, env = "CHAINLOAD_RAM_DIR", value_name = "DIR", default_value = "/dev/shm/chainload/ram")]
+    ram_dir: PathBuf,
+    /// Its cap [default: a quarter of the machine's memory]
+    #[arg(long, env = "CHAINLOAD_RAM_SIZE", value_name = "SIZE", value_parser = parse_size)]
+    ram_size: Option<u64>,
+    /// A directory on a local disk
+    #[arg(long, env = "CHAINLOAD_DISK_DIR", value_name = "DIR", default_value = "/var/cache/chainload")]
+    disk_dir: PathBuf,
+    /// Its cap
+    #[arg(long, env = "CHAINLOAD_DISK_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "0")]
+    disk_size: u64,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Membership (with neither --etcd nor --registry-dir, the agent works alone)")]
+struct Membership {
+    /// etcd's members, joined by commas
+    #[arg(long, env = "CHAINLOAD_ETCD", value_name = "URL", value_delimiter = ',')]
+    etcd: Vec<String>,
+    /// The CA of an https etcd, in PEM [default: the system's roots]
+    #[arg(long, env = "CHAINLOAD_ETCD_CA", value_name = "PATH")]
+    etcd_ca: Option<PathBuf>,
+    /// A certificate to show to etcd
+    #[arg(long, env = "CHAINLOAD_ETCD_CERT", value_name = "PATH")]
+    etcd_cert: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, env = "CHAINLOAD_ETCD_KEY", value_name = "PATH")]
+    etcd_key: Option<PathBuf>,
+    /// A user to log in to etcd as
+    #[arg(long, env = "CHAINLOAD_ETCD_USER", value_name = "NAME")]
+    etcd_user: Option<String>,
+    /// A file with that user's password
+    #[arg(long, env = "CHAINLOAD_ETCD_PASSWORD_FILE", value_name = "PATH")]
+    etcd_password_file: Option<PathBuf>,
+    /// Instead of etcd, a directory that the agents of one machine share
+    #[arg(long, env = "CHAINLOAD_REGISTRY_DIR", value_name = "DIR")]
+    registry_dir: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Transfers")]
+struct Transfers {
+    /// Bytes a second that this agent may send to peers [default: no cap]
+    #[arg(long, env = "CHAINLOAD_MAX_SEND_RATE", value_name = "SIZE", value_parser = parse_rate)]
+    max_send_rate: Option<u64>,
+    /// Bytes a second that the whole fleet may read from storage [default: no cap]
+    #[arg(long, env = "CHAINLOAD_MAX_STORAGE_RATE", value_name = "SIZE", value_parser = parse_rate)]
+    max_storage_rate: Option<u64>,
+    /// Nodes in the whole fleet that may read a version from storage at once
+    #[arg(long, env = "CHAINLOAD_STORAGE_READERS", value_name = "N", default_value_t = 32)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    storage_readers: u32,
+    /// Whether idle chains take over the unread ranges of slow ones
+    #[arg(long, env = "CHAINLOAD_STEALING", action = ArgAction::Set, default_value_t = true)]
+    stealing: bool,
+    /// Whether domains feed each other, instead of each reading storage
+    #[arg(long, env = "CHAINLOAD_CROSS_DOMAIN", action = ArgAction::Set, default_value_t = false)]
+    cross_domain: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security")]
+struct Access {
+    /// A file with the secret that every agent of the cluster shares
+    #[arg(long, env = "CHAINLOAD_SECRET_FILE", value_name = "PATH")]
+    secret_file: Option<PathBuf>,
+    /// Listen beyond loopback without a secret, and so serve anyone
+    #[arg(long, env = "CHAINLOAD_INSECURE", value_parser = BoolishValueParser::new())]
+    insecure: bool,
+    /// The cluster's CA, in PEM; turns on mutual TLS between agents
+    #[arg(long, env = "CHAINLOAD_TLS_CA", value_name = "PATH")]
+    tls_ca: Option<PathBuf>,
+    /// This agent's certificate, for the DNS name `chainload`
+    #[arg(long, env = "CHAINLOAD_TLS_CERT", value_name = "PATH")]
+    tls_cert: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, env = "CHAINLOAD_TLS_KEY", value_name = "PATH")]
+    tls_key: Option<PathBuf>,
+    /// The socket's permissions; whoever may write to it may load
+    #[arg(long, env = "CHAINLOAD_SOCKET_MODE", value_name = "OCTAL", value_parser = parse_mode, default_value = "660")]
+    socket_mode: u32,
+    /// The socket's group, by name or number [default: the agent's]
+    #[arg(long, env = "CHAINLOAD_SOCKET_GROUP", value_name = "GROUP")]
+    socket_group: Option<String>,
+    /// Who may pin, unpin, evict and prefetch, besides root and the agent's user
+    #[arg(long, env = "CHAINLOAD_ADMIN_GROUP", value_name = "GROUP")]
+    admin_group: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Monitoring")]
+struct Monitoring {
+    /// Where to serve /metrics, /healthz and /readyz [default: nowhere]
+    #[arg(long, env = "CHAINLOAD_METRICS_LISTEN", value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// How to write logs, which go to standard error
+    #[arg(long, env = "CHAINLOAD_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// What to log, such as `warn` or `info,chainload_relay=debug`
+    #[arg(long, env = "CHAINLOAD_LOG_LEVEL", value_name = "FILTER", default_value = "info")]
+    log_level: Targets,
+}
+
+#[derive(Clone, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { tiers, transfers, access, monitoring, .. } = args;
+    monitoring.start_logs();
+    let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let state_dir = args.state_dir.unwrap_or_else(|| match tiers.disk_size {
+        0 => args.socket.with_added_extension("state"),
+        _ => tiers.disk_dir.join("state"),
+    });
+    chainload_agent::run(Config {
+        node: args.node.unwrap_or_else(host_name),
+        domain: args.domain,
+        listen: args.listen,
+        advertise: args.advertise,
+        metrics_listen: monitoring.metrics_listen,
+        security: access.security()?,
+        insecure: access.insecure,
+        socket: args.socket,
+        socket_mode: access.socket_mode,
+        socket_group: access.socket_group.clone(),
+        admin_group: access.admin_group.clone(),
+        store: args.store.store,
+        registry: args.membership.backend()?,
+        state_dir,
+        tiers: tiers.config()?,
+        max_send_rate: transfers.max_send_rate,
+        max_storage_rate: transfers.max_storage_rate,
+        storage_readers: transfers.storage_readers,
+        stealing: transfers.stealing,
+        cross_domain: transfers.cross_domain,
+    })
+}
+
+impl Tiers {
+    fn config(&self) -> io::Result<chainload_cache::Config> {
+        let machine = rustix::system::sysinfo();
+        let ram_size = self.ram_size.unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 4);
+        // Readers are told these paths, and have working directories of their own.
+        let tier = |dir, cap_bytes| std::path::absolute(dir).map(|dir| Some(TierConfig { dir, cap_bytes }));
+        Ok(chainload_cache::Config {
+            accel: tier(&self.accel_dir, self.accel_size)?,
+            ram: tier(&self.ram_dir, ram_size)?,
+            disk: tier(&self.disk_dir, self.disk_size)?,
+        })
+    }
+}
+
+impl Membership {
+    fn backend(self) -> anyhow::Result<Backend> {
+        if self.etcd.is_empty() {
+            return Ok(self.registry_dir.map_or(Backend::Alone, Backend::Directory));
+        }
+        ensure!(self.registry_dir.is_none(), "give --etcd or --registry-dir, but not both");
+        let login = match (self.etcd_user, self.etcd_password_file) {
+            (Some(user), Some(path)) => {
+                let password =
+                    fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+                Some(EtcdLogin { user, password: password.trim_end_matches(['\r', '\n']).to_owned() })
+            }
+            (None, None) => None,
+            _ => bail!("--etcd-user and --etcd-password-file go together"),
+        };
+        let (ca_file, cert_file, key_file) = (self.etcd_ca, self.etcd_cert, self.etcd_key);
+        Ok(Backend::Etcd(EtcdConfig { endpoints: self.etcd, ca_file, cert_file, key_file, login }))
+    }
+}
+
+impl Access {
+    fn security(&self) -> anyhow::Result<Security> {
+        let tls = match (self.tls_ca.clone(), self.tls_cert.clone(), self.tls_key.clone()) {
+            (Some(ca), Some(cert), Some(key)) => Some(TlsFiles { ca, cert, key }),
+            (None, None, None) => None,
+            _ => bail!("--tls-ca, --tls-cert and --tls-key go together"),
+        };
+        Ok(Security::new(self.secret_file.as_deref().map(Secret::read).transpose()?, tls)?)
+    }
+}
+
+impl Monitoring {
+    fn start_logs(&self) {
+        // Complaining about a closed standard error, on standard error, would panic.
+        let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        let lines = match self.log_format {
+            LogFormat::Text => lines.with_target(false).boxed(),
+            LogFormat::Json => lines.json().flatten_event(true).boxed(),
+        };
+        tracing_subscriber::registry().with(lines.with_filter(self.log_level.clone())).init();
+    }
+}
+
+fn parse_rate(text: &str) -> Result<u64, &'static str> {
+    Some(parse_size(text.trim_end_matches("/s"))?)
+        .filter(|&rate| rate > 0)
+        .ok_or("leave the flag out for no cap")
+}
+
+fn parse_mode(text: &str) -> Result<u32, &'static str> {
+    u32::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o777).ok_or("a mode is octal, such as 660")
+}

@@ -1,0 +1,129 @@
+//! What the fleet is doing. Agents pass these to each other too, so they stay plain structs.
+
+use std::{net::SocketAddr, ops::AddAssign};
+
+use chainload_model::ModelRef;
+use serde::{Deserialize, Serialize};
+
+use crate::{Progress, Refusal, Tier};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FleetStatus {
+    pub nodes: Vec<NodeStatus>,
+    /// Members that did not answer in time.
+    pub silent: Vec<Member>,
+    pub rollouts: Vec<Rollout>,
+    /// If the registry is unreachable, only the members that the asked agent remembers appear.
+    pub registry_error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub node: String,
+    pub domain: String,
+    pub addr: SocketAddr,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub member: Member,
+    pub tiers: Vec<TierUsage>,
+    pub loads: Vec<LoadStatus>,
+    /// Since the agent started.
+    pub received: Sources,
+    /// By rollout id.
+    pub staging: Vec<(String, Staging)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TierUsage {
+    pub tier: Tier,
+    pub used_bytes: u64,
+    pub cap_bytes: u64,
+}
+
+/// One version that one node is loading.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadStatus {
+    pub model: ModelRef,
+    /// Zero for a prefetch that nobody waits for.
+    pub readers: u32,
+    pub progress: Progress,
+    /// This node's links in the chains.
+    pub upstreams: Vec<Upstream>,
+    /// The peers that this node finds slow, and why.
+    pub slow: Vec<(SocketAddr, String)>,
+    pub domain_planner: Option<SocketAddr>,
+    pub fleet_planner: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upstream {
+    pub addr: SocketAddr,
+    pub standby: bool,
+    pub bytes_per_second: u64,
+    /// Why, if it has been bypassed.
+    pub bypassed: Option<String>,
+}
+
+/// Bytes by where they came from.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sources {
+    /// The node's own tiers, other versions in them included.
+    pub tier: u64,
+    pub domain: u64,
+    /// Other domains.
+    pub fleet: u64,
+    pub storage: u64,
+}
+
+/// A wish that some nodes hold a version before any reader asks for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rollout {
+    pub id: String,
+    pub model: ModelRef,
+    /// `None` is the best memory tier with room.
+    pub tier: Option<Tier>,
+    pub targets: Targets,
+    /// Nodes that join after this no longer stage it.
+    pub expires_unix_seconds: u64,
+}
+
+/// The nodes that are named, and those of the named domains. If both are empty, the whole fleet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Targets {
+    pub domains: Vec<String>,
+    pub nodes: Vec<String>,
+}
+
+/// How far one node has come with one rollout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Staging {
+    Running,
+    Staged,
+    Failed(Refusal),
+}
+
+impl Targets {
+    pub fn include(&self, member: &Member) -> bool {
+        *self == Self::default() || self.domains.contains(&member.domain) || self.nodes.contains(&member.node)
+    }
+}
+
+impl NodeStatus {
+    /// `None` if it has not heard of the rollout.
+    pub fn staging(&self, rollout: &Rollout) -> Option<&Staging> {
+        self.staging.iter().find(|(id, _)| *id == rollout.id).map(|(_, staging)| staging)
+    }
+}
+
+impl AddAssign for Sources {
+    fn add_assign(&mut self, other: Self) {
+        self.tier += other.tier;
+        self.domain += other.domain;
+        self.fleet += other.fleet;
+        self.storage += other.storage;
+    }
+}
