@@ -29,7 +29,7 @@ def relayed(cluster):
     """Runs an engine on a node that can have had the model only from another rack."""
     files = {path.relative_to(ORIGINAL): path.read_bytes() for path in ORIGINAL.rglob("*") if path.is_file()}
     ref = cluster.publish("minilm", files)
-    first, *_, last = (cluster.add_agent(domain) for domain in ["a", "a", "b", "b"])
+    first, *_, last = (cluster.add_agent(domain, cross_domain="true") for domain in ["a", "a", "b", "b"])
     first.command("run", ref, "--", "true", check=True)
     shutil.rmtree(cluster.store / "minilm")
     return lambda engine: parse(last.command("run", ref, "--", *EMBED, engine, "{}", env=ENVIRONMENT))
