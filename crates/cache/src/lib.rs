@@ -23,6 +23,8 @@ mod request;
 mod restore;
 mod slot;
 mod status;
+#[cfg(test)]
+mod tests;
 mod tier;
 
 pub use cache::{Cache, Extent, Parts};

@@ -1,0 +1,105 @@
+use std::{fs, os::unix::fs::FileExt};
+
+use super::rig::*;
+use crate::*;
+
+fn disk_file(node: &Node, name: &str) -> std::path::PathBuf {
+    files_under(&node.root(Tier::Disk)).into_iter().find(|path| path.ends_with(name)).unwrap()
+}
+
+#[tokio::test]
+async fn after_a_reboot_everything_comes_from_disk() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::sized("a", &[0, 5, 7 * CHUNK + 1, CHUNK]));
+    let cache = node.open();
+    model.load(&cache).await;
+    let cache = node.reboot(cache);
+    assert_eq!(cache.manifest(model.digest()).unwrap().digest(), model.digest());
+    assert_eq!(model.check_served(&cache), 10);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+}
+
+#[tokio::test]
+async fn a_flipped_byte_in_every_disk_file_costs_one_chunk_again_and_again() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let (mut cache, mut random) = (node.open(), fastrand::Rng::with_seed(1));
+    model.load(&cache).await;
+    for round in 0..12 {
+        settle(&cache);
+        for path in files_under(&node.root(Tier::Disk)) {
+            let bytes = fs::read(&path).unwrap();
+            let (at, file) =
+                (random.usize(..bytes.len()), fs::File::options().write(true).open(path).unwrap());
+            file.write_all_at(&[!bytes[at]], at as u64).unwrap();
+        }
+        cache = node.reboot(cache);
+        if round % 2 == 0 {
+            assert_eq!(model.check_served(&cache), 15);
+        }
+        assert_eq!(model.load(&cache).await.fetched_chunks, 1);
+        assert_eq!(cache.counters().rotten_chunks, 1);
+    }
+}
+
+#[tokio::test]
+async fn chunks_that_were_marked_but_never_reached_the_disk_are_fetched_again() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    let data = fs::File::options().write(true).open(disk_file(&node, "data")).unwrap();
+    data.set_len(10 * CHUNK as u64 + 100).unwrap();
+    data.write_all_at(&[0; 4096], 0).unwrap();
+    assert_eq!(model.load(&node.reboot(cache)).await.fetched_chunks, 7);
+}
+
+#[tokio::test]
+async fn a_disk_that_is_too_small_full_or_gone_costs_no_load() {
+    let [a, b] = ["a", "b"].map(Model::new);
+    let node = Node::new([ONE, 0, ONE / 2]);
+    let cache = node.open();
+    a.load(&cache).await;
+    b.load(&cache).await;
+
+    let node = Node::new([ONE, 0, 4 * ONE]);
+    let cache = node.open();
+    a.load(&cache).await;
+    settle(&cache);
+    let data = disk_file(&node, "data");
+    fs::remove_file(&data).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &data).unwrap();
+    let cache = node.reboot(cache);
+    assert_eq!(a.load(&cache).await.fetched_chunks, 16);
+    wait_until(|| cache.counters().disk_errors > 0);
+
+    fs::remove_dir_all(node.root(Tier::Disk)).unwrap();
+    fs::write(node.root(Tier::Disk), "no longer a folder").unwrap();
+    b.load(&cache).await;
+    a.load(&cache).await;
+}
+
+#[tokio::test]
+async fn a_prefetch_to_disk_takes_no_memory_and_saves_the_fetch() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
+    let fill = cache.admit(request, |_| {}).await.unwrap();
+    model.write(&fill, (0..16).rev());
+    assert_eq!(fill.seal().await.unwrap(), None);
+    assert_eq!(model.tiers(&cache), [Tier::Disk]);
+    node.check_books(&cache);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+}
+
+#[tokio::test]
+async fn a_full_disk_tier_keeps_the_version_that_has_readers() {
+    let (node, [a, b, c]) = (Node::new([3 * ONE, 0, 2 * ONE + ONE / 2]), ["a", "b", "c"].map(Model::new));
+    let cache = node.open();
+    let _reader = a.load(&cache).await;
+    for model in [&b, &c] {
+        settle(&cache);
+        model.load(&cache).await;
+    }
+    let cache = node.reboot(cache);
+    node.check_books(&cache);
+    assert_eq!([a, b, c].map(|model| model.check_served(&cache)), [16, 0, 16]);
+}

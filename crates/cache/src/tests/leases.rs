@@ -1,0 +1,105 @@
+use std::{
+    fs::{self, File},
+    io::Read,
+    process::{Child, Command, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::rig::*;
+use crate::*;
+
+fn sleeper(stdin: impl Into<Stdio>) -> Child {
+    Command::new("sleep").arg("600").stdin(stdin).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn a_lease_outlives_the_agent_and_evict_names_its_holder() {
+    let (node, [a, b]) = (Node::new([ONE, 0, 0]), ["a", "b"].map(Model::new));
+    let reader = a.load(&node.open()).await;
+    let cache = node.open();
+    let Err(ManageError::Leased(holders)) = cache.evict(a.digest()) else { panic!("it is leased") };
+    assert_eq!(holders.iter().map(|holder| holder.pid).collect::<Vec<_>>(), [std::process::id()]);
+    assert_eq!(a.status(&cache).unwrap().holders, holders);
+
+    let (admission, reason) = queue(&cache, b.request(Placement::Memory)).await;
+    let expected = format!("270.3 kB of space, held by a@{} (leased)", a.digest().short());
+    assert_eq!(reason.to_string(), expected);
+    a.check(&reader.dir);
+    drop(reader);
+    b.finish(admission.await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_lease_holds_while_its_reader_is_frozen_and_ends_when_it_is_killed() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let cache = node.open();
+    let lease = File::open(model.load(&cache).await.dir.with_file_name("lease")).unwrap();
+    lease.lock_shared().unwrap();
+    let mut reader = sleeper(lease);
+    kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
+    let refused = cache.evict(model.digest());
+    reader.kill().unwrap();
+    reader.wait().unwrap();
+    assert!(matches!(refused, Err(ManageError::Leased(_))));
+    wait_until(|| cache.evict(model.digest()).is_ok());
+}
+
+#[tokio::test]
+async fn a_tied_process_needs_no_descriptor_and_its_zombie_holds_nothing() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let (cache, mut reader) = (node.open(), sleeper(Stdio::null()));
+    let fill = model.admit(&cache).await;
+    fill.tie_to_process(reader.id()).unwrap();
+    model.finish(fill).await;
+    drop(cache);
+
+    let cache = node.open();
+    let refused = cache.evict(model.digest());
+    reader.kill().unwrap();
+    let expected = format!("it is leased by pid {} (sleep 600); stop the reader first", reader.id());
+    assert_eq!(refused.unwrap_err().to_string(), expected);
+    wait_until(|| cache.evict(model.digest()).is_ok());
+    reader.wait().unwrap();
+}
+
+#[tokio::test]
+async fn a_file_kept_past_its_lease_keeps_its_bytes() {
+    let (node, [a, b]) = (Node::new([ONE, 0, 0]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    let mut file = File::open(a.load(&cache).await.dir.join(&a.manifest.files()[0].path)).unwrap();
+    b.load(&cache).await;
+    assert_eq!(a.status(&cache), None);
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).unwrap();
+    assert!(bytes == a.files[0]);
+}
+
+#[tokio::test]
+async fn a_leased_folder_that_a_new_agent_cannot_read_is_counted_and_left_alone() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let reader = model.load(&node.open()).await;
+    fs::write(reader.dir.with_file_name("record"), "chainload replica 2\n").unwrap();
+    let cache = node.open();
+    assert!(cache.list().is_empty());
+    node.check_books(&cache);
+    model.check(&reader.dir);
+    drop(reader);
+    node.check_nothing_leaked(&cache);
+}
+
+#[tokio::test]
+async fn a_pin_survives_a_reboot_and_holds_until_unpinned() {
+    let (node, [a, b]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    assert!(matches!(cache.pin(a.digest()), Err(ManageError::NotCached)));
+    a.load(&cache).await;
+    cache.pin(a.digest()).unwrap();
+    let cache = node.reboot(cache);
+    a.load(&cache).await;
+    assert!(matches!(cache.evict(a.digest()), Err(ManageError::Pinned)));
+    let (admission, reason) = queue(&cache, b.request(Placement::Memory)).await;
+    assert!(reason.to_string().ends_with("(pinned)"), "{reason}");
+    cache.unpin(a.digest()).unwrap();
+    b.finish(admission.await.unwrap()).await;
+}

@@ -1,0 +1,9 @@
+//! The cache against real files. `crates/cli/tests` does the same through real agents and readers.
+
+mod admission;
+pub(crate) mod crashes;
+mod disk;
+mod leases;
+mod properties;
+mod rig;
+mod tiers;

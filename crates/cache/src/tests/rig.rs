@@ -1,0 +1,258 @@
+//! Small models, a node's directories, and a stand-in for the relay.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    pin::Pin,
+    sync::Arc,
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+use chainload_model::{ChunkId, Digest, FileEntry, Manifest};
+use tempfile::TempDir;
+
+use crate::{backup::Backup, removal::measure, *};
+
+pub const CHUNK: usize = 16 << 10;
+/// Room for one [`Model::new`] with its bookkeeping, and less than one more of its files.
+pub const ONE: u64 = 18 * CHUNK as u64;
+pub const ACCEL: Placement = Placement::Only(Tier::Accel);
+
+#[derive(Clone)]
+pub struct Model {
+    pub name: String,
+    pub manifest: Arc<Manifest>,
+    pub files: Vec<Vec<u8>>,
+}
+
+pub struct Reader {
+    pub dir: PathBuf,
+    pub fetched_chunks: u64,
+    pub lease: File,
+}
+
+pub struct Node {
+    pub memory: TempDir,
+    pub disk: TempDir,
+    pub caps: [u64; 3],
+}
+
+impl Model {
+    /// Sixteen chunks in four files.
+    pub fn new(name: &str) -> Self {
+        Self::sized(name, &[4 * CHUNK; 4])
+    }
+
+    pub fn sized(name: &str, sizes: &[usize]) -> Self {
+        let mut bytes = blake3::Hasher::new().update(name.as_bytes()).finalize_xof();
+        let mut files: Vec<_> = sizes.iter().map(|&size| vec![0; size]).collect();
+        files.iter_mut().for_each(|file| bytes.fill(file));
+        Self::of(name, files)
+    }
+
+    pub fn of(name: &str, files: Vec<Vec<u8>>) -> Self {
+        let entry = |(at, file): (usize, &Vec<u8>)| FileEntry {
+            path: format!("part-{:04}/deep/{at:04}.bin", at / 3),
+            size: file.len() as u64,
+        };
+        let entries = files.iter().enumerate().map(entry).collect();
+        let hashes = files.iter().flat_map(|file| file.chunks(CHUNK)).map(Digest::of).collect();
+        Self {
+            name: name.into(),
+            manifest: Arc::new(Manifest::new(CHUNK as u32, entries, hashes).unwrap()),
+            files,
+        }
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.manifest.digest()
+    }
+
+    pub fn chunk(&self, id: ChunkId) -> &[u8] {
+        let chunk = self.manifest.chunk(id);
+        &self.files[chunk.file][chunk.offset as usize..][..chunk.len as usize]
+    }
+
+    pub fn request(&self, placement: Placement) -> Request {
+        let (name, manifest) = (self.name.clone(), self.manifest.clone());
+        Request { name, manifest, placement, priority: Priority::Reader, no_wait: false }
+    }
+
+    pub async fn admit(&self, cache: &Cache) -> Arc<Fill> {
+        cache.admit(self.request(Placement::Memory), |_| {}).await.unwrap()
+    }
+
+    pub fn write(&self, fill: &Fill, chunks: impl IntoIterator<Item = ChunkId>) {
+        for id in chunks {
+            let mut slot = fill.slot(id).unwrap();
+            for piece in self.chunk(id).chunks(5000) {
+                slot.spare()[..piece.len()].copy_from_slice(piece);
+                slot.advance(piece.len()).unwrap();
+            }
+            slot.commit().unwrap();
+        }
+    }
+
+    /// Finishes an admitted load, takes a lease and checks every byte.
+    pub async fn finish(&self, fill: Arc<Fill>) -> Reader {
+        fill.restore().await.unwrap();
+        let missing = fill.missing();
+        self.write(&fill, missing.iter());
+        let Sealed { dir, lease } = fill.seal().await.unwrap().unwrap();
+        let lease = File::open(lease).unwrap();
+        lease.lock_shared().unwrap();
+        self.check(&dir);
+        Reader { dir, fetched_chunks: missing.len(), lease }
+    }
+
+    pub async fn load(&self, cache: &Cache) -> Reader {
+        self.load_in(cache, Placement::Memory).await
+    }
+
+    pub async fn load_in(&self, cache: &Cache, placement: Placement) -> Reader {
+        self.finish(cache.admit(self.request(placement), |_| {}).await.unwrap()).await
+    }
+
+    pub fn check(&self, dir: &Path) {
+        assert_eq!(files_under(dir).len(), self.files.len());
+        for (entry, bytes) in self.manifest.files().iter().zip(&self.files) {
+            let path = dir.join(&entry.path);
+            assert!(fs::read(&path).unwrap() == *bytes, "{path:?} differs");
+            assert!(fs::metadata(&path).unwrap().permissions().readonly());
+        }
+    }
+
+    /// Whatever the cache would give a peer is right. Returns how many chunks that is.
+    pub fn check_served(&self, cache: &Cache) -> usize {
+        let served = |&id: &ChunkId| {
+            let in_memory = cache.chunk_in_memory(self.digest(), id).inspect(|extent| {
+                let mut bytes = vec![0; extent.len as usize];
+                extent.file.read_exact_at(&mut bytes, extent.offset).unwrap();
+                assert!(bytes == self.chunk(id));
+            });
+            let on_disk = cache.chunk_from_disk(self.digest(), id);
+            on_disk.inspect(|chunk| assert!(chunk.bytes() == self.chunk(id))).is_some() || in_memory.is_some()
+        };
+        (0..self.manifest.chunk_count()).filter(served).count()
+    }
+
+    pub fn status(&self, cache: &Cache) -> Option<VersionStatus> {
+        cache.list().into_iter().find(|status| status.model.digest == self.digest())
+    }
+
+    pub fn tiers(&self, cache: &Cache) -> Vec<Tier> {
+        self.status(cache).into_iter().flat_map(|status| status.tiers).map(|(tier, _)| tier).collect()
+    }
+}
+
+impl Drop for Reader {
+    /// Another test may be forking, and its child would hold a copy of the lock for a moment.
+    fn drop(&mut self) {
+        self.lease.unlock().unwrap();
+    }
+}
+
+impl Node {
+    pub fn new(caps: [u64; 3]) -> Self {
+        Self { memory: TempDir::new_in("/dev/shm").unwrap(), disk: TempDir::new().unwrap(), caps }
+    }
+
+    pub fn config(&self) -> Config {
+        config(self.memory.path(), self.disk.path(), self.caps)
+    }
+
+    /// Waits for the threads of an earlier cache to let go.
+    pub fn open(&self) -> Cache {
+        wait_for(|| match Cache::open(self.config()) {
+            Err(OpenError::InUse { .. }) => None,
+            opened => Some(opened.unwrap()),
+        })
+    }
+
+    pub fn root(&self, tier: Tier) -> PathBuf {
+        if tier == Tier::Disk { &self.disk } else { &self.memory }.path().join(format!("chainload-{tier}"))
+    }
+
+    pub fn reboot(&self, cache: Cache) -> Cache {
+        settle(&cache);
+        drop(cache);
+        [Tier::Accel, Tier::Ram].into_iter().for_each(|tier| drop(fs::remove_dir_all(self.root(tier))));
+        self.open()
+    }
+
+    /// What is really there is within what is booked, which is within the cap.
+    pub fn check_books(&self, cache: &Cache) {
+        let ledger = cache.ledger();
+        for tier in Tier::ALL {
+            let folders = fs::read_dir(self.root(tier)).into_iter().flatten().flatten();
+            let real: u64 = folders.map(|folder| measure(&folder.path())).sum();
+            let (booked, cap) = (ledger.used()[tier], self.caps[tier as usize]);
+            assert!(real <= booked && booked <= cap, "{tier}: {real} there, {booked} booked, cap {cap}");
+        }
+    }
+
+    /// Evicts everything, after which nothing may be left.
+    pub fn check_nothing_leaked(&self, cache: &Cache) {
+        for status in cache.list() {
+            cache.unpin(status.model.digest).unwrap();
+            cache.evict(status.model.digest).unwrap();
+        }
+        wait_until(|| cache.usage().iter().all(|usage| usage.used_bytes == 0));
+        assert_eq!(Tier::ALL.iter().flat_map(|&tier| fs::read_dir(self.root(tier))).flatten().count(), 0);
+    }
+}
+
+pub fn config(memory: &Path, disk: &Path, caps: [u64; 3]) -> Config {
+    let tier = |dir: &Path, cap_bytes| Some(TierConfig { dir: dir.into(), cap_bytes });
+    Config { accel: tier(memory, caps[0]), ram: tier(memory, caps[1]), disk: tier(disk, caps[2]) }
+}
+
+pub fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Waits until the disk has caught up and evicted files are gone.
+pub fn settle(cache: &Cache) {
+    wait_until(|| {
+        let mut ledger = cache.ledger();
+        ledger.refresh();
+        ledger.removals.is_empty()
+            && ledger.versions.values().all(|version| version.backup != Backup::Running)
+    });
+}
+
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    wait_for(|| condition().then_some(()));
+}
+
+fn wait_for<T>(mut find: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        if let Some(found) = find() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "still waiting after a minute");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+pub type Admission = Pin<Box<dyn Future<Output = Result<Arc<Fill>, AdmitError>>>>;
+
+/// Starts an admission that must not get in yet, and returns it with the first lasting reason.
+pub async fn queue(cache: &Cache, request: Request) -> (Admission, WaitingFor) {
+    let (cache, (tell, mut told)) = (cache.clone(), tokio::sync::mpsc::unbounded_channel());
+    let on_wait =
+        move |reason: &WaitingFor| drop((*reason != WaitingFor::Eviction).then(|| tell.send(reason.clone())));
+    let mut admission: Admission = Box::pin(async move { cache.admit(request, on_wait).await });
+    tokio::select! {
+        _ = &mut admission => panic!("it did not have to wait"),
+        reason = told.recv() => (admission, reason.unwrap()),
+    }
+}
+
+pub async fn poll_once<T>(future: &mut (impl Future<Output = T> + Unpin)) -> Poll<T> {
+    std::future::poll_fn(|context| Poll::Ready(Pin::new(&mut *future).poll(context))).await
+}

@@ -1,0 +1,188 @@
+use std::{fs, io, path::Path, sync::Arc};
+
+use super::rig::*;
+use crate::{Tier::*, *};
+
+#[tokio::test]
+async fn empty_tiny_and_large_files_load_and_the_second_load_fetches_nothing() {
+    let node = Node::new([ONE, 0, 0]);
+    let cache = node.open();
+    for model in [Model::sized("odd", &[0, 1, CHUNK, 3 * CHUNK + 7, 0]), Model::sized("void", &[0, 0])] {
+        assert_eq!(model.load(&cache).await.fetched_chunks, model.manifest.chunk_count().into());
+        assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+    }
+    node.check_books(&cache);
+}
+
+#[tokio::test]
+async fn a_chunk_has_one_writer_and_is_served_only_once_verified() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let cache = node.open();
+    let (fill, other) = (model.admit(&cache).await, model.admit(&cache).await);
+    let mut slot = fill.slot(0).unwrap();
+    assert!(matches!(other.slot(0), Err(SlotError::Busy)));
+    slot.spare().copy_from_slice(model.chunk(1));
+    slot.advance(CHUNK).unwrap();
+    assert!(matches!(slot.commit(), Err(CommitError::Mismatch)));
+    assert_eq!(model.check_served(&cache), 0);
+    assert!(fill.seal().await.is_err());
+
+    model.write(&other, [0]);
+    assert!(matches!(fill.slot(0), Err(SlotError::Present)));
+    assert_eq!(model.check_served(&cache), 1);
+}
+
+#[tokio::test]
+async fn a_version_spreads_over_both_memory_tiers_unless_it_insists_on_the_accelerator() {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::sized("wide", &[4 * CHUNK; 7]));
+    let cache = node.open();
+    let reader = model.load(&cache).await;
+    assert_eq!(model.status(&cache).unwrap().tiers, [(Accel, 16 * CHUNK as u64), (Ram, 12 * CHUNK as u64)]);
+    assert!(matches!(cache.admit(model.request(ACCEL), |_| {}).await, Err(AdmitError::NeverFits { .. })));
+    node.check_books(&cache);
+
+    drop(cache);
+    let again = model.load(&node.open()).await;
+    assert_eq!((&again.dir, again.fetched_chunks), (&reader.dir, 0));
+}
+
+#[tokio::test]
+async fn unleased_versions_sink_a_tier_at_a_time_and_rise_when_asked_for() {
+    let node = Node::new([ONE, ONE, 5 * ONE]);
+    let (cache, [a, b, c]) = (node.open(), ["a", "b", "c"].map(Model::new));
+    let places = || {
+        settle(&cache);
+        node.check_books(&cache);
+        [&a, &b, &c].map(|model| model.tiers(&cache))
+    };
+    a.load(&cache).await;
+    b.load(&cache).await;
+    assert_eq!(places(), [vec![Ram, Disk], vec![Accel, Disk], vec![]]);
+    c.load(&cache).await;
+    assert_eq!(places(), [vec![Disk], vec![Ram, Disk], vec![Accel, Disk]]);
+
+    // Promoting b would push c out of memory, so that takes asking for.
+    assert_eq!(b.load(&cache).await.fetched_chunks, 0);
+    assert_eq!(places()[1], [Ram, Disk]);
+    assert_eq!(b.load_in(&cache, ACCEL).await.fetched_chunks, 0);
+    assert_eq!(places()[1], [Accel, Disk]);
+    assert_eq!(a.load(&cache).await.fetched_chunks, 0);
+    assert_eq!(places()[..2], [vec![Accel, Disk], vec![Ram, Disk]]);
+    cache.evict(a.digest()).unwrap();
+    assert_eq!(b.load(&cache).await.fetched_chunks, 0);
+    assert_eq!(places()[1], [Accel, Disk]);
+}
+
+#[tokio::test]
+async fn promotion_leaves_a_leased_replica_alone_until_its_reader_is_done() {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let in_ram = model.load_in(&cache, Placement::Only(Ram)).await;
+    assert_eq!(model.load_in(&cache, ACCEL).await.fetched_chunks, 0);
+    assert_eq!(model.tiers(&cache), [Accel, Ram]);
+    model.check(&in_ram.dir);
+    drop(in_ram);
+    assert_eq!(model.tiers(&cache), [Accel]);
+}
+
+#[tokio::test]
+async fn a_fine_tune_fetches_only_what_changed_whichever_tier_has_its_base() {
+    let base = Model::new("base");
+    let mut files = base.files.clone();
+    files[1][CHUNK] ^= 1;
+    files.swap(0, 3);
+    let tuned = Model::of("tuned", files);
+
+    let node = Node::new([2 * ONE, 0, 0]);
+    let cache = node.open();
+    let reader = base.load(&cache).await;
+    assert_eq!(tuned.load(&cache).await.fetched_chunks, 1);
+    base.check(&reader.dir);
+
+    let node = Node::new([ONE, 0, 3 * ONE]);
+    let cache = node.open();
+    base.load(&cache).await;
+    assert_eq!(tuned.load(&cache).await.fetched_chunks, 1);
+}
+
+#[tokio::test]
+async fn a_cancelled_load_keeps_its_chunks_gives_back_the_rest_and_resumes_after_a_restart() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    model.write(&fill, [0, 5, 9]);
+    assert!(cache.usage()[0].used_bytes > 16 * CHUNK as u64);
+    drop(fill);
+    assert!(cache.usage()[0].used_bytes < 5 * CHUNK as u64);
+    node.check_books(&cache);
+
+    drop(cache);
+    let cache = node.open();
+    assert_eq!(model.check_served(&cache), 3);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 13);
+}
+
+#[tokio::test]
+async fn an_evicted_file_counts_for_as_long_as_it_is_being_sent() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    let (extent, mut losses) = (cache.chunk_in_memory(model.digest(), 0), cache.losses());
+    cache.evict(model.digest()).unwrap();
+    assert_eq!(losses.try_recv(), Ok(model.digest()));
+    wait_until(|| cache.usage()[0].used_bytes == 4 * CHUNK as u64);
+    drop(extent);
+    assert_eq!(cache.usage()[0].used_bytes, 0);
+}
+
+#[tokio::test]
+async fn a_lowered_cap_evicts_at_start_but_spares_what_is_leased() {
+    let mut node = Node::new([3 * ONE, 0, 0]);
+    let (cache, [a, b, c]) = (node.open(), ["a", "b", "c"].map(Model::new));
+    let reader = a.load(&cache).await;
+    b.load(&cache).await;
+    c.load(&cache).await;
+    drop(cache);
+    node.caps[0] = ONE;
+    let cache = node.open();
+    settle(&cache);
+    node.check_books(&cache);
+    a.check(&reader.dir);
+}
+
+#[tokio::test]
+async fn a_version_deleted_or_damaged_behind_the_agents_back_is_loaded_again() {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    fs::remove_dir_all(model.load(&cache).await.dir.parent().unwrap()).unwrap();
+    let dir = model.load(&cache).await.dir.clone();
+
+    drop(cache);
+    fs::remove_file(&files_under(&dir)[0]).unwrap();
+    assert_eq!(model.load(&node.open()).await.fetched_chunks, 16);
+}
+
+#[test]
+fn a_second_agent_and_an_unwritable_tier_are_refused() {
+    let node = Node::new([ONE, 0, 0]);
+    let _first = node.open();
+    assert!(matches!(Cache::open(node.config()), Err(OpenError::InUse { tier: Accel, .. })));
+    let refused = Cache::open(config(Path::new("/dev/null"), node.disk.path(), [0, ONE, 0]));
+    assert!(matches!(refused, Err(OpenError::Unwritable { tier: Ram, .. })));
+}
+
+#[tokio::test]
+async fn a_device_out_of_memory_fails_the_load_and_leaks_nothing() {
+    struct Exhausted;
+    impl Device for Exhausted {
+        fn allocate(&self, _: &Path, _: u64) -> io::Result<Arc<dyn Region>> {
+            Err(io::ErrorKind::OutOfMemory.into())
+        }
+    }
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+    let cache =
+        Cache::open_with(node.config(), Parts { accel: Arc::new(Exhausted), ..Parts::default() }).unwrap();
+    assert!(matches!(model.admit(&cache).await.slot(0), Err(SlotError::Io(_))));
+    model.load_in(&cache, Placement::Only(Ram)).await;
+    node.check_nothing_leaked(&cache);
+}
