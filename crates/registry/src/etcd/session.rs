@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::{Code, Status, Streaming};
 
 use super::{
@@ -25,6 +25,8 @@ use crate::{
 /// Nothing urgent waits for this: agents bypass a dead peer long before etcd forgets it.
 const LEASE_SECONDS: i64 = 10;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
+/// Changes come in bursts, and each new view costs time in proportion to its size.
+const GATHER: Duration = Duration::from_millis(50);
 /// Juniors look at the seats again once a mass start has settled, and then rarely.
 const FIRST_SEAT_POLL: Duration = Duration::from_secs(3);
 const LAST_SEAT_POLL: Duration = Duration::from_secs(60);
@@ -122,7 +124,13 @@ impl<'a> Session<'a> {
             }
             self.report(reporter);
             tokio::select! {
-                change = changes.message() => self.apply(change?)?,
+                change = changes.message() => {
+                    self.apply(change?)?;
+                    let until = Instant::now() + GATHER;
+                    while let Ok(change) = timeout_at(until, changes.message()).await {
+                        self.apply(change?)?;
+                    }
+                }
                 () = sleep_until(poll_at), if !watching_seats => {
                     self.list_seats(Some(SEATS_FOR_JUNIORS)).await?;
                     poll_gap = (poll_gap * 5).min(LAST_SEAT_POLL);
