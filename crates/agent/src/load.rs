@@ -95,7 +95,7 @@ impl<'a> Load<'a> {
         self.agent.loads.states.borrow()[&self.id].progress(&self.agent.relay.transfers())
     }
 
-    async fn manifest(&self) -> Result<Arc<Manifest>, Refusal> {
+    pub async fn manifest(&self) -> Result<Arc<Manifest>, Refusal> {
         if let Some(manifest) = self.agent.cache.manifest(self.model.digest) {
             return Ok(manifest);
         }

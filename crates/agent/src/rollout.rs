@@ -15,10 +15,14 @@ use chainload_client::{
 use chainload_registry::RegistryError;
 use parking_lot::Mutex;
 use serde::Deserialize;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 use crate::{Agent, load::Load, manage::cache_tier};
+
+/// Well inside the time for which a client awaits an answer.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How far this node has come with each rollout that concerns it.
 #[derive(Default)]
@@ -56,28 +60,32 @@ async fn stage(agent: Arc<Agent>, rollout: Rollout) {
     let left = Duration::from_secs(rollout.expires_unix_seconds.saturating_sub(unix_seconds()));
     let load = Load::begin(&agent, rollout.model.clone(), Priority::Prefetch);
     let expired = |_| Err(agent.refusal(RefusalKind::Failed, &rollout.model, "the rollout expired"));
-    let staging =
-        match tokio::time::timeout(left, load.ahead_of_readers(placement)).await.unwrap_or_else(expired) {
-            Ok(()) => {
-                info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
-                Staging::Staged
-            }
-            Err(refusal) => {
-                warn!(rollout = %rollout.id, cause = %refusal, "cannot stage");
-                Staging::Failed(refusal)
-            }
-        };
+    let staging = match timeout(left, load.ahead_of_readers(placement)).await.unwrap_or_else(expired) {
+        Ok(()) => {
+            info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
+            Staging::Staged
+        }
+        Err(refusal) => {
+            warn!(rollout = %rollout.id, cause = %refusal, "cannot stage");
+            Staging::Failed(refusal)
+        }
+    };
     agent.rollouts.0.lock().insert(rollout.id, staging);
 }
 
 impl Agent {
     pub async fn start_rollout(
-        &self,
+        self: &Arc<Self>,
         model: ModelRef,
         tier: Option<Tier>,
         targets: Targets,
         lifetime_seconds: u64,
     ) -> Result<Rollout, Refusal> {
+        // A typing mistake must not replace a good rollout, or send the whole fleet looking for it.
+        let lookup = Load::begin(self, model.clone(), Priority::Prefetch);
+        timeout(LOOKUP_TIMEOUT, lookup.manifest()).await.map_err(|_| {
+            self.refusal(RefusalKind::Failed, &model, "neither storage nor any peer answers; try again later")
+        })??;
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
         let new = Rollout { id, model, tier, targets, expires_unix_seconds };

@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
 use tracing::{info, warn};
 
-use crate::{Agent, blocking, load::Load};
+use crate::{Agent, load::Load};
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A connection that says nothing gives up its place.
@@ -122,7 +122,7 @@ impl Session<'_> {
         };
         // A process in another pid namespace appears as 0, and has only its lock.
         if let Some(pid) = self.client.pid().filter(|&pid| whole_process && pid > 0)
-            && let Err(error) = blocking(move || fill.tie_to_process(pid.unsigned_abs())).await
+            && let Err(error) = fill.tie_to_process(pid.unsigned_abs())
         {
             warn!(model = %name, pid, %error, "this lease lasts only while the reader keeps its lock open");
         }

@@ -9,7 +9,10 @@ use chainload_registry::{Peer, Registry, RegistryConfig};
 use chainload_relay::{Relay, RelayConfig};
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    fs::Mode,
+    process::{Resource, Rlimit, getrlimit, setrlimit, umask},
+};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -29,6 +32,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         warn!(%error, "cannot raise the limit on open files");
     }
+    // Readers may be other users: they must be able to read the tiers, and never to write them.
+    umask(Mode::WGRP | Mode::WOTH);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_keep_alive(IDLE_THREAD_LIFE)

@@ -159,6 +159,12 @@ fn by_version(states: Vec<LoadState>, transfers: &[TransferStatus]) -> Vec<LoadS
                 model: state.model.clone(),
                 readers: 0,
                 progress: progress.clone(),
+                received: transfer.map_or_else(Sources::default, |transfer| Sources {
+                    tier: 0,
+                    domain: transfer.bytes_from_domain,
+                    fleet: transfer.bytes_from_fleet,
+                    storage: transfer.bytes_from_storage,
+                }),
                 upstreams: upstreams.collect(),
                 slow: transfer.map(|transfer| transfer.chain.slow.clone()).unwrap_or_default(),
                 domain_planner: transfer.and_then(|transfer| transfer.chain.domain_planner),

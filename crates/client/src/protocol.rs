@@ -200,6 +200,7 @@ impl fmt::Display for Stage {
 
 impl fmt::Display for Holder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} (pid {})", self.command, self.pid)
+        let program = self.command.split_whitespace().next().unwrap_or_default();
+        write!(f, "pid {} ({})", self.pid, program.rsplit('/').next().unwrap_or_default())
     }
 }

@@ -49,6 +49,8 @@ pub struct LoadStatus {
     /// Zero for a prefetch that nobody waits for.
     pub readers: u32,
     pub progress: Progress,
+    /// From peers and storage, for this version.
+    pub received: Sources,
     /// This node's links in the chains.
     pub upstreams: Vec<Upstream>,
     /// The peers that this node finds slow, and why.

@@ -4,20 +4,23 @@ mod agent;
 mod bench;
 mod chaos;
 mod cluster;
+mod completions;
 mod demo;
 mod evict;
 mod lab_flags;
 mod ls;
 mod pin;
+mod prefetch;
 mod publish;
 mod resolve;
 pub mod run;
+mod status;
 mod tag;
 mod versions;
 
 use std::path::PathBuf;
 
-use chainload_client::{Client, DEFAULT_SOCKET};
+use chainload_client::{Client, DEFAULT_SOCKET, status::Targets};
 use chainload_store::{Store, StoreError};
 
 #[derive(clap::Subcommand)]
@@ -34,6 +37,10 @@ pub enum Command {
     Tag(tag::Args),
     /// Print the exact version that a tag points to
     Resolve(resolve::Args),
+    /// Stage a version on many nodes before any reader asks for it
+    Prefetch(prefetch::Args),
+    /// Show what the fleet is loading, from where, and who is slow
+    Status(status::Args),
     /// List the versions that this node holds
     Ls(ls::Args),
     /// Keep a cached version in memory, even while nobody reads it
@@ -50,6 +57,8 @@ pub enum Command {
     Bench(bench::Args),
     /// Strike a loaded cluster on this machine at random, and check every promise
     Chaos(chaos::Args),
+    /// Print a script that completes these commands in a shell
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -61,6 +70,8 @@ impl Command {
             Self::Versions(args) => versions::run(args),
             Self::Tag(args) => tag::run(args),
             Self::Resolve(args) => resolve::run(args),
+            Self::Prefetch(args) => prefetch::run(args),
+            Self::Status(args) => status::run(args),
             Self::Ls(args) => ls::run(args),
             Self::Pin(args) => pin::pin(args),
             Self::Unpin(args) => pin::unpin(args),
@@ -69,6 +80,7 @@ impl Command {
             Self::Cluster(args) => cluster::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Chaos(args) => chaos::run(args),
+            Self::Completions(args) => completions::run(args),
         }
     }
 }
@@ -83,6 +95,24 @@ struct Socket {
 impl Socket {
     fn client(&self) -> Client {
         Client::new(&self.socket)
+    }
+}
+
+#[derive(clap::Args)]
+struct TargetFlags {
+    /// Only these domains, joined by commas [default: the whole fleet]
+    #[arg(long, env = "CHAINLOAD_DOMAINS", value_name = "NAMES", value_delimiter = ',')]
+    domains: Vec<String>,
+    /// Only these nodes, besides any --domains
+    #[arg(long, env = "CHAINLOAD_NODES", value_name = "NAMES", value_delimiter = ',')]
+    nodes: Vec<String>,
+}
+
+impl From<TargetFlags> for Targets {
+    fn from(TargetFlags { mut domains, mut nodes }: TargetFlags) -> Self {
+        domains.sort();
+        nodes.sort();
+        Self { domains, nodes }
     }
 }
 

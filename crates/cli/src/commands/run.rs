@@ -9,8 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
-use chainload_client::{LoadOptions, ModelRef, Progress, Stage, Tier};
+use chainload_client::{Error, LoadOptions, ModelRef, Progress, Stage, Tier};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use super::Socket;
@@ -56,7 +55,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut meter = Meter::new(&label);
     let show = |progress: &Progress| meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
     let lease = args.socket.client().load(&args.model, &options, show);
-    let lease = lease.with_context(|| format!("cannot load {label}"))?;
+    let lease = lease.map_err(|error| match error {
+        Error::Refused(_) => anyhow::Error::new(error),
+        _ => anyhow::Error::new(error).context(format!("cannot load {label}")),
+    })?;
     meter.finish("ready");
 
     // The copy stays open across exec, and its number is beyond those that shell scripts redirect.

@@ -1,0 +1,96 @@
+//! `prefetch` records a rollout and then only watches it: the agents carry on without this process.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use chainload_client::{
+    Client, Error, ModelRef, Progress, Stage, Tier,
+    status::{FleetStatus, Rollout, Targets},
+};
+use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+
+use super::{Socket, TargetFlags, status};
+use crate::{output, progress::Meter, units::parse_duration};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The exact version
+    #[arg(value_name = "NAME@DIGEST")]
+    model: ModelRef,
+    #[command(flatten)]
+    socket: Socket,
+    #[command(flatten)]
+    targets: TargetFlags,
+    /// Where to stage it [default: the best memory tier with room]
+    #[arg(long, env = "CHAINLOAD_TIER")]
+    #[arg(value_parser = PossibleValuesParser::new(["accel", "ram", "disk"]).try_map(|tier| tier.parse::<Tier>()))]
+    tier: Option<Tier>,
+    /// For how long nodes that join or restart stage it too
+    #[arg(long, env = "CHAINLOAD_LIFETIME", value_name = "TIME", value_parser = parse_duration, default_value = "24h")]
+    lifetime: Duration,
+    /// Return at once; `chainload status` shows the progress
+    #[arg(long, env = "CHAINLOAD_DETACH", value_parser = BoolishValueParser::new())]
+    detach: bool,
+    /// Stop watching after this time, and exit with 124; the rollout goes on
+    #[arg(long, env = "CHAINLOAD_TIMEOUT", value_name = "TIME", value_parser = parse_duration)]
+    timeout: Option<Duration>,
+    /// End every rollout of this version instead
+    #[arg(long, env = "CHAINLOAD_CANCEL", value_parser = BoolishValueParser::new())]
+    cancel: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (client, label) = (args.socket.client(), args.model.short());
+    if args.cancel {
+        client.cancel_prefetch(&args.model)?;
+        return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
+    }
+    let rollout = client.prefetch(&args.model, args.tier, &args.targets.into(), args.lifetime)?;
+    if args.detach {
+        return Ok(output::line(format_args!("{label}: rollout started"))?);
+    }
+    let fleet = watch(&client, &rollout, args.timeout)?;
+    let tally = status::Tally::of(&rollout, &fleet);
+    output::line(format_args!("{label}: {tally}"))?;
+    if let Some(&refusal) = tally.failures.first() {
+        let failed = format!("{} of {} nodes could not stage it", tally.failures.len(), tally.nodes);
+        return Err(Error::Refused(refusal.clone())).context(failed);
+    }
+    let absent = absent(&rollout.targets, &fleet).join(", ");
+    ensure!(absent.is_empty(), "the fleet has no {absent}; check the name, or it will be staged on joining");
+    Ok(())
+}
+
+/// Until every target has staged the version or failed to.
+fn watch(client: &Client, rollout: &Rollout, timeout: Option<Duration>) -> anyhow::Result<FleetStatus> {
+    let (mut meter, started) = (Meter::new(rollout.model.short()), Instant::now());
+    loop {
+        let fleet = status::poll(client, &rollout.targets)?;
+        let tally = status::Tally::of(rollout, &fleet);
+        if fleet.registry_error.is_none() {
+            let stands = fleet.rollouts.iter().any(|other| other.id == rollout.id);
+            ensure!(stands, "the rollout of {} was cancelled or replaced, or expired", rollout.model.short());
+            if tally.is_settled() {
+                return Ok(fleet);
+            }
+        }
+        let detail = fleet.registry_error.clone().unwrap_or_else(|| tally.to_string());
+        meter.show(tally.held_bytes, tally.total_bytes, &detail);
+        if timeout.is_some_and(|timeout| started.elapsed() >= timeout) {
+            let waiting_for = Some(format!("the rollout, which goes on: {detail}"));
+            let last = Progress { stage: Stage::Fetching, waiting_for, ..Progress::default() };
+            return Err(Error::TimedOut { last }.into());
+        }
+        thread::sleep(status::pause(&fleet, Duration::from_millis(200)));
+    }
+}
+
+fn absent(targets: &Targets, fleet: &FleetStatus) -> Vec<String> {
+    let members = || fleet.nodes.iter().map(|node| &node.member);
+    let domains = targets.domains.iter().filter(|&name| members().all(|member| member.domain != *name));
+    let nodes = targets.nodes.iter().filter(|&name| members().all(|member| member.node != *name));
+    domains.map(|name| format!("domain `{name}`")).chain(nodes.map(|name| format!("node `{name}`"))).collect()
+}

@@ -1,0 +1,72 @@
+mod report;
+mod tally;
+
+use std::{
+    io::{self, IsTerminal, Write},
+    thread,
+    time::Duration,
+};
+
+use chainload_client::{
+    Client, Error,
+    status::{FleetStatus, Targets},
+};
+use clap::builder::BoolishValueParser;
+pub use tally::Tally;
+
+use super::{Socket, TargetFlags};
+use crate::output;
+
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    socket: Socket,
+    #[command(flatten)]
+    targets: TargetFlags,
+    /// Keep showing it, until interrupted
+    #[arg(long, env = "CHAINLOAD_WATCH", value_parser = BoolishValueParser::new())]
+    watch: bool,
+    /// Print everything, as one line of JSON
+    #[arg(long, env = "CHAINLOAD_JSON", value_parser = BoolishValueParser::new())]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (client, targets) = (args.socket.client(), args.targets.into());
+    let show = |fleet: &FleetStatus| match args.json {
+        true => serde_json::to_string(fleet),
+        false => Ok(report::render(fleet, &targets)),
+    };
+    let mut fleet = client.status(&targets)?;
+    if !args.watch {
+        return Ok(output::line(show(&fleet)?)?);
+    }
+    let before = match (args.json, io::stdout().is_terminal()) {
+        (true, _) => "",
+        (false, true) => CLEAR_SCREEN,
+        (false, false) => "\n",
+    };
+    // It ends when nobody reads any more.
+    while writeln!(io::stdout(), "{before}{}", show(&fleet)?).is_ok() {
+        thread::sleep(pause(&fleet, Duration::from_secs(1)));
+        fleet = poll(&client, &targets)?;
+    }
+    Ok(())
+}
+
+/// For watchers, which outlast a restart of the local agent.
+pub fn poll(client: &Client, targets: &Targets) -> Result<FleetStatus, Error> {
+    match client.status(targets) {
+        Err(error @ Error::NoAgent { .. }) => {
+            Ok(FleetStatus { registry_error: Some(error.to_string()), ..FleetStatus::default() })
+        }
+        outcome => outcome,
+    }
+}
+
+/// One watcher costs the fleet at most 500 questions a second.
+pub fn pause(fleet: &FleetStatus, least: Duration) -> Duration {
+    least.max(Duration::from_millis(2) * fleet.nodes.len() as u32)
+}

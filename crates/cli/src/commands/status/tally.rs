@@ -1,0 +1,61 @@
+use std::fmt;
+
+use chainload_client::{
+    Refusal,
+    status::{FleetStatus, Rollout, Staging},
+};
+
+/// How far a rollout has come over all its targets.
+#[derive(Default)]
+pub struct Tally<'a> {
+    pub nodes: usize,
+    pub failures: Vec<&'a Refusal>,
+    pub held_bytes: u64,
+    /// Zero while no node is loading it.
+    pub total_bytes: u64,
+    staged: usize,
+    silent: usize,
+    waiting_for: Option<String>,
+}
+
+impl<'a> Tally<'a> {
+    pub fn of(rollout: &Rollout, fleet: &'a FleetStatus) -> Self {
+        let silent = fleet.silent.iter().filter(|member| rollout.targets.include(member)).count();
+        let (mut tally, mut model_bytes) = (Self { nodes: silent, silent, ..Self::default() }, 0);
+        for node in fleet.nodes.iter().filter(|node| rollout.targets.include(&node.member)) {
+            tally.nodes += 1;
+            let load = node.loads.iter().find(|load| load.model.digest == rollout.model.digest);
+            match (node.staging(rollout), load) {
+                (Some(Staging::Staged), _) => tally.staged += 1,
+                (Some(Staging::Failed(refusal)), _) => tally.failures.push(refusal),
+                (_, Some(load)) => {
+                    tally.held_bytes += load.progress.held_bytes;
+                    model_bytes = model_bytes.max(load.progress.total_bytes);
+                    if let (None, Some(what)) = (&tally.waiting_for, &load.progress.waiting_for) {
+                        tally.waiting_for = Some(format!("{} waits for {what}", node.member.node));
+                    }
+                }
+                (_, None) => {}
+            }
+        }
+        tally.held_bytes += model_bytes * tally.staged as u64;
+        tally.total_bytes = model_bytes * tally.nodes as u64;
+        tally
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.staged + self.failures.len() == self.nodes
+    }
+}
+
+impl fmt::Display for Tally<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "staged on {} of {} nodes", self.staged, self.nodes)?;
+        for (count, what) in [(self.failures.len(), "failed"), (self.silent, "not answering")] {
+            if count > 0 {
+                write!(f, ", {count} {what}")?;
+            }
+        }
+        self.waiting_for.iter().try_for_each(|what| write!(f, "; {what}"))
+    }
+}
