@@ -83,12 +83,10 @@ impl Head {
     pub fn pump(&mut self, use_lenders: bool, scale: Scale, needs: &mut Needs, lines: &mut Lines) -> u32 {
         let now = lines.now;
         let rate = self.rate(now, scale);
-        while let Some(chunk) = self.granted.min() {
-            if !needs.wanted.contains(chunk) {
-                self.granted.remove(chunk);
-                self.returned.insert(chunk);
-                continue;
-            }
+        // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
+        self.returned.add_all(&self.granted.common(&needs.have));
+        self.granted.remove_all(&needs.have);
+        while let Some(chunk) = self.granted.iter().find(|&chunk| needs.wanted.contains(chunk)) {
             let use_lenders = use_lenders && !self.doubted.contains(chunk);
             let Some(source) = self.free_channel(use_lenders, rate, scale, now) else { break };
             let channel = self.channels.entry(source).or_default();
@@ -101,7 +99,7 @@ impl Head {
         }
         let enough = (rate * GRANT.as_secs_f64() / scale.chunk).max(MIN_GRANT_CHUNKS);
         let is_rested = self.channels.iter().any(|(&s, c)| self.may_use(s, true) && c.rest_until <= now);
-        let is_low = (self.granted.len() as f64) < enough / 3.0;
+        let is_low = (self.granted.intersection_len(&needs.wanted) as f64) < enough / 3.0;
         if self.permit.heads > 0 && is_rested && is_low { enough as u32 } else { 0 }
     }
 
