@@ -115,7 +115,7 @@ struct Transfers {
     #[arg(long, env = "CHAINLOAD_STEALING", action = ArgAction::Set, default_value_t = true)]
     stealing: bool,
     /// Whether domains feed each other, instead of each reading storage
-    #[arg(long, env = "CHAINLOAD_CROSS_DOMAIN", action = ArgAction::Set, default_value_t = false)]
+    #[arg(long, env = "CHAINLOAD_CROSS_DOMAIN", action = ArgAction::Set, default_value_t = true)]
     cross_domain: bool,
 }
 
