@@ -1,0 +1,16 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t chainload .
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo build --locked --release --package chainload
+
+FROM debian:bookworm-slim
+# curl and jq are for node-domain.
+RUN apt-get update \
+    && apt-get install -y --no-install-recommends ca-certificates curl jq \
+    && rm -rf /var/lib/apt/lists/*
+COPY --from=build /src/target/release/chainload /usr/local/bin/
+COPY deploy/kubernetes/node-domain /usr/local/bin/
+ENTRYPOINT ["chainload"]
+CMD ["agent"]
