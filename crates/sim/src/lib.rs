@@ -1,0 +1,29 @@
+//! Runs the shipped [`chainload_chain::Node`]s on a virtual clock and a model of a fleet.
+//!
+//! A [`Scenario`] is written by hand or drawn from a seed, and [`run`] plays it while checking the
+//! promises. The same scenario always plays the same way.
+
+mod agenda;
+mod draw;
+mod network;
+mod promises;
+mod registry;
+mod report;
+mod scenario;
+mod world;
+
+pub use chainload_chain::Time;
+pub use draw::{draw, failing_seeds};
+pub use report::{Report, Traffic, Violation, Wait};
+pub use scenario::{Cut, Fault, Fleet, Model, Scenario, Step, When, Who};
+pub use world::run;
+
+/// Hosts are numbered rack by rack, from 0.
+pub type HostId = usize;
+
+/// An index into [`Scenario::models`].
+pub type ModelId = usize;
+
+pub const fn ms(count: u64) -> Time {
+    Time::from_millis(count)
+}

@@ -1,0 +1,95 @@
+use std::process::ExitCode;
+
+use chainload_sim::{Fleet, Model, Scenario, Step, Who, draw, failing_seeds, run};
+use clap::{Args, Parser};
+
+/// Runs Chainload's state machines on a simulated fleet.
+#[derive(Parser)]
+enum Command {
+    /// Plays random fleets and faults, and lists the seeds that break a promise.
+    Seeds {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+    },
+    /// Plays one seed.
+    Replay {
+        seed: u64,
+        /// Print what every node hears and does.
+        #[arg(long)]
+        trace: bool,
+    },
+    /// Plays a mass restart on the target's links.
+    Restart(Restart),
+}
+
+#[derive(Args)]
+struct Restart {
+    #[arg(long, default_value_t = 400)]
+    nodes: usize,
+    /// Draw the nodes at random from this many racks of 16, instead of filling whole racks.
+    #[arg(long)]
+    scattered_over: Option<usize>,
+    /// Divide every rate by this.
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    #[arg(long, default_value_t = 640_000)]
+    model_mb: u64,
+    #[arg(long, default_value_t = 1200)]
+    files: u64,
+    #[arg(long, default_value_t = 65_536)]
+    chunk_kib: u32,
+    /// Loads start at random within this many seconds.
+    #[arg(long, default_value_t = 0.0)]
+    spread: f64,
+    /// Agents start with their loads.
+    #[arg(long)]
+    cold: bool,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let (scenario, trace) = match Command::parse() {
+        Command::Seeds { count, first } => {
+            let failures = failing_seeds(first..first + count);
+            failures.iter().for_each(|failure| println!("{failure}"));
+            println!("{} of {count} seeds failed", failures.len());
+            return ExitCode::from(u8::from(!failures.is_empty()));
+        }
+        Command::Replay { seed, trace } => {
+            let scenario = draw(seed);
+            println!("{:?}\n{:?}", scenario.fleet, scenario.models);
+            scenario.script.iter().for_each(|(when, step)| println!("{when:?}: {step:?}"));
+            (scenario, trace)
+        }
+        Command::Restart(restart) => (restart.scenario(), restart.trace),
+    };
+    let result = run(&scenario, trace);
+    match &result {
+        Ok(report) => println!("floor     {:.2} s\n{report}", scenario.floor()),
+        Err(violation) => println!("{violation}"),
+    }
+    ExitCode::from(u8::from(result.is_err()))
+}
+
+impl Restart {
+    fn scenario(&self) -> Scenario {
+        let mut rng = fastrand::Rng::with_seed(self.seed);
+        let mut racks = vec![0; self.scattered_over.unwrap_or(0).max(self.nodes.div_ceil(16))];
+        let mut slots: Vec<_> = (0..racks.len() * 16).collect();
+        if self.scattered_over.is_some() {
+            rng.shuffle(&mut slots);
+        }
+        slots.iter().take(self.nodes).for_each(|slot| racks[slot / 16] += 1);
+        racks.retain(|&size| size > 0);
+        let fleet = Fleet { cold_agents: self.cold, ..Fleet::larkspur(racks, self.scale) };
+        let model =
+            Model { bytes: self.model_mb * 1_000_000, files: self.files, chunk_bytes: self.chunk_kib << 10 };
+        (0..self.nodes).fold(Scenario { seed: self.seed, ..Scenario::new(fleet, model) }, |scenario, host| {
+            scenario.at(rng.f64() * self.spread, Step::Load(Who::Host(host), 0))
+        })
+    }
+}

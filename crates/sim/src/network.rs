@@ -1,0 +1,110 @@
+//! Links and partitions.
+//!
+//! Each link is a first-come queue. Bytes join the queue of every link on their path at once, and
+//! arrive when the last has passed them on. Senders keep only a few chunks queued, as TCP does,
+//! which is what shares a link between them.
+
+use crate::{Cut, Fleet, HostId, Time};
+
+/// Headers and acknowledgements, for each byte of a chunk, with 9,000-byte packets.
+const OVERHEAD: f64 = 1.012;
+/// Headers of a control packet and of its acknowledgement.
+const PACKET_BYTES: usize = 132;
+/// Control messages up to this size do not wait behind chunks.
+const SMALL_BYTES: usize = 190;
+
+pub struct Network {
+    pub rack_of: Vec<usize>,
+    pub nodes: Vec<Duplex>,
+    pub uplinks: Vec<Duplex>,
+    storage: Link,
+    storage_per_node: Vec<Link>,
+    /// Each with the number of its strike, and which hosts are inside it.
+    pub cuts: Vec<(usize, Cut, Vec<bool>)>,
+}
+
+#[derive(Clone)]
+pub struct Duplex {
+    out: Link,
+    inward: Link,
+}
+
+#[derive(Clone)]
+struct Link {
+    rate: f64,
+    share: f64,
+    free_at: Time,
+}
+
+impl Network {
+    pub fn new(fleet: &Fleet) -> Self {
+        let link = |rate| Link { rate, share: 1.0, free_at: Time::ZERO };
+        let duplex = |rate| Duplex { out: link(rate), inward: link(rate) };
+        Self {
+            rack_of: fleet.racks.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]).collect(),
+            nodes: vec![duplex(fleet.link); fleet.hosts()],
+            uplinks: vec![duplex(fleet.uplink); fleet.racks.len()],
+            storage: link(fleet.storage),
+            storage_per_node: vec![link(fleet.storage_per_node); fleet.hosts()],
+            cuts: Vec::new(),
+        }
+    }
+
+    /// Returns when the last byte is through.
+    pub fn carry(&mut self, from: HostId, to: HostId, bytes: usize, start: Time) -> Time {
+        let mut end = self.nodes[from].out.queue(bytes, start).max(self.nodes[to].inward.queue(bytes, start));
+        let (from, to) = (self.rack_of[from], self.rack_of[to]);
+        if from != to {
+            end = end.max(self.uplinks[from].out.queue(bytes, start));
+            end = end.max(self.uplinks[to].inward.queue(bytes, start));
+        }
+        end
+    }
+
+    pub fn carry_message(&mut self, from: HostId, to: HostId, bytes: usize, start: Time) -> Time {
+        let end = self.carry(from, to, bytes + PACKET_BYTES, start);
+        if bytes <= SMALL_BYTES { start } else { end }
+    }
+
+    pub fn carry_from_storage(&mut self, to: HostId, bytes: usize, start: Time) -> Time {
+        let (node, uplink) = (&mut self.nodes[to].inward, &mut self.uplinks[self.rack_of[to]].inward);
+        let path = [&mut self.storage, &mut self.storage_per_node[to], uplink, node];
+        path.into_iter().fold(start, |end, link| end.max(link.queue(bytes, start)))
+    }
+
+    /// Whether a packet gets through, on a connection that `dialler` opened.
+    pub fn passes(&self, from: HostId, to: HostId, dialler: HostId) -> bool {
+        self.cuts.iter().filter(|(_, _, inside)| inside[from] != inside[to]).all(
+            |(_, cut, inside)| match *cut {
+                Cut::Both => false,
+                Cut::Mute => inside[to],
+                Cut::Deaf => inside[from],
+                Cut::NoInbound => inside[dialler],
+                Cut::NoOutbound => !inside[dialler],
+                Cut::From(other) => other != if inside[from] { to } else { from },
+            },
+        )
+    }
+
+    pub fn connects(&self, dialler: HostId, to: HostId) -> bool {
+        self.passes(dialler, to, dialler) && self.passes(to, dialler, dialler)
+    }
+}
+
+impl Duplex {
+    /// What is queued already speeds up or slows down too, for those who come after it.
+    pub fn set_share(&mut self, share: f64, now: Time) {
+        for link in [&mut self.out, &mut self.inward] {
+            link.free_at = now + link.free_at.saturating_sub(now).mul_f64(link.share / share);
+            link.share = share;
+        }
+    }
+}
+
+impl Link {
+    fn queue(&mut self, bytes: usize, start: Time) -> Time {
+        let nanos = bytes as f64 * OVERHEAD * 1e9 / (self.rate * self.share);
+        self.free_at = self.free_at.max(start) + Time::from_nanos(nanos as u64);
+        self.free_at
+    }
+}

@@ -1,0 +1,140 @@
+//! The rules that a run must keep, checked from outside the nodes.
+//!
+//! Bytes are checked by the cache, which is not simulated. So promises 1 and 2 appear here as what
+//! the state machines owe it: to offer only chunks that were verified, and to fetch only chunks of
+//! the version that are neither held nor already on their way.
+
+use chainload_chain::{Failure, Message};
+use chainload_model::{ChunkId, ChunkSet};
+
+use crate::{
+    HostId, ModelId, Time, Violation, ms,
+    world::{World, addr_of},
+};
+
+/// A host that can reach storage never goes this long without a chunk.
+const STARVED: Time = ms(60_000);
+/// Long enough for everyone to have heard of a chunk, or of a host's recovery.
+const SETTLED: Time = ms(3000);
+
+/// Messages from one host in 100 ms, besides those that more racks and more chunks account for.
+const BURST: usize = 1000;
+
+/// What has moved where, for one model.
+#[derive(Clone, Default)]
+pub struct Account {
+    /// By rack: read from storage, and held by someone ever since.
+    pub read_by: Vec<ChunkSet>,
+    pub read_bytes: u64,
+    pub needless_bytes: u64,
+    /// When each chunk was first held by anyone.
+    pub first_held: Vec<Option<Time>>,
+}
+
+impl World<'_> {
+    pub fn violate(&mut self, rule: &'static str, detail: String) {
+        self.violation.get_or_insert(Violation { at: self.agenda.now, rule, detail });
+    }
+
+    pub fn check_message(&mut self, host: HostId, model: ModelId, message: &Message) {
+        let (now, racks) = (self.agenda.now, self.uplink_bytes.len());
+        let (since, count) = &mut self.hosts[host].burst;
+        (*since, *count) = if *since + ms(100) < now { (now, 1) } else { (*since, *count + 1) };
+        if *count > BURST + 20 * racks + self.manifests[model].chunk_count() as usize / 10 {
+            self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
+        }
+        if let Message::Offer { chunks, .. } = message
+            && !chunks.is_subset(&self.hosts[host].copies[model].have)
+        {
+            self.violate("promise 1", format!("host {host} offered chunks that it does not hold"));
+        }
+    }
+
+    pub fn check_fetch(&mut self, host: HostId, model: ModelId, chunk: ChunkId) {
+        let copy = &mut self.hosts[host].copies[model];
+        if chunk >= self.manifests[model].chunk_count()
+            || copy.have.contains(chunk)
+            || !copy.coming.insert(chunk)
+        {
+            self.violate("promise 2", format!("host {host} fetched chunk {chunk}, which it has no room for"));
+        }
+    }
+
+    pub fn check_failure(&mut self, host: HostId, failure: &Failure) {
+        if self.source_was_bad_at.is_none_or(|at| at + STARVED / 4 < self.agenda.now) {
+            self.violate(
+                "promise 4",
+                format!("host {host} failed with {failure:?}, though the source is good"),
+            );
+        }
+    }
+
+    /// `reader` is `host`, or a lender who reads for it.
+    pub fn check_read(&mut self, host: HostId, reader: HostId, model: ModelId, chunk: ChunkId) {
+        let (now, rack) = (self.agenda.now, self.network.rack_of[reader]);
+        let bytes = u64::from(self.manifests[model].chunk(chunk).len);
+        let is_old = self.accounts[model].first_held[chunk as usize].is_some_and(|at| at + SETTLED < now);
+        let could_supply = |other: HostId| {
+            self.hosts[other].copies[model].have.contains(chunk) && self.is_well(other) && self.is_well(host)
+        };
+        let is_needless = is_old && (0..self.hosts.len()).any(could_supply);
+        let account = &mut self.accounts[model];
+        account.read_bytes += bytes;
+        account.needless_bytes += bytes * u64::from(is_needless);
+        if !account.read_by[rack].insert(chunk) && !self.has_failures {
+            self.violate("promise 5", format!("rack {rack} read chunk {chunk} again, for host {host}"));
+        }
+    }
+
+    /// A chunk that everyone has dropped may be read again.
+    pub fn note_loss(&mut self, model: ModelId) {
+        let mut gone = ChunkSet::all(self.manifests[model].chunk_count());
+        self.hosts.iter().for_each(|host| gone.remove_all(&host.copies[model].have));
+        let account = &mut self.accounts[model];
+        account.read_by.iter_mut().for_each(|read| read.remove_all(&gone));
+        gone.iter().for_each(|chunk| account.first_held[chunk as usize] = None);
+    }
+
+    /// Returns whether any host that is owed its model still waits for it.
+    pub fn check_progress(&mut self) -> bool {
+        let (now, mut is_anyone_waiting) = (self.agenda.now, false);
+        for id in 0..self.hosts.len() {
+            let is_owed = self.is_owed(id);
+            for model in 0..self.manifests.len() {
+                let copy = &mut self.hosts[id].copies[model];
+                if !is_owed || copy.asked.is_none() {
+                    copy.progressed = now;
+                    continue;
+                }
+                is_anyone_waiting = true;
+                if copy.progressed + STARVED < now {
+                    let status = copy.transfer.as_ref().map(|transfer| transfer.node.status());
+                    let detail = format!("host {id} is stuck with {} chunks: {status:?}", copy.have.len());
+                    self.violate("promise 4", detail);
+                }
+            }
+        }
+        is_anyone_waiting
+    }
+
+    pub fn busy_nodes(&self) -> Vec<String> {
+        let busy =
+            (0..self.hosts.len()).filter(|&id| self.hosts[id].copies.iter().any(|c| c.transfer.is_some()));
+        busy.map(|id| addr_of(id).to_string()).collect()
+    }
+
+    /// Sums up, and checks the totals.
+    pub fn check_totals(&mut self) {
+        let bytes = self.manifests.iter().map(|manifest| manifest.total_bytes()).sum::<u64>() as f64;
+        let total = |of: fn(&Account) -> u64| self.accounts.iter().map(of).sum::<u64>() as f64 / bytes;
+        self.report.storage_copies = total(|account| account.read_bytes);
+        self.report.needless_copies = total(|account| account.needless_bytes);
+        self.report.uplink_copies = self.uplink_bytes.iter().copied().max().unwrap_or(0) as f64 / bytes;
+        self.report.received = self.received_bytes as f64 / self.kept_bytes.max(1) as f64;
+    }
+
+    fn is_well(&self, host: HostId) -> bool {
+        let host = &self.hosts[host];
+        host.is_running && host.faults.is_empty() && host.well_since + SETTLED < self.agenda.now
+    }
+}

@@ -1,0 +1,85 @@
+//! What a run found. Every figure here is simulated.
+
+use std::{collections::BTreeMap, fmt};
+
+use crate::{HostId, ModelId, Time};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    pub waits: Vec<Wait>,
+    /// Loads that ended because the source was bad.
+    pub failed_loads: usize,
+    /// Bytes read from storage, over the bytes of the models.
+    pub storage_copies: f64,
+    /// The part of that which a well and reachable host had held for some seconds.
+    pub needless_copies: f64,
+    /// Bytes that came in through the busiest uplink, over the bytes of the models.
+    pub uplink_copies: f64,
+    /// Bytes that hosts took in, over the bytes that they kept.
+    pub received: f64,
+    /// Control traffic in and out, for each host.
+    pub traffic: Vec<Traffic>,
+    /// How often each kind of decision was noted.
+    pub notes: BTreeMap<String, u64>,
+    pub events: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Wait {
+    pub host: HostId,
+    pub model: ModelId,
+    pub took: Time,
+    /// A fault named this host.
+    pub was_struck: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Traffic {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+/// A broken promise, or another rule that must hold.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Violation {
+    pub at: Time,
+    pub rule: &'static str,
+    pub detail: String,
+}
+
+impl Report {
+    /// Seconds, among the hosts that were struck or among those that were not.
+    pub fn slowest(&self, was_struck: bool) -> f64 {
+        let waits = self.waits.iter().filter(|wait| wait.was_struck == was_struck);
+        waits.map(|wait| wait.took).max().unwrap_or_default().as_secs_f64()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut traffic = self.traffic.clone();
+        traffic.sort();
+        let (median, busiest) = (traffic[traffic.len() / 2], traffic[traffic.len() - 1]);
+        writeln!(f, "slowest   {:.2} s healthy, {:.2} s struck", self.slowest(false), self.slowest(true))?;
+        writeln!(f, "storage   {:.3} copies, {:.3} needless", self.storage_copies, self.needless_copies)?;
+        writeln!(
+            f,
+            "moved     {:.3} copies a node, {:.3} on the busiest uplink",
+            self.received, self.uplink_copies
+        )?;
+        writeln!(f, "control   busiest {busiest}; median {median}")?;
+        write!(f, "decisions {:?}", self.notes)
+    }
+}
+
+impl fmt::Display for Traffic {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} messages, {} bytes", self.messages, self.bytes)
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} broken at {:.3} s: {}", self.rule, self.at.as_secs_f64(), self.detail)
+    }
+}

@@ -1,0 +1,171 @@
+//! What to simulate: a fleet, some models, and a script of loads and faults.
+
+use chainload_model::{Digest, FileEntry, Manifest};
+
+use crate::{HostId, ModelId, Time};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// For delays, and for whatever the script leaves to chance.
+    pub seed: u64,
+    pub fleet: Fleet,
+    pub models: Vec<Model>,
+    pub script: Vec<(When, Step)>,
+}
+
+/// Rates are bytes a second, each way.
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    pub racks: Vec<usize>,
+    pub link: f64,
+    pub uplink: f64,
+    pub storage: f64,
+    pub storage_per_node: f64,
+    /// One way, between any two hosts.
+    pub latency: Time,
+    pub storage_latency: Time,
+    /// The fleet's storage budget.
+    pub readers: u32,
+    pub stealing: bool,
+    /// An agent starts only with its first load.
+    pub cold_agents: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Model {
+    pub bytes: u64,
+    pub files: u64,
+    pub chunk_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum When {
+    At(Time),
+    /// When any host first has this share of a model that it is loading.
+    Progress(f64),
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Load(Who, ModelId),
+    Cancel(Who, ModelId),
+    /// Has no effect on a host that is loading the model.
+    Evict(Who, ModelId),
+    /// This share of the model is in the cache, from some earlier day.
+    Hold(Who, ModelId, f64),
+    /// With no duration, it lasts until everyone who can finish in spite of it has finished.
+    Strike(Who, Fault, Option<Time>),
+}
+
+/// Roles are looked up at the moment of the step.
+#[derive(Clone, Debug)]
+pub enum Who {
+    All,
+    Host(HostId),
+    Hosts(Vec<HostId>),
+    Rack(usize),
+    /// Of this rack.
+    DomainPlanner(usize),
+    FleetPlanner,
+    /// The last so many to read storage.
+    Heads(usize),
+    /// The so many that have sent the most.
+    Busiest(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// The host's link drops to this share.
+    Slow(f64),
+    SlowUplink(f64),
+    Freeze,
+    /// Frozen and awake by turns, each of up to this long.
+    Flap(Time),
+    /// Like `Flap`, but in turns so short that this is load, and no failure.
+    Starve(Time),
+    /// The agent dies; the cache and the reader stay.
+    Crash,
+    /// Power is lost, with no word to peers. The disk had only some of the chunks.
+    Reboot,
+    Wipe,
+    Cut(Cut),
+    /// Sends wrong bytes for this share of chunks.
+    Corrupt(f64),
+    NoStorage,
+    /// This share of storage reads fail.
+    StorageErrors(f64),
+    /// Storage has wrong bytes for one chunk in this many, for everyone.
+    BadSource(u32),
+    NoEtcd,
+    /// Every registration is lost, for everyone.
+    EtcdEmptied,
+}
+
+/// A partition between the struck hosts and the rest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cut {
+    Both,
+    /// They lose packets that they send.
+    Mute,
+    /// They lose packets sent to them.
+    Deaf,
+    /// Only connections that they opened work.
+    NoInbound,
+    NoOutbound,
+    /// Both ways, but only from this one other host.
+    From(HostId),
+}
+
+impl Scenario {
+    pub fn new(fleet: Fleet, model: Model) -> Self {
+        Self { seed: 0, fleet, models: vec![model], script: Vec::new() }
+    }
+
+    pub fn at(mut self, seconds: f64, step: Step) -> Self {
+        self.script.push((When::At(Time::from_secs_f64(seconds)), step));
+        self
+    }
+
+    /// Seconds for the first model to cross the tightest link that it must.
+    pub fn floor(&self) -> f64 {
+        let Fleet { link, uplink, storage, .. } = self.fleet;
+        self.models[0].bytes as f64 / link.min(uplink).min(storage)
+    }
+
+    pub(crate) fn has_failures(&self) -> bool {
+        let is_failure = |fault: &Fault| !matches!(fault, Fault::Starve(_));
+        self.script.iter().any(|(_, step)| matches!(step, Step::Strike(_, fault, _) if is_failure(fault)))
+    }
+}
+
+impl Fleet {
+    /// The target's links, with every rate divided by `scale`.
+    pub fn larkspur(racks: Vec<usize>, scale: f64) -> Self {
+        Self {
+            racks,
+            link: 12.5e9 / scale,
+            uplink: 25e9 / scale,
+            storage: 40e9 / scale,
+            storage_per_node: 2e9 / scale,
+            latency: Time::from_micros(200),
+            storage_latency: Time::from_millis(2),
+            readers: 32,
+            stealing: true,
+            cold_agents: false,
+        }
+    }
+
+    pub fn hosts(&self) -> usize {
+        self.racks.iter().sum()
+    }
+}
+
+impl Model {
+    pub(crate) fn manifest(self) -> Manifest {
+        let size = self.bytes / self.files;
+        let files = (0..self.files).map(|number| FileEntry { path: format!("{number:06}"), size }).collect();
+        let chunks = size.div_ceil(self.chunk_bytes.into()) * self.files;
+        Manifest::new(self.chunk_bytes, files, vec![Digest::of(b""); chunks as usize])
+            .expect("the model has a usable chunk size")
+    }
+}

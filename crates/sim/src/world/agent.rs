@@ -1,0 +1,269 @@
+//! What an agent does around its nodes: one for each version, made on demand and dropped when idle.
+
+use std::sync::Arc;
+
+use chainload_chain::{Action, Budget, Config, ConnId, Directory, Event, Node, Note, Source, Stock, Want};
+use chainload_model::{ChunkId, ChunkSet};
+use rustc_hash::FxHashMap;
+
+use super::{Due, Task, World, addr_of, host_of};
+use crate::{Fault, HostId, ModelId, Time, Wait, ms};
+
+#[derive(Default)]
+pub struct Host {
+    pub is_running: bool,
+    pub started: Time,
+    /// Counts the agent's deaths.
+    pub life: u32,
+    pub pauses: u32,
+    pub parked: Vec<Task>,
+    /// Each with the number of its step.
+    pub faults: Vec<(usize, Fault)>,
+    /// The steps under which it is paused just now.
+    pub off_turns: Vec<usize>,
+    pub was_struck: bool,
+    pub well_since: Time,
+    /// Remembered across restarts.
+    pub view: Option<Arc<Directory>>,
+    pub has_view: bool,
+    pub view_revision: u64,
+    pub copies: Vec<Copy>,
+    pub sent_bytes: u64,
+    /// Messages sent since a recent time.
+    pub burst: (Time, usize),
+    pub read_storage_at: Option<Time>,
+}
+
+/// One host's share in one model.
+#[derive(Default)]
+pub struct Copy {
+    pub has_manifest: bool,
+    pub have: ChunkSet,
+    pub coming: ChunkSet,
+    /// Since when a reader has been waiting.
+    pub asked: Option<Time>,
+    pub is_admitted: bool,
+    pub must_evict: bool,
+    pub progressed: Time,
+    pub transfer: Option<Transfer>,
+}
+
+pub struct Transfer {
+    number: u64,
+    pub node: Node,
+    /// The number of each connection, and which side of it this is.
+    pub connections: FxHashMap<ConnId, (u64, usize)>,
+    pub streams: FxHashMap<SourceKey, u64>,
+    pub manifest_stream: Option<u64>,
+}
+
+/// A [`Source`] that can be hashed.
+pub type SourceKey = (bool, Option<HostId>);
+
+pub fn key_of(source: Source) -> SourceKey {
+    match source {
+        Source::Peer(addr) => (false, Some(host_of(addr))),
+        Source::Lender(addr) => (true, Some(host_of(addr))),
+        Source::Storage => (true, None),
+    }
+}
+
+impl Host {
+    pub fn new(models: usize) -> Self {
+        Self { copies: (0..models).map(|_| Copy::default()).collect(), ..Self::default() }
+    }
+}
+
+impl World<'_> {
+    pub(super) fn load(&mut self, host: HostId, model: ModelId) {
+        if !self.hosts[host].is_running && !self.is_down(host) {
+            self.start(host);
+        }
+        let copy = &mut self.hosts[host].copies[model];
+        copy.asked.get_or_insert(self.agenda.now);
+        self.perform(host, Task::Restock(model));
+    }
+
+    pub(super) fn cancel(&mut self, host: HostId, model: ModelId) {
+        let copy = &mut self.hosts[host].copies[model];
+        (copy.asked, copy.is_admitted) = (None, false);
+        self.perform(host, Task::Restock(model));
+    }
+
+    pub(super) fn evict(&mut self, host: HostId, model: ModelId) {
+        self.hosts[host].copies[model].must_evict = true;
+        self.perform(host, Task::Restock(model));
+    }
+
+    pub(super) fn hold(&mut self, host: HostId, model: ModelId, share: f64) {
+        let count = self.manifests[model].chunk_count();
+        let first = self.rng.u32(..count);
+        let copy = &mut self.hosts[host].copies[model];
+        copy.has_manifest = true;
+        for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {
+            copy.have.insert(chunk);
+            self.accounts[model].first_held[chunk as usize] = Some(Time::ZERO);
+        }
+    }
+
+    /// Tells the node what the cache holds and what the reader wants.
+    pub(super) fn restock(&mut self, host: HostId, model: ModelId) {
+        if !self.hosts[host].is_running {
+            return;
+        }
+        let (now, was_struck) = (self.agenda.now, self.hosts[host].was_struck);
+        let copy = &mut self.hosts[host].copies[model];
+        if std::mem::take(&mut copy.must_evict) && copy.asked.is_none() && copy.coming.is_empty() {
+            copy.have.clear();
+            copy.has_manifest &= copy.transfer.is_some();
+            self.note_loss(model);
+        }
+        let copy = &mut self.hosts[host].copies[model];
+        let is_complete = copy.have.len() == u64::from(self.manifests[model].chunk_count());
+        if let Some(asked) = copy.asked.take_if(|_| is_complete) {
+            copy.is_admitted = false;
+            self.report.waits.push(Wait { host, model, took: now - asked, was_struck });
+        }
+        let (is_queued, is_needed) =
+            (copy.asked.is_some() && copy.has_manifest && !copy.is_admitted, copy.asked.is_some());
+        if copy.transfer.is_some() {
+            self.tell(host, model, Event::Stock(self.stock(host, model)));
+        } else if is_needed {
+            self.wake(host, model);
+        }
+        if is_queued {
+            let delay = self.up_to(ms(20));
+            self.agenda.after(delay, Due::Agent(host, Task::Admit(model)));
+        }
+    }
+
+    pub(super) fn admit(&mut self, host: HostId, model: ModelId) {
+        let copy = &mut self.hosts[host].copies[model];
+        if copy.asked.is_some() && copy.has_manifest && !copy.is_admitted {
+            copy.is_admitted = true;
+            self.restock(host, model);
+        }
+    }
+
+    pub(super) fn land(&mut self, host: HostId, model: ModelId, chunk: ChunkId) {
+        let (now, manifest) = (self.agenda.now, &self.manifests[model]);
+        let copy = &mut self.hosts[host].copies[model];
+        copy.have.insert(chunk);
+        copy.progressed = now;
+        self.kept_bytes += u64::from(manifest.chunk(chunk).len);
+        self.accounts[model].first_held[chunk as usize].get_or_insert(now);
+        let share = copy.have.len() as f64 / f64::from(manifest.chunk_count());
+        if share == 1.0 {
+            self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
+        }
+        while let Some((_, step)) = self.triggers.pop_if(|(least, _)| *least <= share) {
+            self.schedule_step(step, now);
+        }
+    }
+
+    /// Makes the node, if there is none.
+    pub(super) fn wake(&mut self, host: HostId, model: ModelId) -> &mut Transfer {
+        if self.hosts[host].copies[model].transfer.is_none() {
+            let (fleet, now, number) = (&self.scenario.fleet, self.agenda.now, self.next_number());
+            let budget = Budget { readers: fleet.readers, bytes_per_second: None };
+            let mut node = Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget }, now);
+            node.handle(now, Event::Stock(self.stock(host, model)));
+            if let Some(view) = self.hosts[host].view.clone().filter(|_| self.hosts[host].has_view) {
+                node.handle(now, Event::Directory(view));
+            }
+            let (connections, streams) = Default::default();
+            self.hosts[host].copies[model].transfer =
+                Some(Transfer { number, node, connections, streams, manifest_stream: None });
+            self.agenda.after(Time::ZERO, Due::Agent(host, Task::Tick { model, transfer: number }));
+        }
+        self.transfer(host, model)
+    }
+
+    pub(super) fn transfer(&mut self, host: HostId, model: ModelId) -> &mut Transfer {
+        self.hosts[host].copies[model].transfer.as_mut().expect("the node is awake")
+    }
+
+    pub(super) fn tick(&mut self, host: HostId, model: ModelId, number: u64) {
+        let copy = &mut self.hosts[host].copies[model];
+        let Some(transfer) = copy.transfer.as_ref().filter(|transfer| transfer.number == number) else {
+            return;
+        };
+        if transfer.node.is_idle() && copy.asked.is_none() {
+            assert!(copy.coming.is_empty(), "an idle node has no fetches");
+            return self.drop_transfer(host, model, true);
+        }
+        self.tell(host, model, Event::Tick);
+        let delay = Node::TICK + self.up_to(Time::from_micros(500));
+        self.agenda.after(delay, Due::Agent(host, Task::Tick { model, transfer: number }));
+    }
+
+    pub(super) fn drop_transfer(&mut self, host: HostId, model: ModelId, with_notice: bool) {
+        let copy = &mut self.hosts[host].copies[model];
+        let Some(transfer) = copy.transfer.take() else { return };
+        copy.coming.clear();
+        copy.has_manifest &= !copy.have.is_empty();
+        copy.is_admitted = false;
+        for number in transfer.streams.into_values().chain(transfer.manifest_stream) {
+            self.streams.remove(&number);
+        }
+        for (number, side) in transfer.connections.into_values() {
+            self.close(number, side, with_notice);
+        }
+    }
+
+    /// Gives the node an event, and carries out what it decides.
+    pub(super) fn tell(&mut self, host: HostId, model: ModelId, event: Event) {
+        if !matches!(event, Event::Tick | Event::Stock(_)) {
+            self.trace(|| format!("h{host} m{model} <- {event:?}"));
+        }
+        let now = self.agenda.now;
+        self.transfer(host, model).node.handle(now, event);
+        while self.violation.is_none()
+            && let Some(action) = self.transfer(host, model).node.poll_action()
+        {
+            self.trace(|| format!("h{host} m{model} -> {action:?}"));
+            match action {
+                Action::Open(id, addr) => self.open(host, model, id, host_of(addr)),
+                Action::Send(id, message) => self.send(host, model, id, message),
+                Action::Close(id) => {
+                    if let Some((number, side)) = self.transfer(host, model).connections.remove(&id) {
+                        self.close(number, side, true);
+                    }
+                }
+                Action::Fetch(source, chunk) => self.fetch(host, model, source, chunk),
+                Action::Abort(source) => self.abort(host, model, source),
+                Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
+                Action::Fail(failure) => {
+                    self.check_failure(host, &failure);
+                    self.report.failed_loads += 1;
+                    let copy = &mut self.hosts[host].copies[model];
+                    (copy.asked, copy.is_admitted) = (None, false);
+                    self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
+                }
+                Action::Note(note) => *self.report.notes.entry(kind_of(&note)).or_default() += 1,
+            }
+        }
+    }
+
+    fn stock(&self, host: HostId, model: ModelId) -> Stock {
+        let copy = &self.hosts[host].copies[model];
+        let want = match copy.asked {
+            Some(_) if !copy.has_manifest => Want::Manifest,
+            Some(_) if copy.is_admitted => Want::Chunks,
+            _ => Want::Nothing,
+        };
+        let manifest = copy.has_manifest.then(|| self.manifests[model].clone());
+        Stock { manifest, have: copy.have.clone(), want, wall_ms: self.agenda.now.as_millis() as u64 }
+    }
+}
+
+fn kind_of(note: &Note) -> String {
+    match note {
+        Note::Following { level, .. } => format!("{level:?} election"),
+        Note::Bypass { reason, .. } => format!("bypass: {reason}"),
+        Note::Steal { level, .. } => format!("{level:?} steal"),
+        Note::Reread { reason, .. } => format!("reread: {reason}"),
+        Note::Judged { level, verdict, .. } => format!("{level:?} verdict: {verdict}"),
+        Note::Seceded { level } => format!("{level:?} secession"),
+    }
+}

@@ -1,0 +1,151 @@
+//! Control connections, as TCP gives them: in order, held up by partitions, and reset by the dead.
+
+use std::collections::VecDeque;
+
+use chainload_chain::{ConnId, Event, Message};
+
+use super::{Due, Task, World};
+use crate::{HostId, ModelId, Time, ms};
+
+const FIRST_RETRY: Time = ms(200);
+const FIRST_SYN_RETRY: Time = ms(1000);
+/// Then TCP gives up.
+const LAST_RETRY: Time = ms(60_000);
+
+pub struct Connection {
+    model: ModelId,
+    /// The dialler is first.
+    ends: [End; 2],
+}
+
+struct End {
+    host: HostId,
+    state: State,
+    /// What is on its way here, and when it is due. `None` is the end of the connection.
+    inbound: VecDeque<(Time, Option<Message>)>,
+    is_scheduled: bool,
+    retry: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Unaccepted,
+    Open(ConnId),
+    Closed,
+}
+
+impl World<'_> {
+    pub(super) fn open(&mut self, host: HostId, model: ModelId, id: ConnId, to: HostId) {
+        let end =
+            |host, state, retry| End { host, state, inbound: VecDeque::new(), is_scheduled: false, retry };
+        let ends = [end(host, State::Open(id), FIRST_RETRY), end(to, State::Unaccepted, FIRST_SYN_RETRY)];
+        let number = self.next_number();
+        self.connections.insert(number, Connection { model, ends });
+        self.transfer(host, model).connections.insert(id, (number, 0));
+    }
+
+    pub(super) fn send(&mut self, host: HostId, model: ModelId, id: ConnId, message: Message) {
+        self.check_message(host, model, &message);
+        let Some(&(number, side)) = self.transfer(host, model).connections.get(&id) else { return };
+        let to = self.connections[&number].ends[1 - side].host;
+        let bytes = 1 + postcard::experimental::serialized_size(&message).expect("messages can be encoded");
+        for host in [host, to] {
+            self.report.traffic[host].messages += 1;
+            self.report.traffic[host].bytes += bytes as u64;
+        }
+        let sent = self.network.carry_message(host, to, bytes, self.agenda.now);
+        self.post(number, 1 - side, sent, Some(message));
+    }
+
+    /// Without notice, the other end finds out only by being reset when it next speaks.
+    pub(super) fn close(&mut self, number: u64, side: usize, with_notice: bool) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        connection.ends[side].state = State::Closed;
+        connection.ends[side].inbound.clear();
+        let other = &mut connection.ends[1 - side];
+        if other.state == State::Closed || (other.state == State::Unaccepted && !with_notice) {
+            self.connections.remove(&number);
+        } else if with_notice {
+            self.post(number, 1 - side, self.agenda.now, None);
+        } else {
+            other.inbound.clear();
+        }
+    }
+
+    pub(super) fn poll_connection(&mut self, number: u64, side: usize) {
+        let Some(Connection { model, ends }) = self.connections.get(&number) else { return };
+        let (model, now, state) = (*model, self.agenda.now, ends[side].state);
+        let (to, from, dialler) = (ends[side].host, ends[1 - side].host, ends[0].host);
+        let is_through = match state {
+            State::Unaccepted => self.network.connects(dialler, to),
+            _ => self.network.passes(from, to, dialler),
+        } && !self.is_powerless(to);
+        // A dial that was given up before it got through leaves no trace.
+        let is_abandoned = state == State::Unaccepted && ends[0].state == State::Closed;
+        let end = self.end(number, side);
+        let Some(&(due, _)) = end.inbound.front() else { return end.is_scheduled = false };
+        if !is_through {
+            let retry = end.retry;
+            end.retry *= 2;
+            return match is_abandoned || retry > LAST_RETRY {
+                true => self.time_out(number, side),
+                false => self.agenda.after(retry, Due::Agent(to, Task::Connection { number, side })),
+            };
+        }
+        if due > now {
+            return self.agenda.at(due, Due::Agent(to, Task::Connection { number, side }));
+        }
+        (end.retry, end.is_scheduled) = (FIRST_RETRY, false);
+        let id = match state {
+            State::Open(id) => id,
+            State::Unaccepted if self.hosts[to].is_running => {
+                let transfer = self.wake(to, model);
+                let id = transfer.node.accept(now);
+                transfer.connections.insert(id, (number, side));
+                self.end(number, side).state = State::Open(id);
+                id
+            }
+            _ => return self.close(number, side, true),
+        };
+        if let Some((_, Some(message))) = self.end(number, side).inbound.pop_front() {
+            self.schedule_delivery(number, side);
+            self.tell(to, model, Event::Message(id, message));
+        } else {
+            self.close(number, side, false);
+            self.transfer(to, model).connections.remove(&id);
+            self.tell(to, model, Event::Closed(id));
+        }
+    }
+
+    /// Nothing more will get through to `side`.
+    fn time_out(&mut self, number: u64, side: usize) {
+        let end = self.end(number, side);
+        end.inbound.clear();
+        end.is_scheduled = false;
+        if end.state == State::Unaccepted {
+            self.close(number, side, true);
+        }
+    }
+
+    fn post(&mut self, number: u64, side: usize, sent: Time, message: Option<Message>) {
+        let latency = self.scenario.fleet.latency;
+        let jitter = self.up_to(latency);
+        let end = self.end(number, side);
+        let handshake = if end.state == State::Unaccepted { latency * 4 } else { Time::ZERO };
+        end.inbound.push_back((sent + handshake + latency + jitter, message));
+        self.schedule_delivery(number, side);
+    }
+
+    fn schedule_delivery(&mut self, number: u64, side: usize) {
+        let end = self.end(number, side);
+        if let Some(&(due, _)) = end.inbound.front().filter(|_| !end.is_scheduled) {
+            end.is_scheduled = true;
+            let host = end.host;
+            self.agenda.at(due, Due::Agent(host, Task::Connection { number, side }));
+        }
+    }
+
+    fn end(&mut self, number: u64, side: usize) -> &mut End {
+        &mut self.connections.get_mut(&number).expect("the connection has an open end").ends[side]
+    }
+}

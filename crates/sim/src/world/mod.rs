@@ -1,0 +1,241 @@
+//! The simulated fleet, and the loop that plays a scenario on it.
+
+mod agent;
+mod connections;
+mod faults;
+mod membership;
+mod streams;
+
+use std::{mem, net::IpAddr, sync::Arc};
+
+use chainload_chain::Addr;
+use chainload_model::Manifest;
+use rustc_hash::FxHashMap;
+
+use self::{agent::Host, connections::Connection, streams::Stream};
+use crate::{
+    HostId, ModelId, Report, Scenario, Step, Time, Traffic, Violation, When, agenda::Agenda, ms,
+    network::Network, promises::Account, registry::Registry,
+};
+
+/// Nodes have this long to fall idle after the last load.
+const WIND_DOWN: Time = ms(20_000);
+/// Only a fleet that keeps losing what it gains takes this long.
+const FOREVER: Time = ms(3_600_000);
+
+pub struct World<'a> {
+    scenario: &'a Scenario,
+    is_traced: bool,
+    rng: fastrand::Rng,
+    pub agenda: Agenda<Due>,
+    pub network: Network,
+    registry: Registry,
+    pub manifests: Vec<Arc<Manifest>>,
+    pub hosts: Vec<Host>,
+    /// Connections, streams and transfers are numbered from one sequence, and numbers are never reused.
+    last_number: u64,
+    connections: FxHashMap<u64, Connection>,
+    streams: FxHashMap<u64, Stream>,
+    /// Steps that wait for progress, with the least share last.
+    triggers: Vec<(f64, usize)>,
+    /// Timed steps and recoveries that have yet to happen.
+    steps_left: usize,
+    /// The steps whose faults are in force, and whom they struck.
+    strikes: Vec<(usize, Vec<HostId>)>,
+    last_waited: Time,
+    pub has_failures: bool,
+    pub source_was_bad_at: Option<Time>,
+    pub accounts: Vec<Account>,
+    pub uplink_bytes: Vec<u64>,
+    pub received_bytes: u64,
+    pub kept_bytes: u64,
+    pub report: Report,
+    pub violation: Option<Violation>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Due {
+    Step(usize),
+    Recovery(usize),
+    /// The next turn of a host that flaps or starves, under this step.
+    Turn(usize, HostId),
+    Registry,
+    Inspection,
+    /// Waits while the host is paused.
+    Agent(HostId, Task),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Task {
+    Tick {
+        model: ModelId,
+        transfer: u64,
+    },
+    /// The reader or the cache has done something.
+    Restock(ModelId),
+    Admit(ModelId),
+    View,
+    Connection {
+        number: u64,
+        side: usize,
+    },
+    Stream(u64),
+}
+
+/// Plays the scenario to its end. With `is_traced`, prints what every node hears and does.
+pub fn run(scenario: &Scenario, is_traced: bool) -> Result<Report, Violation> {
+    let mut world = World::new(scenario, is_traced);
+    while let Some(due) = world.agenda.pop().filter(|_| world.violation.is_none()) {
+        world.report.events += 1;
+        match due {
+            Due::Step(step) => world.take_step(step),
+            Due::Recovery(step) => {
+                world.steps_left -= 1;
+                world.recover(step);
+            }
+            Due::Turn(step, host) => world.take_turn(step, host),
+            Due::Registry => world.poll_registry(),
+            Due::Inspection if world.inspect() => break,
+            Due::Inspection => world.agenda.after(ms(250), Due::Inspection),
+            Due::Agent(host, task) => world.perform(host, task),
+        }
+    }
+    world.check_totals();
+    world.violation.map_or(Ok(world.report), Err)
+}
+
+impl<'a> World<'a> {
+    fn new(scenario: &'a Scenario, is_traced: bool) -> Self {
+        let (fleet, racks) = (&scenario.fleet, scenario.fleet.racks.len());
+        let manifests: Vec<_> = scenario.models.iter().map(|model| Arc::new(model.manifest())).collect();
+        let account = |manifest: &Arc<Manifest>| Account {
+            read_by: vec![Default::default(); racks],
+            first_held: vec![None; manifest.chunk_count() as usize],
+            ..Account::default()
+        };
+        let mut world = Self {
+            scenario,
+            is_traced,
+            rng: fastrand::Rng::with_seed(scenario.seed),
+            agenda: Agenda::new(),
+            network: Network::new(fleet),
+            registry: Registry::new(racks),
+            hosts: (0..fleet.hosts()).map(|_| Host::new(manifests.len())).collect(),
+            accounts: manifests.iter().map(account).collect(),
+            manifests,
+            last_number: 0,
+            connections: FxHashMap::default(),
+            streams: FxHashMap::default(),
+            triggers: Vec::new(),
+            steps_left: 0,
+            strikes: Vec::new(),
+            last_waited: Time::ZERO,
+            has_failures: scenario.has_failures(),
+            source_was_bad_at: None,
+            uplink_bytes: vec![0; racks],
+            received_bytes: 0,
+            kept_bytes: 0,
+            report: Report { traffic: vec![Traffic::default(); fleet.hosts()], ..Report::default() },
+            violation: None,
+        };
+        if !fleet.cold_agents {
+            world.start_long_ago();
+        }
+        for (step, (when, _)) in scenario.script.iter().enumerate() {
+            match *when {
+                When::At(time) => world.schedule_step(step, time),
+                When::Progress(share) => world.triggers.push((share, step)),
+            }
+        }
+        world.triggers.sort_by(|a, b| b.0.total_cmp(&a.0));
+        world.agenda.at(Time::ZERO, Due::Registry);
+        world.agenda.at(Time::ZERO, Due::Inspection);
+        world
+    }
+
+    fn schedule_step(&mut self, step: usize, time: Time) {
+        self.steps_left += 1;
+        self.agenda.at(time, Due::Step(step));
+    }
+
+    fn take_step(&mut self, number: usize) {
+        self.steps_left -= 1;
+        let step = &self.scenario.script[number].1;
+        let (Step::Load(who, _)
+        | Step::Cancel(who, _)
+        | Step::Evict(who, _)
+        | Step::Hold(who, ..)
+        | Step::Strike(who, ..)) = step;
+        let hosts = self.find(who);
+        self.trace(|| format!("STEP {step:?} on {hosts:?}"));
+        match *step {
+            Step::Load(_, model) => hosts.into_iter().for_each(|host| self.load(host, model)),
+            Step::Cancel(_, model) => hosts.into_iter().for_each(|host| self.cancel(host, model)),
+            Step::Evict(_, model) => hosts.into_iter().for_each(|host| self.evict(host, model)),
+            Step::Hold(_, model, share) => hosts.into_iter().for_each(|host| self.hold(host, model, share)),
+            Step::Strike(_, fault, duration) => self.strike(number, hosts, fault, duration),
+        }
+    }
+
+    /// Once those who must finish have, mends everything, and waits for the rest. Returns true at the end.
+    fn inspect(&mut self) -> bool {
+        let now = self.agenda.now;
+        if now > FOREVER {
+            self.violate("promise 4", "loads are still going".into());
+        } else if self.check_progress() || self.steps_left > 0 {
+            self.last_waited = now;
+        } else if !self.strikes.is_empty() {
+            self.strikes.clone().into_iter().for_each(|(step, _)| self.recover(step));
+            self.last_waited = now;
+        } else if self.last_waited + WIND_DOWN < now {
+            self.violate("going idle", format!("these are still busy: {:?}", self.busy_nodes()));
+        } else {
+            return self.busy_nodes().is_empty();
+        }
+        false
+    }
+
+    fn perform(&mut self, host: HostId, task: Task) {
+        if self.hosts[host].pauses > 0 {
+            return self.hosts[host].parked.push(task);
+        }
+        match task {
+            Task::Tick { model, transfer } => self.tick(host, model, transfer),
+            Task::Restock(model) => self.restock(host, model),
+            Task::Admit(model) => self.admit(host, model),
+            Task::View => self.adopt_view(host),
+            Task::Connection { number, side } => self.poll_connection(number, side),
+            Task::Stream(number) => self.poll_stream(number),
+        }
+    }
+
+    fn resume(&mut self, host: HostId) {
+        let mut parked = mem::take(&mut self.hosts[host].parked);
+        self.rng.shuffle(&mut parked);
+        parked.into_iter().for_each(|task| self.agenda.after(Time::ZERO, Due::Agent(host, task)));
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn up_to(&mut self, most: Time) -> Time {
+        Time::from_nanos(self.rng.u64(..=most.as_nanos() as u64))
+    }
+
+    fn trace(&self, line: impl FnOnce() -> String) {
+        if self.is_traced {
+            println!("{:9.4} {}", self.agenda.now.as_secs_f64(), line());
+        }
+    }
+}
+
+pub fn addr_of(host: HostId) -> Addr {
+    ([10, 0, (host >> 8) as u8, host as u8], 1).into()
+}
+
+fn host_of(addr: Addr) -> HostId {
+    let IpAddr::V4(ip) = addr.ip() else { unreachable!("nodes pass on only addresses that they were given") };
+    usize::from(ip.to_bits() as u16)
+}

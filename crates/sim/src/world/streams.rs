@@ -1,0 +1,210 @@
+//! Chunks and manifests on their way. Fetches from one source are served in the order asked.
+
+use std::collections::VecDeque;
+
+use chainload_chain::{Event, Node, Outcome, Source};
+use chainload_model::ChunkId;
+
+use super::{Due, Task, World, agent::key_of};
+use crate::{Fault, HostId, ModelId, Time, ms};
+
+/// Chunks that one stream keeps queued on its links.
+const QUEUED: usize = 4;
+/// Bytes a second that are hashed and stored after they arrive and before they can be sent on.
+const HASHING: f64 = 20e9;
+const RETRY: Time = ms(20);
+
+pub struct Stream {
+    to: HostId,
+    model: ModelId,
+    /// Who sends: a peer, a lender, or nobody but storage.
+    from: Option<HostId>,
+    from_life: u32,
+    reads_storage: bool,
+    source: Source,
+    waiting: VecDeque<Cargo>,
+    flying: VecDeque<(Time, Cargo, Outcome)>,
+    stalled_since: Option<Time>,
+    is_scheduled: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Cargo {
+    Manifest,
+    Chunk(ChunkId),
+}
+
+impl World<'_> {
+    pub(super) fn fetch(&mut self, host: HostId, model: ModelId, source: Source, chunk: ChunkId) {
+        self.check_fetch(host, model, chunk);
+        let known = self.transfer(host, model).streams.get(&key_of(source)).copied();
+        let number = known.unwrap_or_else(|| self.add_stream(host, model, source));
+        self.transfer(host, model).streams.insert(key_of(source), number);
+        self.stream(number).waiting.push_back(Cargo::Chunk(chunk));
+        self.launch(number);
+    }
+
+    pub(super) fn fetch_manifest(&mut self, host: HostId, model: ModelId, source: Source) {
+        let number = self.add_stream(host, model, source);
+        if let Some(old) = self.transfer(host, model).manifest_stream.replace(number) {
+            self.streams.remove(&old);
+        }
+        self.stream(number).waiting.push_back(Cargo::Manifest);
+        self.launch(number);
+    }
+
+    pub(super) fn abort(&mut self, host: HostId, model: ModelId, source: Source) {
+        if let Some(&number) = self.transfer(host, model).streams.get(&key_of(source)) {
+            self.break_stream(number);
+        }
+    }
+
+    pub(super) fn poll_stream(&mut self, number: u64) {
+        let Some(stream) = self.streams.get(&number) else { return };
+        let (now, is_open) = (self.agenda.now, self.is_path_open(stream));
+        let stream = self.stream(number);
+        stream.is_scheduled = false;
+        let has_arrived = |(due, _, outcome): &mut (Time, Cargo, Outcome)| {
+            *due <= now && (is_open || *outcome == Outcome::Failed)
+        };
+        let arrived = stream.flying.pop_front_if(has_arrived);
+        let (to, model, source) = (stream.to, stream.model, stream.source);
+        if arrived.is_some() || stream.flying.len() + stream.waiting.len() == 0 {
+            stream.stalled_since = None;
+        } else if *stream.stalled_since.get_or_insert(now) + Node::STALL < now {
+            return self.break_stream(number);
+        }
+        self.launch(number);
+        match arrived {
+            Some((_, Cargo::Chunk(chunk), outcome)) => {
+                self.hosts[to].copies[model].coming.remove(chunk);
+                if outcome == Outcome::Landed {
+                    self.land(to, model, chunk);
+                }
+                self.tell(to, model, Event::Fetched(source, chunk, outcome));
+            }
+            Some((_, Cargo::Manifest, Outcome::Landed)) => {
+                self.hosts[to].copies[model].has_manifest = true;
+                self.restock(to, model);
+            }
+            Some((_, Cargo::Manifest, _)) => self.tell(to, model, Event::ManifestFailed(None)),
+            None => {}
+        }
+    }
+
+    fn add_stream(&mut self, to: HostId, model: ModelId, source: Source) -> u64 {
+        let ((reads_storage, from), number) = (key_of(source), self.next_number());
+        let stream = Stream {
+            to,
+            model,
+            from,
+            from_life: from.map_or(0, |from| self.hosts[from].life),
+            reads_storage,
+            source,
+            waiting: VecDeque::new(),
+            flying: VecDeque::new(),
+            stalled_since: None,
+            is_scheduled: false,
+        };
+        self.streams.insert(number, stream);
+        number
+    }
+
+    /// Fails all that it carries, at once. The next fetch gets a new stream.
+    fn break_stream(&mut self, number: u64) {
+        let Some(old) = self.streams.remove(&number) else { return };
+        let (now, new) = (self.agenda.now, self.add_stream(old.to, old.model, old.source));
+        let cargo = old.flying.into_iter().map(|(_, cargo, _)| cargo).chain(old.waiting);
+        self.stream(new).flying = cargo.map(|cargo| (now, cargo, Outcome::Failed)).collect();
+        let transfer = self.transfer(old.to, old.model);
+        let names = transfer.streams.values_mut().chain(&mut transfer.manifest_stream);
+        names.filter(|name| **name == number).for_each(|name| *name = new);
+        self.launch(new);
+    }
+
+    /// Sends what there is room for, and makes sure that the stream is looked at again.
+    fn launch(&mut self, number: u64) {
+        loop {
+            let stream = &self.streams[&number];
+            let is_awake = stream.from.is_none_or(|from| self.hosts[from].pauses == 0);
+            if stream.waiting.is_empty()
+                || stream.flying.len() >= QUEUED
+                || !is_awake
+                || !self.is_path_open(stream)
+            {
+                break;
+            }
+            let life = stream.from.map_or(0, |from| self.hosts[from].life);
+            let stream = self.stream(number);
+            let was_reset =
+                std::mem::replace(&mut stream.from_life, life) != life && !stream.flying.is_empty();
+            if was_reset {
+                return self.break_stream(number);
+            }
+            let Some(cargo) = stream.waiting.pop_front() else { break };
+            let (due, outcome) = self.serve(number, cargo);
+            self.stream(number).flying.push_back((due, cargo, outcome));
+        }
+        let (now, stream) = (self.agenda.now, self.stream(number));
+        if !stream.is_scheduled && stream.flying.len() + stream.waiting.len() > 0 {
+            stream.is_scheduled = true;
+            let due = stream.flying.front().map(|(due, ..)| *due);
+            let due = due.filter(|&due| due > now || stream.stalled_since.is_none()).unwrap_or(now + RETRY);
+            let to = stream.to;
+            self.agenda.at(due, Due::Agent(to, Task::Stream(number)));
+        }
+    }
+
+    fn serve(&mut self, number: u64, cargo: Cargo) -> (Time, Outcome) {
+        let Stream { to, model, from, reads_storage, .. } = self.streams[&number];
+        let (fleet, now, manifest) = (&self.scenario.fleet, self.agenda.now, &self.manifests[model]);
+        let (bytes, chunk) = match cargo {
+            Cargo::Manifest => (manifest.chunk_count() as usize * 32 + manifest.files().len() * 24, None),
+            Cargo::Chunk(chunk) => (manifest.chunk(chunk).len as usize, Some(chunk)),
+        };
+        let reader = from.unwrap_or(to);
+        let copy = &self.hosts[reader].copies[model];
+        let is_there = reads_storage || chunk.map_or(copy.has_manifest, |chunk| copy.have.contains(chunk));
+        let errors = self.share_of(reader, |f| if let Fault::StorageErrors(share) = f { share } else { 0.0 });
+        if !is_there || !self.hosts[reader].is_running || (reads_storage && self.rng.f64() < errors) {
+            return (now + fleet.latency * 2, Outcome::Failed);
+        }
+
+        let (mut due, mut outcome) = (now, Outcome::Landed);
+        if reads_storage {
+            due = self.network.carry_from_storage(reader, bytes, now) + fleet.storage_latency;
+            if let Some(chunk) = chunk {
+                self.check_read(to, reader, model, chunk);
+                self.hosts[reader].read_storage_at = Some(now);
+                self.uplink_bytes[self.network.rack_of[reader]] += bytes as u64;
+                if self.is_rotten(chunk) {
+                    outcome = Outcome::BadSource("wrong checksum".into());
+                }
+            }
+        }
+        if let Some(from) = from {
+            let relayed = due + Time::from_secs_f64(f64::from(reads_storage) * bytes as f64 / fleet.link);
+            due = self.network.carry(from, to, bytes, now).max(relayed) + fleet.latency * 2;
+            self.hosts[from].sent_bytes += bytes as u64;
+            if self.network.rack_of[from] != self.network.rack_of[to] && chunk.is_some() {
+                self.uplink_bytes[self.network.rack_of[to]] += bytes as u64;
+            }
+            if self.rng.f64()
+                < self.share_of(from, |f| if let Fault::Corrupt(share) = f { share } else { 0.0 })
+            {
+                outcome = Outcome::Corrupt;
+            }
+        }
+        self.received_bytes += bytes as u64;
+        (due + Time::from_secs_f64(bytes as f64 / HASHING), outcome)
+    }
+
+    fn is_path_open(&self, stream: &Stream) -> bool {
+        stream.from.is_none_or(|from| self.network.connects(stream.to, from) && !self.is_powerless(from))
+            && (!stream.reads_storage || self.reaches_storage(stream.from.unwrap_or(stream.to)))
+    }
+
+    fn stream(&mut self, number: u64) -> &mut Stream {
+        self.streams.get_mut(&number).expect("a transfer's streams last as long as it does")
+    }
+}
