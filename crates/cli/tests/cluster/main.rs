@@ -1,0 +1,45 @@
+//! Real agent processes, on the lab's cluster. Set `LAB_LOG_DIR` to keep their logs.
+
+mod backends;
+mod lab_commands;
+mod node_faults;
+mod relay;
+mod shared_faults;
+
+use anyhow::Result;
+use chainload_lab::{Cluster, Load, Model, NodeId, Rates, Spec, wait_until};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_chainload");
+const MODEL_BYTES: u64 = 8_000_000;
+
+/// Links on which [`MODEL_BYTES`] take two seconds: time enough to strike mid-load. No one node can
+/// read storage fast enough for the rest.
+fn spec(racks: &[usize]) -> Spec {
+    let rates = Rates { node: Some(4_000_000), storage_per_node: Some(1_500_000), ..Rates::default() };
+    Spec { rates, ..Spec::new(BINARY, racks) }
+}
+
+/// Waits for each load, and compares every byte.
+fn all_served<'a>(loads: impl IntoIterator<Item = &'a Load<'a>>) -> Result<()> {
+    loads.into_iter().try_for_each(|load| load.served().map(drop))
+}
+
+/// Waits until a node has taken in a quarter of the model.
+fn under_way(cluster: &Cluster, node: NodeId, model: &Model) -> Result<()> {
+    wait_until("the load is under way", || cluster.received_bytes(node) > model.bytes / 4)
+}
+
+/// Storage's own count says that each byte was read exactly once.
+#[track_caller]
+fn assert_read_once(cluster: &Cluster, model: &Model) {
+    let reads = cluster.reads(model);
+    assert_eq!((reads.bytes(), reads.repeated_bytes()), (model.bytes, 0), "bytes read, and read again");
+}
+
+/// A fault may lose the chunks in flight, but each group of nodes that can reach each other stays
+/// nearer one copy than two.
+#[track_caller]
+fn assert_no_stampede(cluster: &Cluster, model: &Model, groups: u32) {
+    let copies = cluster.reads(model).bytes() as f64 / model.bytes as f64;
+    assert!(copies < f64::from(groups) + 0.5, "{groups} group(s) read {copies:.2} copies from storage");
+}
