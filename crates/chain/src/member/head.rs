@@ -1,7 +1,7 @@
 //! Reading storage, as the head of a chain. Only granted chunks are read, and a chunk is claimed the
 //! moment its read begins: this is the one place that orders claims against steals.
 
-use std::{collections::BTreeMap, mem};
+use std::collections::BTreeMap;
 
 use chainload_model::{ChunkId, ChunkSet};
 
@@ -58,6 +58,12 @@ impl Head {
     /// Returns the tail of what we have not claimed.
     pub fn give_back(&mut self, count: usize) {
         self.returned.add_all(&self.granted.take_last(count));
+    }
+
+    /// The load is over. The source may be mended before the next, which must see a fault for itself.
+    pub fn stop(&mut self) {
+        self.give_back(usize::MAX);
+        self.doubted.clear();
     }
 
     /// All that a planner must not grant to another.
@@ -118,7 +124,6 @@ impl Head {
         self.granted.insert(chunk);
         if let Outcome::BadSource(why) = outcome {
             if !self.doubted.insert(chunk) && source == Source::Storage {
-                mem::take(&mut self.doubted);
                 return Some(Failure::BadSource(chunk, why.clone()));
             }
             lines.note(Note::Reread { chunks: 1, reason: "source looked wrong" });

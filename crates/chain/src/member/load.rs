@@ -59,7 +59,7 @@ impl Load {
     pub fn stop(&mut self, lines: &mut Lines) {
         self.is_running = false;
         self.intake.set_feeds(&[], &self.needs, lines);
-        self.head.give_back(usize::MAX);
+        self.head.stop();
     }
 
     pub fn is_fetching(&self) -> bool {
