@@ -41,6 +41,8 @@ enum Mode {
     Direct,
     /// Every node has loaded it before
     Warm,
+    /// `chainload prefetch` has staged it on every node, and then the network is cut
+    Prefetched,
 }
 
 #[derive(serde::Serialize)]
@@ -67,6 +69,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Mode::Direct => restart.direct()?,
         Mode::Warm => {
             restart.with_agents(Vec::new(), |_| ())?;
+            restart.with_agents(args.faults, |_| ())?
+        }
+        Mode::Prefetched => {
+            let staged = cluster.cli(0, &["prefetch", &model.reference])?;
+            ensure!(staged.status.success(), "{}", String::from_utf8_lossy(&staged.stderr));
+            let _unplugged = cluster.strike(Fault::Unplug, &restart.nodes)?;
             restart.with_agents(args.faults, |_| ())?
         }
     };

@@ -37,12 +37,12 @@ fn the_demo_loads_cold_from_one_copy_and_then_warm() -> Result<()> {
 
 #[test]
 fn the_benchmark_counts_what_each_mode_reads_and_cannot_beat_the_floor() -> Result<()> {
-    for (mode, copies) in [("direct", 4.0), ("cold", 1.0), ("warm", 0.0)] {
+    for (mode, copies) in [("direct", 4.0), ("cold", 1.0), ("warm", 0.0), ("prefetched", 0.0)] {
         let report: serde_json::Value =
             printed_by(&format!("bench {SMALL} --json --mode {mode}"))?.parse()?;
         assert_eq!(report["storage_copies"], copies, "{report}");
         assert!(
-            mode == "warm" || report["slowest_seconds"].as_f64() > report["floor_seconds"].as_f64(),
+            copies == 0.0 || report["slowest_seconds"].as_f64() > report["floor_seconds"].as_f64(),
             "{report}"
         );
     }
