@@ -226,13 +226,14 @@ impl Roster {
 
     fn handle_report(&mut self, conn: ConnId, report: Report, lines: &mut Lines) {
         let Some(entry) = self.by_conn.get(&conn).and_then(|addr| self.entries.get_mut(addr)) else { return };
-        let was_complete = entry.is_complete();
+        // A cancelled load's first chunk may land after it has left the ring.
+        let kind = |entry: &Entry| (entry.is_complete(), entry.is_loading() || !entry.have.is_empty());
+        let was = kind(entry);
         entry.have.remove_all(&report.lost);
         entry.have.add_all(&report.gained);
         entry.speed = report.speed.unwrap_or(entry.speed);
         self.must_recount |= !report.lost.is_empty();
-        self.is_dirty |=
-            report.standing.is_some() || !report.lost.is_empty() || was_complete != entry.is_complete();
+        self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);
         if let Some(standing) = report.standing {
             entry.standing = standing;
         }
