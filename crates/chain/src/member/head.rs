@@ -79,6 +79,11 @@ impl Head {
         self.channels.values().map(|channel| channel.window.rate(now, scale)).sum()
     }
 
+    /// Since the last good read on our own link. Permits follow this, so it must not follow them.
+    pub fn own_failures(&self) -> u32 {
+        self.channels.get(&Source::Storage).map_or(0, |channel| channel.failures)
+    }
+
     /// Since the last good read, on our best channel.
     pub fn failures(&self) -> u32 {
         let in_use = self.channels.iter().filter(|(source, _)| self.may_use(**source, true));
