@@ -6,7 +6,7 @@ use crate::{
     Action, Config, ConnId, Directory, Event, Level, Message, Status, Time,
     member::Member,
     ms,
-    plan::{DomainPlanner, FleetPlanner},
+    plan::{DomainPlanner, FleetPlanner, Roster},
     talk::{Lines, Role},
 };
 
@@ -96,22 +96,53 @@ impl Node {
         if self.lines.advance(now) {
             self.member.handle_pause();
             // Our followers have moved on, and what we knew of them is stale. Start afresh.
-            (self.domain, self.fleet) = (None, None);
-            let planners = [Role::Planner(Level::Domain), Role::Planner(Level::Fleet)];
-            for role in planners.into_iter().chain([Role::Follower(Level::Fleet), Role::Border]) {
-                self.lines.close_all(role);
+            self.resign(Level::Domain);
+            self.resign(Level::Fleet);
+        }
+    }
+
+    fn resign(&mut self, level: Level) {
+        self.lines.close_all(Role::Planner(level));
+        if level == Level::Fleet {
+            self.fleet = None;
+        } else {
+            self.domain = None;
+            self.lines.close_all(Role::Follower(Level::Fleet));
+            self.lines.close_all(Role::Border);
+        }
+    }
+
+    /// One who has seceded plans for nobody else, or it would get the same useless plan again.
+    fn is_alone(&self, level: Level) -> bool {
+        match level {
+            Level::Domain => self.member.follower.is_alone(),
+            Level::Fleet => self.domain.as_ref().is_some_and(|domain| domain.follower.is_alone()),
+        }
+    }
+
+    fn resign_if_alone(&mut self) {
+        let has_others = |roster: &Roster| roster.entries.keys().any(|&addr| addr != self.config.me);
+        let domain = self.domain.as_ref().is_some_and(|planner| has_others(&planner.roster));
+        let fleet = self.fleet.as_ref().is_some_and(|planner| has_others(&planner.roster));
+        for (level, has_others) in [(Level::Fleet, fleet), (Level::Domain, domain)] {
+            if has_others && self.is_alone(level) {
+                self.resign(level);
             }
         }
     }
 
     fn act(&mut self) {
+        self.resign_if_alone();
+        let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));
         let (due, lines, directory) = (mem::take(&mut self.due), &mut self.lines, self.directory.as_deref());
         if due.member {
             self.member.poll(directory, lines);
         }
         if let Some(directory) = directory.filter(|_| due.planners) {
-            self.domain.take_if(|planner| !planner.poll(due.tick, directory, lines));
-            self.fleet.take_if(|planner| !planner.poll(due.tick, self.config.budget, directory, lines));
+            let members = if is_alone[0] { &[] } else { &directory.members[..] };
+            let seats = if is_alone[1] { &[] } else { &directory.seats[..] };
+            self.domain.take_if(|planner| !planner.poll(due.tick, members, directory, lines));
+            self.fleet.take_if(|planner| !planner.poll(due.tick, self.config.budget, seats, lines));
         }
     }
 
@@ -175,10 +206,16 @@ impl Node {
 
     /// The first message on a connection says what it is for.
     fn greet(&mut self, conn: ConnId, first: &Message) {
+        if let Message::Knock(level) | Message::Summon { level, .. } | Message::Join { level, .. } = *first
+            && self.is_alone(level)
+            && !self.lines.is_local(conn)
+        {
+            return self.lines.close(conn);
+        }
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Beat { .. } => {}
-            Message::Knock => lines.send(conn, Message::Present),
+            Message::Knock(_) => lines.send(conn, Message::Present),
             Message::Summon { level, planner } => {
                 let follower = match level {
                     Level::Domain => Some(&mut self.member.follower),

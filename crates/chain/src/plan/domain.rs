@@ -81,13 +81,19 @@ impl DomainPlanner {
     }
 
     /// Returns false once there is nothing left to plan.
-    pub fn poll(&mut self, is_tick: bool, directory: &Directory, lines: &mut Lines) -> bool {
+    pub fn poll(
+        &mut self,
+        is_tick: bool,
+        members: &[Addr],
+        directory: &Directory,
+        lines: &mut Lines,
+    ) -> bool {
         if is_tick {
             self.roster.tick(lines);
             self.border.watch(&self.route, lines);
         }
         if is_tick || !self.roster.roll_call.is_over() {
-            self.roster.call_roll(&directory.members, lines);
+            self.roster.call_roll(members, lines);
         }
         self.roster.recount();
         if self.roster.is_deserted() || (mem::take(&mut self.is_dismissed) && self.want() == Want::Nothing) {

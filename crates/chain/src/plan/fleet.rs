@@ -11,7 +11,7 @@ use super::{
     roster::{Health, Roster},
 };
 use crate::{
-    Addr, Budget, Directory, Note, Source, Time, Want, ms,
+    Addr, Budget, Note, Source, Time, Want, ms,
     talk::{ConnId, Level, Lines, Message, Order, Permit, Route},
 };
 
@@ -57,7 +57,7 @@ impl FleetPlanner {
     }
 
     /// Returns false once there is nothing left to plan.
-    pub fn poll(&mut self, is_tick: bool, budget: Budget, directory: &Directory, lines: &mut Lines) -> bool {
+    pub fn poll(&mut self, is_tick: bool, budget: Budget, seats: &[Addr], lines: &mut Lines) -> bool {
         if is_tick {
             self.roster.tick(lines);
         }
@@ -66,7 +66,7 @@ impl FleetPlanner {
         if is_wanted {
             self.last_wanted = lines.now;
             if is_tick || was_calling {
-                self.roster.call_roll(&directory.seats, lines);
+                self.roster.call_roll(seats, lines);
             }
         }
         if self.roster.is_deserted() || self.last_wanted + LINGER < lines.now {

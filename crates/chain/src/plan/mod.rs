@@ -14,3 +14,4 @@ mod roster;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;
+pub use roster::Roster;

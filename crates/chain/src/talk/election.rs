@@ -53,7 +53,7 @@ impl Election {
             }
             self.widened = lines.now;
             for &addr in self.candidates.iter().skip(self.knocks.len()).take(self.knocks.len() + 1) {
-                let conn = lines.open(Role::Follower(self.level), addr, Message::Knock);
+                let conn = lines.open(Role::Follower(self.level), addr, Message::Knock(self.level));
                 self.knocks.push(Knock { conn, at: lines.now, is_present: None });
             }
         }

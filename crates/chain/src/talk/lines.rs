@@ -128,6 +128,11 @@ impl Lines {
         self.conns.entry(id).and_modify(|conn| conn.role = role);
     }
 
+    /// Whether the other end is in this node too.
+    pub fn is_local(&self, id: ConnId) -> bool {
+        self.conns.get(&id).is_some_and(|conn| conn.twin.is_some())
+    }
+
     pub fn role(&self, id: ConnId) -> Option<Role> {
         self.conns.get(&id).map(|conn| conn.role)
     }

@@ -21,7 +21,7 @@ pub enum Message {
     },
 
     /// To a candidate for planner.
-    Knock,
+    Knock(Level),
     /// From a planner, to one who has not joined.
     Summon {
         level: Level,
