@@ -68,7 +68,13 @@ impl<'a> Ring<'a> {
             upstreams.standbys.truncate(STANDBYS);
         }
         for (number, holder) in self.partial.iter().enumerate().filter(|_| seeds.is_empty()) {
-            all[relays[number % relays.len()]].1.primaries.push(holder.addr);
+            // One accuser cannot cast a holder out, so get a second opinion.
+            for &relay in relays.iter().cycle().skip(number % relays.len()).take(relays.len().min(2)) {
+                all[relay].1.primaries.push(holder.addr);
+                if !self.places[loaders[relay]].standing.accused.contains(&holder.addr) {
+                    break;
+                }
+            }
         }
         all
     }
