@@ -1,0 +1,133 @@
+//! Decoders that are plain functions. Where a checksum guards one, the target supplies it: an
+//! attacker can too, and a fuzzer would never get past it.
+
+use std::path::{Component, Path};
+
+use chainload_chain::Message;
+use chainload_client::{
+    protocol::{Envelope, Reply},
+    status::NodeStatus,
+};
+use chainload_model::{Digest, Manifest, ModelRef};
+use chainload_registry::{Peer, View};
+use chainload_relay::Hello;
+use chainload_store::{Record, Tag};
+use chainload_wire::frame;
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
+
+use crate::{Target, fleet, sample};
+
+pub const MANIFEST: Target =
+    Target { name: "manifest", seeds: || vec![sample::manifest().encode()], run: manifest };
+pub const FRAMES: Target = Target { name: "frames", seeds: frame_seeds, run: frames };
+pub const SOCKET: Target = Target { name: "socket", seeds: socket_seeds, run: socket };
+pub const CATALOG: Target = Target { name: "catalog", seeds: catalog_seeds, run: catalog };
+pub const PEERS: Target = Target { name: "peers", seeds: peers_seeds, run: peers };
+
+fn manifest(bytes: &[u8]) -> bool {
+    let Ok(manifest) = Manifest::decode(bytes, Digest::of(bytes)) else { return false };
+    assert_eq!(manifest.encode(), bytes);
+    for (at, file) in manifest.files().iter().enumerate() {
+        assert!(!file.path.is_empty() && stays_inside(&file.path), "{:?}", file.path);
+        let end = manifest.chunks_of_file(at).map(|id| manifest.chunk(id)).fold(0, |end, chunk| {
+            assert!((chunk.file, chunk.offset) == (at, end) && chunk.len > 0, "{chunk:?}");
+            end + u64::from(chunk.len)
+        });
+        assert_eq!(end, file.size);
+    }
+    true
+}
+
+fn stays_inside(path: &str) -> bool {
+    Path::new(path).components().all(|part| matches!(part, Component::Normal(_)))
+}
+
+fn frames(bytes: &[u8]) -> bool {
+    one_frame::<Message>(bytes) | one_frame::<Hello>(bytes) | one_frame::<Vec<NodeStatus>>(bytes)
+}
+
+/// What was decoded must encode to something that decodes to the same.
+fn one_frame<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
+    let again = |mut bytes: &[u8]| {
+        let read = std::pin::pin!(frame::read::<T>(&mut bytes, 16 << 20));
+        let std::task::Poll::Ready(read) =
+            read.poll(&mut std::task::Context::from_waker(std::task::Waker::noop()))
+        else {
+            unreachable!("a slice is always ready")
+        };
+        read.ok().map(|message| framed(&message))
+    };
+    again(bytes).inspect(|once| assert_eq!(again(once).as_ref(), Some(once))).is_some()
+}
+
+pub fn framed(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::encode(message, &mut bytes);
+    bytes
+}
+
+fn frame_seeds() -> Vec<Vec<u8>> {
+    let hellos = [Hello::Control(Digest::of(b"")), Hello::Ask(vec![1, 2, 3])];
+    fleet::honest_messages().iter().map(framed).chain(hellos.iter().map(framed)).collect()
+}
+
+fn socket(bytes: &[u8]) -> bool {
+    one_line::<Envelope>(bytes) | one_line::<Reply>(bytes)
+}
+
+fn one_line<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
+    let again = |bytes: &[u8]| {
+        let message: T = serde_json::from_slice(bytes).ok()?;
+        Some(serde_json::to_vec(&message).expect("what was decoded can be encoded"))
+    };
+    let check = |once: &Vec<u8>| assert!(!once.contains(&b'\n') && again(once).as_ref() == Some(once));
+    again(bytes).inspect(check).is_some()
+}
+
+fn socket_seeds() -> Vec<Vec<u8>> {
+    let model = format!("org/m@{}", Digest::of(b""));
+    let version = json!({"model": model, "total_bytes": 9, "tiers": {"ram": 9}, "ready": true,
+        "pinned": false, "leased": true, "holders": [{"pid": 7, "command": "vllm"}]});
+    let lines = [
+        json!({"protocol": 1, "op": "load", "model": model, "tier": "accel", "no_wait": true}),
+        json!({"protocol": 1, "op": "leased", "whole_process": true}),
+        json!({"protocol": 1, "op": "evict", "model": model}),
+        json!({"protocol": 1, "op": "prefetch", "model": model, "lifetime_seconds": 60,
+            "targets": {"domains": ["rack"], "nodes": ["node"]}}),
+        json!({"event": "progress", "stage": "queued", "held_bytes": 1, "total_bytes": 2, "bytes_per_second": 3}),
+        json!({"event": "ready", "path": "/a", "lease": "/b"}),
+        json!({"event": "versions", "versions": [version]}),
+        json!({"event": "error", "kind": "no_room", "message": "full"}),
+        json!(Reply::Status(Default::default())),
+    ];
+    lines.map(|line| line.to_string().into_bytes()).into()
+}
+
+fn catalog(bytes: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(bytes);
+    let record = Record::decode(bytes).inspect(|record| assert!(stays_inside(&record.folder)));
+    let model = text.parse::<ModelRef>().inspect(|model| assert!(stays_inside(&model.to_string())));
+    let tag = text.parse::<Tag>().inspect(|tag| assert!(stays_inside(&text) && tag.to_string() == text));
+    record.is_ok() || model.is_ok() || tag.is_ok()
+}
+
+fn catalog_seeds() -> Vec<Vec<u8>> {
+    let record = Record { folder: "a/b".into(), files: 1, bytes: 2, published_unix_seconds: 3 };
+    [json!(record).to_string(), format!("org/m@{}", Digest::of(b"")), "org/m:prod".into()]
+        .map(Vec::from)
+        .into()
+}
+
+fn peers(bytes: &[u8]) -> bool {
+    let sealed = [format!("{}\n", Digest::of(bytes)).as_bytes(), bytes].concat();
+    let view = View::decode(bytes).or_else(|| View::decode(&sealed));
+    view.inspect(|view| assert_eq!(View::decode(&view.encode()).as_ref(), Some(view))).is_some()
+}
+
+fn peers_seeds() -> Vec<Vec<u8>> {
+    let peer =
+        |addr: &str| Peer { node: "n".into(), domain: "d".into(), addr: addr.parse().expect("an address") };
+    let view = View { members: vec![peer("10.0.0.1:7400")], seats: vec![peer("[::1]:7400")] };
+    vec![view.encode(), json!(view).to_string().into_bytes()]
+}

@@ -1,0 +1,220 @@
+//! Real state machines in the middle of a load, into whose conversations messages are forged.
+//! A forgery may stall the load, but no node may panic, spin, or fetch a chunk that does not exist.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use chainload_chain::{
+    Action, Addr, Budget, Config, ConnId, Directory, Event, Message, Node, Outcome, Source, Stock, Time, Want,
+};
+use chainload_model::{ChunkId, Manifest};
+use serde::{Deserialize, Serialize};
+
+use crate::{Target, sample};
+
+pub const FLEET: Target = Target { name: "fleet", seeds, run };
+
+/// Two domains of three. The last node is idle.
+const NODES: usize = 6;
+const LOADERS: usize = 5;
+/// Long enough for an honest load, and for the timers that a forgery sets off.
+const TICKS: u8 = 120;
+const MAX_FORGERIES: usize = 16;
+const MAX_ACTIONS_AT_ONCE: usize = 10_000;
+
+#[derive(Serialize, Deserialize)]
+struct Forgery {
+    tick: u8,
+    node: u8,
+    /// One of the node's open connections, or a new one.
+    line: Option<u8>,
+    /// `None` breaks the connection.
+    message: Option<Message>,
+}
+
+struct Fleet {
+    now: Time,
+    manifest: Arc<Manifest>,
+    nodes: Vec<(Node, Stock)>,
+    /// Each open connection's other end. A forger's has none.
+    ends: BTreeMap<(usize, ConnId), Option<(usize, ConnId)>>,
+    /// What arrives at the next tick.
+    underway: VecDeque<(usize, Event)>,
+    /// Every message of an honest run, as the forgery that would repeat it.
+    heard: Vec<Forgery>,
+}
+
+fn addr(node: usize) -> Addr {
+    ([0, 0, 0, node as u8], 0).into()
+}
+
+fn node_at(place: Addr) -> Option<usize> {
+    (0..NODES).find(|&node| addr(node) == place)
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let (mut nodes, mut underway) = (Vec::new(), VecDeque::new());
+        for node in 0..NODES {
+            let budget = Budget { readers: 4, bytes_per_second: None };
+            let want = if node < LOADERS { Want::Manifest } else { Want::Nothing };
+            let stock = Stock { want, wall_ms: node as u64, ..Stock::default() };
+            let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
+            let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)] });
+            underway.extend([(node, Event::Directory(directory)), (node, Event::Stock(stock.clone()))]);
+            nodes.push((Node::new(Config { me: addr(node), stealing: true, budget }, Time::ZERO), stock));
+        }
+        let (ends, heard) = Default::default();
+        Self { now: Time::ZERO, manifest: sample::manifest(), nodes, ends, underway, heard }
+    }
+
+    fn run(forgeries: &[Forgery]) -> Self {
+        let mut fleet = Self::new();
+        for tick in 0..TICKS {
+            fleet.now += Node::TICK;
+            fleet.underway.extend((0..NODES).map(|node| (node, Event::Tick)));
+            for (node, event) in std::mem::take(&mut fleet.underway) {
+                if forgeries.is_empty() {
+                    fleet.record(tick, node, &event);
+                }
+                fleet.deliver(node, event);
+            }
+            forgeries.iter().filter(|it| it.tick % TICKS == tick).for_each(|it| fleet.forge(it));
+        }
+        fleet.nodes.iter().for_each(|(node, _)| drop(node.status()));
+        fleet
+    }
+
+    fn lines(&self, node: usize) -> Vec<ConnId> {
+        self.ends.keys().filter(|(at, _)| *at == node).map(|&(_, conn)| conn).collect()
+    }
+
+    fn record(&mut self, tick: u8, node: usize, event: &Event) {
+        if let Event::Message(conn, message) = event {
+            let line = self.lines(node).iter().position(|line| line == conn).map(|line| line as u8);
+            self.heard.push(Forgery { tick, node: node as u8, line, message: Some(message.clone()) });
+        }
+    }
+
+    fn forge(&mut self, forgery: &Forgery) {
+        let node = usize::from(forgery.node) % NODES;
+        let lines = self.lines(node);
+        let conn = match forgery.line.filter(|_| !lines.is_empty()) {
+            Some(line) => lines[usize::from(line) % lines.len()],
+            None => self.nodes[node].0.accept(self.now),
+        };
+        self.ends.entry((node, conn)).or_insert(None);
+        self.deliver(
+            node,
+            forgery.message.clone().map_or(Event::Closed(conn), |it| Event::Message(conn, it)),
+        );
+    }
+
+    fn deliver(&mut self, node: usize, mut event: Event) {
+        let stock = &mut self.nodes[node].1;
+        match &mut event {
+            Event::Closed(conn) if !self.ends.contains_key(&(node, *conn)) => return,
+            Event::Fetched(_, chunk, Outcome::Landed) => {
+                stock.have.insert(*chunk);
+                if stock.have.len() == u64::from(self.manifest.chunk_count()) {
+                    self.restock(node, Want::Nothing);
+                }
+            }
+            Event::Stock(told) => *told = stock.clone(),
+            _ => {}
+        }
+        self.nodes[node].0.handle(self.now, event);
+        for _ in 0..MAX_ACTIONS_AT_ONCE {
+            let Some(action) = self.nodes[node].0.poll_action() else { return };
+            self.carry_out(node, action);
+        }
+        panic!("node {node} does not stop acting");
+    }
+
+    fn restock(&mut self, node: usize, want: Want) {
+        self.nodes[node].1.want = want;
+        self.underway.push_back((node, Event::Stock(Stock::default())));
+    }
+
+    fn carry_out(&mut self, node: usize, action: Action) {
+        match action {
+            Action::Open(conn, place) => {
+                let far = node_at(place).map(|peer| (peer, self.nodes[peer].0.accept(self.now)));
+                self.ends.insert((node, conn), far);
+                match far {
+                    Some(far) => _ = self.ends.insert(far, Some((node, conn))),
+                    None => self.underway.push_back((node, Event::Closed(conn))),
+                }
+            }
+            Action::Send(conn, message) => {
+                if let Some(&Some((peer, far))) = self.ends.get(&(node, conn)) {
+                    self.underway.push_back((peer, Event::Message(far, message)));
+                }
+            }
+            Action::Close(conn) => {
+                if let Some(Some((peer, far))) = self.ends.remove(&(node, conn)) {
+                    self.underway.push_back((peer, Event::Closed(far)));
+                }
+            }
+            Action::Fetch(source, chunk) => {
+                assert!(chunk < self.manifest.chunk_count(), "node {node} fetches chunk {chunk}");
+                let outcome = if self.serves(source, chunk) { Outcome::Landed } else { Outcome::Failed };
+                self.underway.push_back((node, Event::Fetched(source, chunk, outcome)));
+            }
+            Action::FetchManifest(_) if self.nodes[node].1.want == Want::Manifest => {
+                self.nodes[node].1.manifest = Some(self.manifest.clone());
+                self.restock(node, Want::Chunks);
+            }
+            Action::Fail(_) => self.restock(node, Want::Nothing),
+            _ => {}
+        }
+    }
+
+    fn serves(&self, source: Source, chunk: ChunkId) -> bool {
+        match source {
+            Source::Storage => true,
+            Source::Lender(place) => node_at(place).is_some(),
+            Source::Peer(place) => node_at(place).is_some_and(|peer| self.nodes[peer].1.have.contains(chunk)),
+        }
+    }
+
+    fn is_loaded(&self) -> bool {
+        self.nodes[..LOADERS]
+            .iter()
+            .all(|(_, stock)| stock.have.len() == u64::from(self.manifest.chunk_count()))
+    }
+}
+
+fn run(mut bytes: &[u8]) -> bool {
+    let next = || {
+        let (forgery, rest) = postcard::take_from_bytes(bytes).ok()?;
+        bytes = rest;
+        Some(forgery)
+    };
+    let forgeries: Vec<Forgery> = std::iter::from_fn(next).take(MAX_FORGERIES).collect();
+    Fleet::run(&forgeries);
+    !forgeries.is_empty()
+}
+
+/// Two of each sort of message in an honest load. The first bytes of a message tell its sort.
+fn honest_forgeries() -> Vec<Forgery> {
+    let (fleet, mut counts) = (Fleet::run(&[]), BTreeMap::new());
+    assert!(fleet.is_loaded(), "an honest fleet finishes");
+    let is_wanted = |forgery: &Forgery| {
+        let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
+        let count = counts.entry(bytes[..bytes.len().min(3)].to_vec()).or_insert(0);
+        *count += 1;
+        *count <= 2
+    };
+    fleet.heard.into_iter().filter(is_wanted).collect()
+}
+
+pub fn honest_messages() -> Vec<Message> {
+    honest_forgeries().into_iter().filter_map(|forgery| forgery.message).collect()
+}
+
+fn seeds() -> Vec<Vec<u8>> {
+    honest_forgeries().iter().map(|it| postcard::to_stdvec(it).expect("a Vec takes any length")).collect()
+}

@@ -1,0 +1,140 @@
+//! Bytes sent over loopback to a live listener, dialer and relay.
+
+use std::{net::SocketAddr, time::Duration};
+
+use chainload_cache::{Placement, Tier};
+use chainload_model::Digest;
+use chainload_registry::View;
+use chainload_relay::{Hello, Relay, RelayConfig};
+use chainload_store::Store;
+use chainload_wire::{Dialer, Listener, Secret, Security};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    runtime::Runtime,
+    sync::watch,
+};
+
+use crate::{Target, decoders::framed, fleet, runtime, sample};
+
+pub const HANDSHAKE: Target = Target { name: "handshake", seeds: handshake_seeds, run: handshake };
+pub const RELAY: Target = Target { name: "relay", seeds: relay_seeds, run: relay };
+
+/// Once we have hung up, nobody has a reason to keep us waiting.
+const HANG: Duration = Duration::from_secs(30);
+
+thread_local! {
+    static RIG: Rig = Rig::new();
+}
+
+struct Rig {
+    /// Admits nobody that we send, since the bytes do not know the secret.
+    guarded: SocketAddr,
+    impostor: TcpListener,
+    relay: SocketAddr,
+    dialer: Dialer,
+    _views: watch::Sender<Option<View>>,
+    runtime: Runtime,
+    _root: TempDir,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (runtime, root) = (runtime(), TempDir::new().expect("a temporary directory"));
+        let security = Security::new(Some(Secret::new(b"the secret of this cluster")), None).expect("no TLS");
+        let (anywhere, dialer) = (SocketAddr::from(([127, 0, 0, 1], 0)), Dialer::new(security.clone(), None));
+        let bind = || Listener::bind(anywhere, security.clone()).expect("a port");
+        let (guarded, impostor, relay, views) = runtime.block_on(async {
+            let mut listener = bind();
+            let guarded = listener.local_addr();
+            tokio::spawn(async move {
+                listener.accept().await;
+                panic!("a stranger was admitted");
+            });
+
+            let cache = sample::open_cache(root.path());
+            sample::load(&cache, Placement::Only(Tier::Ram)).await;
+            let stored = root.path().join("store");
+            std::fs::create_dir(&stored)
+                .and_then(|()| std::fs::write(stored.join("a"), b"lent"))
+                .expect("room");
+            let store = Store::open(&stored.to_string_lossy()).expect("a directory");
+            let listener = bind();
+            let relay = listener.local_addr();
+            let config = RelayConfig {
+                advertise: relay,
+                max_send_rate: None,
+                max_storage_rate: None,
+                storage_readers: 32,
+                stealing: true,
+                cross_domain: true,
+            };
+            // Without a view it makes no plans, so it never calls an address that the bytes name.
+            let (views, view) = watch::channel(None);
+            Relay::start(config, listener, dialer.clone(), cache, store, view);
+            (guarded, TcpListener::bind(anywhere).await.expect("a port"), relay, views)
+        });
+        Self { guarded, impostor, relay, dialer, _views: views, runtime, _root: root }
+    }
+
+    /// Has the real dialer call a listener that says `bytes`. Returns what the dialer said.
+    async fn impersonate(&self, bytes: &[u8]) -> Vec<u8> {
+        let answer = async { exchange(self.impostor.accept().await.expect("a caller").0, bytes).await };
+        let dial = async { self.dialer.dial(self.impostor.local_addr().expect("bound")).await.is_ok() };
+        let (heard, trusted) = tokio::join!(answer, dial);
+        assert!(!trusted, "an impostor was trusted");
+        heard
+    }
+}
+
+/// Says everything, hangs up, and returns the answer.
+async fn exchange(stream: impl AsyncRead + AsyncWrite, bytes: &[u8]) -> Vec<u8> {
+    let ((mut reader, mut writer), mut answer) = (tokio::io::split(stream), Vec::new());
+    let say = async { writer.write_all(bytes).await.and(writer.shutdown().await) };
+    let both = async { tokio::join!(say, reader.read_to_end(&mut answer)) };
+    _ = tokio::time::timeout(HANG, both).await.expect("the other end hangs");
+    answer
+}
+
+fn handshake(bytes: &[u8]) -> bool {
+    RIG.with(|rig| {
+        rig.runtime.block_on(async {
+            rig.impersonate(bytes).await;
+            !exchange(TcpStream::connect(rig.guarded).await.expect("a listener"), bytes).await.is_empty()
+        })
+    })
+}
+
+/// A recorded knock, alone and followed by a guess at the proof.
+fn handshake_seeds() -> Vec<Vec<u8>> {
+    let knock = RIG.with(|rig| rig.runtime.block_on(rig.impersonate(b"")));
+    vec![knock.repeat(2), knock]
+}
+
+/// From a peer that knows the secret.
+fn relay(bytes: &[u8]) -> bool {
+    RIG.with(|rig| {
+        rig.runtime.block_on(async {
+            let connection = rig.dialer.dial(rig.relay).await.expect("the relay still answers");
+            // Most control messages get no answer.
+            !exchange(connection, bytes).await.is_empty()
+                || bytes.starts_with(&framed(&Hello::Control(sample::manifest().digest())))
+        })
+    })
+}
+
+fn relay_seeds() -> Vec<Vec<u8>> {
+    let version = sample::manifest().digest();
+    let numbers = [0u32, 14, 15].map(u32::to_le_bytes).concat();
+    let errand = framed(&("a", 0u64, 4u32, Digest::of(b"lent")));
+    let mut seeds = vec![
+        framed(&Hello::Manifest(version)),
+        [framed(&Hello::Chunks { version, is_bulk: false }), numbers.clone()].concat(),
+        [framed(&Hello::Chunks { version, is_bulk: true }), numbers].concat(),
+        [framed(&Hello::Lend), errand].concat(),
+    ];
+    let control = |message| [framed(&Hello::Control(version)), framed(message)].concat();
+    seeds.extend(fleet::honest_messages().iter().map(control));
+    seeds
+}
