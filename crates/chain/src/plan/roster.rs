@@ -230,6 +230,10 @@ impl Roster {
         let kind = |entry: &Entry| (entry.is_complete(), entry.is_loading() || !entry.have.is_empty());
         let was = kind(entry);
         entry.have.remove_all(&report.lost);
+        if entry.outcast_until.is_some() {
+            // Only news counts: a loss starts a census, which an outcast answers with what it has.
+            self.lost.add_all(&report.gained.without(&entry.have).without(&self.held));
+        }
         entry.have.add_all(&report.gained);
         entry.speed = report.speed.unwrap_or(entry.speed);
         self.must_recount |= !report.lost.is_empty();
@@ -244,8 +248,6 @@ impl Roster {
         if entry.outcast_until.is_none() {
             self.held.add_all(&report.gained);
             self.ledger.pool.remove_all(&report.gained);
-        } else {
-            self.lost.add_all(&report.gained.without(&self.held));
         }
         self.ledger.pool.remove_all(&report.returned.common(&self.held));
     }
