@@ -127,12 +127,13 @@ fn relay(bytes: &[u8]) -> bool {
 fn relay_seeds() -> Vec<Vec<u8>> {
     let version = sample::manifest().digest();
     let numbers = [0u32, 14, 15].map(u32::to_le_bytes).concat();
-    let errand = framed(&("a", 0u64, 4u32, Digest::of(b"lent")));
+    let errand = |len: u32| [framed(&Hello::Lend), framed(&("a", 0u64, len, Digest::of(b"lent")))].concat();
     let mut seeds = vec![
         framed(&Hello::Manifest(version)),
         [framed(&Hello::Chunks { version, is_bulk: false }), numbers.clone()].concat(),
         [framed(&Hello::Chunks { version, is_bulk: true }), numbers].concat(),
-        [framed(&Hello::Lend), errand].concat(),
+        errand(4),
+        errand(200 << 20),
     ];
     let control = |message| [framed(&Hello::Control(version)), framed(message)].concat();
     seeds.extend(fleet::honest_messages().iter().map(control));

@@ -42,7 +42,8 @@ impl Directory {
 
     pub async fn read(&self, path: &Path, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
         self.with_file(path, offset, move |file| {
-            let mut bytes = Vec::with_capacity(len as usize);
+            // `len` may be a peer's word.
+            let mut bytes = Vec::with_capacity(file.metadata()?.len().min(len.into()) as usize);
             if file.take(len.into()).read_to_end(&mut bytes)? < len as usize {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }

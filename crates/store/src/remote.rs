@@ -53,7 +53,7 @@ impl Remote {
     }
 
     pub async fn read(&self, path: &Path, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
-        let options = GetOptions::new().with_range(Some(offset..offset + u64::from(len)));
+        let options = GetOptions::new().with_range(Some(offset..offset.saturating_add(len.into())));
         let (bytes, promised) = self.get(path, options, len as usize).await?;
         if promised < len.into() {
             return Err(StoreError::Shrunk(path.to_string()));
