@@ -11,7 +11,7 @@ step() {
 # start it as a service, on every boot.
 unpack() {
     local package=$1 program=$2
-    command -v "$program" >/dev/null && return
+    "$program" --version &>/dev/null && return
     step "unpacking $package into $tools"
     update_apt
     mkdir -p "$tools"
