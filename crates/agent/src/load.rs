@@ -199,7 +199,10 @@ fn from_relay(agent: &Agent, model: &ModelRef, error: RelayError) -> Refusal {
     let kind = match error {
         RelayError::UnknownVersion(_) => RefusalKind::UnknownVersion,
         RelayError::BadManifest(_) => RefusalKind::BadManifest,
-        RelayError::BadSource(_) => RefusalKind::BadSource,
+        RelayError::BadSource(cause) => {
+            let advice = "mend that in storage, or publish again and load the new version";
+            return agent.refusal(RefusalKind::BadSource, model, format_args!("{cause}; {advice}"));
+        }
         RelayError::Cache(_) => RefusalKind::Failed,
     };
     agent.refusal(kind, model, error)

@@ -107,12 +107,12 @@ struct Transfers {
     /// Bytes a second that the whole fleet may read from storage [default: no cap]
     #[arg(long, env = "CHAINLOAD_MAX_STORAGE_RATE", value_name = "SIZE", value_parser = parse_rate)]
     max_storage_rate: Option<u64>,
-    /// Nodes in the whole fleet that may read a version from storage at once
+    /// Nodes in the whole fleet that may read storage at once
     #[arg(long, env = "CHAINLOAD_STORAGE_READERS", value_name = "N", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     storage_readers: u32,
     /// Whether idle chains take over the unread ranges of slow ones
-    #[arg(long, env = "CHAINLOAD_STEALING", action = ArgAction::Set, default_value_t = true)]
+    #[arg(long, env = "CHAINLOAD_STEALING", value_name = "BOOL", action = ArgAction::Set, default_value_t = true)]
     stealing: bool,
     /// Whether domains feed each other, instead of each reading storage
     #[arg(long, env = "CHAINLOAD_CROSS_DOMAIN", action = ArgAction::Set, default_value_t = true)]

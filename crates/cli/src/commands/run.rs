@@ -32,7 +32,7 @@ pub struct Args {
     /// Exit with 124 if the model is not ready in this time, such as 90 or 5m
     #[arg(long, env = "CHAINLOAD_TIMEOUT", value_name = "TIME", value_parser = units::parse_duration)]
     timeout: Option<Duration>,
-    /// The model's directory replaces {}, and is in $CHAINLOAD_MODEL_DIR
+    /// The model's directory replaces {}, and is in $CHAINLOAD_MODEL_DIR; {{}} is a plain {}
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
 }
@@ -78,8 +78,7 @@ fn detail(progress: &Progress) -> String {
 }
 
 fn substitute(word: &OsStr, directory: &OsStr) -> OsString {
-    match word.to_str() {
-        Some(text) => text.split("{}").map(OsStr::new).collect::<Vec<_>>().join(directory),
-        None => word.to_owned(),
-    }
+    let Some(text) = word.to_str() else { return word.to_owned() };
+    let fill_in = |part: &str| part.split("{}").map(OsStr::new).collect::<Vec<_>>().join(directory);
+    text.split("{{}}").map(fill_in).collect::<Vec<_>>().join(OsStr::new("{}"))
 }

@@ -1,9 +1,17 @@
 //! Real agent processes, on the lab's cluster. Set `LAB_LOG_DIR` to keep their logs.
 
+mod access;
+mod agent;
+mod appearance;
 mod backends;
+mod bad_input;
+mod cli;
 mod lab_commands;
+mod monitoring;
 mod node_faults;
 mod relay;
+mod rollouts;
+mod run;
 mod shared_faults;
 
 use anyhow::Result;
