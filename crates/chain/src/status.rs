@@ -22,5 +22,7 @@ pub struct UpstreamStatus {
     pub in_domain: bool,
     pub standby: bool,
     pub rate: u64,
+    /// Chunks that it has offered, and that we have yet to ask for.
+    pub backlog: u64,
     pub bypassed: Option<String>,
 }

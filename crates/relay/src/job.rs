@@ -5,11 +5,11 @@ use std::{fmt::Display, io};
 use chainload_cache::{CommitError, Slot};
 use chainload_chain::{Event, Outcome, Source};
 use chainload_model::{Chunk, ChunkId};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::AsyncRead;
 
 use crate::{
     RelayError,
-    protocol::step,
+    alarm::Alarm,
     session::{Inbox, Input},
 };
 
@@ -28,10 +28,14 @@ impl Job {
     }
 
     /// Reads the chunk straight into its place in the cache, and verifies it there.
-    pub async fn receive(&mut self, from: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    pub async fn receive(
+        &mut self,
+        from: &mut (impl AsyncRead + Unpin),
+        alarm: &mut Alarm,
+    ) -> io::Result<()> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
         while !slot.spare().is_empty() {
-            match step(from.read(slot.spare())).await? {
+            match alarm.read(from, slot.spare()).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 count => slot.advance(count).inspect_err(|error| self.fail_cache(error))?,
             }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Shared,
+    alarm::Alarm,
     job::Job,
     protocol::{Hello, step},
     storage::{outcome_of, wrong_bytes},
@@ -60,7 +61,11 @@ impl Lenders {
         loop {
             match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
                 Reply::StillReading => continue,
-                Reply::Read => job.receive(&mut connection).await?,
+                Reply::Read => {
+                    let mut alarm = Alarm::new(&connection)?;
+                    job.receive(&mut connection, &mut alarm).await?;
+                    alarm.set(1)?;
+                }
                 Reply::Failed => {}
                 Reply::BadSource(why) => job.outcome = Outcome::BadSource(why),
             }

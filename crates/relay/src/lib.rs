@@ -3,6 +3,7 @@
 //! Each version in play has a session, which feeds one [`chainload_chain::Node`] and does what it
 //! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
 
+mod alarm;
 mod control;
 mod counters;
 mod job;

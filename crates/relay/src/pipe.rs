@@ -20,6 +20,7 @@ use tokio::{
 
 use crate::{
     Shared,
+    alarm::Alarm,
     job::Job,
     protocol::{Hello, step},
     threads,
@@ -102,7 +103,9 @@ async fn stream(
     queued_bytes: &AtomicU64,
     shared: &Shared,
 ) -> io::Result<()> {
-    let (mut reader, mut writer) = tokio::io::split(step(shared.call(peer, &hello)).await?);
+    let connection = step(shared.call(peer, &hello)).await?;
+    let mut alarm = Alarm::new(&connection)?;
+    let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
         let mut batch = Vec::new();
@@ -116,7 +119,7 @@ async fn stream(
     };
     let receive = async {
         while let Some(mut job) = tokio::time::timeout(IDLE, awaited.recv()).await? {
-            job.receive(&mut reader).await?;
+            job.receive(&mut reader, &mut alarm).await?;
             queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
             if job.outcome == Outcome::Corrupt {
                 tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");

@@ -306,6 +306,9 @@ impl Session {
             self.restock();
         }
         self.publish_status();
+        if self.status.loading {
+            tracing::debug!(?version, held = self.status.held_bytes, "{:?}", self.node.status());
+        }
         let mut sessions = shared.sessions.lock();
         if self.node.is_idle() && !self.status.loading && inputs.is_empty() {
             sessions.remove(&version);

@@ -1,20 +1,26 @@
-//! How long a read may be silent. A dead connection must be given up within seconds, yet a store
-//! that always takes longer than that to answer must still be readable.
+//! When to give up a silent read. Asking again reads the chunk twice, and a saturated store can
+//! starve one client for seconds, so silence alone is not enough: a read is dropped once a later
+//! request has overtaken it. That also ends it promptly after an outage, when TCP would go on waiting.
 
 use std::{
+    pin::pin,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
-use tokio::time::{Instant, timeout};
+use futures::future::{Either, select};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Ten times a bucket's usual wait for the first byte.
 const LEAST_MS: u64 = 2_000;
 const MOST_MS: u64 = 64_000;
-/// After our own pause, the timer and the waiting bytes wake together. This lets the bytes win.
-const SECOND_LOOK: Duration = Duration::from_millis(100);
+/// If nothing overtakes it either, the store is out of our reach, and another node should try.
+const ALONE_FACTOR: u32 = 6;
+const PROBE_GAP: Duration = Duration::from_millis(500);
+/// Lets waiting bytes win against a timer or a probe that woke with them.
+const SECOND_LOOK: Duration = Duration::from_millis(300);
 
-/// Shared by all reads of one store.
+/// Shared by all reads of one store. It grows, so that a store that is always slow stays readable.
 pub struct Patience {
     limit_ms: AtomicU64,
 }
@@ -37,19 +43,28 @@ impl Patience {
 }
 
 impl Stopwatch<'_> {
-    /// Fails with how long it waited.
-    pub async fn wait<T>(&mut self, step: impl Future<Output = T>) -> Result<T, Duration> {
+    /// `probe` makes a small request, and says whether the store answered. Fails with how long it waited.
+    pub async fn wait<T, P: Future<Output = bool>>(
+        &mut self,
+        step: impl Future<Output = T>,
+        probe: impl Fn() -> P,
+    ) -> Result<T, Duration> {
         let (began, limit) = (Instant::now(), Duration::from_millis(self.limit_ms));
-        let mut step = std::pin::pin!(step);
-        let outcome = match timeout(limit, &mut step).await {
-            Err(_) => timeout(SECOND_LOOK, step).await,
-            done => done,
+        let overtaken = async {
+            sleep(limit).await;
+            while timeout(limit, probe()).await != Ok(true) {
+                sleep(PROBE_GAP).await;
+            }
+        };
+        let outcome = match select(pin!(step), pin!(timeout(limit * ALONE_FACTOR, overtaken))).await {
+            Either::Left((done, _)) => Ok(done),
+            Either::Right((_, step)) => timeout(SECOND_LOOK, step).await,
         };
         self.longest = self.longest.max(began.elapsed());
         outcome.map_err(|_| {
             // From this read's own limit, so that reads which stall together double it only once.
             self.patience.limit_ms.fetch_max((self.limit_ms * 2).min(MOST_MS), Relaxed);
-            limit
+            began.elapsed()
         })
     }
 

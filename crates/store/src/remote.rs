@@ -77,13 +77,16 @@ impl Remote {
         let stalled = |waited: Duration| unavailable(format!("no byte came for {waited:.0?}"));
         let failed = |error| StoreError::from_objects(path, error);
         let mut watch = self.patience.start();
-        let answer =
-            watch.wait(self.objects.get_opts(path, options)).await.map_err(stalled)?.map_err(failed)?;
+        let answer = watch
+            .wait(self.objects.get_opts(path, options), || self.probe())
+            .await
+            .map_err(stalled)?
+            .map_err(failed)?;
         let promised = answer.range.end.saturating_sub(answer.range.start);
         let wanted = promised.min(max_bytes as u64) as usize;
         let (mut body, mut bytes) = (answer.into_stream(), Vec::with_capacity(wanted));
         // Reading on to the end of the body is what frees the connection for the next request.
-        while let Some(piece) = watch.wait(body.next()).await.map_err(stalled)? {
+        while let Some(piece) = watch.wait(body.next(), || self.probe()).await.map_err(stalled)? {
             let piece = piece.map_err(failed)?;
             let room = wanted - bytes.len();
             bytes.extend_from_slice(&piece[..piece.len().min(room)]);
@@ -96,6 +99,13 @@ impl Remote {
         }
         watch.finish();
         Ok((bytes, promised))
+    }
+
+    /// Whether the store answers at all. Saying that there is no such file will do.
+    async fn probe(&self) -> bool {
+        let path = Path::from_iter([crate::OWN_FOLDER, "probe"]);
+        let answer = self.objects.get_opts(&path, GetOptions::new()).await;
+        answer.err().is_none_or(|error| StoreError::from_objects(path, error).is_permanent())
     }
 
     /// Every file under `start`, or `start` itself if it is a file.

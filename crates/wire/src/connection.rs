@@ -41,6 +41,10 @@ impl Connection {
         Self(Stream::Encrypted(Box::new(stream)))
     }
 
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.0, Stream::Encrypted(_))
+    }
+
     /// For addresses and socket options. Reading or writing it would bypass TLS.
     pub fn tcp(&self) -> &TcpStream {
         match &self.0 {

@@ -84,7 +84,7 @@ impl Intake {
             Outcome::Landed => {
                 self.latency = (self.latency * 7 + took) / 8;
                 link.fault = None;
-                link.strikes -= u32::from(link.strikes > 0 && took < PATIENCE / 4);
+                link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(self.latency * 2));
             }
             Outcome::Corrupt => link.strike("corrupt", now),
             _ => link.strike("stalled", now),
@@ -99,8 +99,8 @@ impl Intake {
         self.links.values_mut().for_each(|link| link.requeue(needs));
     }
 
-    pub fn defer(&self, chunks: &ChunkSet, lines: &mut Lines) {
-        self.links.values().for_each(|link| link.defer(chunks, lines));
+    pub fn advise(&self, advice: fn(ChunkSet) -> Message, chunks: &ChunkSet, lines: &mut Lines) {
+        self.links.values().for_each(|link| link.advise(advice, chunks, lines));
     }
 
     /// Fills every window. `storage_rate` is what this node gets as a head.
@@ -152,14 +152,15 @@ impl Intake {
             }
         }
         let taken_around = mem::take(&mut self.taken_around);
-        self.defer(&taken_around, lines);
+        self.advise(Message::Defer, &taken_around, lines);
         self.abort_stragglers(needs, lines);
 
         self.pace.consider(self.standby_pace(), now);
         let has_more = |link: &&Link| link.has_anything() && !link.window.is_empty();
         let is_backlogged = self.links.values().filter(has_more).any(|link| link.feed.in_domain);
+        let is_importing = self.links.values().any(|link| !link.feed.in_domain && !link.window.is_empty());
         let is_helped = self.links.values().filter(has_more).any(|link| link.feed.rank > 0);
-        self.pace.tick(is_backlogged, is_helped, now)
+        self.pace.tick(is_backlogged, is_importing, is_helped, now)
     }
 
     /// Chunks that the chain has ready for us and that someone below may be waiting for.
@@ -193,6 +194,7 @@ impl Intake {
             in_domain: link.feed.in_domain,
             standby: link.feed.rank > 0,
             rate: link.window.rate(now, self.pace.scale) as u64,
+            backlog: link.backlog() as u64,
             bypassed: link.bypassed.map(|(_, reason)| reason.to_owned()),
         };
         self.links.values().filter(|link| !link.is_retired).map(status).collect()
@@ -262,15 +264,16 @@ impl Intake {
     fn abort_stragglers(&mut self, needs: &Needs, lines: &mut Lines) {
         let mut stragglers = Vec::new();
         for (&addr, link) in &self.links {
-            let patience = PATIENCE.max(self.latency * 4) * (1 << link.strikes.min(4));
             let others =
                 || self.links.values().filter(|other| other.feed.from != addr && other.is_usable(lines));
-            let is_elsewhere = |chunk| others().any(|o| o.offered.contains(chunk) && o.allows(chunk, needs));
-            if link
-                .window
-                .chunks()
-                .any(|(chunk, asked)| lines.waited(asked) > patience && is_elsewhere(chunk))
-            {
+            // If the other has been just as slow, the trouble may be ours, so wait longer each time.
+            let is_better_elsewhere = |(chunk, asked)| {
+                let (waited, patience) = (lines.waited(asked), PATIENCE.max(self.latency * 4));
+                let can_serve = |other: &&Link| other.offered.contains(chunk) && other.allows(chunk, needs);
+                waited > patience
+                    && others().filter(can_serve).any(|other| waited > patience * (1 << other.strikes.min(6)))
+            };
+            if link.window.chunks().any(is_better_elsewhere) {
                 stragglers.push(addr);
             }
         }

@@ -23,7 +23,8 @@ pub struct Link {
     pub offered: ChunkSet,
     /// Offers in the order made. Some are no longer wanted, and are skipped when they come up.
     queue: VecDeque<ChunkId>,
-    deferred_queue: VecDeque<ChunkId>,
+    /// Lowest first, which is the order in which they left storage.
+    deferred: ChunkSet,
     /// A standby's offers, until their grace is over.
     fresh: VecDeque<(Time, ChunkSet)>,
     pub pace: f64,
@@ -46,7 +47,7 @@ impl Link {
             window: Window::default(),
             offered: ChunkSet::default(),
             queue: VecDeque::new(),
-            deferred_queue: VecDeque::new(),
+            deferred: ChunkSet::default(),
             fresh: VecDeque::new(),
             pace: 0.0,
             is_eager: true,
@@ -70,7 +71,7 @@ impl Link {
     }
 
     pub fn has_anything(&self) -> bool {
-        !self.queue.is_empty() || !self.deferred_queue.is_empty()
+        !self.queue.is_empty() || !self.deferred.is_empty()
     }
 
     pub fn allows(&self, chunk: ChunkId, needs: &Needs) -> bool {
@@ -81,9 +82,7 @@ impl Link {
     pub fn subscribe(&mut self, needs: &Needs, lines: &mut Lines) {
         let lane = self.feed.lane;
         let have = lane.select(&needs.have);
-        let mut settled = lane.select(&needs.deferred);
-        settled.add_all(&have);
-        let subscribe = Message::Subscribe { lane, have };
+        let subscribe = Message::Subscribe { lane, have: have.clone() };
         match self.conn {
             Some(conn) => lines.send(conn, subscribe),
             None if self.rest_until > lines.now => return,
@@ -91,10 +90,14 @@ impl Link {
                 (self.conn, self.is_eager) = (Some(lines.open(Role::Intake, self.feed.from, subscribe)), true)
             }
         }
-        if !self.feed.in_domain {
+        if self.feed.in_domain {
+            self.defer(&have, lines);
+        } else {
+            let mut settled = have;
             settled.add_all(&lane.select(&needs.covered));
+            settled.add_all(&lane.select(&needs.deferred));
+            self.tell(Message::Imports { lane, settled, since: needs.domain_since }, lines);
         }
-        self.defer(&settled, lines);
         self.requeue(needs);
     }
 
@@ -104,19 +107,21 @@ impl Link {
         }
         self.offered.clear();
         self.queue.clear();
-        self.deferred_queue.clear();
+        self.deferred.clear();
         self.fresh.clear();
     }
 
     pub fn defer(&self, chunks: &ChunkSet, lines: &mut Lines) {
-        if let Some(conn) = self.conn.filter(|_| self.is_primary()) {
-            let chunks = self.feed.lane.select(&chunks.without(&self.offered));
-            if !chunks.is_empty() {
-                lines.send(conn, Message::Defer(chunks));
-            }
-        }
+        self.advise(Message::Defer, chunks, lines);
     }
 
+    /// Tells a primary something about those of `chunks` that it has yet to offer.
+    pub fn advise(&self, advice: fn(ChunkSet) -> Message, chunks: &ChunkSet, lines: &mut Lines) {
+        let chunks = self.feed.lane.select(&chunks.without(&self.offered));
+        if !chunks.is_empty() {
+            self.tell(advice(chunks), lines);
+        }
+    }
     pub fn set_eager(&mut self, is_eager: bool, lines: &mut Lines) {
         if let Some(conn) = self.conn.filter(|_| is_eager != self.is_eager) {
             self.is_eager = is_eager;
@@ -133,7 +138,7 @@ impl Link {
     /// Starts again from all that was offered, after the rules for what to take have changed.
     pub fn requeue(&mut self, needs: &Needs) {
         self.queue.clear();
-        self.deferred_queue.clear();
+        self.deferred.clear();
         self.enqueue(&self.offered.common(&needs.wanted), needs);
     }
 
@@ -152,8 +157,9 @@ impl Link {
             self.enqueue(&chunks, needs);
         }
         let is_stale = |chunk: &mut ChunkId| !needs.wanted.contains(*chunk);
-        for queue in [&mut self.queue, &mut self.deferred_queue] {
-            while queue.pop_front_if(is_stale).is_some() || queue.pop_back_if(is_stale).is_some() {}
+        while self.queue.pop_front_if(is_stale).is_some() || self.queue.pop_back_if(is_stale).is_some() {}
+        if !self.deferred.is_empty() {
+            self.deferred = self.deferred.common(&needs.wanted);
         }
         if self.conn.is_some_and(|conn| lines.overdue(conn) >= SILENT) {
             self.fault.get_or_insert((lines.now, "silent"));
@@ -176,10 +182,13 @@ impl Link {
                 if !needs.deferred.contains(chunk) {
                     return Some(chunk);
                 }
-                self.deferred_queue.push_back(chunk);
+                self.deferred.insert(chunk);
             }
         }
-        while may_take_deferred && let Some(chunk) = pop(&mut self.deferred_queue) {
+        while may_take_deferred
+            && let Some(chunk) = if self.feed.rank == 0 { self.deferred.min() } else { self.deferred.max() }
+        {
+            self.deferred.remove(chunk);
             if needs.wanted.contains(chunk) && self.allows(chunk, needs) {
                 return Some(chunk);
             }
@@ -196,11 +205,18 @@ impl Link {
         }
     }
 
+    fn tell(&self, message: Message, lines: &mut Lines) {
+        if let Some(conn) = self.conn.filter(|_| self.is_primary()) {
+            lines.send(conn, message);
+        }
+    }
+
     fn enqueue(&mut self, chunks: &ChunkSet, needs: &Needs) {
         for chunk in chunks.iter().filter(|&chunk| needs.wanted.contains(chunk)) {
-            if self.allows(chunk, needs) {
-                let is_deferred = needs.deferred.contains(chunk);
-                if is_deferred { &mut self.deferred_queue } else { &mut self.queue }.push_back(chunk);
+            match (self.allows(chunk, needs), needs.deferred.contains(chunk)) {
+                (true, true) => _ = self.deferred.insert(chunk),
+                (true, false) => self.queue.push_back(chunk),
+                (false, _) => {}
             }
         }
     }

@@ -7,7 +7,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use super::{head::Head, intake::Intake, needs::Needs, pace::Pace};
 use crate::{
     Failure, Outcome, Source, Time, ms,
-    talk::{Lines, Plan, Speed},
+    talk::{Lines, Message, Plan, Speed},
 };
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
@@ -50,8 +50,43 @@ impl Load {
 
     pub fn follow(&mut self, plan: &Plan, lines: &mut Lines) {
         if self.is_running {
+            self.needs.domain_since = plan.since;
             self.intake.set_feeds(&plan.feeds, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
+        }
+    }
+
+    pub fn defer(&mut self, chunks: &ChunkSet) {
+        self.needs.deferred.add_all(chunks);
+        self.intake.requeue(&self.needs);
+    }
+
+    /// Reorders our fetches to suit a downstream node. `since` is when we began.
+    pub fn handle_advice(&mut self, advice: Message, since: Option<u64>, lines: &mut Lines) {
+        let needs = &mut self.needs;
+        let urgent = match advice {
+            Message::Defer(chunks) => return needs.deferred.add_all(&chunks),
+            Message::Hurry(chunks) => chunks,
+            Message::Imports { lane, settled, since: theirs }
+                if !needs.deferred.is_empty() && Some(theirs) < since =>
+            {
+                lane.select(&needs.deferred.without(&settled))
+            }
+            Message::Imports { lane, settled, .. } => {
+                // Far behind the domain that we feed, we are of use to it only with what it lacks.
+                let lead = settled.len().saturating_sub(lane.select(&needs.have).len());
+                if needs.deferred.is_empty() && lead > (settled.len() / 8).max(8) {
+                    needs.deferred = settled;
+                }
+                return;
+            }
+            _ => return,
+        };
+        let urgent = urgent.common(&needs.deferred).common(&needs.wanted);
+        if !urgent.is_empty() {
+            needs.deferred.remove_all(&urgent);
+            self.intake.requeue(needs);
+            self.intake.advise(Message::Hurry, &urgent, lines);
         }
     }
 

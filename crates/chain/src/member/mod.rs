@@ -137,14 +137,11 @@ impl Member {
                 self.outlet.subscribe(conn, lane, &useful.unwrap_or_default());
             }
             Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
-            Some(Message::Defer(chunks)) => {
+            Some(advice) => {
                 if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
-                    let new = chunks.common(&load.needs.wanted).without(&load.needs.deferred);
-                    load.needs.deferred.add_all(&new);
-                    load.intake.defer(&new, lines);
+                    load.handle_advice(advice, self.since, lines);
                 }
             }
-            Some(_) => {}
         }
     }
 
@@ -229,6 +226,7 @@ impl Member {
                     load.head.give_back(usize::MAX);
                 }
             }
+            (Order::Defer(chunks), Some(load)) => load.defer(&chunks),
             (Order::Revoke(count), Some(load)) => load.head.give_back(count as usize),
             (Order::Covered { chunks, replace: false }, Some(load)) => load.needs.covered.add_all(&chunks),
             (Order::Covered { chunks, replace: true }, Some(load)) => {

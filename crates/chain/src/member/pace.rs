@@ -23,6 +23,7 @@ struct Sample {
     bytes: u64,
     ticks: u32,
     backlogged_ticks: u32,
+    importing_ticks: u32,
     helped_ticks: u32,
 }
 
@@ -55,10 +56,17 @@ impl Pace {
 
     /// `is_backlogged`: our own domain has more for us than we are fetching. `is_helped`: so has a
     /// standby that we are using. Returns our speed whenever a sample ends.
-    pub fn tick(&mut self, is_backlogged: bool, is_helped: bool, now: Time) -> Option<Speed> {
+    pub fn tick(
+        &mut self,
+        is_backlogged: bool,
+        is_importing: bool,
+        is_helped: bool,
+        now: Time,
+    ) -> Option<Speed> {
         let sample = &mut self.sample;
         sample.ticks += 1;
         sample.backlogged_ticks += u32::from(is_backlogged);
+        sample.importing_ticks += u32::from(is_importing);
         sample.helped_ticks += u32::from(is_helped);
         let length = now - sample.began;
         if length < self.scale.memory * 3 {
@@ -73,13 +81,17 @@ impl Pace {
         }
 
         // One bad sample proves nothing, so report the better of two.
-        let latest =
-            Speed { bytes_per_second: rate as u64, is_limit: sample.backlogged_ticks == sample.ticks };
+        let latest = Speed {
+            bytes_per_second: rate as u64,
+            is_limit: sample.backlogged_ticks == sample.ticks,
+            is_importing: sample.importing_ticks * 4 >= sample.ticks * 3,
+        };
         let previous = std::mem::replace(&mut self.previous, latest);
         self.sample = Sample { began: now, ..Sample::default() };
         Some(Speed {
             bytes_per_second: latest.bytes_per_second.max(previous.bytes_per_second),
             is_limit: latest.is_limit && previous.is_limit,
+            is_importing: latest.is_importing,
         })
     }
 }

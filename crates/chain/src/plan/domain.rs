@@ -7,12 +7,13 @@ use chainload_model::ChunkSet;
 
 use super::{
     border::Border,
+    latecomers::Latecomers,
     layout::Layout,
     roster::{Health, Roster},
 };
 use crate::{
     Addr, Directory, Source, Time, Want, ms,
-    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Standing},
+    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed, Standing},
 };
 
 /// We join the fleet planner when our roll call is over, or after this long.
@@ -40,6 +41,9 @@ pub struct DomainPlanner {
     /// Where to get the manifest, and how many members to send there.
     manifest_from: (Source, usize),
     grew: Time,
+    /// As last reported.
+    speed: Speed,
+    latecomers: Latecomers,
     is_dismissed: bool,
 }
 
@@ -59,6 +63,8 @@ impl DomainPlanner {
             owed: None,
             manifest_from: (Source::Storage, 0),
             grew: now,
+            speed: Speed::default(),
+            latecomers: Latecomers::default(),
             is_dismissed: false,
         }
     }
@@ -80,6 +86,13 @@ impl DomainPlanner {
         }
     }
 
+    pub fn handle_border(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        if let Message::WatchExits { since, settled } = &message {
+            self.latecomers.handle_downstream(*since, settled, &self.roster, lines);
+        }
+        self.roster.is_dirty |= self.border.handle_message(conn, message, lines);
+    }
+
     /// Returns false once there is nothing left to plan.
     pub fn poll(
         &mut self,
@@ -90,7 +103,8 @@ impl DomainPlanner {
     ) -> bool {
         if is_tick {
             self.roster.tick(lines);
-            self.border.watch(&self.route, lines);
+            self.follower.news.speed = self.speed().or(self.follower.news.speed);
+            self.watch_border(lines);
         }
         if is_tick || !self.roster.roll_call.is_over() {
             self.roster.call_roll(members, lines);
@@ -132,8 +146,8 @@ impl DomainPlanner {
     fn obey(&mut self, order: Order, lines: &mut Lines) {
         match order {
             Order::Route(route) => {
-                self.border.watch(&route, lines);
                 (self.route, self.roster.is_dirty) = (route, true);
+                self.watch_border(lines);
             }
             Order::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
             Order::Grant(chunks) => {
@@ -158,11 +172,16 @@ impl DomainPlanner {
                 self.follower.leave(lines);
                 self.is_dismissed = true;
             }
-            Order::Plan(_) | Order::Covered { .. } => {}
+            Order::Plan(_) | Order::Defer(_) | Order::Covered { .. } => {}
         }
     }
 
+    fn watch_border(&mut self, lines: &mut Lines) {
+        self.border.watch(&self.route, || self.latecomers.greeting(&self.roster), lines);
+    }
+
     fn replan(&mut self, lines: &mut Lines) {
+        self.latecomers.welcome(&self.roster, lines);
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
@@ -263,6 +282,22 @@ impl DomainPlanner {
         }
     }
 
+    /// A domain is as fast as its fastest node, and at its limit if most importers are kept waiting.
+    fn speed(&mut self) -> Option<Speed> {
+        let speeds =
+            || self.layout.imports.iter().filter_map(|lane| Some(self.roster.entries.get(&lane.addr)?.speed));
+        let is_limit =
+            speeds().filter(|speed| speed.is_importing || speed.is_limit).count() * 2 > speeds().count();
+        let speed = Speed {
+            bytes_per_second: speeds().map(|speed| speed.bytes_per_second).max()?,
+            is_limit,
+            is_importing: false,
+        };
+        let has_moved =
+            speed.bytes_per_second.abs_diff(self.speed.bytes_per_second) > self.speed.bytes_per_second / 4;
+        (has_moved || is_limit != self.speed.is_limit).then(|| self.speed = speed).map(|()| speed)
+    }
+
     fn want(&self) -> Want {
         self.roster.present().map(|entry| entry.standing.want).max().unwrap_or_default()
     }
@@ -281,7 +316,7 @@ impl DomainPlanner {
         accused.dedup();
         Standing {
             want: self.want(),
-            since: members().filter_map(|standing| standing.since).min(),
+            since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
             manifest_at: members().find_map(|standing| standing.manifest_at),
             // The fleet planner needs to know only whether we could use the whole budget.

@@ -52,6 +52,7 @@ impl Layout {
             }
         };
 
+        let since = ring.places.first().and_then(|entry| entry.standing.since).unwrap_or_default();
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
@@ -63,7 +64,7 @@ impl Layout {
                 add_imports(&mut feeds, import.lane, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
-            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
+            plans.insert(addr, Plan { feeds, since, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
     }

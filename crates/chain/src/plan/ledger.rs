@@ -54,6 +54,11 @@ impl Ledger {
         self.readers.remove(&reader).map(|reader| reader.granted).unwrap_or_default()
     }
 
+    /// Stops counting on a reader's grant, and returns it.
+    pub fn cancel(&mut self, reader: Addr) -> ChunkSet {
+        self.readers.get_mut(&reader).map(|reader| std::mem::take(&mut reader.granted)).unwrap_or_default()
+    }
+
     pub fn granted(&self) -> ChunkSet {
         let mut all = ChunkSet::default();
         self.readers.values().for_each(|reader| all.add_all(&reader.granted));

@@ -41,9 +41,13 @@ pub struct Entry {
     closed_at: Option<Time>,
     pub standing: Standing,
     pub have: ChunkSet,
-    speed: Speed,
+    pub speed: Speed,
+    /// The speed that it was found slow against, which others may no longer show for want of its chunks.
+    yardstick: f64,
     pub health: Health,
     outcast_until: Option<Time>,
+    /// Whether its chunks are within reach of the others.
+    is_counted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +109,11 @@ impl Roster {
         self.entries.values().find_map(|entry| entry.standing.chunk_count)
     }
 
+    /// When the first of them began to load.
+    pub fn since(&self) -> Option<u64> {
+        self.present().filter_map(|entry| entry.standing.since).min()
+    }
+
     pub fn is_deserted(&self) -> bool {
         self.by_conn.is_empty()
     }
@@ -119,8 +128,18 @@ impl Roster {
                 self.ledger.adopt(addr, permit);
                 self.by_conn.insert(conn, addr);
                 let (standing, speed, health) = (*standing, Speed::default(), Health::Good);
-                let entry =
-                    Entry { addr, conn, closed_at: None, standing, have, speed, health, outcast_until };
+                let entry = Entry {
+                    addr,
+                    conn,
+                    closed_at: None,
+                    standing,
+                    have,
+                    speed,
+                    yardstick: 0.0,
+                    health,
+                    outcast_until,
+                    is_counted: outcast_until.is_none(),
+                };
                 self.entries.insert(addr, entry);
                 (self.is_dirty, self.must_recount) = (true, true);
                 return Some(addr);
@@ -145,19 +164,23 @@ impl Roster {
         let loaders = self.present().filter(|entry| entry.is_loading());
         let fastest = loaders.map(|entry| entry.speed.bytes_per_second).max().unwrap_or(0).max(1) as f64;
         let beat = BEAT.max(BEAT_PER_FOLLOWER * (self.entries.len() as u32).next_multiple_of(25));
+        let has_healthy_loader =
+            self.present().any(|entry| entry.is_loading() && entry.health <= Health::Halved);
         let mut gone = Vec::new();
         for entry in self.entries.values_mut() {
             let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
             let is_limited = entry.speed.is_limit && entry.is_loading();
             // A verdict is easier to earn than to shed, so that it does not flap.
-            let share = entry.speed.bytes_per_second as f64 / fastest;
+            entry.yardstick =
+                if entry.health == Health::Slow { entry.yardstick.max(fastest) } else { fastest };
+            let share = entry.speed.bytes_per_second as f64 / entry.yardstick;
             let is_under =
                 |limit, verdict| is_limited && share < limit + f64::from(entry.health == verdict) * 0.1;
             let health = match () {
                 _ if late > SILENT || entry.closed_at.is_some() => Health::Silent,
                 _ if entry.outcast_until.is_some() => Health::Outcast,
                 _ if is_under(0.25, Health::Slow) => Health::Slow,
-                _ if is_under(0.68, Health::Halved) => Health::Halved,
+                _ if self.level == Level::Domain && is_under(0.68, Health::Halved) => Health::Halved,
                 _ => Health::Good,
             };
             if mem::replace(&mut entry.health, health) != health {
@@ -166,6 +189,19 @@ impl Roster {
             }
             let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
             lines.set_beat(entry.conn, if is_bystander { beat.max(ms(1000)) } else { beat });
+            // A slow domain's chunks are quicker read again, by another, than waited for.
+            let is_counted = entry.outcast_until.is_none()
+                && match health {
+                    Health::Slow => self.level == Level::Domain || !has_healthy_loader,
+                    Health::Silent => entry.is_counted,
+                    _ => true,
+                };
+            if mem::replace(&mut entry.is_counted, is_counted) != is_counted {
+                self.must_recount = true;
+                if !is_counted {
+                    self.lost.add_all(&self.ledger.cancel(entry.addr));
+                }
+            }
             gone.extend((late > WRITTEN_OFF).then_some(entry.addr));
         }
         for peer in gone {
@@ -184,7 +220,7 @@ impl Roster {
     pub fn recount(&mut self) {
         if mem::take(&mut self.must_recount) {
             self.lost.add_all(&mem::take(&mut self.held));
-            for entry in self.entries.values().filter(|entry| entry.outcast_until.is_none()) {
+            for entry in self.entries.values().filter(|entry| entry.is_counted) {
                 self.held.add_all(&entry.have);
             }
             self.lost.remove_all(&self.held);
@@ -245,7 +281,7 @@ impl Roster {
         if chunks > 0 {
             lines.note(Note::Steal { level: self.level, victim: entry.addr, chunks });
         }
-        if entry.outcast_until.is_none() {
+        if entry.is_counted {
             self.held.add_all(&report.gained);
             self.ledger.pool.remove_all(&report.gained);
         }
@@ -262,12 +298,12 @@ impl Roster {
         let mut loaders = trusted().count();
         for entry in self.entries.values_mut() {
             let is_needed = loaders == 0 && entry.is_loading();
-            self.must_recount |= entry.outcast_until.take_if(|until| *until < now || is_needed).is_some();
+            entry.outcast_until.take_if(|until| *until < now || is_needed);
             let others = loaders.saturating_sub(entry.is_loading().into());
             let is_accused =
                 accusers.get(&entry.addr).is_some_and(|&count| others > 0 && count >= others.min(2));
             if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
-                (entry.outcast_until, self.must_recount, loaders) = (Some(now + OUTCAST), true, others);
+                (entry.outcast_until, loaders) = (Some(now + OUTCAST), others);
             }
         }
     }

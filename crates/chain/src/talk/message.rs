@@ -43,8 +43,12 @@ pub enum Message {
     /// Travels up to the fleet planner, and from there to everyone.
     Fail(Failure),
 
-    /// From a domain planner, to the planner of a domain that feeds it.
-    WatchExits,
+    /// From a domain planner, to the planner of a domain that feeds it. `settled` is what it
+    /// holds or has deferred.
+    WatchExits {
+        since: Option<u64>,
+        settled: ChunkSet,
+    },
     Exits(Vec<Exit>),
 
     /// From downstream. Sent again, it changes the lane.
@@ -54,6 +58,14 @@ pub enum Message {
     },
     /// From downstream: nobody below waits for these, so fetch others first.
     Defer(ChunkSet),
+    /// From an importer: its domain, loading `since`, waits for all of the lane but `settled`.
+    Imports {
+        lane: Lane,
+        settled: ChunkSet,
+        since: u64,
+    },
+    /// From downstream: someone below does wait for these after all.
+    Hurry(ChunkSet),
     /// From downstream: whether it is waiting for offers, or has enough to get on with.
     Eager(bool),
     /// From upstream. `pace` is how fast it has shown that it can receive, in bytes a second.
@@ -101,6 +113,8 @@ pub struct Speed {
     pub bytes_per_second: u64,
     /// Its own domain had more for it all along, so this is the best it can do.
     pub is_limit: bool,
+    /// It spent most of the time waiting on another domain.
+    pub is_importing: bool,
 }
 
 /// From a planner.
@@ -115,6 +129,8 @@ pub enum Order {
     Dismiss,
 
     Plan(Plan),
+    /// To a latecomer: those who came before have these already.
+    Defer(ChunkSet),
     /// Chunks of the member's lane that are in the domain already, and must not be imported.
     Covered {
         chunks: ChunkSet,
@@ -130,6 +146,8 @@ pub enum Order {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub feeds: Vec<Feed>,
+    /// When the domain began to load.
+    pub since: u64,
     pub permit: Permit,
 }
 
