@@ -28,6 +28,11 @@ impl Lane {
         weights.iter().map(lane).collect()
     }
 
+    /// The part of a version that it carries.
+    pub fn share(self) -> f64 {
+        f64::from(self.end.saturating_sub(self.start)) / f64::from(CIRCLE)
+    }
+
     pub fn contains(self, chunk: ChunkId) -> bool {
         // Steps of the golden ratio spread any run of chunks as evenly as can be.
         (self.start..self.end).contains(&(chunk.wrapping_mul(0x9E37_79B9) >> 20))

@@ -9,7 +9,12 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{link::Link, needs::Needs, pace::Pace, window::Scale};
+use super::{
+    link::Link,
+    needs::Needs,
+    pace::Pace,
+    window::{SLACK, Scale},
+};
 use crate::{
     Action, Addr, Node, Note, Outcome, Source, Time, UpstreamStatus, ms,
     talk::{ConnId, Feed, Lines, Message, Speed},
@@ -23,6 +28,7 @@ const PATIENCE: Time = ms(400);
 const ESCALATION: Time = ms(400);
 /// With this much to get on with, offers may come in batches.
 const WELL_FED: Time = ms(400);
+const MAX_PUSH: f64 = 5.0;
 const ACCUSE: Time = ms(1500);
 
 pub struct Intake {
@@ -33,6 +39,9 @@ pub struct Intake {
     hungry_since: Option<Time>,
     /// The highest rank that we listen to.
     reach: u8,
+    /// How hard we compete for a standby's upload. At 1 its own chain wins, so that bypasses do not
+    /// cause more bypasses; it rises while we fall short even with help.
+    push: f64,
     /// Fetched from standbys, which the bypassed node has yet to hear.
     taken_around: ChunkSet,
 }
@@ -40,10 +49,10 @@ pub struct Intake {
 impl Intake {
     pub fn new(pace: Pace) -> Self {
         let (links, taken_around) = Default::default();
-        Self { links, pace, latency: Time::ZERO, hungry_since: None, reach: 1, taken_around }
+        Self { links, pace, latency: Time::ZERO, hungry_since: None, reach: 1, push: 1.0, taken_around }
     }
 
-    pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
+    pub fn set_feeds(&mut self, feeds: &[Feed], has_news: bool, needs: &Needs, lines: &mut Lines) {
         for (addr, link) in &mut self.links {
             link.is_retired = !feeds.iter().any(|feed| feed.from == *addr);
             if link.is_retired {
@@ -52,7 +61,7 @@ impl Intake {
         }
         for &feed in feeds {
             let link = self.links.entry(feed.from).or_insert_with(|| Link::new(feed));
-            let has_changed = mem::replace(&mut link.feed, feed) != feed;
+            let has_changed = mem::replace(&mut link.feed, feed) != feed || (has_news && !feed.in_domain);
             if if link.conn.is_some() { has_changed } else { feed.rank <= self.reach } {
                 link.subscribe(needs, lines);
             }
@@ -114,7 +123,11 @@ impl Intake {
                 break;
             }
             for link in self.links.values_mut().filter(|link| link.is_primary()) {
-                let spare_chunks = if link.strikes == 0 { 2.0 } else { 1.0 };
+                // A sound link keeps the window for its full share even while it gets less. That is
+                // its hold on an upstream that others are also fetching from.
+                let unmet = (self.pace.best * link.feed.lane.share() - link.window.rate(now, scale)).max(0.0);
+                let spare_chunks =
+                    if link.strikes == 0 { 2.0 + link.window.bytes_for(unmet) / scale.chunk } else { 1.0 };
                 while link.is_usable(lines)
                     && link.window.has_room(spare_chunks, now, scale)
                     && let Some(chunk) = link.next(needs, may_take_deferred)
@@ -123,21 +136,21 @@ impl Intake {
                 }
             }
         }
-        for rank in 1..=self.reach {
-            let Some(shortfall) = self.shortfall(rank, storage_rate, lines) else { break };
-            self.bypass(rank, shortfall, needs, lines);
+        if let Some(shortfall) = self.shortfall(1, storage_rate, lines) {
+            self.bypass(shortfall, needs, lines);
         }
     }
-
     pub fn tick(&mut self, storage_rate: f64, needs: &Needs, lines: &mut Lines) -> Option<Speed> {
         let now = lines.now;
         self.links.retain(|_, link| !link.is_retired || !link.window.is_empty());
         self.links.values_mut().for_each(|link| link.tidy(needs, lines));
         let is_hungry = self.shortfall(1, storage_rate, lines).is_some();
         self.hungry_since = is_hungry.then(|| self.hungry_since.unwrap_or(now));
-        let unmet = self.shortfall(self.reach + 1, storage_rate, lines).and(self.hungry_since);
-        if unmet.is_some_and(|since| now - since >= ESCALATION * self.reach.into()) {
-            self.reach = (self.reach + 1).min(4);
+        let is_deprived = self.shortfall(u8::MAX, storage_rate, lines).is_some();
+        self.push = (self.push * if is_deprived { 1.1 } else { 0.93 }).clamp(1.0, MAX_PUSH);
+        if is_deprived && self.hungry_since.is_some_and(|since| now - since >= ESCALATION * self.reach.into())
+        {
+            self.reach = (self.reach + 1).min(3);
         }
         let well_fed = self.pace.best * WELL_FED.as_secs_f64() / self.pace.scale.chunk;
         for link in self.links.values_mut().filter(|link| !link.is_retired) {
@@ -218,15 +231,26 @@ impl Intake {
         standbys.map(|link| link.pace).fold(0.0, f64::max)
     }
 
-    fn bypass(&mut self, rank: u8, shortfall: f64, needs: &mut Needs, lines: &mut Lines) {
-        let mut in_flight: f64 =
-            self.links.values().filter(|l| l.feed.rank == rank).map(|l| l.window.bytes()).sum();
+    fn bypass(&mut self, shortfall: f64, needs: &mut Needs, lines: &mut Lines) {
+        // Chunks that nobody is waiting for are not worth another node's upload, while there are others.
+        let is_broken = self.links.values().any(|link| link.is_primary() && link.fault.is_some());
+        let may_take_deferred = is_broken || needs.wanted.is_subset(&needs.deferred);
+        let mut standbys: Vec<_> = self.links.values_mut().filter(|link| link.feed.rank > 0).collect();
+        standbys.sort_by_key(|link| (link.feed.rank, link.feed.in_domain));
+        let sound = standbys.iter().filter(|link| link.strikes == 0);
+        let mut in_flight: f64 = sound.map(|link| link.window.bytes()).sum();
         let mut taken = Vec::new();
-        for link in self.links.values_mut().filter(|link| link.feed.rank == rank) {
+        for link in standbys {
+            let allowed =
+                (link.window.bytes_in_transit(shortfall) + shortfall * SLACK.as_secs_f64() / 3.0) * self.push;
             while link.is_usable(lines)
-                && in_flight < link.window.bytes_for(shortfall * 1.5)
-                && link.window.has_room(2.0, lines.now, self.pace.scale)
-                && let Some(chunk) = link.next(needs, true)
+                && in_flight < allowed
+                && link.window.has_room(
+                    if link.strikes == 0 { 2.0 * self.push } else { 1.0 },
+                    lines.now,
+                    self.pace.scale,
+                )
+                && let Some(chunk) = link.next(needs, may_take_deferred)
             {
                 in_flight +=
                     f64::from(needs.fetch(chunk, Source::Peer(link.feed.from), &mut link.window, lines));

@@ -95,7 +95,7 @@ impl Link {
         } else {
             let mut settled = have;
             settled.add_all(&lane.select(&needs.covered));
-            settled.add_all(&lane.select(&needs.deferred));
+
             self.tell(Message::Imports { lane, settled, since: needs.domain_since }, lines);
         }
         self.requeue(needs);

@@ -50,8 +50,8 @@ impl Load {
 
     pub fn follow(&mut self, plan: &Plan, lines: &mut Lines) {
         if self.is_running {
-            self.needs.domain_since = plan.since;
-            self.intake.set_feeds(&plan.feeds, &self.needs, lines);
+            let has_news = std::mem::replace(&mut self.needs.domain_since, plan.since) != plan.since;
+            self.intake.set_feeds(&plan.feeds, has_news, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
         }
     }
@@ -68,7 +68,7 @@ impl Load {
             Message::Defer(chunks) => return needs.deferred.add_all(&chunks),
             Message::Hurry(chunks) => chunks,
             Message::Imports { lane, settled, since: theirs }
-                if !needs.deferred.is_empty() && Some(theirs) < since =>
+                if !needs.deferred.is_empty() && theirs.is_some() && theirs < since =>
             {
                 lane.select(&needs.deferred.without(&settled))
             }
@@ -93,7 +93,7 @@ impl Load {
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.
     pub fn stop(&mut self, lines: &mut Lines) {
         self.is_running = false;
-        self.intake.set_feeds(&[], &self.needs, lines);
+        self.intake.set_feeds(&[], false, &self.needs, lines);
         self.head.stop();
     }
 

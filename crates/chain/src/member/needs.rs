@@ -17,14 +17,14 @@ pub struct Needs {
     pub deferred: ChunkSet,
     /// In our domain already, so not to be fetched from another.
     pub covered: ChunkSet,
-    /// When our domain began to load.
-    pub domain_since: u64,
+    /// See `Plan::since`.
+    pub domain_since: Option<u64>,
 }
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
         let (have, wanted, deferred, covered) = Default::default();
-        Self { manifest, have, wanted, deferred, covered, domain_since: 0 }
+        Self { manifest, have, wanted, deferred, covered, domain_since: None }
     }
 
     pub fn is_complete(&self) -> bool {

@@ -44,6 +44,11 @@ impl Window {
         self.bytes() + scale.chunk / 2.0 < spare_chunks * scale.chunk + self.bytes_for(self.rate(now, scale))
     }
 
+    /// The bytes that carry `rate` over a path with no queue.
+    pub fn bytes_in_transit(&self, rate: f64) -> f64 {
+        rate * self.fastest.unwrap_or_default().as_secs_f64()
+    }
+
     pub fn bytes(&self) -> f64 {
         self.bytes as f64
     }

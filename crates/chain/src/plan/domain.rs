@@ -89,6 +89,7 @@ impl DomainPlanner {
     pub fn handle_border(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
         if let Message::WatchExits { since, settled } = &message {
             self.latecomers.handle_downstream(*since, settled, &self.roster, lines);
+            self.roster.is_dirty = true;
         }
         self.roster.is_dirty |= self.border.handle_message(conn, message, lines);
     }
@@ -103,6 +104,7 @@ impl DomainPlanner {
     ) -> bool {
         if is_tick {
             self.roster.tick(lines);
+            self.roster.is_dirty |= self.latecomers.poll_lap(&self.roster);
             self.follower.news.speed = self.speed().or(self.follower.news.speed);
             self.watch_border(lines);
         }
@@ -182,7 +184,8 @@ impl DomainPlanner {
 
     fn replan(&mut self, lines: &mut Lines) {
         self.latecomers.welcome(&self.roster, lines);
-        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
+        let since = self.roster.since().filter(|_| !self.latecomers.is_deferring());
+        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border, since));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
         for import in &self.layout.imports {

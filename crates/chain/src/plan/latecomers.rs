@@ -38,6 +38,20 @@ impl Latecomers {
         }
     }
 
+    pub fn is_deferring(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    /// Stops deferring once little else is left, and says so.
+    pub fn poll_lap(&mut self, roster: &Roster) -> bool {
+        let all = u64::from(roster.chunk_count().unwrap_or(0));
+        let is_over = self.is_deferring() && self.deferred.union_len(&roster.held) >= all - all / 32;
+        if is_over {
+            self.deferred.clear();
+        }
+        is_over
+    }
+
     /// What we tell a domain that is to feed us.
     pub fn greeting(&self, roster: &Roster) -> Message {
         let mut settled = roster.held.clone();

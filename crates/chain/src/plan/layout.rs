@@ -29,7 +29,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
+    pub fn new(roster: &Roster, route: &Route, border: &Border, since: Option<u64>) -> Self {
         let ring = Ring::new(roster.entries.values());
         let mut permits = permits::deal(&route.permit, ring.loaders());
         let upstreams = ring.upstreams();
@@ -52,7 +52,6 @@ impl Layout {
             }
         };
 
-        let since = ring.places.first().and_then(|entry| entry.standing.since).unwrap_or_default();
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));

@@ -288,10 +288,10 @@ impl Roster {
         self.ledger.pool.remove_all(&report.returned.common(&self.held));
     }
 
-    /// One accuser may be the faulty one itself, so it takes two, or all there are.
+    /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
     fn cast_out(&mut self, now: Time) {
         let mut accusers = BTreeMap::<Addr, usize>::new();
-        let trusted = || self.present().filter(|entry| entry.is_loading() && entry.outcast_until.is_none());
+        let trusted = || self.present().filter(|entry| entry.is_loading() && entry.health <= Health::Halved);
         for addr in trusted().flat_map(|entry| &entry.standing.accused) {
             *accusers.entry(*addr).or_default() += 1;
         }
@@ -300,8 +300,7 @@ impl Roster {
             let is_needed = loaders == 0 && entry.is_loading();
             entry.outcast_until.take_if(|until| *until < now || is_needed);
             let others = loaders.saturating_sub(entry.is_loading().into());
-            let is_accused =
-                accusers.get(&entry.addr).is_some_and(|&count| others > 0 && count >= others.min(2));
+            let is_accused = accusers.get(&entry.addr).is_some_and(|&count| others > 0 && count >= 2);
             if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
                 (entry.outcast_until, loaders) = (Some(now + OUTCAST), others);
             }

@@ -62,7 +62,7 @@ pub enum Message {
     Imports {
         lane: Lane,
         settled: ChunkSet,
-        since: u64,
+        since: Option<u64>,
     },
     /// From downstream: someone below does wait for these after all.
     Hurry(ChunkSet),
@@ -146,8 +146,8 @@ pub enum Order {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub feeds: Vec<Feed>,
-    /// When the domain began to load.
-    pub since: u64,
+    /// When the domain began to load, or `None` while it defers chunks and so must hurry nobody.
+    pub since: Option<u64>,
     pub permit: Permit,
 }
 
