@@ -60,9 +60,6 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
 }
 
 async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) -> io::Result<()> {
-    if let Ok(cc) = std::env::var("XCC") {
-        nix::sys::socket::setsockopt(connection.tcp(), nix::sys::socket::sockopt::TcpCongestion, &cc.into())?;
-    }
     let mut connection = BufReader::with_capacity(256, connection);
     loop {
         unless_abandoned(serve_chunk(&mut connection, version, shared)).await?;
