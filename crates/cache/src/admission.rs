@@ -229,7 +229,7 @@ impl<'a> Ticket<'a> {
             return;
         }
         for &id in victims {
-            ledger.counters.evictions += u64::from(ledger.evict(id));
+            ledger.evict(id);
         }
     }
 

@@ -47,8 +47,11 @@ impl Cache {
                 claim.0.create().and_then(|()| cache.restore(&claim, Pace::Urgent, &AtomicBool::new(false)));
             let mut ledger = cache.ledger();
             match copied {
-                Ok(_) => ledger.counters.demotions += 1,
-                Err(error) => tracing::warn!(model = source.name, %error, "cannot demote to RAM"),
+                Ok(_) => {
+                    ledger.counters.demotions += 1;
+                    tracing::info!(model = %source.model().short(), "demoted to RAM");
+                }
+                Err(error) => tracing::warn!(model = %source.model().short(), %error, "cannot demote to RAM"),
             }
             drop(claim);
             ledger.refresh();
@@ -137,7 +140,7 @@ impl Cache {
                 Step::Place(_) | Step::Resume(_) => {}
                 Step::Evict(victims) => {
                     for id in victims {
-                        ledger.counters.evictions += u64::from(ledger.evict(id));
+                        ledger.evict(id);
                     }
                 }
                 Step::Wait { .. } | Step::Demote(_) | Step::Preempt(_) => {

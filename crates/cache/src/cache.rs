@@ -1,13 +1,14 @@
 //! The cache's handle: opening it, serving chunks to peers, and what an operator can see and do.
 
-use std::{collections::HashMap, fs::File, os::unix::fs::FileExt, sync::Arc, time::SystemTime};
+use std::{collections::HashMap, os::unix::fs::FileExt, sync::Arc, time::SystemTime};
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, VerifiedChunk};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
 
 use crate::{
-    Config, Counters, Device, Holder, ManageError, OpenError, SharedMemory, Tier, TierUsage, VersionStatus,
+    Config, Counters, Device, Extent, Holder, ManageError, OpenError, SharedMemory, Tier, TierUsage,
+    VersionStatus,
     admission::Queue,
     ledger::{Entry, Ledger, Purpose, Version, held_by},
     policy::{Policy, ReuseGap},
@@ -25,15 +26,6 @@ pub struct Cache(Arc<Mutex<Ledger>>);
 pub struct Parts {
     pub accel: Arc<dyn Device>,
     pub policy: Box<dyn Policy>,
-}
-
-/// Where a verified chunk lies. An evicted file counts against its tier until `file` is dropped, so a
-/// send that is stuck on a frozen peer must be given up when [`Cache::losses`] names its version.
-#[derive(Clone, Debug)]
-pub struct Extent {
-    pub file: Arc<File>,
-    pub offset: u64,
-    pub len: u32,
 }
 
 impl Default for Parts {
@@ -153,7 +145,7 @@ impl Cache {
             }
             // Memory goes first, which ends any copying down. What was being copied to goes next time round.
             for replica in replicas {
-                ledger.counters.evictions += u64::from(ledger.evict(replica.id));
+                ledger.evict(replica.id);
             }
             if !ledger.versions.contains_key(&digest) {
                 return Ok(());

@@ -201,7 +201,7 @@ impl Ledger {
         let in_ram = || Shape::new(manifest, self.tiers.granules).whole(Tier::Ram)[Tier::Ram];
         let demoted_bytes = (charge[Tier::Accel] > 0).then(in_ram);
         let version = self.versions.entry(manifest.digest()).or_insert_with(|| Version {
-            model: ModelRef { name: replica.name.clone(), digest: manifest.digest() },
+            model: replica.model(),
             manifest: manifest.clone(),
             entries: Vec::new(),
             pinned,
@@ -219,8 +219,19 @@ impl Ledger {
         })
     }
 
-    /// Removes a replica, unless it is claimed or leased: this is the last word on promise 3.
+    /// As [`Self::remove`], for a replica that was of use.
     pub fn evict(&mut self, id: ReplicaId) -> bool {
+        let Some(replica) = self.find(id).map(|(_, entry)| entry.replica.clone()) else { return false };
+        let removed = self.remove(id);
+        if removed {
+            self.counters.evictions += 1;
+            tracing::info!(model = %replica.model().short(), tier = %replica.layout.home, "evicted");
+        }
+        removed
+    }
+
+    /// Removes a replica, unless it is claimed or leased: this is the last word on promise 3.
+    fn remove(&mut self, id: ReplicaId) -> bool {
         let is_unused =
             |entry: &Entry| !entry.is_claimed() && entry.replica.leases().is_none_or(|leases| leases.end());
         let unused = self.find(id).is_some_and(|(_, entry)| is_unused(entry));
@@ -252,7 +263,7 @@ impl Ledger {
         // One at a time, since each verdict rests on the replicas that remain.
         for id in self.entries().map(|(_, entry)| entry.replica.id).collect::<Vec<_>>() {
             if self.find(id).is_some_and(|(version, entry)| version.is_useless(entry)) {
-                self.evict(id);
+                self.remove(id);
             }
         }
         self.removals.retain_mut(Removal::poll);

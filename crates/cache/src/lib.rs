@@ -9,6 +9,7 @@ mod backup;
 mod cache;
 mod crash;
 mod device;
+mod extent;
 mod fill;
 mod layout;
 mod lease;
@@ -27,8 +28,9 @@ mod status;
 mod tests;
 mod tier;
 
-pub use cache::{Cache, Extent, Parts};
+pub use cache::{Cache, Parts};
 pub use device::{Device, Region, SharedMemory, Window};
+pub use extent::Extent;
 pub use fill::{Fill, Sealed};
 pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
 pub use slot::{CommitError, Slot, SlotError};

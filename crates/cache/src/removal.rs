@@ -4,27 +4,20 @@
 //! record or its lease file, which the next agent removes.
 
 use std::{
-    collections::HashMap,
-    fs::{self, File},
-    io,
+    fs, io,
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::Arc,
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Instant,
 };
-
-use parking_lot::Mutex;
 
 use crate::{
     Tier, crash,
+    extent::{LINGER_PATIENCE, OpenFiles},
     lease::Leases,
     replica::RECORD,
     tier::{Space, occupied},
 };
-
-/// A send from an evicted file ends within a chunk's time. One that takes longer is stuck on a frozen
-/// peer, and loads look elsewhere for space.
-const LINGER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Removal {
     dirs: Vec<PathBuf>,
@@ -43,17 +36,9 @@ enum Stage {
     Failed,
 }
 
-/// The files of one replica that the agent has open. No descriptor is kept beyond its use.
-#[derive(Default)]
-pub(crate) struct OpenFiles(Mutex<HashMap<PathBuf, OpenFile>>);
-
-struct OpenFile {
-    file: Weak<File>,
-    space: Space,
-}
-
 impl Removal {
     pub fn new(dirs: Vec<PathBuf>, space: Space, open_files: Arc<OpenFiles>) -> Self {
+        open_files.announce_eviction();
         Self { dirs, space, open_files, stage: Stage::Waiting }
     }
 
@@ -97,27 +82,6 @@ impl Removal {
             return self.space != Space::default();
         }
         true
-    }
-}
-
-impl OpenFiles {
-    pub fn open(&self, path: PathBuf, tier: Tier) -> io::Result<Arc<File>> {
-        // Under the lock, so that a file opened just before its unlinking is never missed.
-        let mut files = self.0.lock();
-        if let Some(file) = files.get(&path).and_then(|open| open.file.upgrade()) {
-            return Ok(file);
-        }
-        files.retain(|_, open| open.file.strong_count() > 0);
-        let file = Arc::new(File::open(&path)?);
-        // Its size, and not its blocks, because it may still be filling.
-        let metadata = file.metadata()?;
-        let bytes = metadata.len().next_multiple_of(4096).max(occupied(&metadata));
-        files.insert(path, OpenFile { file: Arc::downgrade(&file), space: Space::only(tier, bytes) });
-        Ok(file)
-    }
-
-    fn space(&self) -> Space {
-        self.0.lock().values().filter(|open| open.file.strong_count() > 0).map(|open| open.space).sum()
     }
 }
 

@@ -19,16 +19,16 @@ use std::{
     sync::Arc,
 };
 
-use chainload_model::{ChunkId, ChunkSet, Manifest};
+use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
 use parking_lot::Mutex;
 
 use crate::{
     Device, Extent, Region, SharedMemory, Tier, crash,
     device::open_for_writing,
+    extent::OpenFiles,
     layout::{DISK_ALIGN_BYTES, Layout},
     lease::Leases,
     record::{BOOT, Record},
-    removal::OpenFiles,
     tier::{Space, Tiers, make_dirs},
 };
 
@@ -98,6 +98,10 @@ impl Replica {
             regions: Mutex::default(),
             folder: Mutex::new(folder),
         }
+    }
+
+    pub fn model(&self) -> ModelRef {
+        ModelRef { name: self.name.clone(), digest: self.manifest.digest() }
     }
 
     pub fn is_on_disk(&self) -> bool {
@@ -225,8 +229,7 @@ impl Replica {
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
         let chunk = self.manifest.chunk(id);
         let (path, start) = self.locate(chunk.file);
-        let file = self.open_files.open(path, self.layout.files[chunk.file])?;
-        Ok(Extent { file, offset: start + chunk.offset, len: chunk.len })
+        self.open_files.extent(path, self.layout.files[chunk.file], start + chunk.offset, chunk.len)
     }
 
     /// Completes the model's directory. Does nothing the second time.

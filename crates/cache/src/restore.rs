@@ -75,7 +75,7 @@ impl Cache {
         if self.ledger().find(source.id).is_none() || source.is_on_disk() && !source.forget(id) {
             return;
         }
-        tracing::warn!(model = source.name, tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
+        tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
         let mut ledger = self.ledger();
         ledger.counters.rotten_chunks += 1;
         if source.is_on_disk() {

@@ -81,7 +81,11 @@ async fn serve_chunk(
     for start in (0..len).step_by(shared.piece_bytes()) {
         let piece = shared.piece_bytes().min(len - start);
         shared.pay(piece).await;
-        connection.get_mut().send_file(&extent.file, extent.offset + start as u64, piece).await?;
+        tokio::select! {
+            biased;
+            sent = connection.get_mut().send_file(&extent.file, extent.offset + start as u64, piece) => sent?,
+            () = extent.overdue() => return Err(io::ErrorKind::TimedOut.into()),
+        }
     }
     Ok(())
 }

@@ -1,12 +1,8 @@
 //! Which version to lose first. A policy only gives an order; leases, pins and caps are kept beneath it.
 
-mod frequency;
-mod lru;
 mod reuse_gap;
 
 use chainload_model::{Digest, ModelRef};
-pub use frequency::Frequency;
-pub use lru::Lru;
 pub use reuse_gap::ReuseGap;
 
 pub trait Policy: Send {

@@ -131,7 +131,7 @@ async fn an_evicted_file_counts_for_as_long_as_it_is_being_sent() {
     cache.evict(model.digest()).unwrap();
     assert_eq!(losses.try_recv(), Ok(model.digest()));
     wait_until(|| cache.usage()[0].used_bytes == 4 * CHUNK as u64);
-    drop(extent);
+    extent.unwrap().overdue().await;
     assert_eq!(cache.usage()[0].used_bytes, 0);
 }
 

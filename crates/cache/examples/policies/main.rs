@@ -3,14 +3,19 @@
 //! Bytes moved are counted. Waits are modelled from them: a load arrives every 20 s, and misses take
 //! turns on a 12.5 GB/s link. Run with `cargo run --release -p chainload-cache --example policies`.
 
+mod frequency;
+mod lru;
+
 use std::{sync::Arc, thread};
 
 use chainload_cache::{
     Cache, Config, Parts, Placement, Priority, Request, TierConfig,
-    policy::{Frequency, Lru, Policy, ReuseGap},
+    policy::{Policy, ReuseGap},
 };
 use chainload_model::{Digest, FileEntry, Manifest};
 use fastrand::Rng;
+
+use crate::{frequency::Frequency, lru::Lru};
 
 const GB: u64 = 4096;
 const MEMORY_GB: u64 = 2000;

@@ -1,8 +1,7 @@
 use std::collections::HashMap;
 
+use chainload_cache::policy::Policy;
 use chainload_model::{Digest, ModelRef};
-
-use super::Policy;
 
 /// Counts are halved after this many loads.
 const HALF_LIFE: u64 = 64;

@@ -1,8 +1,7 @@
 use std::collections::HashMap;
 
+use chainload_cache::policy::Policy;
 use chainload_model::{Digest, ModelRef};
-
-use super::Policy;
 
 /// Evicts the version that was asked for longest ago.
 #[derive(Default)]

@@ -1,0 +1,81 @@
+//! Files that the agent has open for reading. An evicted one counts against its tier until it is closed,
+//! so no descriptor is kept beyond its use.
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    io,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{
+    Tier,
+    tier::{Space, occupied},
+};
+
+/// A send from an evicted file ends within a chunk's time. One that takes longer is stuck on its peer.
+pub(crate) const LINGER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Where a verified chunk lies.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    pub file: Arc<File>,
+    pub offset: u64,
+    pub len: u32,
+    evicted: watch::Receiver<bool>,
+}
+
+/// Those of one replica.
+#[derive(Default)]
+pub(crate) struct OpenFiles {
+    files: Mutex<HashMap<PathBuf, OpenFile>>,
+    evicted: watch::Sender<bool>,
+}
+
+struct OpenFile {
+    file: Weak<File>,
+    space: Space,
+}
+
+impl Extent {
+    /// Ends a little after the file is evicted. Whoever is still sending from it must then give up,
+    /// or a frozen peer would hold this node's memory.
+    pub async fn overdue(&self) {
+        let _ = self.evicted.clone().wait_for(|&evicted| evicted).await;
+        tokio::time::sleep(LINGER_PATIENCE).await;
+    }
+}
+
+impl OpenFiles {
+    pub fn extent(&self, path: PathBuf, tier: Tier, offset: u64, len: u32) -> io::Result<Extent> {
+        Ok(Extent { file: self.open(path, tier)?, offset, len, evicted: self.evicted.subscribe() })
+    }
+
+    pub fn announce_eviction(&self) {
+        self.evicted.send_replace(true);
+    }
+
+    pub fn space(&self) -> Space {
+        self.files.lock().values().filter(|open| open.file.strong_count() > 0).map(|open| open.space).sum()
+    }
+
+    fn open(&self, path: PathBuf, tier: Tier) -> io::Result<Arc<File>> {
+        // Under the lock, so that a file opened just before its unlinking is never missed.
+        let mut files = self.files.lock();
+        if let Some(file) = files.get(&path).and_then(|open| open.file.upgrade()) {
+            return Ok(file);
+        }
+        files.retain(|_, open| open.file.strong_count() > 0);
+        let file = Arc::new(File::open(&path)?);
+        // Its size too, because it may still be filling.
+        let metadata = file.metadata()?;
+        let bytes = metadata.len().next_multiple_of(4096).max(occupied(&metadata));
+        files.insert(path, OpenFile { file: Arc::downgrade(&file), space: Space::only(tier, bytes) });
+        Ok(file)
+    }
+}
