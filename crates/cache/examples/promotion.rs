@@ -1,4 +1,4 @@
-//! Times promotion from a cold disk tier, and checks every byte.
+//! Times promotion from a cold disk to RAM, and from there to the accelerator, and checks every byte.
 //!
 //! `cargo run --release -p chainload-cache --example promotion -- MEMORY_DIR DISK_DIR GIGABYTES`
 
@@ -31,7 +31,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
         no_wait: true,
     };
     let tier = |dir: &Path| Some(TierConfig { dir: dir.into(), cap_bytes: 2 * manifest.total_bytes() });
-    let cache = Cache::open(Config { accel: None, ram: tier(memory.path()), disk: tier(disk.path()) })?;
+    let cache = Cache::open(Config {
+        accel: tier(memory.path()),
+        ram: tier(memory.path()),
+        disk: tier(disk.path()),
+    })?;
 
     let fill = cache.admit(request(Placement::Only(Tier::Disk)), |_| {}).await?;
     for id in 0..manifest.chunk_count() {
@@ -46,17 +50,21 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     for _ in 0..3 {
         fadvise(&data, 0, None, Advice::DontNeed)?;
-        let started = Instant::now();
-        let fill = cache.admit(request(Placement::Memory), |_| {}).await?;
-        let bytes = fill.restore().await?;
-        let sealed = fill.seal().await?.ok_or("not in memory")?;
-        println!(
-            "promoted {bytes} bytes at {:.2} GB/s",
-            bytes as f64 / started.elapsed().as_secs_f64() / 1e9
-        );
-        check(&sealed.dir, &manifest)?;
-        // As a reboot would.
-        fs::remove_dir_all(sealed.lease.parent().ok_or("no folder")?)?;
+        for tier in [Tier::Ram, Tier::Accel] {
+            let started = Instant::now();
+            let fill = cache.admit(request(Placement::Only(tier)), |_| {}).await?;
+            let bytes = fill.restore().await?;
+            let sealed = fill.seal().await?.ok_or("not in memory")?;
+            println!(
+                "{bytes} bytes to {tier} at {:.2} GB/s",
+                bytes as f64 / started.elapsed().as_secs_f64() / 1e9
+            );
+            check(&sealed.dir, &manifest)?;
+            if tier == Tier::Accel {
+                // As a reboot would.
+                fs::remove_dir_all(sealed.lease.parent().ok_or("no folder")?)?;
+            }
+        }
     }
     Ok(())
 }
