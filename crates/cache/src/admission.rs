@@ -24,6 +24,9 @@ use crate::{
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a load waits for its victims to reach the disk. Past this, a slow disk keeps only part of them.
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
+/// The most that is copied between memory tiers for a reader that would take either: well under a
+/// second. Moving 640 GB first would take longer than fetching it.
+const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -176,7 +179,7 @@ impl<'a> Ticket<'a> {
         }
         let partial = self.own(ledger).find(|entry| entry.replica.layout.satisfies(placement));
         let partial = partial.map(|entry| (entry.replica.id, entry.growth()));
-        let plan = ledger.plan(placement.is_disk(), priority == Priority::Reader);
+        let plan = self.plan(ledger);
         self.take_step(ledger, shape, &plan, plan.admit(shape, placement, partial))
     }
 
@@ -185,11 +188,22 @@ impl<'a> Ticket<'a> {
         if is_demoting(ledger) {
             return if self.has_demoted { MAKING_ROOM } else { self.claim(ledger, id) };
         }
-        let plan = ledger.plan(false, false).among(|resident| resident.id != id);
-        match plan.promote(shape) {
+        let mut plan = self.plan(ledger).among(|resident| resident.id != id);
+        let left = plan.copy_budget_bytes.checked_sub(self.request.manifest.total_bytes());
+        plan.copy_budget_bytes = left.unwrap_or(0);
+        match left.and_then(|_| plan.promote(shape)) {
             Some(step) => self.take_step(ledger, shape, &plan, step),
             None => self.claim(ledger, id),
         }
+    }
+
+    fn plan(&self, ledger: &Ledger) -> Plan {
+        let Request { placement, priority, .. } = *self.request;
+        let mut plan = ledger.plan(placement.is_disk(), priority == Priority::Reader);
+        if (placement, priority) == (Placement::Memory, Priority::Reader) {
+            plan.copy_budget_bytes = READER_COPY_BUDGET_BYTES;
+        }
+        plan
     }
 
     fn take_step(&mut self, ledger: &mut Ledger, shape: &Shape, plan: &Plan, step: Step) -> Attempt {

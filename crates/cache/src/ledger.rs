@@ -289,7 +289,13 @@ impl Ledger {
         };
         let imminent = self.removals.iter().filter(|removal| removal.is_imminent()).map(Removal::space).sum();
         let residents = entries.into_iter().map(resident).collect();
-        Plan { caps: self.tiers.caps, used: self.used() - imminent, residents, may_preempt }
+        Plan {
+            caps: self.tiers.caps,
+            used: self.used() - imminent,
+            residents,
+            may_preempt,
+            copy_budget_bytes: u64::MAX,
+        }
     }
 }
 

@@ -19,6 +19,8 @@ pub(crate) struct Plan {
     /// The first is the best one to lose.
     pub residents: Vec<Resident>,
     pub may_preempt: bool,
+    /// How much may be demoted just to get a better tier.
+    pub copy_budget_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +84,8 @@ impl Plan {
         if fits(Space::default()) {
             return Some(Step::Place(shape.all_in(Accel)));
         }
-        let (mut ram_left, mut demoted) = ((self.caps - self.used)[Ram], Vec::new());
+        let mut ram_left = (self.caps - self.used)[Ram].min(self.copy_budget_bytes);
+        let mut demoted = Vec::new();
         for resident in self.residents.iter().filter(|resident| resident.hold == Hold::Free) {
             if let Some(left) = resident.demoted_bytes.and_then(|bytes| ram_left.checked_sub(bytes)) {
                 ram_left = left;

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use chainload_model::{ChunkSet, Manifest};
+use chainload_model::{ChunkSet, Digest, Manifest};
 
 use crate::{
     Tier,
@@ -26,14 +26,13 @@ impl Ledger {
         for tier in Tier::ALL {
             let entries = self.tiers.root(tier).into_iter().flat_map(fs::read_dir).flatten().flatten();
             for entry in entries.filter(|entry| entry.path().is_dir()) {
-                let name = entry.file_name().to_string_lossy().into_owned();
-                let id = name.rsplit_once('.').and_then(|(_, id)| id.parse::<u64>().ok());
-                self.next_id = self.next_id.max(id.unwrap_or(0).saturating_add(1));
-                found.entry((id, name)).or_default().push((tier, entry.path()));
+                let Some((id, digest)) = entry.file_name().to_str().and_then(parse_name) else { continue };
+                self.next_id = self.next_id.max(id.saturating_add(1));
+                found.entry((id, digest)).or_default().push((tier, entry.path()));
             }
         }
         for ((id, _), dirs) in found {
-            match dirs.iter().find_map(|(home, dir)| self.read_replica(id?, *home, dir)) {
+            match dirs.iter().find_map(|(home, dir)| self.read_replica(id, *home, dir)) {
                 Some((replica, held)) => {
                     let (pinned, digest) = (replica.adopt(held), replica.manifest.digest());
                     self.insert(replica, pinned);
@@ -93,4 +92,10 @@ impl Ledger {
             }
         }
     }
+}
+
+/// A folder with any other name is not ours to remove.
+fn parse_name(name: &str) -> Option<(u64, Digest)> {
+    let (digest, id) = name.split_once('.')?;
+    Some((id.parse().ok()?, digest.parse().ok()?))
 }

@@ -155,7 +155,7 @@ impl Tiers {
     }
 
     fn open_one(&mut self, tier: Tier, root: &Path) -> Result<(), TryLockError> {
-        let lock = make_dirs(root).and_then(|()| File::open(root)).map_err(TryLockError::Error)?;
+        let lock = make_dirs(root).and_then(|()| open_own(root)).map_err(TryLockError::Error)?;
         lock.try_lock()?;
         match probe_granule(root) {
             Ok(granule) => self.granules[tier] = self.granules[tier].max(granule),
@@ -176,6 +176,17 @@ pub(crate) fn make_dirs(path: &Path) -> io::Result<()> {
 /// What a file really occupies.
 pub(crate) fn occupied(metadata: &fs::Metadata) -> u64 {
     metadata.blocks() * 512
+}
+
+/// Under a shared directory such as `/dev/shm`, someone else may have made the folder first, with
+/// chunks marked as verified that are not.
+fn open_own(root: &Path) -> io::Result<File> {
+    let found = fs::symlink_metadata(root)?;
+    if !found.is_dir() || found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o002 != 0 {
+        let cause = format!("{} must be a plain folder that only this user can change", root.display());
+        return Err(io::Error::other(cause));
+    }
+    File::open(root)
 }
 
 fn probe_granule(root: &Path) -> io::Result<u64> {

@@ -1,5 +1,11 @@
 use super::rig::*;
-use crate::{Placement::Memory, *};
+use crate::{
+    Placement::Memory,
+    layout::Shape,
+    plan::{Hold, Plan, Resident, Step},
+    tier::Space,
+    *,
+};
 
 fn prefetch(model: &Model) -> Request {
     Request { priority: Priority::Prefetch, ..model.request(Memory) }
@@ -99,4 +105,21 @@ async fn a_reader_joins_a_prefetch_which_then_cannot_be_preempted() {
     let _waiting = queue(&cache, b.request(Memory)).await;
     assert!(poll_once(&mut Box::pin(prefetching.preempted())).await.is_pending());
     assert_eq!(a.finish(fill).await.fetched_chunks, 8);
+}
+
+#[test]
+fn a_load_takes_ram_rather_than_wait_for_a_demotion_beyond_its_budget() {
+    let (model, space) = (Model::new("a"), Space::only(Tier::Accel, ONE));
+    let shape = Shape::new(&model.manifest, Space([4096; 3]));
+    let residents = vec![Resident { id: 7, space, hold: Hold::Free, demoted_bytes: Some(ONE) }];
+    let mut plan = Plan {
+        caps: Space([ONE, ONE, 0]),
+        used: space,
+        residents,
+        may_preempt: true,
+        copy_budget_bytes: ONE,
+    };
+    assert_eq!(plan.admit(&shape, Memory, None), Step::Demote(7));
+    plan.copy_budget_bytes -= 1;
+    assert!(matches!(plan.admit(&shape, Memory, None), Step::Place(layout) if layout.home == Tier::Ram));
 }

@@ -43,7 +43,7 @@ proptest! {
         let shape = Shape::new(&model.manifest, Space([PAGE; 3]));
         let used: Space = residents.iter().map(|resident| resident.space).sum();
         let caps = used + Space([spare.0 * PAGE, spare.1 * PAGE, 0]);
-        let mut plan = Plan { caps, used, residents, may_preempt: true };
+        let mut plan = Plan { caps, used, residents, may_preempt: true, copy_budget_bytes: u64::MAX };
         let kept = plan.residents.iter().filter(|resident| matches!(resident.hold, Hold::Kept(_)));
         let could_fit = shape.place(placement, caps - kept.map(|resident| resident.space).sum()).is_some();
         for steps in 0.. {

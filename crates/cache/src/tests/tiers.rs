@@ -171,6 +171,17 @@ fn a_second_agent_and_an_unwritable_tier_are_refused() {
     assert!(matches!(refused, Err(OpenError::Unwritable { tier: Ram, .. })));
 }
 
+#[test]
+fn a_tier_folder_that_someone_else_could_have_planted_is_refused() {
+    let node = Node::new([ONE, 0, 0]);
+    std::os::unix::fs::symlink(node.disk.path(), node.root(Accel)).unwrap();
+    assert!(matches!(Cache::open(node.config()), Err(OpenError::Unwritable { .. })));
+    fs::remove_file(node.root(Accel)).unwrap();
+    fs::create_dir(node.root(Accel)).unwrap();
+    fs::set_permissions(node.root(Accel), std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    assert!(matches!(Cache::open(node.config()), Err(OpenError::Unwritable { .. })));
+}
+
 #[tokio::test]
 async fn a_device_out_of_memory_fails_the_load_and_leaks_nothing() {
     struct Exhausted;
