@@ -9,6 +9,7 @@ mod cli;
 mod lab_commands;
 mod monitoring;
 mod node_faults;
+mod pressure;
 mod relay;
 mod rollouts;
 mod run;
