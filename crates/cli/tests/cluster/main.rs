@@ -14,6 +14,7 @@ mod relay;
 mod rollouts;
 mod run;
 mod shared_faults;
+mod tiers;
 
 use anyhow::Result;
 use chainload_lab::{Cluster, Load, Model, NodeId, Rates, Spec, wait_until};

@@ -1,0 +1,60 @@
+# Tiers and leases
+
+Figures are from a 32-core virtual machine that was busy with other work (load average 40 to 70).
+
+## One mechanism for every move
+A version has replicas, each a folder with a record, a mark for each verified chunk, and the data. Fetching,
+promotion, demotion, writing behind to disk and reusing a base model's chunks are all the same act: reserve a new
+replica, and fill it through slots that hash what they receive. A replica that another has overtaken is dropped
+afterwards. So no move has a state of its own to recover, and no route into memory skips the checksum. The price is
+that a move needs room for both copies, so two versions that fill a tier each cannot swap without one going to disk.
+
+## A reader does not wait for a large demotion
+The first version always cleared the accelerator for a new load, and promoted on every hit. Copying between memory
+tiers then measured 4.25, 5.51 and 5.68 GB/s, which extrapolates to about two minutes for 640 GB: more than the
+fetch, and paid even by a warm restart. A plain `run` now accepts at most 1 GiB of copying, and is otherwise served from RAM.
+`--tier accel` and prefetches move any amount. Overlapping the demotion with the fetch would be better, and is not built.
+
+## The disk is one file a version
+With a file for each model file, damage that touches every file would cost up to 1,200 chunks. With one data file
+it costs one. The record is stored twice and the marks are only hints, so a flipped byte in each costs nothing; a test
+repeats that twelve times over.
+
+Promotion of 4.3 GB with the page cache dropped, every byte compared afterwards (`--example promotion`), against
+`fio --direct=1 --bs=4m --iodepth=8` on the same disk in the same minute:
+
+| | runs, GB/s |
+| --- | --- |
+| promotion, 8 threads, verified | 2.00, 1.76, 1.91; later 1.93, 1.92, 1.91 |
+| fio | 2.25, 1.70, 1.75; later 1.64, 1.97, 1.48 |
+
+Buffered reads already match this disk, so direct I/O was not built. A faster disk may need it.
+
+## A warm run at true size
+`--example true_size` fakes a cached 640 GB version in 1,200 **sparse** files with 153,600 chunks. Reserving it took 23 ms.
+Against a real agent, `chainload run … -- true` took 3.0 to 4.0 ms (medians of three sets of 50; the worst was 5.0 ms).
+From starting the agent to the end of the first `run` took 70, 47 and 46 ms, with 11 MB of heap. Recovery trusts the marks in memory, and
+checks only each file's size and that the machine has not rebooted.
+
+## What the tests showed
+- **The race** (`crates/cli/tests/cluster/pressure.rs`), run once for 300 s: 4,567 readers checked their bytes, 884 were
+  killed, the agents were killed 360 times, and there were 4,518 evictions and 568 demotions. No wrong byte, no SIGBUS, no
+  tier over its cap, nothing left over.
+- **With the lease check removed** (`Leases::while_unheld` made to ignore locks and ties) it failed three times out of three, in 0.4 to
+  1.2 s, with "the files went while leased". The mapped bytes were still right, since eviction only unlinks. A reader that
+  checked only its mappings would never notice a missing lease check, which is why this one opens its files again.
+- **A kill at each step**: a script of loads, a demotion and evictions is killed at each of about 120 points. Every version that had loaded is
+  still whole afterwards, and nothing leaks. This covers a killed process, not power loss; for that, tests truncate and zero
+  the data file under its marks.
+- **Full file systems**, by hand, on tmpfs mounts smaller than their caps: a full disk tier logged a warning and the load
+  succeeded; a full memory tier failed the load with "No space left on device" and the agent lived, because pages are
+  asked for with `MADV_POPULATE_WRITE` before they are written.
+
+Reading the code found two faults that no test had. A send to a frozen peer could keep an evicted file, and so its
+space, for the relay's five-minute timeout; it is now given up a second after the eviction. And under `/dev/shm` another user
+could have planted the tier's folder, with false marks or as a link; the agent now refuses a folder that is not its own.
+
+## Known gaps
+- With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
+- A disk that hangs, as opposed to failing, stalls a load that is being promoted from it.
+- A queued load can wait for ever behind a version whose leases keep overlapping, since cached loads never queue.
