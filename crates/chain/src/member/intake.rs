@@ -96,6 +96,8 @@ impl Intake {
                 link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(self.latency * 2));
             }
             Outcome::Corrupt => link.strike("corrupt", now),
+            // Our own impatience is no evidence: the hold-up may be an uplink that we share.
+            _ if link.aborted.remove(chunk) => {}
             _ => link.strike("stalled", now),
         }
     }
@@ -304,7 +306,8 @@ impl Intake {
         for (addr, link) in &mut self.links {
             link.bypassed.take_if(|(at, _)| *at + ms(1000) < lines.now);
             if stragglers.contains(addr) {
-                link.strike("stalled", lines.now);
+                link.rest(lines.now);
+                link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
                 lines.act(Action::Abort(Source::Peer(*addr)));
             }
         }

@@ -21,6 +21,8 @@ pub struct Link {
     pub conn: Option<ConnId>,
     pub window: Window,
     pub offered: ChunkSet,
+    /// Fetches that we last gave up on.
+    pub aborted: ChunkSet,
     /// Offers in the order made. Some are no longer wanted, and are skipped when they come up.
     queue: VecDeque<ChunkId>,
     /// Lowest first, which is the order in which they left storage.
@@ -46,6 +48,7 @@ impl Link {
             conn: None,
             window: Window::default(),
             offered: ChunkSet::default(),
+            aborted: ChunkSet::default(),
             queue: VecDeque::new(),
             deferred: ChunkSet::default(),
             fresh: VecDeque::new(),
@@ -196,9 +199,13 @@ impl Link {
         None
     }
 
-    /// Rests the link. Failures that come together count once.
     pub fn strike(&mut self, reason: &'static str, now: Time) {
         self.fault = Some((self.fault.map_or(now, |(since, _)| since), reason));
+        self.rest(now);
+    }
+
+    /// Failures that come together count once.
+    pub fn rest(&mut self, now: Time) {
         if self.rest_until <= now {
             self.rest_until = now + ms(100 << self.strikes.min(4));
             self.strikes += 1;
