@@ -52,13 +52,14 @@ impl Network {
 
     /// Returns when the last byte is through.
     pub fn carry(&mut self, from: HostId, to: HostId, bytes: usize, start: Time) -> Time {
-        let mut end = self.nodes[from].out.queue(bytes, start).max(self.nodes[to].inward.queue(bytes, start));
-        let (from, to) = (self.rack_of[from], self.rack_of[to]);
-        if from != to {
-            end = end.max(self.uplinks[from].out.queue(bytes, start));
-            end = end.max(self.uplinks[to].inward.queue(bytes, start));
-        }
+        let mut end = start;
+        self.for_path(from, to, |link| end = end.max(link.queue(bytes, start)));
         end
+    }
+
+    /// Takes back bytes that were never sent, because their connection was closed.
+    pub fn refund(&mut self, from: HostId, to: HostId, bytes: usize) {
+        self.for_path(from, to, |link| link.free_at = link.free_at.saturating_sub(link.time_for(bytes)));
     }
 
     pub fn carry_message(&mut self, from: HostId, to: HostId, bytes: usize, start: Time) -> Time {
@@ -89,6 +90,15 @@ impl Network {
     pub fn connects(&self, dialler: HostId, to: HostId) -> bool {
         self.passes(dialler, to, dialler) && self.passes(to, dialler, dialler)
     }
+
+    fn for_path(&mut self, from: HostId, to: HostId, mut each: impl FnMut(&mut Link)) {
+        each(&mut self.nodes[from].out);
+        each(&mut self.nodes[to].inward);
+        if self.rack_of[from] != self.rack_of[to] {
+            each(&mut self.uplinks[self.rack_of[from]].out);
+            each(&mut self.uplinks[self.rack_of[to]].inward);
+        }
+    }
 }
 
 impl Duplex {
@@ -103,8 +113,11 @@ impl Duplex {
 
 impl Link {
     fn queue(&mut self, bytes: usize, start: Time) -> Time {
-        let nanos = bytes as f64 * OVERHEAD * 1e9 / (self.rate * self.share);
-        self.free_at = self.free_at.max(start) + Time::from_nanos(nanos as u64);
+        self.free_at = self.free_at.max(start) + self.time_for(bytes);
         self.free_at
+    }
+
+    fn time_for(&self, bytes: usize) -> Time {
+        Time::from_nanos((bytes as f64 * OVERHEAD * 1e9 / (self.rate * self.share)) as u64)
     }
 }

@@ -108,9 +108,7 @@ impl World<'_> {
                 }
                 is_anyone_waiting = true;
                 if copy.progressed + STARVED < now {
-                    let status = copy.transfer.as_ref().map(|transfer| transfer.node.status());
-                    let detail = format!("host {id} is stuck with {} chunks: {status:?}", copy.have.len());
-                    self.violate("promise 4", detail);
+                    self.violate("promise 4", self.explain_stall(id, model));
                 }
             }
         }
@@ -131,6 +129,18 @@ impl World<'_> {
         self.report.needless_copies = total(|account| account.needless_bytes);
         self.report.uplink_copies = self.uplink_bytes.iter().copied().max().unwrap_or(0) as f64 / bytes;
         self.report.received = self.received_bytes as f64 / self.kept_bytes.max(1) as f64;
+    }
+
+    fn explain_stall(&self, host: HostId, model: ModelId) -> String {
+        let copy = |host: HostId| &self.hosts[host].copies[model];
+        let missing = ChunkSet::all(self.manifests[model].chunk_count()).without(&copy(host).have);
+        let chunk = missing.min().unwrap_or_default();
+        let holders: Vec<_> = (0..self.hosts.len()).filter(|&id| copy(id).have.contains(chunk)).collect();
+        let status = copy(host).transfer.as_ref().map(|transfer| transfer.node.status());
+        let count = missing.len();
+        format!(
+            "host {host} lacks {count} chunks of model {model}; {holders:?} hold chunk {chunk}; {status:?}"
+        )
     }
 
     fn is_well(&self, host: HostId) -> bool {

@@ -114,6 +114,16 @@ impl World<'_> {
     fn break_stream(&mut self, number: u64) {
         let Some(old) = self.streams.remove(&number) else { return };
         let (now, new) = (self.agenda.now, self.add_stream(old.to, old.model, old.source));
+        // The first has had its turn on the links. The others were still in the sender's buffer.
+        for (_, cargo, outcome) in old.flying.iter().skip(1).filter(|(due, ..)| *due > now) {
+            if let (Some(from), Cargo::Chunk(chunk), Outcome::Landed) = (old.from, cargo, outcome) {
+                let bytes = self.manifests[old.model].chunk(*chunk).len;
+                self.network.refund(from, old.to, bytes as usize);
+                self.received_bytes -= u64::from(bytes);
+                let (from, to) = (self.network.rack_of[from], self.network.rack_of[old.to]);
+                self.uplink_bytes[to] -= u64::from(bytes) * u64::from(from != to);
+            }
+        }
         let cargo = old.flying.into_iter().map(|(_, cargo, _)| cargo).chain(old.waiting);
         self.stream(new).flying = cargo.map(|cargo| (now, cargo, Outcome::Failed)).collect();
         let transfer = self.transfer(old.to, old.model);
