@@ -76,7 +76,7 @@ impl Member {
         }
         gained.iter().for_each(|chunk| self.outlet.offer(chunk));
         let news = &mut self.follower.news;
-        news.gained.remove_all(&lost);
+        news.lost.remove_all(&gained);
         news.gained.add_all(&gained);
         news.lost.add_all(&lost);
         load.restock(have, want == Want::Chunks, lines);
@@ -93,6 +93,7 @@ impl Member {
         if outcome == Outcome::Landed {
             self.outlet.offer(chunk);
             self.follower.news.gained.insert(chunk);
+            self.follower.news.lost.remove(chunk);
         }
         if let Some(failure) = failure {
             self.announce(failure, lines);

@@ -251,7 +251,6 @@ impl DomainPlanner {
             if is_complete { held.without(&self.fleet_credit) } else { self.fleet_grant.common(held) };
         self.fleet_grant.remove_all(held);
         self.fleet_credit.remove_all(&lost);
-        self.follower.news.gained.remove_all(&lost);
         self.follower.news.lost.add_all(&lost);
         self.credit(gained);
         self.roster.lost.clear();
@@ -265,6 +264,7 @@ impl DomainPlanner {
     fn credit(&mut self, chunks: ChunkSet) {
         self.fleet_credit.add_all(&chunks);
         self.follower.news.gained.add_all(&chunks);
+        self.follower.news.lost.remove_all(&chunks);
     }
 
     fn outstanding(&self) -> ChunkSet {

@@ -265,12 +265,12 @@ impl Roster {
         // A cancelled load's first chunk may land after it has left the ring.
         let kind = |entry: &Entry| (entry.is_complete(), entry.is_loading() || !entry.have.is_empty());
         let was = kind(entry);
-        entry.have.remove_all(&report.lost);
         if entry.outcast_until.is_some() {
             // Only news counts: a loss starts a census, which an outcast answers with what it has.
             self.lost.add_all(&report.gained.without(&entry.have).without(&self.held));
         }
         entry.have.add_all(&report.gained);
+        entry.have.remove_all(&report.lost);
         entry.speed = report.speed.unwrap_or(entry.speed);
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);

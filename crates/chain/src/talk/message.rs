@@ -101,6 +101,7 @@ pub struct Report {
     pub standing: Option<Standing>,
     pub speed: Option<Speed>,
     pub gained: ChunkSet,
+    /// Applies after `gained`: a chunk that came and went is in both, which settles its grant.
     pub lost: ChunkSet,
     /// Granted chunks that it will not read.
     pub returned: ChunkSet,
