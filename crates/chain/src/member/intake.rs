@@ -36,6 +36,8 @@ pub struct Intake {
     pub pace: Pace,
     /// A smoothed time from asking for a chunk to having it.
     latency: Time,
+    /// Since a chunk last came. Each doubles our patience, in case it is our own link that is slow.
+    futile_aborts: u32,
     hungry_since: Option<Time>,
     /// The highest rank that we listen to.
     reach: u8,
@@ -49,7 +51,16 @@ pub struct Intake {
 impl Intake {
     pub fn new(pace: Pace) -> Self {
         let (links, taken_around) = Default::default();
-        Self { links, pace, latency: Time::ZERO, hungry_since: None, reach: 1, push: 1.0, taken_around }
+        Self {
+            links,
+            pace,
+            latency: Time::ZERO,
+            futile_aborts: 0,
+            hungry_since: None,
+            reach: 1,
+            push: 1.0,
+            taken_around,
+        }
     }
 
     pub fn set_feeds(&mut self, feeds: &[Feed], has_news: bool, needs: &Needs, lines: &mut Lines) {
@@ -92,7 +103,7 @@ impl Intake {
         match outcome {
             Outcome::Landed => {
                 self.latency = (self.latency * 7 + took) / 8;
-                link.fault = None;
+                (link.fault, self.futile_aborts) = (None, 0);
                 link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(self.latency * 2));
             }
             Outcome::Corrupt => link.strike("corrupt", now),
@@ -294,7 +305,8 @@ impl Intake {
                 || self.links.values().filter(|other| other.feed.from != addr && other.is_usable(lines));
             // If the other has been just as slow, the trouble may be ours, so wait longer each time.
             let is_better_elsewhere = |(chunk, asked)| {
-                let (waited, patience) = (lines.waited(asked), PATIENCE.max(self.latency * 4));
+                let (waited, patience) =
+                    (lines.waited(asked), PATIENCE.max(self.latency * 4) * (1 << self.futile_aborts));
                 let can_serve = |other: &&Link| other.offered.contains(chunk) && other.allows(chunk, needs);
                 waited > patience
                     && others().filter(can_serve).any(|other| waited > patience * (1 << other.strikes.min(6)))
@@ -307,6 +319,7 @@ impl Intake {
             link.bypassed.take_if(|(at, _)| *at + ms(1000) < lines.now);
             if stragglers.contains(addr) {
                 link.rest(lines.now);
+                self.futile_aborts = (self.futile_aborts + 1).min(10);
                 link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
                 lines.act(Action::Abort(Source::Peer(*addr)));
             }
