@@ -48,6 +48,9 @@ impl Head {
         for source in permit.lenders.iter().map(|&lender| Source::Lender(lender)).chain([Source::Storage]) {
             self.channels.entry(source).or_default();
         }
+        if permit.heads == 0 && self.permit.heads > 0 {
+            self.give_back(usize::MAX);
+        }
         self.permit = permit;
     }
 
