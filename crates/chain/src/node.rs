@@ -6,7 +6,7 @@ use crate::{
     Action, Config, ConnId, Directory, Event, Level, Message, Status, Time,
     member::Member,
     ms,
-    plan::{DomainPlanner, FleetPlanner, Roster},
+    plan::{DomainPlanner, FleetPlanner},
     talk::{Lines, Role},
 };
 
@@ -96,8 +96,16 @@ impl Node {
         if self.lines.advance(now) {
             self.member.handle_pause();
             // Our followers have moved on, and what we knew of them is stale. Start afresh.
-            self.resign(Level::Domain);
-            self.resign(Level::Fleet);
+            self.resign_if(|_, _| true);
+        }
+    }
+
+    /// A planner with no follower but its own node has nothing to give up.
+    fn resign_if(&mut self, should: impl Fn(&Self, Level) -> bool) {
+        for level in [Level::Fleet, Level::Domain] {
+            if should(self, level) && self.plans_for_others(level) {
+                self.resign(level);
+            }
         }
     }
 
@@ -120,19 +128,16 @@ impl Node {
         }
     }
 
-    fn resign_if_alone(&mut self) {
-        let has_others = |roster: &Roster| roster.entries.keys().any(|&addr| addr != self.config.me);
-        let domain = self.domain.as_ref().is_some_and(|planner| has_others(&planner.roster));
-        let fleet = self.fleet.as_ref().is_some_and(|planner| has_others(&planner.roster));
-        for (level, has_others) in [(Level::Fleet, fleet), (Level::Domain, domain)] {
-            if has_others && self.is_alone(level) {
-                self.resign(level);
-            }
-        }
+    fn plans_for_others(&self, level: Level) -> bool {
+        let roster = match level {
+            Level::Domain => self.domain.as_ref().map(|planner| &planner.roster),
+            Level::Fleet => self.fleet.as_ref().map(|planner| &planner.roster),
+        };
+        roster.is_some_and(|roster| roster.entries.keys().any(|&addr| addr != self.config.me))
     }
 
     fn act(&mut self) {
-        self.resign_if_alone();
+        self.resign_if(Self::is_alone);
         let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));
         let (due, lines, directory) = (mem::take(&mut self.due), &mut self.lines, self.directory.as_deref());
         if due.member {

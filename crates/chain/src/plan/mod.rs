@@ -15,4 +15,3 @@ mod roster;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;
-pub use roster::Roster;
