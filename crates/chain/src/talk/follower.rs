@@ -78,7 +78,8 @@ impl Follower {
             self.should_elect = true;
         } else if let Some(planner) = self.planner().filter(|&planner| planner != by) {
             // A junior summoner suggests that it cannot reach ours, or that seniority has changed.
-            self.should_elect |= rank(planner) != Some(0);
+            // Our own planner may not call us back from a stranger, who would only summon us again.
+            self.should_elect |= rank(planner).map_or(by != me, |rank| rank > 0);
         }
     }
 
