@@ -72,9 +72,15 @@ impl DomainPlanner {
     pub fn handle_member(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
         if let Message::Fail(_) = message {
             self.roster.tell_all(&message, lines);
-            self.follower.send(message, lines);
-        } else if let Some(joined) = self.roster.handle_message(conn, message, lines) {
+            return self.follower.send(message, lines);
+        }
+        let is_return = matches!(&message, Message::Report(report) if !report.returned.is_empty());
+        if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
+        }
+        if is_return && self.storage_failures() > 0 {
+            // None of us could read them, and another domain may.
+            self.roster.ledger.pool.clear();
         }
     }
 
@@ -301,6 +307,11 @@ impl DomainPlanner {
         (has_moved || is_limit != self.speed.is_limit).then(|| self.speed = speed).map(|()| speed)
     }
 
+    fn storage_failures(&self) -> u32 {
+        let loaders = self.roster.present().filter(|entry| entry.is_loading());
+        loaders.map(|entry| entry.standing.storage_failures).min().unwrap_or(0)
+    }
+
     fn want(&self) -> Want {
         self.roster.present().map(|entry| entry.standing.want).max().unwrap_or_default()
     }
@@ -329,7 +340,7 @@ impl DomainPlanner {
                 .flat_map(|s| s.lenders.clone())
                 .take(MAX_LENDERS)
                 .collect(),
-            storage_failures: loaders().map(|standing| standing.storage_failures).min().unwrap_or(0),
+            storage_failures: self.storage_failures(),
             accused,
             cut_off: false,
         }

@@ -29,6 +29,8 @@ struct Reader {
     landed: f64,
     busy: f64,
     robbed: Option<Time>,
+    /// When it last gave chunks back. The latest is served last, so that those go to another.
+    returned: Time,
 }
 
 impl Reader {
@@ -73,6 +75,9 @@ impl Ledger {
         let returned = returned.common(&reader.granted);
         reader.granted.remove_all(&returned);
         self.pool.add_all(&returned);
+        if !returned.is_empty() {
+            reader.returned = self.updated;
+        }
         reader.asked = reader.asked.max(ask);
         if reader.robbed.is_some() { returned.len() } else { 0 }
     }
@@ -92,14 +97,18 @@ impl Ledger {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
         let fade = (-elapsed / MEMORY).exp();
         let (mut orders, mut thieves) = (Vec::new(), Vec::new());
+        let mut askers = Vec::new();
         for (&addr, reader) in &mut self.readers {
             reader.robbed.take_if(|at| *at + BETWEEN_STEALS < now);
             if !reader.granted.is_empty() {
                 (reader.landed, reader.busy) = (reader.landed * fade, reader.busy * fade + elapsed);
             }
-            if reader.asked == 0 || !may_read(addr) {
-                continue;
+            if reader.asked > 0 && may_read(addr) {
+                askers.push((addr, reader));
             }
+        }
+        askers.sort_by_key(|(_, reader)| reader.returned);
+        for (addr, reader) in askers {
             let chunks = self.pool.take_first(reader.asked as usize);
             if chunks.is_empty() {
                 thieves.push((reader.left(), reader.rate()));

@@ -5,10 +5,14 @@ use std::collections::BTreeMap;
 use super::roster::{Entry, Health};
 use crate::{Addr, talk::Permit};
 
+/// After this many failed reads in a row, even a slow node is the better reader.
+const UNABLE: u32 = 3;
+
 /// Deals `whole` among `loaders`, one reader at a time.
 pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> {
-    let best = loaders.iter().map(|entry| entry.health.max(Health::Halved)).min();
-    loaders.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
+    let able = loaders.iter().filter(|entry| entry.standing.storage_failures < UNABLE);
+    let best = able.map(|entry| entry.health.max(Health::Halved)).min();
+    loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
     loaders.sort_by_key(|entry| (entry.standing.storage_failures, scatter(entry.addr)));
