@@ -26,6 +26,7 @@ pub struct FleetPlanner {
     pub roster: Roster,
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
+    lends_across_domains: bool,
     /// Chunks under a census, and since when.
     doubtful: Option<(ChunkSet, Time)>,
     last_wanted: Time,
@@ -37,6 +38,7 @@ impl FleetPlanner {
             roster: Roster::new(Level::Fleet),
             stealing,
             routes: BTreeMap::new(),
+            lends_across_domains: false,
             doubtful: None,
             last_wanted: now,
         }
@@ -90,6 +92,9 @@ impl FleetPlanner {
         for (domain, order) in self.roster.ledger.poll_orders(may_read, self.stealing, lines.now) {
             self.roster.order(domain, order, lines);
         }
+        if self.lends_across_domains {
+            self.roster.ledger.unrepeatable.add_all(&self.roster.ledger.granted());
+        }
         true
     }
 
@@ -121,14 +126,20 @@ impl FleetPlanner {
         let loaders = ring.loaders();
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
-        let mut lending: Vec<_> =
-            self.roster.present().filter(|entry| entry.health == Health::Good).collect();
+        let mut lending: Vec<_> = self
+            .roster
+            .present()
+            .filter(|entry| entry.health == Health::Good && entry.forgone.is_empty())
+            .collect();
         lending.sort_by_key(|entry| !entry.is_loading());
         let lenders = lending.iter().flat_map(|entry| &entry.standing.lenders).copied();
         let lenders: Vec<_> = lenders.take((budget.readers - heads) as usize).collect();
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders);
+        self.lends_across_domains = permits.iter().any(|(addr, permit)| {
+            permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
+        });
 
         let old = mem::take(&mut self.routes);
         for (addr, mut upstreams) in ring.upstreams() {

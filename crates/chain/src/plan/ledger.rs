@@ -17,6 +17,8 @@ const MEMORY: f64 = 1.5;
 #[derive(Default)]
 pub struct Ledger {
     pub pool: ChunkSet,
+    /// Chunks that another domain than their reader's may have read, or that have been forgone once.
+    pub unrepeatable: ChunkSet,
     readers: BTreeMap<Addr, Reader>,
     updated: Time,
 }
@@ -24,6 +26,7 @@ pub struct Ledger {
 #[derive(Default)]
 struct Reader {
     granted: ChunkSet,
+    read: ChunkSet,
     asked: u32,
     /// Chunks read, and seconds spent holding a grant. Both fade.
     landed: f64,
@@ -61,6 +64,18 @@ impl Ledger {
         self.readers.get_mut(&reader).map(|reader| std::mem::take(&mut reader.granted)).unwrap_or_default()
     }
 
+    /// Stops counting on the chunks that nobody but this reader has read, and returns them.
+    /// Any other may read those without reading them a second time, which keeps promise 5.
+    pub fn forgo(&mut self, reader: Addr) -> ChunkSet {
+        let Some(reader) = self.readers.get_mut(&reader) else { return ChunkSet::default() };
+        let mut forgone = std::mem::take(&mut reader.read);
+        forgone.add_all(&reader.granted);
+        forgone.remove_all(&self.unrepeatable);
+        self.unrepeatable.add_all(&forgone);
+        reader.granted.remove_all(&forgone);
+        forgone
+    }
+
     pub fn granted(&self) -> ChunkSet {
         let mut all = ChunkSet::default();
         self.readers.values().for_each(|reader| all.add_all(&reader.granted));
@@ -70,7 +85,9 @@ impl Ledger {
     /// Returns how many chunks went back to the pool at our request.
     pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
-        reader.landed += reader.granted.intersection_len(landed) as f64;
+        let read = reader.granted.common(landed);
+        reader.landed += read.len() as f64;
+        reader.read.add_all(&read);
         reader.granted.remove_all(landed);
         let returned = returned.common(&reader.granted);
         reader.granted.remove_all(&returned);

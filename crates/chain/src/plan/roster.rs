@@ -46,8 +46,17 @@ pub struct Entry {
     yardstick: f64,
     pub health: Health,
     outcast_until: Option<Time>,
-    /// Whether its chunks are within reach of the others.
-    is_counted: bool,
+    counted: Counted,
+    /// What others were let read again, when it was slow.
+    pub forgone: ChunkSet,
+}
+
+/// Which of a follower's chunks are within reach of the others.
+#[derive(Clone, Copy, PartialEq)]
+enum Counted {
+    All,
+    UnlessForgone,
+    Nothing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +90,14 @@ impl Entry {
 
     pub fn is_complete(&self) -> bool {
         self.standing.chunk_count.is_some_and(|count| self.have.len() >= count.into())
+    }
+
+    fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {
+        match self.counted {
+            Counted::All => held.add_all(chunks),
+            Counted::UnlessForgone => held.add_all(&chunks.without(&self.forgone)),
+            Counted::Nothing => {}
+        }
     }
 }
 
@@ -138,7 +155,8 @@ impl Roster {
                     yardstick: 0.0,
                     health,
                     outcast_until,
-                    is_counted: outcast_until.is_none(),
+                    counted: if outcast_until.is_none() { Counted::All } else { Counted::Nothing },
+                    forgone: ChunkSet::default(),
                 };
                 self.entries.insert(addr, entry);
                 (self.is_dirty, self.must_recount) = (true, true);
@@ -189,18 +207,22 @@ impl Roster {
             }
             let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
             lines.set_beat(entry.conn, if is_bystander { beat.max(ms(1000)) } else { beat });
-            // A slow domain's chunks are quicker read again, by another, than waited for.
-            let is_counted = entry.outcast_until.is_none()
-                && match health {
-                    Health::Slow => self.level == Level::Domain || !has_healthy_loader,
-                    Health::Silent => entry.is_counted,
-                    _ => true,
-                };
-            if mem::replace(&mut entry.is_counted, is_counted) != is_counted {
+            let counted = match health {
+                _ if entry.outcast_until.is_some() => Counted::Nothing,
+                // A slow domain's chunks are quicker read again, by another, than waited for.
+                Health::Slow if self.level == Level::Fleet && has_healthy_loader => Counted::UnlessForgone,
+                Health::Silent => entry.counted,
+                _ => Counted::All,
+            };
+            if mem::replace(&mut entry.counted, counted) != counted {
                 self.must_recount = true;
-                if !is_counted {
-                    self.lost.add_all(&self.ledger.cancel(entry.addr));
-                }
+                let given_up = match counted {
+                    Counted::All => ChunkSet::default(),
+                    Counted::UnlessForgone => self.ledger.forgo(entry.addr),
+                    Counted::Nothing => self.ledger.cancel(entry.addr),
+                };
+                entry.forgone.add_all(&given_up);
+                self.lost.add_all(&given_up);
             }
             gone.extend((late > WRITTEN_OFF).then_some(entry.addr));
         }
@@ -220,9 +242,7 @@ impl Roster {
     pub fn recount(&mut self) {
         if mem::take(&mut self.must_recount) {
             self.lost.add_all(&mem::take(&mut self.held));
-            for entry in self.entries.values().filter(|entry| entry.is_counted) {
-                self.held.add_all(&entry.have);
-            }
+            self.entries.values().for_each(|entry| entry.count(&entry.have, &mut self.held));
             self.lost.remove_all(&self.held);
             self.lost.remove_all(&self.ledger.granted());
             self.ledger.pool.remove_all(&self.held);
@@ -281,11 +301,8 @@ impl Roster {
         if chunks > 0 {
             lines.note(Note::Steal { level: self.level, victim: entry.addr, chunks });
         }
-        if entry.is_counted {
-            self.held.add_all(&report.gained);
-            self.ledger.pool.remove_all(&report.gained);
-        }
-        self.ledger.pool.remove_all(&report.returned.common(&self.held));
+        entry.count(&report.gained, &mut self.held);
+        self.ledger.pool.remove_all(&self.held);
     }
 
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
