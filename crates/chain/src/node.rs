@@ -7,7 +7,7 @@ use crate::{
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner},
-    talk::{Lines, Role},
+    talk::{Follower, Lines, Role},
 };
 
 pub struct Node {
@@ -122,9 +122,17 @@ impl Node {
 
     /// One who has seceded plans for nobody else, or it would get the same useless plan again.
     fn is_alone(&self, level: Level) -> bool {
+        self.follower(level).is_some_and(Follower::is_alone)
+    }
+
+    fn is_leading(&self, level: Level) -> bool {
+        self.follower(level).and_then(Follower::planner) == Some(self.config.me)
+    }
+
+    fn follower(&self, level: Level) -> Option<&Follower> {
         match level {
-            Level::Domain => self.member.follower.is_alone(),
-            Level::Fleet => self.domain.as_ref().is_some_and(|domain| domain.follower.is_alone()),
+            Level::Domain => Some(&self.member.follower),
+            Level::Fleet => self.domain.as_ref().map(|domain| &domain.follower),
         }
     }
 
@@ -209,23 +217,26 @@ impl Node {
 
     /// The first message on a connection says what it is for.
     fn greet(&mut self, conn: ConnId, first: &Message) {
-        if let Message::Knock(level) | Message::Summon { level, .. } | Message::Join { level, .. } = *first
+        if let Message::Knock { level, .. } | Message::Summon { level, .. } | Message::Join { level, .. } =
+            *first
             && self.is_alone(level)
             && !self.lines.is_local(conn)
         {
             return self.lines.close(conn);
         }
+        let is_leading = matches!(*first, Message::Knock { level, .. } if self.is_leading(level));
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Beat { .. } => {}
-            Message::Knock(_) => lines.send(conn, Message::Present),
-            Message::Summon { level, planner } => {
+            Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
+            Message::Knock { .. } => lines.send(conn, Message::Present),
+            Message::Summon { level, planner, is_senior } => {
                 let follower = match level {
                     Level::Domain => Some(&mut self.member.follower),
                     Level::Fleet => self.domain.as_mut().map(|domain| &mut domain.follower),
                 };
                 if let (Some(follower), Some(directory)) = (follower, &self.directory) {
-                    follower.handle_summon(planner, directory, lines.me);
+                    follower.handle_summon(planner, is_senior, directory, lines.me);
                 }
                 lines.send(conn, Message::Present);
                 (self.member.is_enlisted, self.due.member) = (true, true);

@@ -40,7 +40,7 @@ impl RollCall {
         }
     }
 
-    pub fn poll(&mut self, absent: &[Addr], lines: &mut Lines) {
+    pub fn poll(&mut self, absent: &[Addr], by_seniority: &[Addr], lines: &mut Lines) {
         let waited = lines.waited(*self.began.insert(self.began.unwrap_or(lines.now)));
         self.absent.retain(|addr, call| {
             let is_current = absent.contains(addr) && lines.now < call.at + REPEAT;
@@ -51,7 +51,9 @@ impl RollCall {
         });
         for &addr in absent {
             self.absent.entry(addr).or_insert_with(|| {
-                let summon = Message::Summon { level: self.level, planner: lines.me };
+                let is_senior =
+                    by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
+                let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
                 Call {
                     conn: lines.open(Role::Planner(self.level), addr, summon),
                     at: lines.now,

@@ -235,7 +235,7 @@ impl Roster {
     pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
         let has_joined = |addr: &Addr| self.entries.get(addr).is_some_and(|entry| entry.closed_at.is_none());
         let absent: Vec<_> = known.iter().copied().filter(|addr| !has_joined(addr)).collect();
-        self.roll_call.poll(&absent, lines);
+        self.roll_call.poll(&absent, known, lines);
     }
 
     /// Brings `held` up to date. Call it before granting anything.

@@ -15,6 +15,7 @@ pub struct Election {
     level: Level,
     /// Ends with this node, which always answers.
     candidates: Vec<Addr>,
+    stranger: Option<Addr>,
     knocks: Vec<Knock>,
     widened: Time,
 }
@@ -26,9 +27,20 @@ struct Knock {
 }
 
 impl Election {
-    pub fn new(level: Level, seniors: impl Iterator<Item = Addr>, lines: &Lines) -> Self {
-        let candidates = seniors.take_while(|&addr| addr != lines.me).chain([lines.me]).collect();
-        Self { level, candidates, knocks: Vec::new(), widened: lines.now }
+    pub fn new(
+        level: Level,
+        stranger: Option<Addr>,
+        seniors: impl Iterator<Item = Addr>,
+        lines: &Lines,
+    ) -> Self {
+        let seniors = stranger.into_iter().chain(seniors).take_while(|&addr| addr != lines.me);
+        Self {
+            level,
+            candidates: seniors.chain([lines.me]).collect(),
+            stranger,
+            knocks: Vec::new(),
+            widened: lines.now,
+        }
     }
 
     pub fn handle_answer(&mut self, conn: ConnId, is_present: bool) {
@@ -53,7 +65,8 @@ impl Election {
             }
             self.widened = lines.now;
             for &addr in self.candidates.iter().skip(self.knocks.len()).take(self.knocks.len() + 1) {
-                let conn = lines.open(Role::Follower(self.level), addr, Message::Knock(self.level));
+                let knock = Message::Knock { level: self.level, if_leading: self.stranger == Some(addr) };
+                let conn = lines.open(Role::Follower(self.level), addr, knock);
                 self.knocks.push(Knock { conn, at: lines.now, is_present: None });
             }
         }

@@ -9,6 +9,9 @@ use crate::{Addr, Directory, Note, Time, ms};
 
 /// Chains keep running without a planner, so there is no hurry to replace one.
 const PLANNER_LOST: Time = ms(1000);
+/// While our planner is not the most senior, we look for a better one this often. Otherwise two
+/// groups stay apart for as long as the senior one has no reason to call a roll.
+const RETRY: Time = ms(1500);
 /// Long enough to get real work done alone, before trying the others again.
 const SECESSION: Time = ms(30_000);
 
@@ -17,9 +20,10 @@ pub struct Follower {
     planner: Option<(Addr, ConnId)>,
     election: Option<Election>,
     should_elect: bool,
+    elected: Time,
     /// A planner that went silent, which the next election need not wait for.
     lost: Option<Addr>,
-    /// A planner that knows us, though we do not know it.
+    /// A planner that knows us for its junior, though we do not know it.
     stranger: Option<Addr>,
     alone_until: Option<Time>,
     told: Standing,
@@ -37,6 +41,7 @@ impl Follower {
             planner: None,
             election: None,
             should_elect: false,
+            elected: Time::ZERO,
             lost: None,
             stranger: None,
             alone_until: None,
@@ -71,15 +76,13 @@ impl Follower {
     }
 
     /// Groups merge under the more senior planner.
-    pub fn handle_summon(&mut self, by: Addr, directory: &Directory, me: Addr) {
-        let rank = |addr| self.seniors(directory).iter().position(|&senior| senior == addr);
-        if rank(by).is_none() && self.planner().is_none_or(|planner| planner == me) {
-            self.stranger = Some(by).filter(|&by| by != me);
-            self.should_elect = true;
-        } else if let Some(planner) = self.planner().filter(|&planner| planner != by) {
+    pub fn handle_summon(&mut self, by: Addr, is_senior: bool, directory: &Directory, me: Addr) {
+        let seniors = self.seniors(directory);
+        if seniors.contains(&by) {
             // A junior summoner suggests that it cannot reach ours, or that seniority has changed.
-            // Our own planner may not call us back from a stranger, who would only summon us again.
-            self.should_elect |= rank(planner).map_or(by != me, |rank| rank > 0);
+            self.should_elect |= self.planner().is_some_and(|ours| ours != by && ours != seniors[0]);
+        } else if is_senior && by != me && self.stranger.is_none() {
+            (self.stranger, self.should_elect) = (Some(by), true);
         }
     }
 
@@ -90,16 +93,21 @@ impl Follower {
             lines.close(conn);
             self.lost = Some(addr);
         }
+        let (seniors, is_alone) = (self.seniors(directory), self.is_alone());
+        let is_makeshift = !is_alone && seniors.first().is_some_and(|&first| Some(first) != self.planner());
+        self.should_elect |= is_makeshift && self.election.is_none() && self.elected + RETRY < lines.now;
         if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
-            let (lost, stranger, is_alone) = (self.lost.take(), self.stranger.take(), self.is_alone());
-            let seniors = stranger.iter().chain(self.seniors(directory)).copied();
-            let seniors = seniors.filter(|&addr| !is_alone && Some(addr) != lost);
-            self.election = Some(Election::new(self.level, seniors, lines));
+            let lost = self.lost.take();
+            let may_stand = |addr: &Addr| !is_alone && Some(*addr) != lost;
+            self.stranger = self.stranger.filter(|addr| may_stand(addr) && !seniors.contains(addr));
+            let seniors = seniors.iter().copied().filter(may_stand);
+            self.election = Some(Election::new(self.level, self.stranger, seniors, lines));
         }
         let Some((winner, conn)) = self.election.as_mut().and_then(|e| e.poll_winner(lines)) else {
             return false;
         };
-        self.election = None;
+        (self.election, self.elected) = (None, lines.now);
+        self.stranger.take_if(|stranger| *stranger != winner && !self.should_elect);
         if self.planner() == Some(winner) {
             lines.close(conn);
             return false;

@@ -20,12 +20,17 @@ pub enum Message {
         every_ms: u16,
     },
 
-    /// To a candidate for planner.
-    Knock(Level),
+    /// To a candidate for planner. One that we do not know is asked only if it follows itself.
+    Knock {
+        level: Level,
+        if_leading: bool,
+    },
     /// From a planner, to one who has not joined.
     Summon {
         level: Level,
         planner: Addr,
+        /// By its own directory.
+        is_senior: bool,
     },
     /// Answers either.
     Present,
