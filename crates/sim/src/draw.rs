@@ -116,7 +116,7 @@ fn add_fault(rng: &mut Rng, scenario: &mut Scenario) {
         15 => (Who::All, vec![Fault::NoStorage]),
         16 => (pick(rng, [who, Who::All]), vec![Fault::StorageErrors(pick(rng, [0.05, 0.5]))]),
         17 => (Who::All, vec![Fault::BadSource(pick(rng, [1, 50]))]),
-        18 => (Who::All, vec![Fault::NoEtcd]),
+        18 => (pick(rng, [who, Who::All]), vec![Fault::NoEtcd]),
         _ => (Who::All, vec![Fault::EtcdEmptied]),
     };
     let when = match rng.u8(..5) {

@@ -8,8 +8,9 @@ use chainload_model::ChunkId;
 use super::{Due, Task, World, agent::key_of};
 use crate::{Fault, HostId, ModelId, Time, ms};
 
-/// Chunks that one stream keeps queued on its links.
+/// Chunks that one stream keeps queued on its links, unless they already wait longer than a buffer holds.
 const QUEUED: usize = 4;
+const BUFFER: Time = ms(200);
 /// Bytes a second that are hashed and stored after they arrive and before they can be sent on.
 const HASHING: f64 = 20e9;
 const RETRY: Time = ms(20);
@@ -136,12 +137,10 @@ impl World<'_> {
     fn launch(&mut self, number: u64) {
         loop {
             let stream = &self.streams[&number];
+            let is_full = stream.flying.len() >= QUEUED
+                || stream.flying.back().is_some_and(|(due, ..)| *due > self.agenda.now + BUFFER);
             let is_awake = stream.from.is_none_or(|from| self.hosts[from].pauses == 0);
-            if stream.waiting.is_empty()
-                || stream.flying.len() >= QUEUED
-                || !is_awake
-                || !self.is_path_open(stream)
-            {
+            if stream.waiting.is_empty() || is_full || !is_awake || !self.is_path_open(stream) {
                 break;
             }
             let life = stream.from.map_or(0, |from| self.hosts[from].life);
