@@ -173,7 +173,7 @@ impl Head {
         };
         let free =
             self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
-        free.min_by_key(|(source, c)| (**source != Source::Storage, c.window.len()))
+        free.min_by_key(|(source, c)| (c.failures, **source != Source::Storage, c.window.len()))
             .map(|(&source, _)| source)
     }
 }
