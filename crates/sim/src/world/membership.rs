@@ -26,6 +26,7 @@ impl World<'_> {
 
     pub(super) fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
+        host.well_since = self.agenda.now;
         (host.is_running, host.started, host.has_view, host.view_revision) =
             (true, self.agenda.now, false, 0);
         (0..self.manifests.len()).for_each(|model| self.perform(id, Task::Restock(model)));
