@@ -39,7 +39,7 @@ checks only each file's size and that the machine has not rebooted.
 ## What the tests showed
 - **The race** (`crates/cli/tests/cluster/pressure.rs`), run once for 300 s: 4,567 readers checked their bytes, 884 were
   killed, the agents were killed 360 times, and there were 4,518 evictions and 568 demotions. No wrong byte, no SIGBUS, no
-  tier over its cap, nothing left over.
+  tier over its cap, nothing left over. A second run, of 240 s on the finished crate, was as clean (4,304 readers, 309 agent kills).
 - **With the lease check removed** (`Leases::while_unheld` made to ignore locks and ties) it failed three times out of three, in 0.4 to
   1.2 s, with "the files went while leased". The mapped bytes were still right, since eviction only unlinks. A reader that
   checked only its mappings would never notice a missing lease check, which is why this one opens its files again.
@@ -49,6 +49,11 @@ checks only each file's size and that the machine has not rebooted.
 - **Full file systems**, by hand, on tmpfs mounts smaller than their caps: a full disk tier logged a warning and the load
   succeeded; a full memory tier failed the load with "No space left on device" and the agent lived, because pages are
   asked for with `MADV_POPULATE_WRITE` before they are written.
+- **The external judge's `tiers` scenario** passed three runs of three, on kernel-shaped links with 100 MB models: 0.10 to 0.16 s after a
+  reboot with no network (the disk's page cache was warm), 1.0 to 1.1 s for a 10% fine-tune, and 0.13 to 0.23 s under churn.
+- **One test was wrong.** It pointed the data file at `/dev/full` and waited for a write error, and once waited for ever. In 19 of 300
+  runs the cache had found the replica all rotten and replaced it with a sound one before any write, which is right. The test now lets the
+  writer take the broken replica first, so the error always happens; its assertions are the same.
 
 Reading the code found two faults that no test had. A send to a frozen peer could keep an evicted file, and so its
 space, for the relay's five-minute timeout; it is now given up a second after the eviction. And under `/dev/shm` another user

@@ -1,7 +1,7 @@
 use std::{fs, os::unix::fs::FileExt};
 
 use super::rig::*;
-use crate::*;
+use crate::{ledger::Purpose, *};
 
 fn disk_file(node: &Node, name: &str) -> std::path::PathBuf {
     files_under(&node.root(Tier::Disk)).into_iter().find(|path| path.ends_with(name)).unwrap()
@@ -68,7 +68,10 @@ async fn a_disk_that_is_too_small_full_or_gone_costs_no_load() {
     fs::remove_file(&data).unwrap();
     std::os::unix::fs::symlink("/dev/full", &data).unwrap();
     let cache = node.reboot(cache);
-    assert_eq!(a.load(&cache).await.fetched_chunks, 16);
+    let fill = a.admit(&cache).await;
+    // Otherwise the replica may be found all rotten and replaced by a sound one, before any write can fail.
+    wait_until(|| cache.ledger().entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Backup)));
+    assert_eq!(a.finish(fill).await.fetched_chunks, 16);
     wait_until(|| cache.counters().disk_errors > 0);
 
     fs::remove_dir_all(node.root(Tier::Disk)).unwrap();
