@@ -27,7 +27,9 @@ enum Command {
 struct Restart {
     #[arg(long, default_value_t = 400)]
     nodes: usize,
-    /// Draw the nodes at random from this many racks of 16, instead of filling whole racks.
+    #[arg(long, default_value_t = 16)]
+    rack_size: usize,
+    /// Draw the nodes at random from this many racks, instead of filling whole racks.
     #[arg(long)]
     scattered_over: Option<usize>,
     /// Divide every rate by this.
@@ -78,12 +80,12 @@ fn main() -> ExitCode {
 impl Restart {
     fn scenario(&self) -> Scenario {
         let mut rng = fastrand::Rng::with_seed(self.seed);
-        let mut racks = vec![0; self.scattered_over.unwrap_or(0).max(self.nodes.div_ceil(16))];
-        let mut slots: Vec<_> = (0..racks.len() * 16).collect();
+        let mut racks = vec![0; self.scattered_over.unwrap_or(0).max(self.nodes.div_ceil(self.rack_size))];
+        let mut slots: Vec<_> = (0..racks.len() * self.rack_size).collect();
         if self.scattered_over.is_some() {
             rng.shuffle(&mut slots);
         }
-        slots.iter().take(self.nodes).for_each(|slot| racks[slot / 16] += 1);
+        slots.iter().take(self.nodes).for_each(|slot| racks[slot / self.rack_size] += 1);
         racks.retain(|&size| size > 0);
         let fleet = Fleet { cold_agents: self.cold, ..Fleet::larkspur(racks, self.scale) };
         let model =

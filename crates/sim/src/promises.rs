@@ -44,7 +44,7 @@ impl World<'_> {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
         }
         if let Message::Offer { chunks, .. } = message
-            && !chunks.is_subset(&self.hosts[host].copies[model].have)
+            && !chunks.iter().all(|chunk| self.hosts[host].copies[model].have.contains(chunk))
         {
             self.violate("promise 1", format!("host {host} offered chunks that it does not hold"));
         }

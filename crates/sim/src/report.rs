@@ -13,7 +13,7 @@ pub struct Report {
     pub storage_copies: f64,
     /// The part of that which a well and reachable host had held for some seconds.
     pub needless_copies: f64,
-    /// Bytes that came in through the busiest uplink, over the bytes of the models.
+    /// Bytes that the busiest uplink took in for its own rack, over the bytes of the models.
     pub uplink_copies: f64,
     /// Bytes that hosts took in, over the bytes that they kept.
     pub received: f64,

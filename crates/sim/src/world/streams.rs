@@ -185,7 +185,8 @@ impl World<'_> {
             if let Some(chunk) = chunk {
                 self.check_read(to, reader, model, chunk);
                 self.hosts[reader].read_storage_at = Some(now);
-                self.uplink_bytes[self.network.rack_of[reader]] += bytes as u64;
+                let rack = self.network.rack_of[to];
+                self.uplink_bytes[rack] += bytes as u64 * u64::from(self.network.rack_of[reader] == rack);
                 if self.is_rotten(chunk) {
                     outcome = Outcome::BadSource("wrong checksum".into());
                 }

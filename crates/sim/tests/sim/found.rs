@@ -1,0 +1,80 @@
+//! Bugs that random seeds found, each cut down to what it takes. `journal/simulator.md` has the list.
+
+use chainload_sim::{Cut, Fault, Step, Who, ms};
+
+use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
+
+#[test]
+fn chunks_that_land_after_a_cancel_reach_the_others() {
+    let mut scenario = racks(&[3]).at(0.0, LOAD_ALL).at(0.15, Step::Cancel(Who::Host(2), 0));
+    scenario.fleet.storage_latency = ms(100);
+    play(scenario);
+}
+
+#[test]
+fn chunks_that_are_evicted_before_they_are_reported_are_read_again() {
+    let mut scenario = racks(&[3]).at(0.0, LOAD_ALL).at(0.5, Step::Cancel(Who::Host(2), 0));
+    scenario.fleet.storage_per_node = scenario.fleet.link * 2.0;
+    play(scenario.at(0.58, Step::Evict(Who::Host(2), 0)));
+}
+
+#[test]
+fn heads_do_not_trade_failing_lenders_for_ever() {
+    let loaders = Step::Load(Who::Hosts(vec![0, 1, 2]), 0);
+    play(racks(&[6]).at(0.0, loaders).at(0.0, for_good(Who::All, Fault::StorageErrors(0.5))));
+}
+
+#[test]
+fn a_planner_whose_only_source_is_corrupt_reads_for_itself() {
+    let holder = racks(&[2]).at(0.0, Step::Hold(Who::Host(1), 0, 1.0));
+    play(holder.at(0.0, for_good(Who::Host(1), Fault::Corrupt(1.0))).at(0.1, load(0)));
+}
+
+#[test]
+fn a_corrupt_partial_holder_is_cast_out_and_nobody_secedes() {
+    let holder = racks(&[6]).at(0.0, Step::Hold(Who::Host(5), 0, 0.5));
+    let corrupt = holder.at(0.0, for_good(Who::Host(5), Fault::Corrupt(1.0)));
+    for report in play(corrupt.at(0.1, Step::Load(Who::Hosts((0..5).collect()), 0))) {
+        assert!(!report.notes.contains_key("Domain secession"), "{report}");
+    }
+}
+
+#[test]
+fn a_node_whose_own_link_crawls_stops_aborting() {
+    let mut scenario = racks(&[4]).at(0.0, for_good(Who::Host(3), Fault::Slow(0.002))).at(0.1, LOAD_ALL);
+    scenario.models[0].bytes /= 50;
+    scenario.models[0].files = 1;
+    play(scenario);
+}
+
+#[test]
+fn chunks_that_a_rack_cannot_read_go_to_another() {
+    let mut scenario = racks(&[4, 4]).at(0.0, LOAD_ALL).at(1.0, for_good(Who::Rack(0), Fault::NoStorage));
+    scenario.fleet.stealing = false;
+    play(scenario);
+}
+
+#[test]
+fn a_head_finds_the_lender_that_can_read() {
+    let blind = for_good(Who::Hosts(vec![0, 1]), Fault::NoStorage);
+    let mut scenario = racks(&[3, 1]).at(0.0, blind).at(0.1, Step::Load(Who::Hosts(vec![0, 3]), 0));
+    scenario.models[0].bytes /= 10;
+    play(scenario);
+}
+
+#[test]
+fn a_lender_does_not_read_again_what_it_read_for_a_slow_rack() {
+    let mut scenario = racks(&[4, 4, 4]);
+    scenario.models.push(scenario.models[0]);
+    scenario.fleet.uplink /= 4.0;
+    play(scenario.at(0.0, Step::Load(Who::Rack(0), 1)).at(0.0, Step::Load(Who::Hosts(vec![0, 4]), 0)));
+}
+
+#[test]
+fn a_planner_back_from_a_partition_joins_the_idle_one_that_replaced_it() {
+    let mut scenario = racks(&[1, 1]).at(0.0, LOAD_ALL);
+    for fault in [Fault::Cut(Cut::Both), Fault::NoEtcd, Fault::NoStorage] {
+        scenario = scenario.at(0.5, for_seconds(35.0, Who::FleetPlanner, fault));
+    }
+    assert_copies_at_most(1.5, scenario);
+}

@@ -1,0 +1,43 @@
+//! Every run checks the promises as it goes, so a scenario that only plays to its end has proved
+//! something. What the tests assert is what they expect beyond that.
+
+mod found;
+mod seeds;
+mod thrift;
+
+use chainload_sim::{Fault, Fleet, Model, Report, Scenario, Step, Time, Who, run};
+
+const LOAD_ALL: Step = Step::Load(Who::All, 0);
+
+/// 12.5 MB/s links, and a model that takes them 4 s.
+fn racks(sizes: &[usize]) -> Scenario {
+    let model = Model { bytes: 50_000_000, files: 10, chunk_bytes: 125_000 };
+    Scenario::new(Fleet::larkspur(sizes.to_vec(), 1000.0), model)
+}
+
+fn load(host: usize) -> Step {
+    Step::Load(Who::Host(host), 0)
+}
+
+fn for_good(who: Who, fault: Fault) -> Step {
+    Step::Strike(who, fault, None)
+}
+
+fn for_seconds(seconds: f64, who: Who, fault: Fault) -> Step {
+    Step::Strike(who, fault, Some(Time::from_secs_f64(seconds)))
+}
+
+/// Plays it under several orders of seniority and of messages.
+#[track_caller]
+fn play(scenario: Scenario) -> Vec<Report> {
+    let play =
+        |seed| run(&Scenario { seed, ..scenario.clone() }, false).map_err(|v| format!("seed {seed}: {v}"));
+    (0..6).map(play).collect::<Result<_, _>>().unwrap()
+}
+
+#[track_caller]
+fn assert_copies_at_most(limit: f64, scenario: Scenario) {
+    for report in play(scenario) {
+        assert!(report.storage_copies <= limit, "{report}");
+    }
+}
