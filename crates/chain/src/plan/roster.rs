@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem};
 
-use chainload_model::ChunkSet;
+use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{herald::Herald, ledger::Ledger, roll_call::RollCall};
 use crate::{
@@ -123,7 +123,7 @@ impl Roster {
     }
 
     pub fn chunk_count(&self) -> Option<u32> {
-        self.entries.values().find_map(|entry| entry.standing.chunk_count)
+        self.entries.values().find_map(|entry| entry.standing.chunk_count).map(|count| count.min(MAX_CHUNKS))
     }
 
     /// When the first of them began to load.
@@ -240,6 +240,9 @@ impl Roster {
 
     /// Brings `held` up to date. Call it before granting anything.
     pub fn recount(&mut self) {
+        // A reader drops chunks that do not exist, and would at once be granted more of them.
+        let count = self.chunk_count().unwrap_or(MAX_CHUNKS);
+        self.ledger.pool.remove_range(count..);
         if mem::take(&mut self.must_recount) {
             self.lost.add_all(&mem::take(&mut self.held));
             self.entries.values().for_each(|entry| entry.count(&entry.have, &mut self.held));
