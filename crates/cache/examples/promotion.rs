@@ -40,8 +40,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let fill = cache.admit(request(Placement::Only(Tier::Disk)), |_| {}).await?;
     for id in 0..manifest.chunk_count() {
         let mut slot = fill.slot(id)?;
-        slot.spare().copy_from_slice(&chunk(id));
-        slot.advance(CHUNK_BYTES)?;
+        slot.write(&chunk(id))?;
         slot.commit()?;
     }
     fill.seal().await?;

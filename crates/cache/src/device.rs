@@ -7,14 +7,17 @@ use std::{
     fs::{File, OpenOptions},
     io,
     ops::Range,
-    os::unix::fs::OpenOptionsExt,
-    path::{Path, PathBuf},
-    sync::Arc,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::Path,
+    sync::{Arc, OnceLock},
 };
 
 use memmap2::{Advice, MmapRaw};
 use parking_lot::Mutex;
 use rustix::{fs::FallocateFlags, io::Errno};
+
+/// Up to here, a second copy costs less than mapping pages and zeroing them, as it stays in the CPU's cache.
+const STAGED_BYTES: u32 = 512 << 10;
 
 pub trait Device: Send + Sync {
     /// Creates the file, or reopens it with what it holds. Reading `path` later gives what was
@@ -24,7 +27,7 @@ pub trait Device: Send + Sync {
 
 /// One file, open for writing.
 pub trait Region: Send + Sync {
-    /// Fails if the device is full, so that writing to the window cannot.
+    /// A full device fails this or the flush, never a write to the window.
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>>;
 }
 
@@ -36,19 +39,28 @@ pub trait Window: Send {
     fn flush(&mut self) -> io::Result<()>;
 }
 
-/// Files in a tmpfs, written through a shared mapping: host RAM, and the accelerator's stand-in.
+/// Files in a tmpfs, where large chunks are written through a mapping: host RAM, and the accelerator's stand-in.
 pub struct SharedMemory;
 
-struct Mapping {
-    map: MmapRaw,
-    path: PathBuf,
+struct SharedFile {
+    file: Arc<File>,
+    /// Made for the first large chunk.
+    map: OnceLock<Arc<MmapRaw>>,
     /// Never overlap.
     lent: Mutex<Vec<Range<usize>>>,
 }
 
 struct MappedWindow {
-    mapping: Arc<Mapping>,
+    region: Arc<SharedFile>,
+    map: Arc<MmapRaw>,
     range: Range<usize>,
+}
+
+/// Gathers a chunk in a buffer, and writes it to its file once it is verified.
+pub(crate) struct StagedWindow {
+    bytes: Vec<u8>,
+    file: Arc<File>,
+    offset: u64,
 }
 
 impl Device for SharedMemory {
@@ -56,36 +68,50 @@ impl Device for SharedMemory {
         let file = open_for_writing(path)?;
         // The whole size at once, or `huge=within_size` would give small pages.
         file.set_len(size)?;
-        Ok(Arc::new(Mapping { map: MmapRaw::map_raw(&file)?, path: path.into(), lent: Mutex::default() }))
+        Ok(Arc::new(SharedFile { file: file.into(), map: OnceLock::new(), lent: Mutex::default() }))
     }
 }
 
-impl Region for Mapping {
+impl Region for SharedFile {
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
+        if len <= STAGED_BYTES {
+            return Ok(StagedWindow::open(self.file.clone(), offset, len));
+        }
+        let map = self.map()?;
         let range = offset as usize..offset as usize + len as usize;
-        assert!(range.end <= self.map.len(), "a window lies inside its file");
-        self.populate(&range)?;
+        assert!(range.end <= map.len(), "a window lies inside its file");
+        self.populate(&map, &range)?;
         let mut lent = self.lent.lock();
         assert!(lent.iter().all(|other| other.end <= range.start || range.end <= other.start));
         lent.push(range.clone());
         drop(lent);
-        Ok(Box::new(MappedWindow { mapping: self, range }))
+        Ok(Box::new(MappedWindow { region: self, map, range }))
     }
 }
 
-impl Mapping {
+impl SharedFile {
+    fn map(&self) -> io::Result<Arc<MmapRaw>> {
+        if let Some(map) = self.map.get() {
+            return Ok(map.clone());
+        }
+        let map = MmapRaw::map_raw(&*self.file)?;
+        Ok(self.map.get_or_init(|| map.into()).clone())
+    }
+
     /// A page fault in a full tmpfs is a SIGBUS; asking for the pages first makes it an error.
-    fn populate(&self, range: &Range<usize>) -> io::Result<()> {
-        let Err(error) = self.map.advise_range(Advice::PopulateWrite, range.start, range.len()) else {
+    fn populate(&self, map: &MmapRaw, range: &Range<usize>) -> io::Result<()> {
+        let Err(error) = map.advise_range(Advice::PopulateWrite, range.start, range.len()) else {
             return Ok(());
         };
         match Errno::from_io_error(&error) {
             Some(Errno::FAULT) => Err(Errno::NOSPC.into()),
             // Before Linux 5.14.
-            Some(Errno::INVAL) => {
-                let (file, flags) = (open_for_writing(&self.path)?, FallocateFlags::KEEP_SIZE);
-                Ok(rustix::fs::fallocate(file, flags, range.start as u64, range.len() as u64)?)
-            }
+            Some(Errno::INVAL) => Ok(rustix::fs::fallocate(
+                &self.file,
+                FallocateFlags::KEEP_SIZE,
+                range.start as u64,
+                range.len() as u64,
+            )?),
             _ => Err(error),
         }
     }
@@ -98,10 +124,7 @@ impl Window for MappedWindow {
         // other window of this mapping overlaps it, and the cache gives a chunk one writer and no
         // reader until it is committed. Only the agent's user can write the file, and it never shrinks.
         unsafe {
-            std::slice::from_raw_parts_mut(
-                self.mapping.map.as_mut_ptr().add(self.range.start),
-                self.range.len(),
-            )
+            std::slice::from_raw_parts_mut(self.map.as_mut_ptr().add(self.range.start), self.range.len())
         }
     }
 
@@ -112,7 +135,23 @@ impl Window for MappedWindow {
 
 impl Drop for MappedWindow {
     fn drop(&mut self) {
-        self.mapping.lent.lock().retain(|range| *range != self.range);
+        self.region.lent.lock().retain(|range| *range != self.range);
+    }
+}
+
+impl StagedWindow {
+    pub fn open(file: Arc<File>, offset: u64, len: u32) -> Box<dyn Window> {
+        Box::new(Self { bytes: vec![0; len as usize], file, offset })
+    }
+}
+
+impl Window for StagedWindow {
+    fn bytes(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.bytes, self.offset)
     }
 }
 

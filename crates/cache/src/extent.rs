@@ -43,10 +43,15 @@ struct OpenFile {
 }
 
 impl Extent {
+    /// Ends when the file is evicted.
+    pub async fn evicted(&self) {
+        let _ = self.evicted.clone().wait_for(|&evicted| evicted).await;
+    }
+
     /// Ends a little after the file is evicted. Whoever is still sending from it must then give up,
     /// or a frozen peer would hold this node's memory.
     pub async fn overdue(&self) {
-        let _ = self.evicted.clone().wait_for(|&evicted| evicted).await;
+        self.evicted().await;
         tokio::time::sleep(LINGER_PATIENCE).await;
     }
 }

@@ -67,7 +67,7 @@ pub(crate) enum Purpose {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.0.unmap();
+        self.0.close();
     }
 }
 

@@ -11,7 +11,7 @@
 //! loss and rot can falsify them: every chunk is verified on its way back.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     fs::{self, File, Permissions},
     io,
     os::unix::fs::{FileExt, PermissionsExt, symlink},
@@ -32,8 +32,8 @@ use crate::{
     tier::{Space, Tiers, make_dirs},
 };
 
-/// Files kept mapped between chunks, for each replica being filled; `vm.max_map_count` is 65,530.
-const KEPT_REGIONS: usize = 2048;
+/// Unfinished files kept open between chunks, for each replica being filled. Chunks come roughly in order.
+const KEPT_REGIONS: usize = 128;
 pub(crate) const RECORD: &str = "record";
 pub(crate) const MARKS: &str = "marks";
 
@@ -53,7 +53,9 @@ pub(crate) struct Replica {
     accel: Arc<dyn Device>,
     /// On disk, where each file starts in `data`.
     starts: Vec<u64>,
-    regions: Mutex<HashMap<usize, Arc<dyn Region>>>,
+    regions: Mutex<BTreeMap<usize, Arc<dyn Region>>>,
+    /// Open while the replica is being filled.
+    marks: Mutex<Option<File>>,
     folder: Mutex<Folder>,
 }
 
@@ -96,6 +98,7 @@ impl Replica {
             accel: tiers.accel.clone(),
             starts,
             regions: Mutex::default(),
+            marks: Mutex::default(),
             folder: Mutex::new(folder),
         }
     }
@@ -193,20 +196,27 @@ impl Replica {
         let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
         let size = self.manifest.files()[file].size;
         let region = with_parents(&self.locate(file).0, |path| device.allocate(path, size))?;
-        if regions.len() < KEPT_REGIONS {
-            regions.insert(file, region.clone());
+        if regions.len() == KEPT_REGIONS {
+            regions.pop_first();
         }
+        regions.insert(file, region.clone());
         Ok(region)
     }
 
-    pub fn unmap(&self) {
+    /// Nobody is filling it any more.
+    pub fn close(&self) {
+        *self.marks.lock() = None;
         let regions = std::mem::take(&mut *self.regions.lock());
         drop(regions);
     }
 
     /// The chunk's bytes are verified and in place.
     pub fn mark(&self, id: ChunkId) -> io::Result<()> {
-        self.write_mark(id, 1)?;
+        match &mut *self.marks.lock() {
+            Some(marks) => marks,
+            closed => closed.insert(self.open_marks()?),
+        }
+        .write_all_at(&[1], id.into())?;
         crash::point("chunk marked");
         self.set_held(id, true);
         let file = self.manifest.chunk(id).file;
@@ -222,7 +232,7 @@ impl Replica {
 
     /// Returns whether it was held. A mark that cannot be cleared only costs another failed check.
     pub fn forget(&self, id: ChunkId) -> bool {
-        let _ = self.write_mark(id, 0);
+        let _ = self.open_marks().and_then(|marks| marks.write_all_at(&[0], id.into()));
         self.set_held(id, false)
     }
 
@@ -282,8 +292,8 @@ impl Replica {
         changed
     }
 
-    fn write_mark(&self, id: ChunkId, mark: u8) -> io::Result<()> {
-        File::options().write(true).open(self.home().join(MARKS))?.write_all_at(&[mark], id.into())
+    fn open_marks(&self) -> io::Result<File> {
+        File::options().write(true).open(self.home().join(MARKS))
     }
 
     fn write_pin(&self, pinned: bool) -> io::Result<()> {

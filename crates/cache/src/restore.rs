@@ -127,9 +127,8 @@ impl Cache {
         let mut slot = match Slot::open(claim, pair.to) {
             Ok(slot) => slot,
             Err(SlotError::Present | SlotError::Busy) => return Ok(0),
-            Err(SlotError::Io(error)) => return Err(error),
         };
-        if extent.file.read_exact_at(slot.spare(), extent.offset).is_ok() {
+        if extent.file.read_exact_at(slot.spare()?, extent.offset).is_ok() {
             slot.advance(extent.len as usize)?;
         }
         match slot.commit() {

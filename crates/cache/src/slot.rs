@@ -1,19 +1,24 @@
 //! The only way for bytes into a tier, and so the home of promise 1: a chunk is held, and can be served,
 //! only once [`Slot::commit`] has matched it against the manifest.
 
-use std::{io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+use std::{io, sync::Arc};
 
 use chainload_model::{ChunkId, Digest};
 
-use crate::{Window, crash, device::open_for_writing, ledger::Claim};
+use crate::{
+    Window, crash,
+    device::{StagedWindow, open_for_writing},
+    ledger::Claim,
+};
 
 /// BLAKE3 runs at full width only on aligned runs of this much.
 const HASH_STEP_BYTES: usize = 16 << 10;
 
 /// The one writer of a chunk. Dropping it gives the chunk up.
 pub struct Slot {
-    // Dropped before `turn`, so that the next writer never overlaps it.
-    window: Box<dyn Window>,
+    /// Opened by whichever thread writes the first byte, since readying memory costs as much as filling it.
+    /// Dropped before `turn`, so that the next writer never overlaps it.
+    window: Option<Box<dyn Window>>,
     turn: Turn,
     hasher: blake3::Hasher,
     filled: usize,
@@ -25,8 +30,6 @@ pub enum SlotError {
     Present,
     #[error("the chunk is being written")]
     Busy,
-    #[error("cannot write to its tier: {0}")]
-    Io(#[from] io::Error),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -42,18 +45,9 @@ struct Turn {
     id: ChunkId,
 }
 
-/// A failing disk under a mapping is a SIGBUS, so chunks for the disk are gathered and then written.
-struct DiskWindow {
-    bytes: Vec<u8>,
-    path: PathBuf,
-    offset: u64,
-}
-
 impl Slot {
     pub(crate) fn open(claim: &Arc<Claim>, id: ChunkId) -> Result<Self, SlotError> {
-        let replica = &claim.0;
-        let chunk = replica.manifest.chunk(id);
-        let mut chunks = replica.chunks.lock();
+        let mut chunks = claim.0.chunks.lock();
         if chunks.held.contains(id) {
             return Err(SlotError::Present);
         }
@@ -61,29 +55,30 @@ impl Slot {
             return Err(SlotError::Busy);
         }
         drop(chunks);
-        let turn = Turn { claim: claim.clone(), id };
-        let window = if replica.is_on_disk() {
-            let (path, start) = replica.locate(chunk.file);
-            Box::new(DiskWindow { bytes: vec![0; chunk.len as usize], path, offset: start + chunk.offset })
-        } else {
-            replica.region(chunk.file)?.window(chunk.offset, chunk.len)?
-        };
-        crash::point("slot opened");
-        Ok(Self { window, turn, hasher: blake3::Hasher::new(), filled: 0 })
+        Ok(Self {
+            window: None,
+            turn: Turn { claim: claim.clone(), id },
+            hasher: blake3::Hasher::new(),
+            filled: 0,
+        })
     }
 
-    /// Where the rest of the chunk goes. Empty when it is all there.
-    pub fn spare(&mut self) -> &mut [u8] {
-        &mut self.window.bytes()[self.filled..]
+    /// Where the rest of the chunk goes. Empty when it is all there. Fails if the tier is full.
+    pub fn spare(&mut self) -> io::Result<&mut [u8]> {
+        let window = match &mut self.window {
+            Some(window) => window,
+            unopened => unopened.insert(self.turn.open_window()?),
+        };
+        Ok(&mut window.bytes()[self.filled..])
     }
 
     /// Takes in the first `count` bytes of [`Self::spare`], and hashes them while the CPU has them cached.
     pub fn advance(&mut self, count: usize) -> io::Result<()> {
-        if count > self.spare().len() {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "more bytes than the chunk has"));
+        let bytes = self.window.as_mut().map(|window| window.bytes()).unwrap_or_default();
+        if count > bytes.len() - self.filled {
+            return Err(too_many_bytes());
         }
         self.filled += count;
-        let bytes = self.window.bytes();
         let end = if self.filled == bytes.len() {
             self.filled
         } else {
@@ -93,16 +88,36 @@ impl Slot {
         Ok(())
     }
 
+    /// Takes in bytes that are in a buffer already.
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.spare()?.get_mut(..bytes.len()).ok_or_else(too_many_bytes)?.copy_from_slice(bytes);
+        self.advance(bytes.len())
+    }
+
     /// For a load into the disk tier, this writes to the disk's page cache.
-    pub fn commit(mut self) -> Result<(), CommitError> {
-        let expected = self.turn.claim.0.manifest.chunk(self.turn.id).hash;
-        if !self.spare().is_empty() || Digest::from(self.hasher.finalize()) != expected {
-            return Err(CommitError::Mismatch);
-        }
-        self.window.flush()?;
-        drop(self.window);
+    pub fn commit(self) -> Result<(), CommitError> {
+        let chunk = self.turn.claim.0.manifest.chunk(self.turn.id);
+        let is_right =
+            self.filled == chunk.len as usize && Digest::from(self.hasher.finalize()) == chunk.hash;
+        self.window.filter(|_| is_right).ok_or(CommitError::Mismatch)?.flush()?;
         crash::point("chunk written");
         Ok(self.turn.claim.0.mark(self.turn.id)?)
+    }
+}
+
+impl Turn {
+    fn open_window(&self) -> io::Result<Box<dyn Window>> {
+        let replica = &self.claim.0;
+        let chunk = replica.manifest.chunk(self.id);
+        // A failing disk under a mapping would be a SIGBUS.
+        let window = if replica.is_on_disk() {
+            let (path, start) = replica.locate(chunk.file);
+            StagedWindow::open(open_for_writing(&path)?.into(), start + chunk.offset, chunk.len)
+        } else {
+            replica.region(chunk.file)?.window(chunk.offset, chunk.len)?
+        };
+        crash::point("slot opened");
+        Ok(window)
     }
 }
 
@@ -112,12 +127,6 @@ impl Drop for Turn {
     }
 }
 
-impl Window for DiskWindow {
-    fn bytes(&mut self) -> &mut [u8] {
-        &mut self.bytes
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        open_for_writing(&self.path)?.write_all_at(&self.bytes, self.offset)
-    }
+fn too_many_bytes() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, "more bytes than the chunk has")
 }

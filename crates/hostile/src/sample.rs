@@ -42,8 +42,7 @@ pub async fn load(cache: &Cache, placement: Placement) -> u64 {
     let missing = fill.missing();
     for (id, bytes) in (0..).zip(chunks()).filter(|&(id, _)| missing.contains(id)) {
         let mut slot = fill.slot(id).expect("a missing chunk can be written");
-        slot.spare().copy_from_slice(bytes);
-        slot.advance(bytes.len()).expect("the tier takes it");
+        slot.write(bytes).expect("the tier takes it");
         slot.commit().expect("the chunk is right");
     }
     if let Some(sealed) = fill.seal().await.expect("the version is whole") {

@@ -5,6 +5,7 @@ use std::{fmt::Display, io};
 use chainload_cache::{CommitError, Slot};
 use chainload_chain::{Event, Outcome, Source};
 use chainload_model::{Chunk, ChunkId};
+use chainload_store::{Store, StoreError};
 use tokio::io::AsyncRead;
 
 use crate::{
@@ -34,8 +35,8 @@ impl Job {
         alarm: &mut Alarm,
     ) -> io::Result<()> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
-        while !slot.spare().is_empty() {
-            match alarm.read(from, slot.spare()).await? {
+        while let spare @ [_, ..] = slot.spare().inspect_err(|error| self.fail_cache(error))? {
+            match alarm.read(from, spare).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 count => slot.advance(count).inspect_err(|error| self.fail_cache(error))?,
             }
@@ -44,17 +45,17 @@ impl Job {
         Ok(())
     }
 
-    /// The same, for a chunk that is in a buffer already.
-    pub fn copy_from(&mut self, mut bytes: &[u8]) {
-        let Some(mut slot) = self.slot.take() else { return };
-        while let count @ 1.. = slot.spare().len().min(bytes.len()) {
-            slot.spare()[..count].copy_from_slice(&bytes[..count]);
-            bytes = &bytes[count..];
-            if let Err(error) = slot.advance(count) {
-                return self.fail_cache(&error);
-            }
+    /// The same, from the file at `path` in storage.
+    pub async fn read(&mut self, store: &Store, path: &str) -> Result<(), StoreError> {
+        let Some(mut slot) = self.slot.take() else { return Ok(()) };
+        let mut failure = None;
+        let take = |piece: &[u8]| failure = failure.take().or_else(|| slot.write(piece).err());
+        store.read_pieces(path, self.chunk.offset, self.chunk.len, take).await?;
+        match failure {
+            Some(error) => self.fail_cache(&error),
+            None => self.commit(slot),
         }
-        self.commit(slot);
+        Ok(())
     }
 
     pub fn fail_load(&self, error: RelayError) {
@@ -65,12 +66,12 @@ impl Job {
         match slot.commit() {
             Ok(()) => self.outcome = Outcome::Landed,
             Err(CommitError::Mismatch) => self.outcome = Outcome::Corrupt,
-            Err(error) => self.fail_cache(&error),
+            Err(CommitError::Io(error)) => self.fail_cache(&error),
         }
     }
 
     fn fail_cache(&self, error: &impl Display) {
-        self.fail_load(RelayError::Cache(error.to_string()));
+        self.fail_load(RelayError::Cache(format!("cannot write to its tier: {error}")));
     }
 }
 

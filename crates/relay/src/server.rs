@@ -3,7 +3,8 @@
 
 use std::{io, sync::Arc};
 
-use chainload_model::Digest;
+use chainload_cache::Extent;
+use chainload_model::{ChunkId, Digest};
 use chainload_wire::{Connection, Listener, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
@@ -61,29 +62,55 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
 
 async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) -> io::Result<()> {
     let mut connection = BufReader::with_capacity(256, connection);
+    let mut last = None;
     loop {
-        unless_abandoned(serve_chunk(&mut connection, version, shared)).await?;
+        unless_abandoned(async {
+            let chunk = next_request(&mut connection, &mut last).await?;
+            last = shared.cache.chunk_in_memory(version, chunk);
+            match &last {
+                Some(extent) => send_extent(connection.get_mut(), extent, shared).await,
+                None => send_from_disk(connection.get_mut(), version, chunk, shared).await,
+            }
+        })
+        .await?;
     }
 }
 
-async fn serve_chunk(
+/// Meanwhile keeps the last chunk's file open, since the next is likely to be in it too.
+async fn next_request(
     connection: &mut BufReader<Connection>,
+    last: &mut Option<Extent>,
+) -> io::Result<ChunkId> {
+    let mut request = std::pin::pin!(connection.read_u32_le());
+    if let Some(extent) = last {
+        tokio::select! {
+            biased;
+            chunk = &mut request => return chunk,
+            () = extent.evicted() => *last = None,
+        }
+    }
+    request.await
+}
+
+async fn send_from_disk(
+    connection: &mut Connection,
     version: Digest,
+    chunk: ChunkId,
     shared: &Shared,
 ) -> io::Result<()> {
-    let chunk = connection.read_u32_le().await?;
-    let Some(extent) = shared.cache.chunk_in_memory(version, chunk) else {
-        let cache = shared.cache.clone();
-        let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, chunk)).await?;
-        return shared.send_bytes(connection.get_mut(), chunk.ok_or(io::ErrorKind::NotFound)?.bytes()).await;
-    };
+    let cache = shared.cache.clone();
+    let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, chunk)).await?;
+    shared.send_bytes(connection, chunk.ok_or(io::ErrorKind::NotFound)?.bytes()).await
+}
+
+async fn send_extent(connection: &mut Connection, extent: &Extent, shared: &Shared) -> io::Result<()> {
     let len = extent.len as usize;
     for start in (0..len).step_by(shared.piece_bytes()) {
         let piece = shared.piece_bytes().min(len - start);
         shared.pay(piece).await;
         tokio::select! {
             biased;
-            sent = connection.get_mut().send_file(&extent.file, extent.offset + start as u64, piece) => sent?,
+            sent = connection.send_file(&extent.file, extent.offset + start as u64, piece) => sent?,
             () = extent.overdue() => return Err(io::ErrorKind::TimedOut.into()),
         }
     }

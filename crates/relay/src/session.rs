@@ -71,7 +71,7 @@ struct Session {
     have: ChunkSet,
     waiters: Waiters,
     model: Option<ModelRef>,
-    origin: Option<Arc<Origin>>,
+    origin: Option<Origin>,
     manifest_fetch: Option<AbortHandle>,
     controls: HashMap<ConnId, Control>,
     pipes: HashMap<SocketAddr, Pipe>,
@@ -171,7 +171,7 @@ impl Session {
                 self.waiters.seekers.push(reply);
             }
             Input::Fill(model, fill, reply) => {
-                self.origin = Some(Arc::new(Origin::new(model)));
+                self.origin = Some(Origin::new(model, self.shared.clone()));
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, reply));
             }
@@ -255,17 +255,13 @@ impl Session {
 
     fn fetch(&mut self, source: Source, id: ChunkId) {
         let answer = |outcome| _ = self.inbox.send(Input::Event(Event::Fetched(source, id, outcome)));
-        let (Some(fill), Some(origin)) = (self.waiters.fill(), &self.origin) else {
+        let (Some(fill), Some(origin)) = (self.waiters.fill(), &mut self.origin) else {
             return answer(Outcome::Failed);
         };
         let slot = match fill.slot(id) {
             Ok(slot) => slot,
             Err(SlotError::Present) => return answer(Outcome::Landed),
             Err(SlotError::Busy) => return answer(Outcome::Failed),
-            Err(error) => {
-                _ = self.inbox.send(Input::Fail(RelayError::Cache(error.to_string())));
-                return answer(Outcome::Failed);
-            }
         };
         let chunk = fill.manifest().chunk(id);
         let job = Job::new(source, id, chunk, slot, self.inbox.clone());
@@ -276,7 +272,7 @@ impl Session {
                 .fetch(job, &self.shared);
         } else {
             let file = fill.manifest().files()[chunk.file].path.clone();
-            tokio::spawn(origin.clone().read(source, file, job, self.shared.clone()));
+            origin.read(source, file, job);
         }
     }
 

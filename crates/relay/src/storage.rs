@@ -1,37 +1,132 @@
 //! Reading a version from where it was published, and its manifest from there or from a peer.
 //! Each read is one attempt; the state machine decides when to try again, and who.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_model::{Digest, Manifest, ModelRef};
-use chainload_store::StoreError;
-use tokio::{io::AsyncReadExt, sync::OnceCell};
+use chainload_store::{Store, StoreError};
+use tokio::{
+    io::AsyncReadExt,
+    sync::{OnceCell, mpsc},
+    task::JoinSet,
+};
 
 use crate::{
     RelayError, Shared,
     job::Job,
     lending::Lenders,
     protocol::{Hello, step},
+    threads,
 };
 
-/// Copying and hashing more than this would hold up the agent's own thread.
-const INLINE_BYTES: usize = 512 << 10;
+/// A reader with this much in flight is busy. The agent's own thread never takes on as much.
+const READER_BYTES: u64 = 4 << 20;
+/// Each reads and verifies about 1 GB/s.
+const MAX_THREADS: usize = 8;
+const IDLE: Duration = Duration::from_secs(5);
 
-/// One load's way to storage.
+/// One load's way to storage. A trickle is read on the agent's own thread, and more on threads of
+/// its own. Reads in flight outlive it.
 pub struct Origin {
+    own: Arc<Reader>,
+    threads: Vec<Thread>,
+}
+
+/// Belongs to one runtime, as its connections do.
+struct Reader {
     model: ModelRef,
-    folder: OnceCell<String>,
+    folder: Arc<OnceCell<String>>,
+    store: Store,
     lenders: Lenders,
+    queued_bytes: Arc<AtomicU64>,
+    shared: Arc<Shared>,
+}
+
+struct Thread {
+    reads: mpsc::UnboundedSender<Read>,
+    queued_bytes: Arc<AtomicU64>,
+}
+
+struct Read {
+    source: Source,
+    file: String,
+    job: Job,
 }
 
 impl Origin {
-    pub fn new(model: ModelRef) -> Self {
-        Self { model, folder: OnceCell::new(), lenders: Lenders::default() }
+    pub fn new(model: ModelRef, shared: Arc<Shared>) -> Self {
+        let (folder, lenders, queued_bytes) = Default::default();
+        let own = Reader { model, folder, store: shared.store.clone(), lenders, queued_bytes, shared };
+        Self { own: own.into(), threads: Vec::new() }
     }
 
-    pub async fn read(self: Arc<Self>, source: Source, file: String, mut job: Job, shared: Arc<Shared>) {
-        let path = match self.folder.get_or_try_init(|| shared.store.locate(&self.model)).await {
+    pub fn read(&mut self, source: Source, file: String, job: Job) {
+        let (len, read) = (job.chunk.len.into(), Read { source, file, job });
+        self.threads.retain(|thread| !thread.reads.is_closed());
+        if self.threads.is_empty() && self.own.queued_bytes.load(Relaxed) + len < READER_BYTES {
+            self.own.queued_bytes.fetch_add(len, Relaxed);
+            tokio::spawn(self.own.clone().carry_out(read));
+            return;
+        }
+        let queued = |thread: &Thread| thread.queued_bytes.load(Relaxed);
+        if self.threads.len() < MAX_THREADS
+            && self.threads.iter().all(|thread| queued(thread) >= READER_BYTES)
+        {
+            self.threads.push(Thread::start(self.own.clone()));
+        }
+        if let Some(thread) = self.threads.iter().min_by_key(|thread| queued(thread)) {
+            thread.queued_bytes.fetch_add(len, Relaxed);
+            _ = thread.reads.send(read);
+        }
+    }
+}
+
+impl Thread {
+    fn start(like: Arc<Reader>) -> Self {
+        let (reads, mut queue) = mpsc::unbounded_channel();
+        let thread = Self { reads, queued_bytes: Arc::default() };
+        let queued_bytes = thread.queued_bytes.clone();
+        threads::spawn("read", move || async move {
+            let Ok(store) = like.store.reopen().inspect_err(|error| tracing::warn!("{error}")) else {
+                return;
+            };
+            let (model, folder, shared) = (like.model.clone(), like.folder.clone(), like.shared.clone());
+            let reader =
+                Arc::new(Reader { model, folder, store, lenders: Lenders::default(), queued_bytes, shared });
+            let mut running = JoinSet::new();
+            loop {
+                tokio::select! {
+                    read = queue.recv() => match read {
+                        Some(read) => _ = running.spawn(reader.clone().carry_out(read)),
+                        None => break,
+                    },
+                    Some(_) = running.join_next() => {}
+                    () = tokio::time::sleep(IDLE), if running.is_empty() => queue.close(),
+                }
+            }
+            running.join_all().await;
+        });
+        thread
+    }
+}
+
+impl Reader {
+    async fn carry_out(self: Arc<Self>, Read { source, file, mut job }: Read) {
+        self.read(source, file, &mut job).await;
+        self.queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
+    }
+
+    async fn read(&self, source: Source, file: String, job: &mut Job) {
+        let path = match self.folder.get_or_try_init(|| self.store.locate(&self.model)).await {
             Ok(folder) if folder.is_empty() => file,
             Ok(folder) => format!("{folder}/{file}"),
             // The name may be this reader's own mistake, so other loads of the version go on.
@@ -41,23 +136,14 @@ impl Origin {
             Err(error) => return job.outcome = outcome_of(&error),
         };
         if let Source::Lender(lender) = source {
-            if let Err(error) = self.lenders.borrow(lender, path, &mut job, &shared).await {
+            if let Err(error) = self.lenders.borrow(lender, path, job, &self.shared).await {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
-            return;
+        } else if let Err(error) = job.read(&self.store, &path).await {
+            job.outcome = outcome_of(&error);
+        } else if job.outcome == Outcome::Corrupt {
+            job.outcome = wrong_bytes(&path, job.chunk.offset);
         }
-        let bytes = match shared.store.read(&path, job.chunk.offset, job.chunk.len).await {
-            Ok(bytes) => bytes,
-            Err(error) => return job.outcome = outcome_of(&error),
-        };
-        let is_small = bytes.len() <= INLINE_BYTES;
-        let mut land = move || {
-            job.copy_from(&bytes);
-            if job.outcome == Outcome::Corrupt {
-                job.outcome = wrong_bytes(&path, job.chunk.offset);
-            }
-        };
-        if is_small { land() } else { drop(tokio::task::spawn_blocking(land)) }
     }
 }
 

@@ -70,7 +70,38 @@ impl Store {
         let path = parse_path(path)?;
         match &*self.0 {
             Backend::Directory(directory) => directory.read(&path, offset, len).await,
-            Backend::Remote(remote) => remote.read(&path, offset, len).await,
+            Backend::Remote(remote) => {
+                // `len` may be a peer's word.
+                let mut bytes = Vec::with_capacity(len.min(DEFAULT_CHUNK_BYTES) as usize);
+                remote.read(&path, offset, len, |piece| bytes.extend_from_slice(piece)).await?;
+                Ok(bytes)
+            }
+        }
+    }
+
+    /// The same, handed over piece by piece as it arrives. After an error, some may have been.
+    pub async fn read_pieces(
+        &self,
+        path: &str,
+        offset: u64,
+        len: u32,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), StoreError> {
+        let path = parse_path(path)?;
+        match &*self.0 {
+            Backend::Directory(directory) => {
+                directory.read(&path, offset, len).await.map(|bytes| take(&bytes))
+            }
+            Backend::Remote(remote) => remote.read(&path, offset, len, take).await,
+        }
+    }
+
+    /// The same store, with connections of its own. A connection is driven by the runtime that made
+    /// it, so each runtime should have its own handle.
+    pub fn reopen(&self) -> Result<Self, StoreError> {
+        match &*self.0 {
+            Backend::Directory(_) => Ok(self.clone()),
+            Backend::Remote(remote) => Self::open(remote.url().as_str()),
         }
     }
 

@@ -133,8 +133,8 @@ impl Store {
         let path = parse_path(&span.file.path)?;
         match &*self.0 {
             Backend::Directory(directory) => directory.hash(&path, span.offset, span.len, chunk_bytes).await,
-            Backend::Remote(remote) => {
-                let bytes = remote.read(&path, span.offset, span.len).await?;
+            Backend::Remote(_) => {
+                let bytes = self.read(&span.file.path, span.offset, span.len).await?;
                 Ok(blocking(move || bytes.chunks(chunk_bytes as usize).map(Digest::of).collect()).await)
             }
         }

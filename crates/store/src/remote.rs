@@ -22,6 +22,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const TLS_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Remote {
+    url: Url,
+    /// Without credentials.
     name: String,
     objects: Arc<dyn ObjectStore>,
     read_only: bool,
@@ -35,7 +37,11 @@ impl Remote {
         let name =
             format!("{}://{}", url.scheme(), &url[url::Position::BeforeHost..url::Position::AfterPath]);
         let objects = objects.map_err(|cause| format!("{name}: {cause}"))?;
-        Ok(Self { name, objects, read_only, patience: Patience::new() })
+        Ok(Self { url, name, objects, read_only, patience: Patience::new() })
+    }
+
+    pub fn url(&self) -> &Url {
+        &self.url
     }
 
     pub fn name(&self) -> &str {
@@ -52,27 +58,35 @@ impl Remote {
         Ok(self.objects.clone())
     }
 
-    pub async fn read(&self, path: &Path, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
+    pub async fn read(
+        &self,
+        path: &Path,
+        offset: u64,
+        len: u32,
+        take: impl FnMut(&[u8]),
+    ) -> Result<(), StoreError> {
         let options = GetOptions::new().with_range(Some(offset..offset.saturating_add(len.into())));
-        let (bytes, promised) = self.get(path, options, len as usize).await?;
-        if promised < len.into() {
+        if self.get(path, options, len as usize, take).await? < len.into() {
             return Err(StoreError::Shrunk(path.to_string()));
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// The whole file, or its first `max_bytes`.
     pub async fn read_start(&self, path: &Path, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
-        Ok(self.get(path, GetOptions::new(), max_bytes).await?.0)
+        let mut bytes = Vec::new();
+        self.get(path, GetOptions::new(), max_bytes, |piece| bytes.extend_from_slice(piece)).await?;
+        Ok(bytes)
     }
 
-    /// One request. Returns up to `max_bytes`, and how many the server promised.
+    /// One request. Hands over up to `max_bytes`, and returns how many the server promised.
     async fn get(
         &self,
         path: &Path,
         options: GetOptions,
         max_bytes: usize,
-    ) -> Result<(Vec<u8>, u64), StoreError> {
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<u64, StoreError> {
         let unavailable = |cause: String| StoreError::Unavailable { path: path.to_string(), cause };
         let stalled = |waited: Duration| unavailable(format!("no byte came for {waited:.0?}"));
         let failed = |error| StoreError::from_objects(path, error);
@@ -83,22 +97,22 @@ impl Remote {
             .map_err(stalled)?
             .map_err(failed)?;
         let promised = answer.range.end.saturating_sub(answer.range.start);
-        let wanted = promised.min(max_bytes as u64) as usize;
-        let (mut body, mut bytes) = (answer.into_stream(), Vec::with_capacity(wanted));
+        let (mut body, mut room) = (answer.into_stream(), promised.min(max_bytes as u64) as usize);
         // Reading on to the end of the body is what frees the connection for the next request.
         while let Some(piece) = watch.wait(body.next(), || self.probe()).await.map_err(stalled)? {
             let piece = piece.map_err(failed)?;
-            let room = wanted - bytes.len();
-            bytes.extend_from_slice(&piece[..piece.len().min(room)]);
-            if piece.len() > room {
+            let count = piece.len().min(room);
+            take(&piece[..count]);
+            room -= count;
+            if count < piece.len() {
                 break;
             }
         }
-        if bytes.len() < wanted {
+        if room > 0 {
             return Err(unavailable("the answer ended early".to_owned()));
         }
         watch.finish();
-        Ok((bytes, promised))
+        Ok(promised)
     }
 
     /// Whether the store answers at all. Saying that there is no such file will do.

@@ -88,8 +88,7 @@ impl Model {
         for id in chunks {
             let mut slot = fill.slot(id).unwrap();
             for piece in self.chunk(id).chunks(5000) {
-                slot.spare()[..piece.len()].copy_from_slice(piece);
-                slot.advance(piece.len()).unwrap();
+                slot.write(piece).unwrap();
             }
             slot.commit().unwrap();
         }

@@ -21,8 +21,7 @@ async fn a_chunk_has_one_writer_and_is_served_only_once_verified() {
     let (fill, other) = (model.admit(&cache).await, model.admit(&cache).await);
     let mut slot = fill.slot(0).unwrap();
     assert!(matches!(other.slot(0), Err(SlotError::Busy)));
-    slot.spare().copy_from_slice(model.chunk(1));
-    slot.advance(CHUNK).unwrap();
+    slot.write(model.chunk(1)).unwrap();
     assert!(matches!(slot.commit(), Err(CommitError::Mismatch)));
     assert_eq!(model.check_served(&cache), 0);
     assert!(fill.seal().await.is_err());
@@ -193,7 +192,7 @@ async fn a_device_out_of_memory_fails_the_load_and_leaks_nothing() {
     let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
     let cache =
         Cache::open_with(node.config(), Parts { accel: Arc::new(Exhausted), ..Parts::default() }).unwrap();
-    assert!(matches!(model.admit(&cache).await.slot(0), Err(SlotError::Io(_))));
+    assert!(model.admit(&cache).await.slot(0).unwrap().spare().is_err());
     model.load_in(&cache, Placement::Only(Ram)).await;
     node.check_nothing_leaked(&cache);
 }
