@@ -74,7 +74,7 @@ impl Device for SharedMemory {
 
 impl Region for SharedFile {
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
-        if len <= STAGED_BYTES {
+        if len as usize <= chainload_model::trial("staged_kib", STAGED_BYTES as usize >> 10) << 10 {
             return Ok(StagedWindow::open(self.file.clone(), offset, len));
         }
         let map = self.map()?;
@@ -139,9 +139,21 @@ impl Drop for MappedWindow {
     }
 }
 
+thread_local! {
+    static SPARE: std::cell::Cell<Vec<u8>> = std::cell::Cell::default();
+}
+
+impl Drop for StagedWindow {
+    fn drop(&mut self) {
+        SPARE.set(std::mem::take(&mut self.bytes));
+    }
+}
+
 impl StagedWindow {
     pub fn open(file: Arc<File>, offset: u64, len: u32) -> Box<dyn Window> {
-        Box::new(Self { bytes: vec![0; len as usize], file, offset })
+        let mut bytes = SPARE.take();
+        bytes.resize(len as usize, 0);
+        Box::new(Self { bytes, file, offset })
     }
 }
 

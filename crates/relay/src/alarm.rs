@@ -36,7 +36,9 @@ impl Alarm {
         from: &mut (impl AsyncRead + Unpin),
         buffer: &mut [u8],
     ) -> io::Result<usize> {
-        self.set(buffer.len().min(MOST_BYTES))?;
+        let most = buffer.len().min(chainload_model::trial("read_kib", 1 << 20) << 10);
+        let buffer = &mut buffer[..most];
+        self.set(most.min(chainload_model::trial("wake_kib", MOST_BYTES >> 10) << 10))?;
         match tokio::time::timeout(SNOOZE, from.read(buffer)).await {
             Ok(read) => read,
             Err(_) => {

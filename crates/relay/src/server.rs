@@ -4,7 +4,7 @@
 use std::{io, sync::Arc};
 
 use chainload_cache::Extent;
-use chainload_model::{ChunkId, Digest};
+use chainload_model::{ChunkId, Digest, trial};
 use chainload_wire::{Connection, Listener, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
@@ -61,6 +61,13 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
 }
 
 async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) -> io::Result<()> {
+    if let Some(name) = [None, Some("cubic"), Some("reno")][trial("congestion", 0)] {
+        _ = nix::sys::socket::setsockopt(
+            connection.tcp(),
+            nix::sys::socket::sockopt::TcpCongestion,
+            &name.into(),
+        );
+    }
     let mut connection = BufReader::with_capacity(256, connection);
     let mut last = None;
     loop {
@@ -105,6 +112,14 @@ async fn send_from_disk(
 
 async fn send_extent(connection: &mut Connection, extent: &Extent, shared: &Shared) -> io::Result<()> {
     let len = extent.len as usize;
+    if trial("plain_sends", 0) == 1 {
+        #[allow(unsafe_code, reason = "a trial of sending from a mapping")]
+        // SAFETY: a verified chunk is never written again, and its file never shrinks.
+        let map = unsafe {
+            memmap2::MmapOptions::new().offset(extent.offset).len(len).populate().map(&*extent.file)
+        }?;
+        return shared.send_bytes(connection, &map).await;
+    }
     for start in (0..len).step_by(shared.piece_bytes()) {
         let piece = shared.piece_bytes().min(len - start);
         shared.pay(piece).await;

@@ -78,7 +78,7 @@ impl Origin {
             return;
         }
         let queued = |thread: &Thread| thread.queued_bytes.load(Relaxed);
-        if self.threads.len() < MAX_THREADS
+        if self.threads.len() < chainload_model::trial("readers", MAX_THREADS)
             && self.threads.iter().all(|thread| queued(thread) >= READER_BYTES)
         {
             self.threads.push(Thread::start(self.own.clone()));
