@@ -211,6 +211,7 @@ impl Member {
                     lines.act(Action::FetchManifest(source));
                 }
             }
+            (Order::Census(_), _) => self.follower.news.answers += 1,
             (Order::Dismiss, _) => {
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;

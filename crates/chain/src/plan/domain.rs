@@ -36,6 +36,8 @@ pub struct DomainPlanner {
     /// What the fleet planner believes that we may read, and that we hold.
     fleet_grant: ChunkSet,
     fleet_credit: ChunkSet,
+    /// The fleet planner's, which we have yet to answer.
+    censuses: Vec<ChunkSet>,
     /// Chunks that a thief in another domain is waiting for, and until when.
     owed: Option<(u32, Time)>,
     /// Where to get the manifest, and how many members to send there.
@@ -60,6 +62,7 @@ impl DomainPlanner {
             covered: ChunkSet::default(),
             fleet_grant: ChunkSet::default(),
             fleet_credit: ChunkSet::default(),
+            censuses: Vec::new(),
             owed: None,
             manifest_from: (Source::Storage, 0),
             grew: now,
@@ -127,6 +130,7 @@ impl DomainPlanner {
         let is_ready = self.roster.roll_call.is_over() || lines.waited(self.born) > JOIN_ANYWAY;
         if is_ready && self.follower.poll_election(directory, lines) {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
+            self.censuses.clear();
             self.follower.join(
                 self.standing(lines),
                 self.fleet_credit.clone(),
@@ -140,6 +144,7 @@ impl DomainPlanner {
         } else if is_tick {
             self.announce_covered(lines);
         }
+        self.poll_census(lines);
         self.grant(lines);
         if is_dirty || is_tick {
             self.roster.spread_manifest(self.manifest_from, lines);
@@ -173,8 +178,8 @@ impl DomainPlanner {
                 }
             }
             Order::Census(chunks) => {
-                self.credit(chunks.common(&self.roster.held));
-                self.follower.report(lines);
+                self.roster.lost.add_all(&chunks);
+                self.censuses.push(chunks);
             }
             Order::Dismiss => {
                 self.follower.leave(lines);
@@ -232,7 +237,21 @@ impl DomainPlanner {
         }
     }
 
+    /// Asks the members about what we or the fleet planner have lost track of, and then answers it.
+    fn poll_census(&mut self, lines: &mut Lines) {
+        let lost = mem::take(&mut self.roster.lost).without(&self.roster.held);
+        if !lost.is_empty() {
+            self.roster.take_census(&lost, lines);
+        } else if !self.censuses.is_empty() && !self.roster.awaits_census() {
+            for chunks in mem::take(&mut self.censuses) {
+                self.credit(chunks.common(&self.roster.held));
+                self.follower.news.answers += 1;
+            }
+        }
+    }
+
     fn grant(&mut self, lines: &mut Lines) {
+        let awaits_census = self.roster.awaits_census();
         let ledger = &mut self.roster.ledger;
         self.owed.take_if(|(count, until)| {
             *count -= ledger.pool.take_last(*count as usize).len() as u32;
@@ -241,7 +260,7 @@ impl DomainPlanner {
         let is_head = |addr: Addr| self.layout.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0);
         if !self.layout.plans.keys().any(|&addr| is_head(addr)) {
             ledger.pool.clear();
-        } else if self.roster.roll_call.is_over() {
+        } else if self.roster.roll_call.is_over() && !awaits_census {
             let orders = ledger.poll_orders(is_head, self.stealing, lines.now);
             self.follower.ask(ledger.demand(is_head).saturating_mul(2));
             orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));
@@ -259,7 +278,6 @@ impl DomainPlanner {
         self.fleet_credit.remove_all(&lost);
         self.follower.news.lost.add_all(&lost);
         self.credit(gained);
-        self.roster.lost.clear();
         if !self.fleet_grant.is_empty() {
             let returned = self.fleet_grant.without(&self.outstanding());
             self.fleet_grant.remove_all(&returned);

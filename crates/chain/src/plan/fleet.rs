@@ -15,8 +15,6 @@ use crate::{
     talk::{ConnId, Level, Lines, Message, Order, Permit, Route},
 };
 
-/// How long domains have to say that they hold chunks which were thought lost.
-const CENSUS: Time = ms(400);
 /// Everyone stays in touch this long after the last load, in case another follows.
 const LINGER: Time = ms(2000);
 /// Domains that may read the manifest from storage at once; the rest get it from these.
@@ -27,8 +25,8 @@ pub struct FleetPlanner {
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
     lends_across_domains: bool,
-    /// Chunks under a census, and since when.
-    doubtful: Option<(ChunkSet, Time)>,
+    /// Chunks under a census.
+    doubtful: ChunkSet,
     last_wanted: Time,
 }
 
@@ -39,7 +37,7 @@ impl FleetPlanner {
             stealing,
             routes: BTreeMap::new(),
             lends_across_domains: false,
-            doubtful: None,
+            doubtful: ChunkSet::default(),
             last_wanted: now,
         }
     }
@@ -76,7 +74,7 @@ impl FleetPlanner {
             return false;
         }
         self.roster.recount();
-        self.take_census(lines);
+        self.poll_census(lines);
         if !self.roster.roll_call.is_over() {
             return true;
         }
@@ -98,16 +96,14 @@ impl FleetPlanner {
         true
     }
 
-    /// Domains do not report what they get from each other, so ask before calling a chunk lost.
-    fn take_census(&mut self, lines: &mut Lines) {
-        let mut lost = mem::take(&mut self.roster.lost).without(&self.roster.held);
+    fn poll_census(&mut self, lines: &mut Lines) {
+        let lost = mem::take(&mut self.roster.lost).without(&self.roster.held);
         if !lost.is_empty() {
-            self.roster.tell_all(&Message::Order(Order::Census(lost.clone())), lines);
-            self.doubtful.iter().for_each(|(earlier, _)| lost.add_all(earlier));
-            self.doubtful = Some((lost, self.doubtful.as_ref().map_or(lines.now, |(_, since)| *since)));
-        } else if let Some((doubtful, _)) = self.doubtful.take_if(|(_, since)| lines.waited(*since) > CENSUS)
-        {
-            let chunks = doubtful.difference_len(&self.roster.held);
+            self.roster.take_census(&lost, lines);
+            self.roster.ledger.pool.remove_all(&lost);
+            self.doubtful.add_all(&lost);
+        } else if !self.doubtful.is_empty() && !self.roster.awaits_census() {
+            let chunks = mem::take(&mut self.doubtful).difference_len(&self.roster.held);
             if chunks > 0 && !self.routes.is_empty() {
                 lines.note(Note::Reread { chunks, reason: "every copy was lost" });
             }
@@ -117,7 +113,7 @@ impl FleetPlanner {
     fn refill_pool(&mut self) {
         let mut pool = ChunkSet::all(self.roster.chunk_count().unwrap_or(0)).without(&self.roster.held);
         pool.remove_all(&self.roster.ledger.granted());
-        self.doubtful.iter().for_each(|(doubtful, _)| pool.remove_all(doubtful));
+        pool.remove_all(&self.doubtful);
         self.roster.ledger.pool = pool;
     }
 

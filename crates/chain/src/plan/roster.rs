@@ -47,6 +47,7 @@ pub struct Entry {
     pub health: Health,
     outcast_until: Option<Time>,
     counted: Counted,
+    unanswered_censuses: u32,
     /// What others were let read again, when it was slow.
     pub forgone: ChunkSet,
 }
@@ -156,6 +157,7 @@ impl Roster {
                     health,
                     outcast_until,
                     counted: if outcast_until.is_none() { Counted::All } else { Counted::Nothing },
+                    unanswered_censuses: 0,
                     forgone: ChunkSet::default(),
                 };
                 self.entries.insert(addr, entry);
@@ -252,6 +254,16 @@ impl Roster {
         }
     }
 
+    /// Gains are reported late or not at all, so ask before calling a chunk lost.
+    pub fn take_census(&mut self, chunks: &ChunkSet, lines: &mut Lines) {
+        self.tell_all(&Message::Order(Order::Census(chunks.clone())), lines);
+        self.entries.values_mut().for_each(|entry| entry.unanswered_censuses += 1);
+    }
+
+    pub fn awaits_census(&self) -> bool {
+        self.present().any(|entry| entry.unanswered_censuses > 0)
+    }
+
     pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
         let is_seeking =
             |standing: &Standing| standing.want == Want::Manifest && standing.manifest_at.is_none();
@@ -294,6 +306,7 @@ impl Roster {
         }
         entry.have.add_all(&report.gained);
         entry.have.remove_all(&report.lost);
+        entry.unanswered_censuses = entry.unanswered_censuses.saturating_sub(report.answers);
         entry.speed = report.speed.unwrap_or(entry.speed);
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);

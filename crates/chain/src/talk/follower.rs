@@ -143,17 +143,14 @@ impl Follower {
         let Some((_, conn)) = self.planner else { return };
         let (news, beat) = (&self.news, lines.their_beat(conn));
         lines.set_beat(conn, beat);
-        let is_urgent = news.standing.is_some() || news.ask > 0 || !news.returned.is_empty();
+        let is_urgent =
+            news.standing.is_some() || news.ask > 0 || news.answers > 0 || !news.returned.is_empty();
         let is_due = self.reported + beat * 3 / 4 <= lines.now && *news != Report::default();
         if is_urgent || is_due {
-            self.report(lines);
+            self.reported = lines.now;
+            let news = mem::take(&mut self.news);
+            self.send(Message::Report(news.into()), lines);
         }
-    }
-
-    pub fn report(&mut self, lines: &mut Lines) {
-        self.reported = lines.now;
-        let news = mem::take(&mut self.news);
-        self.send(Message::Report(news.into()), lines);
     }
 
     pub fn send(&self, message: Message, lines: &mut Lines) {

@@ -110,6 +110,8 @@ pub struct Report {
     pub lost: ChunkSet,
     /// Granted chunks that it will not read.
     pub returned: ChunkSet,
+    /// It has now answered this many more censuses.
+    pub answers: u32,
     /// It would like this many chunks to read from storage.
     pub ask: u32,
 }
@@ -131,6 +133,8 @@ pub enum Order {
     Grant(ChunkSet),
     /// Return up to this many granted chunks whose reads have not begun.
     Revoke(u32),
+    /// These may be lost. Report at once any that you hold.
+    Census(ChunkSet),
     /// Nobody wants this version any more.
     Dismiss,
 
@@ -144,8 +148,6 @@ pub enum Order {
     },
 
     Route(Route),
-    /// Report which of these the domain holds.
-    Census(ChunkSet),
 }
 
 /// A member's place in its domain.
