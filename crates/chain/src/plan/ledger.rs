@@ -182,4 +182,16 @@ mod tests {
         let orders = ledger.poll_orders(|_| true, true, ms(1002));
         assert!(matches!(&orders[..], [(to, Order::Grant(chunks))] if *to == fast && chunks.len() == 80));
     }
+
+    #[test]
+    fn only_chunks_that_nobody_else_has_read_are_forgone() {
+        let (first, second): (Addr, Addr) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:1".parse().unwrap());
+        let mut ledger = Ledger { unrepeatable: (0..5).collect(), ..Ledger::default() };
+        ledger.adopt(first, (0..20).collect());
+        ledger.update(first, &(0..10).chain(50..60).collect(), &ChunkSet::default(), 0);
+        assert_eq!(ledger.forgo(first), (5..20).collect());
+
+        ledger.adopt(second, (5..30).collect());
+        assert_eq!(ledger.forgo(second), (20..30).collect());
+    }
 }

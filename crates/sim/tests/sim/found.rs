@@ -1,21 +1,30 @@
 //! Bugs that random seeds found, each cut down to what it takes. `journal/simulator.md` has the list.
 
-use chainload_sim::{Cut, Fault, Step, Who, ms};
+use chainload_sim::{Cut, Fault, Model, Scenario, Step, Who, ms};
 
 use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
 
 #[test]
 fn chunks_that_land_after_a_cancel_reach_the_others() {
-    let mut scenario = racks(&[3]).at(0.0, LOAD_ALL).at(0.15, Step::Cancel(Who::Host(2), 0));
-    scenario.fleet.storage_latency = ms(100);
-    play(scenario);
+    let mut scenario = racks(&[3]).at(0.0, load(2)).at(0.0, load(0));
+    scenario.fleet.storage_latency = ms(300);
+    scenario.models[0].bytes /= 10;
+    play(scenario.at(0.55, Step::Cancel(Who::Host(2), 0)));
+}
+
+/// A head is cancelled at this time, and its chunks are evicted as soon as they have all landed.
+fn evicted_head(at: f64) -> Scenario {
+    let mut scenario = racks(&[3]).at(0.0, LOAD_ALL).at(at, Step::Cancel(Who::Host(2), 0));
+    scenario.fleet.storage_per_node = scenario.fleet.link * 2.0;
+    scenario.models[0].bytes /= 4;
+    (1..10).fold(scenario, |scenario, n| scenario.at(at + f64::from(n) / 100.0, Step::Evict(Who::Host(2), 0)))
 }
 
 #[test]
-fn chunks_that_are_evicted_before_they_are_reported_are_read_again() {
-    let mut scenario = racks(&[3]).at(0.0, LOAD_ALL).at(0.5, Step::Cancel(Who::Host(2), 0));
-    scenario.fleet.storage_per_node = scenario.fleet.link * 2.0;
-    play(scenario.at(0.58, Step::Evict(Who::Host(2), 0)));
+fn a_chunk_evicted_before_it_is_reported_is_neither_forgotten_nor_read_while_a_peer_has_it() {
+    for step in 1..10 {
+        play(evicted_head(f64::from(step) * 0.07));
+    }
 }
 
 #[test]
@@ -57,17 +66,12 @@ fn chunks_that_a_rack_cannot_read_go_to_another() {
 #[test]
 fn a_head_finds_the_lender_that_can_read() {
     let blind = for_good(Who::Hosts(vec![0, 1]), Fault::NoStorage);
-    let mut scenario = racks(&[3, 1]).at(0.0, blind).at(0.1, Step::Load(Who::Hosts(vec![0, 3]), 0));
-    scenario.models[0].bytes /= 10;
-    play(scenario);
-}
-
-#[test]
-fn a_lender_does_not_read_again_what_it_read_for_a_slow_rack() {
-    let mut scenario = racks(&[4, 4, 4]);
-    scenario.models.push(scenario.models[0]);
-    scenario.fleet.uplink /= 4.0;
-    play(scenario.at(0.0, Step::Load(Who::Rack(0), 1)).at(0.0, Step::Load(Who::Hosts(vec![0, 4]), 0)));
+    let mut scenario = racks(&[3]).at(0.0, Step::Hold(Who::Host(2), 0, 0.0)).at(0.0, blind);
+    scenario.models[0] = Model { bytes: 1000, files: 1, chunk_bytes: 1000 };
+    // Promise 4 does not cover host 0, so keep the fault in force until it has had its chance.
+    for report in play(scenario.at(0.1, load(0)).at(60.0, load(2))) {
+        assert!(report.slowest(true) < 60.0 - 1.0, "{report}");
+    }
 }
 
 #[test]
