@@ -26,6 +26,8 @@ pub struct Window {
     /// Bytes a second, as of `measured`.
     rate: f64,
     measured: Time,
+    /// When we first asked for anything.
+    began: Option<Time>,
     /// The quickest that a whole chunk has come.
     fastest: Option<Time>,
 }
@@ -41,7 +43,18 @@ impl Window {
     }
 
     pub fn has_room(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
-        self.bytes() + scale.chunk / 2.0 < spare_chunks * scale.chunk + self.bytes_for(self.rate(now, scale))
+        self.bytes() + scale.chunk / 2.0
+            < spare_chunks * scale.chunk + self.bytes_for(self.early_rate(now, scale))
+    }
+
+    /// `rate` takes a young source to have been silent before we asked; this does not. At first it lets
+    /// about one more chunk into flight for each that lands, as TCP's slow start does.
+    fn early_rate(&self, now: Time, scale: Scale) -> f64 {
+        if chainload_model::trial("quick_start", 0) == 0 {
+            return self.rate(now, scale);
+        }
+        let age = now.saturating_sub(self.began.unwrap_or(now)).max(SLACK);
+        self.rate(now, scale) / (1.0 - (-age.div_duration_f64(scale.memory)).exp())
     }
 
     /// The bytes that carry `rate` over a path with no queue.
@@ -67,6 +80,7 @@ impl Window {
     }
 
     pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
+        self.began.get_or_insert(now);
         self.in_flight.insert(chunk, (len, now));
         self.bytes += u64::from(len);
     }
