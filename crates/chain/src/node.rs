@@ -207,7 +207,9 @@ impl Node {
             (Role::Planner(Level::Domain), None, Some(domain), _) => domain.roster.handle_closed(conn, lines),
             (Role::Follower(Level::Fleet), Some(m), Some(domain), _) => domain.handle_fleet(conn, m, lines),
             (Role::Follower(Level::Fleet), None, Some(domain), _) => domain.follower.handle_closed(conn),
-            (Role::Border, Some(m), Some(domain), _) => domain.handle_border(conn, m, lines),
+            (Role::Border, Some(m), Some(domain), _) => {
+                domain.roster.is_dirty |= domain.border.handle_message(conn, m, lines);
+            }
             (Role::Border, None, Some(domain), _) => domain.border.handle_closed(conn),
             (Role::Planner(Level::Fleet), Some(m), _, Some(fleet)) => fleet.handle_domain(conn, m, lines),
             (Role::Planner(Level::Fleet), None, _, Some(fleet)) => fleet.roster.handle_closed(conn, lines),
@@ -252,7 +254,7 @@ impl Node {
                 }
                 lines.set_role(conn, Role::Planner(level));
             }
-            Message::WatchExits { .. } if self.domain.is_some() => lines.set_role(conn, Role::Border),
+            Message::WatchExits if self.domain.is_some() => lines.set_role(conn, Role::Border),
             Message::Subscribe { .. } => lines.set_role(conn, Role::Outlet),
             _ => lines.close(conn),
         }

@@ -7,7 +7,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use super::{head::Head, intake::Intake, needs::Needs, pace::Pace};
 use crate::{
     Failure, Outcome, Source, Time, ms,
-    talk::{Lines, Message, Plan, Speed},
+    talk::{Lines, Plan, Progress, Speed},
 };
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
@@ -50,50 +50,30 @@ impl Load {
 
     pub fn follow(&mut self, plan: &Plan, lines: &mut Lines) {
         if self.is_running {
-            let has_news = std::mem::replace(&mut self.needs.domain_since, plan.since) != plan.since;
-            self.intake.set_feeds(&plan.feeds, has_news, &self.needs, lines);
+            self.intake.set_feeds(&plan.feeds, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
         }
     }
 
-    pub fn defer(&mut self, chunks: &ChunkSet) {
-        self.needs.deferred.add_all(chunks);
-        self.intake.requeue(&self.needs);
+    /// Learns which chunks of our lane are in the domain already.
+    pub fn cover(&mut self, chunks: ChunkSet, replace: bool) {
+        if replace {
+            self.needs.covered = chunks;
+            self.intake.review(&self.needs);
+        } else {
+            self.needs.covered.add_all(&chunks);
+            self.intake.cover(&chunks);
+        }
     }
 
-    /// Reorders our fetches to suit a downstream node. `since` is when we began.
-    pub fn handle_advice(&mut self, advice: Message, since: Option<u64>, lines: &mut Lines) {
-        let needs = &mut self.needs;
-        let urgent = match advice {
-            Message::Defer(chunks) => return needs.deferred.add_all(&chunks),
-            Message::Hurry(chunks) => chunks,
-            Message::Imports { lane, settled, since: theirs }
-                if !needs.deferred.is_empty() && theirs.is_some() && theirs < since =>
-            {
-                lane.select(&needs.deferred.without(&settled))
-            }
-            Message::Imports { lane, settled, .. } => {
-                // Far behind the domain that we feed, we are of use to it only with what it lacks.
-                let lead = settled.len().saturating_sub(lane.select(&needs.have).len());
-                if needs.deferred.is_empty() && lead > (settled.len() / 8).max(8) {
-                    needs.deferred = settled;
-                }
-                return;
-            }
-            _ => return,
-        };
-        let urgent = urgent.common(&needs.deferred).common(&needs.wanted);
-        if !urgent.is_empty() {
-            needs.deferred.remove_all(&urgent);
-            self.intake.requeue(needs);
-            self.intake.advise(Message::Hurry, &urgent, lines);
-        }
+    pub fn progress(&self) -> Option<Progress> {
+        self.is_running.then(|| Progress { left: self.needs.left(), pace: self.intake.pace.best as u64 })
     }
 
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.
     pub fn stop(&mut self, lines: &mut Lines) {
         self.is_running = false;
-        self.intake.set_feeds(&[], false, &self.needs, lines);
+        self.intake.set_feeds(&[], &self.needs, lines);
         self.head.stop();
     }
 
@@ -119,7 +99,7 @@ impl Load {
             self.progressed = lines.now;
         } else if !self.needs.have.contains(chunk) {
             self.needs.wanted.insert(chunk);
-            self.intake.retry(chunk);
+            self.intake.retry(chunk, &self.needs);
         }
         if !self.is_running || self.needs.is_complete() {
             self.stop(lines);
@@ -133,21 +113,23 @@ impl Load {
             return 0;
         }
         let scale = self.intake.pace.scale;
-        self.intake.pump(self.head.rate(lines.now, scale), &mut self.needs, lines);
+        self.intake.storage_rate = self.head.rate(lines.now, scale);
+        self.intake.pump(&mut self.needs, lines);
         let backlog = self.intake.backlog(lines) as f64;
         let read_ahead = self.rate(lines.now) * READ_AHEAD.as_secs_f64() / scale.chunk;
         if backlog > read_ahead.max(4.0) {
             return 0;
         }
-        self.head.pump(backlog == 0.0, scale, &mut self.needs, lines)
+        let ask = self.head.pump(backlog == 0.0, scale, &mut self.needs, lines);
+        self.head.in_flight().for_each(|chunk| self.intake.withdraw(chunk));
+        ask
     }
 
     pub fn tick(&mut self, lines: &mut Lines) -> Option<Speed> {
         if self.intake.is_crawling(lines.now) {
             self.progressed = lines.now;
         }
-        let storage_rate = self.head.rate(lines.now, self.intake.pace.scale);
-        self.intake.tick(storage_rate, &self.needs, lines).filter(|_| self.is_running)
+        self.intake.tick(&self.needs, lines).filter(|_| self.is_running)
     }
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.

@@ -1,5 +1,6 @@
 //! The part of a node that holds, fetches and relays chunks, under its domain planner's advice.
 
+mod bypass;
 mod head;
 mod intake;
 mod link;
@@ -7,6 +8,7 @@ mod load;
 mod needs;
 mod outlet;
 mod pace;
+mod urgency;
 mod window;
 
 use std::mem;
@@ -124,7 +126,7 @@ impl Member {
 
     pub fn handle_upstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
         match (&mut self.load, message) {
-            (Some(load), Some(message)) => load.intake.handle_message(conn, message, &load.needs, lines.now),
+            (Some(load), Some(message)) => load.intake.handle_message(conn, message, &load.needs, lines),
             (Some(load), None) => load.intake.handle_closed(conn, lines),
             (None, _) => {}
         }
@@ -138,11 +140,12 @@ impl Member {
                 self.outlet.subscribe(conn, lane, &useful.unwrap_or_default());
             }
             Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
-            Some(advice) => {
-                if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
-                    load.handle_advice(advice, self.since, lines);
+            Some(Message::Hurry(lacks)) => {
+                if let Some(load) = &mut self.load {
+                    load.intake.urgency.handle_hurry(conn, lacks, &load.needs, lines.now);
                 }
             }
+            Some(_) => {}
         }
     }
 
@@ -176,7 +179,7 @@ impl Member {
         if let Some(load) = &mut self.load {
             self.follower.ask(load.pump(lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
-            self.outlet.flush(load.is_running.then_some(load.intake.pace.best as u64), lines);
+            self.outlet.flush(load.progress(), lines);
         }
         self.follower.set_standing(self.standing(lines));
         self.follower.poll_report(lines);
@@ -228,16 +231,9 @@ impl Member {
                     load.head.give_back(usize::MAX);
                 }
             }
-            (Order::Defer(chunks), Some(load)) => load.defer(&chunks),
+
             (Order::Revoke(count), Some(load)) => load.head.give_back(count as usize),
-            (Order::Covered { chunks, replace: false }, Some(load)) => load.needs.covered.add_all(&chunks),
-            (Order::Covered { chunks, replace: true }, Some(load)) => {
-                let has_shrunk = !load.needs.covered.is_subset(&chunks);
-                load.needs.covered = chunks;
-                if has_shrunk {
-                    load.intake.requeue(&load.needs);
-                }
-            }
+            (Order::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
         }
     }

@@ -12,23 +12,28 @@ pub struct Needs {
     pub have: ChunkSet,
     /// Neither held nor in flight. Taking a chunk from here is what makes it move only once.
     pub wanted: ChunkSet,
-    /// Nobody downstream waits for these, so they go last. A latecomer thus relays the chunks that
-    /// are flowing now, and fetches those it missed when the nodes above it have finished.
-    pub deferred: ChunkSet,
+
     /// In our domain already, so not to be fetched from another.
     pub covered: ChunkSet,
-    /// See `Plan::since`.
-    pub domain_since: Option<u64>,
 }
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (have, wanted, deferred, covered) = Default::default();
-        Self { manifest, have, wanted, deferred, covered, domain_since: None }
+        let (have, wanted, covered) = Default::default();
+        Self { manifest, have, wanted, covered }
+    }
+
+    pub fn left(&self) -> u32 {
+        self.manifest.chunk_count() - self.have.len() as u32
     }
 
     pub fn is_complete(&self) -> bool {
-        self.have.len() == u64::from(self.manifest.chunk_count())
+        self.left() == 0
+    }
+
+    /// Whether a node with `left` chunks to go trails one with `other` by more than chains' own delays.
+    pub fn is_behind(&self, left: u32, other: u32) -> bool {
+        left > other.saturating_add((self.manifest.chunk_count() / 64).max(8))
     }
 
     pub fn fetch(&mut self, chunk: ChunkId, source: Source, window: &mut Window, lines: &mut Lines) -> u32 {

@@ -9,7 +9,7 @@ use crate::{
     Time,
     lanes::Lane,
     ms,
-    talk::{ConnId, Lines, Message},
+    talk::{ConnId, Lines, Message, Progress},
 };
 
 /// How often a subscriber that is not waiting hears from us.
@@ -24,13 +24,14 @@ struct Subscriber {
     lane: Lane,
     is_eager: bool,
     unsent: ChunkSet,
-    sent_at: Time,
+    /// `None` until our first word, which goes out even if we have nothing, to say how far behind we are.
+    sent_at: Option<Time>,
 }
 
 impl Outlet {
     pub fn subscribe(&mut self, conn: ConnId, lane: Lane, useful: &ChunkSet) {
         let is_eager = self.subscribers.get(&conn).is_none_or(|old| old.is_eager);
-        let subscriber = Subscriber { lane, is_eager, unsent: lane.select(useful), sent_at: Time::ZERO };
+        let subscriber = Subscriber { lane, is_eager, unsent: lane.select(useful), sent_at: None };
         self.subscribers.insert(conn, subscriber);
     }
 
@@ -53,12 +54,17 @@ impl Outlet {
         mem::take(&mut self.subscribers).into_keys().for_each(|conn| lines.close(conn));
     }
 
-    /// `pace` is `None` once we have stopped loading, and then nothing is worth holding back.
-    pub fn flush(&mut self, pace: Option<u64>, lines: &mut Lines) {
-        for (&conn, subscriber) in self.subscribers.iter_mut().filter(|(_, s)| !s.unsent.is_empty()) {
-            if subscriber.is_eager || pace.is_none() || subscriber.sent_at + BATCH <= lines.now {
-                subscriber.sent_at = lines.now;
-                lines.send(conn, Message::Offer { chunks: mem::take(&mut subscriber.unsent), pace });
+    /// `progress` is `None` once we have stopped loading, and then nothing is worth holding back.
+    pub fn flush(&mut self, progress: Option<Progress>, lines: &mut Lines) {
+        for (&conn, subscriber) in
+            self.subscribers.iter_mut().filter(|(_, s)| !s.unsent.is_empty() || s.sent_at.is_none())
+        {
+            if subscriber.is_eager
+                || progress.is_none()
+                || subscriber.sent_at.is_none_or(|at| at + BATCH <= lines.now)
+            {
+                subscriber.sent_at = Some(lines.now);
+                lines.send(conn, Message::Offer { chunks: mem::take(&mut subscriber.unsent), progress });
             }
         }
     }

@@ -36,7 +36,7 @@ impl Border {
 
     /// Returns whether an upstream domain's exits have changed.
     pub fn handle_message(&mut self, conn: ConnId, message: Message, lines: &mut Lines) -> bool {
-        if let Message::WatchExits { .. } = message {
+        if let Message::WatchExits = message {
             self.watchers.insert(conn);
             lines.send(conn, Message::Exits(self.ours.clone()));
         } else if let Some(neighbour) = self.upstream.values_mut().find(|n| n.conn == Some(conn)) {
@@ -54,7 +54,7 @@ impl Border {
         self.upstream.values_mut().for_each(|neighbour| _ = neighbour.conn.take_if(|line| *line == conn));
     }
 
-    pub fn watch(&mut self, route: &Route, greeting: impl Fn() -> Message, lines: &mut Lines) {
+    pub fn watch(&mut self, route: &Route, lines: &mut Lines) {
         let domains = || route.primaries.iter().chain(&route.standbys);
         for (_, gone) in self.upstream.extract_if(.., |addr, _| !domains().any(|domain| domain == addr)) {
             gone.conn.into_iter().for_each(|conn| lines.close(conn));
@@ -64,7 +64,7 @@ impl Border {
             let neighbour = self.upstream.entry(addr).or_insert(new);
             if neighbour.conn.is_none() && neighbour.dialled.is_none_or(|at| at + REDIAL <= lines.now) {
                 neighbour.dialled = Some(lines.now);
-                neighbour.conn = Some(lines.open(Role::Border, addr, greeting()));
+                neighbour.conn = Some(lines.open(Role::Border, addr, Message::WatchExits));
             }
         }
     }

@@ -7,7 +7,6 @@ use chainload_model::ChunkSet;
 
 use super::{
     border::Border,
-    latecomers::Latecomers,
     layout::Layout,
     roster::{Health, Roster},
 };
@@ -45,7 +44,7 @@ pub struct DomainPlanner {
     grew: Time,
     /// As last reported.
     speed: Speed,
-    latecomers: Latecomers,
+
     is_dismissed: bool,
 }
 
@@ -67,7 +66,7 @@ impl DomainPlanner {
             manifest_from: (Source::Storage, 0),
             grew: now,
             speed: Speed::default(),
-            latecomers: Latecomers::default(),
+
             is_dismissed: false,
         }
     }
@@ -95,14 +94,6 @@ impl DomainPlanner {
         }
     }
 
-    pub fn handle_border(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Message::WatchExits { since, settled } = &message {
-            self.latecomers.handle_downstream(*since, settled, &self.roster, lines);
-            self.roster.is_dirty = true;
-        }
-        self.roster.is_dirty |= self.border.handle_message(conn, message, lines);
-    }
-
     /// Returns false once there is nothing left to plan.
     pub fn poll(
         &mut self,
@@ -113,9 +104,9 @@ impl DomainPlanner {
     ) -> bool {
         if is_tick {
             self.roster.tick(lines);
-            self.roster.is_dirty |= self.latecomers.poll_lap(&self.roster);
+
             self.follower.news.speed = self.speed().or(self.follower.news.speed);
-            self.watch_border(lines);
+            self.border.watch(&self.route, lines);
         }
         if is_tick || !self.roster.roll_call.is_over() {
             self.roster.call_roll(members, lines);
@@ -160,7 +151,7 @@ impl DomainPlanner {
         match order {
             Order::Route(route) => {
                 (self.route, self.roster.is_dirty) = (route, true);
-                self.watch_border(lines);
+                self.border.watch(&self.route, lines);
             }
             Order::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
             Order::Grant(chunks) => {
@@ -185,18 +176,12 @@ impl DomainPlanner {
                 self.follower.leave(lines);
                 self.is_dismissed = true;
             }
-            Order::Plan(_) | Order::Defer(_) | Order::Covered { .. } => {}
+            Order::Plan(_) | Order::Covered { .. } => {}
         }
     }
 
-    fn watch_border(&mut self, lines: &mut Lines) {
-        self.border.watch(&self.route, || self.latecomers.greeting(&self.roster), lines);
-    }
-
     fn replan(&mut self, lines: &mut Lines) {
-        self.latecomers.welcome(&self.roster, lines);
-        let since = self.roster.since().filter(|_| !self.latecomers.is_deferring());
-        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border, since));
+        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
         for import in &self.layout.imports {

@@ -29,7 +29,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn new(roster: &Roster, route: &Route, border: &Border, since: Option<u64>) -> Self {
+    pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
         let ring = Ring::new(roster.entries.values());
         let mut permits = permits::deal(&route.permit, ring.loaders());
         let upstreams = ring.upstreams();
@@ -63,7 +63,7 @@ impl Layout {
                 add_imports(&mut feeds, import.lane, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
-            plans.insert(addr, Plan { feeds, since, permit: permits.remove(&addr).unwrap_or_default() });
+            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
     }

@@ -5,7 +5,7 @@ mod border;
 mod domain;
 mod fleet;
 mod herald;
-mod latecomers;
+
 mod layout;
 mod ledger;
 mod permits;

@@ -48,12 +48,8 @@ pub enum Message {
     /// Travels up to the fleet planner, and from there to everyone.
     Fail(Failure),
 
-    /// From a domain planner, to the planner of a domain that feeds it. `settled` is what it
-    /// holds or has deferred.
-    WatchExits {
-        since: Option<u64>,
-        settled: ChunkSet,
-    },
+    /// From a domain planner, to the planner of a domain that feeds it.
+    WatchExits,
     Exits(Vec<Exit>),
 
     /// From downstream. Sent again, it changes the lane.
@@ -61,23 +57,30 @@ pub enum Message {
         lane: Lane,
         have: ChunkSet,
     },
-    /// From downstream: nobody below waits for these, so fetch others first.
-    Defer(ChunkSet),
-    /// From an importer: its domain, loading `since`, waits for all of the lane but `settled`.
-    Imports {
-        lane: Lane,
-        settled: ChunkSet,
-        since: Option<u64>,
-    },
-    /// From downstream: someone below does wait for these after all.
-    Hurry(ChunkSet),
+    /// From downstream, to an upstream that is behind: what those ahead of it lack, most urgent first.
+    Hurry(Vec<Lack>),
     /// From downstream: whether it is waiting for offers, or has enough to get on with.
     Eager(bool),
-    /// From upstream. `pace` is how fast it has shown that it can receive, in bytes a second.
+    /// From upstream. `progress` is `None` if it is not loading.
     Offer {
         chunks: ChunkSet,
-        pace: Option<u64>,
+        progress: Option<Progress>,
     },
+}
+
+/// Chunks that a node with `left` to go is waiting for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lack {
+    pub left: u32,
+    pub chunks: ChunkSet,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// Chunks to go.
+    pub left: u32,
+    /// How fast it has shown that it can receive, in bytes a second.
+    pub pace: u64,
 }
 
 /// The slowly changing facts about a follower.
@@ -139,8 +142,7 @@ pub enum Order {
     Dismiss,
 
     Plan(Plan),
-    /// To a latecomer: those who came before have these already.
-    Defer(ChunkSet),
+
     /// Chunks of the member's lane that are in the domain already, and must not be imported.
     Covered {
         chunks: ChunkSet,
@@ -154,8 +156,7 @@ pub enum Order {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub feeds: Vec<Feed>,
-    /// When the domain began to load, or `None` while it defers chunks and so must hurry nobody.
-    pub since: Option<u64>,
+
     pub permit: Permit,
 }
 

@@ -7,4 +7,6 @@ mod message;
 
 pub use follower::Follower;
 pub use lines::{ConnId, Lines, Role};
-pub use message::{Exit, Feed, Level, Message, Order, Permit, Plan, Report, Route, Speed, Standing};
+pub use message::{
+    Exit, Feed, Lack, Level, Message, Order, Permit, Plan, Progress, Report, Route, Speed, Standing,
+};

@@ -1,0 +1,62 @@
+//! Whose chunks to fetch first, when nodes are not level.
+//!
+//! Every node's upload is needed, so one that is behind, whether late or slow, must relay from its
+//! first moment. Those ahead of it say what they lack, and it fetches that before what only it
+//! lacks. The word is passed up until it reaches a node that is not behind. A latecomer thus joins
+//! the chunks that are flowing now, and goes back for the rest when those above it have finished.
+
+use std::collections::BTreeMap;
+
+use chainload_model::ChunkSet;
+
+use super::needs::Needs;
+use crate::{
+    Time, ms,
+    talk::{ConnId, Lack},
+};
+
+/// The nearest to finishing come first; the needs of the rest mostly follow from theirs.
+const MAX_LACKS: usize = 3;
+const FORGET: Time = ms(1500);
+
+#[derive(Default)]
+pub struct Urgency {
+    heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
+    /// Of nodes well ahead of us, most urgent first.
+    pub lacks: Vec<Lack>,
+    pub has_news: bool,
+}
+
+impl Urgency {
+    pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
+        self.heard.insert(conn, (now, lacks));
+        self.has_news = true;
+        self.refresh(needs, now);
+    }
+
+    pub fn refresh(&mut self, needs: &Needs, now: Time) {
+        self.heard.retain(|_, (at, _)| now < *at + FORGET);
+        let mut heard: Vec<_> = self.heard.values().flat_map(|(_, lacks)| lacks).collect();
+        heard.retain(|lack| needs.is_behind(needs.left(), lack.left));
+        heard.sort_by_key(|lack| lack.left);
+        self.lacks.clear();
+        for lack in heard {
+            let chunks = lack.chunks.common(&needs.wanted);
+            match self.lacks.last_mut() {
+                Some(last) if !needs.is_behind(lack.left, last.left) => last.chunks.add_all(&chunks),
+                _ if chunks.is_empty() => {}
+                _ => self.lacks.push(Lack { left: lack.left, chunks }),
+            }
+        }
+        self.lacks.truncate(MAX_LACKS);
+    }
+
+    /// What to tell an upstream that has `left` chunks to go. `only` narrows a set to its business.
+    pub fn for_upstream(&self, left: u32, needs: &Needs, only: impl Fn(&ChunkSet) -> ChunkSet) -> Vec<Lack> {
+        let all =
+            self.lacks.iter().map(|lack| (lack.left, &lack.chunks)).chain([(needs.left(), &needs.wanted)]);
+        let ahead = all.filter(|&(theirs, _)| needs.is_behind(left, theirs));
+        let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: only(chunks) });
+        lacks.filter(|lack| !lack.chunks.is_empty()).take(MAX_LACKS).collect()
+    }
+}

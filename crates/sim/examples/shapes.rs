@@ -1,0 +1,88 @@
+//! The slowest healthy wait over the floor, for many shapes of fleet and fault. All simulated.
+//! Run it before and after changing how chunks are scheduled: `cargo run --release --example shapes`.
+
+use std::thread;
+
+use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Time, Who, run};
+
+const SEEDS: u64 = 3;
+const MODEL: Model = Model { bytes: 240_000_000, files: 120, chunk_bytes: 128 << 10 };
+
+fn fleet(racks: &[usize]) -> Scenario {
+    Scenario::new(Fleet::larkspur(racks.to_vec(), 1000.0), MODEL)
+}
+
+/// Hosts from `first` on start to load within `spread` seconds.
+fn load(scenario: Scenario, first: usize, spread: f64, seed: u64) -> Scenario {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    (first..scenario.fleet.hosts()).fold(Scenario { seed, ..scenario }, |scenario, host| {
+        scenario.at(rng.f64() * spread, Step::Load(Who::Host(host), 0))
+    })
+}
+
+fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let scattered: Vec<_> = (0..30).map(|_| rng.usize(1..=2) + rng.usize(0..=1) * rng.usize(0..=4)).collect();
+    let together = |racks: &[usize]| load(fleet(racks), 0, 0.1, seed);
+    let strike = |racks: &[usize], who, fault| {
+        together(racks).at(3.0, Step::Strike(who, fault, Some(Time::from_secs(30))))
+    };
+    let seeded = |racks: &[usize]| load(fleet(racks).at(0.0, Step::Hold(Who::Host(0), 0, 1.0)), 1, 0.1, seed);
+    let with = |change: fn(&mut Fleet), mut scenario: Scenario| {
+        change(&mut scenario.fleet);
+        scenario
+    };
+    let some = Who::Hosts(vec![5, 20, 21, 40]);
+    vec![
+        ("one rack", together(&[16])),
+        ("four racks", together(&[16; 4])),
+        ("scattered", together(&scattered)),
+        ("singletons", together(&[1; 40])),
+        ("uneven", together(&[30, 1, 2, 12, 1, 5, 1, 16])),
+        ("narrow uplinks", with(|fleet| fleet.uplink /= 4.0, together(&[8; 6]))),
+        ("narrow storage", with(|fleet| fleet.storage /= 3.0, together(&[16; 4]))),
+        ("lone loader", load(fleet(&[16; 2]), 31, 0.0, seed)),
+        ("one holder", seeded(&[16; 4])),
+        ("one holder, scattered", seeded(&scattered)),
+        ("arrivals over 6 s", load(fleet(&[16; 6]), 0, 6.0, seed)),
+        ("arrivals over 25 s", load(fleet(&[16; 4]), 0, 25.0, seed)),
+        ("arrivals, scattered", load(fleet(&scattered), 0, 25.0, seed)),
+        ("5% node", strike(&[16], Who::Host(5), Fault::Slow(0.05))),
+        ("50% node", strike(&[16], Who::Host(5), Fault::Slow(0.5))),
+        ("frozen node", strike(&[16], Who::Host(5), Fault::Freeze)),
+        ("5% nodes, racks", strike(&[16; 4], some.clone(), Fault::Slow(0.05))),
+        ("50% nodes, racks", strike(&[16; 4], some.clone(), Fault::Slow(0.5))),
+        ("5% nodes, scattered", strike(&scattered, some.clone(), Fault::Slow(0.05))),
+        ("50% nodes, scattered", strike(&scattered, some.clone(), Fault::Slow(0.5))),
+        ("frozen, scattered", strike(&scattered, some.clone(), Fault::Freeze)),
+        (
+            "thawing, racks",
+            together(&[16; 4]).at(3.0, Step::Strike(some, Fault::Freeze, Some(Time::from_secs(6)))),
+        ),
+        ("slow rack", strike(&[16, 16, 8], Who::Rack(0), Fault::SlowUplink(0.05))),
+    ]
+}
+
+fn main() {
+    let measure = |shape: usize| {
+        let mut line = format!("{:24}", shapes(0)[shape].0);
+        for seed in 0..SEEDS {
+            let (_, scenario) = &shapes(seed)[shape];
+            line += &match run(scenario, false) {
+                Ok(report) => {
+                    let ratio = report.slowest(false) / scenario.floor();
+                    format!(
+                        "  {ratio:.3} (storage {:.2}, uplink {:.2})",
+                        report.storage_copies, report.uplink_copies
+                    )
+                }
+                Err(violation) => format!("  {violation}"),
+            };
+        }
+        line
+    };
+    thread::scope(|scope| {
+        let runs: Vec<_> = (0..shapes(0).len()).map(|shape| scope.spawn(move || measure(shape))).collect();
+        runs.into_iter().for_each(|run| println!("{}", run.join().expect("a run does not panic")));
+    });
+}
