@@ -1,9 +1,10 @@
 //! Going around an upstream that falls short.
 //!
-//! There is no verdict to get wrong and no moment of switching over. Primary links get all they can
-//! carry, and standbys get whatever is left of this node's pace: everything behind a frozen node,
-//! half behind one at half speed, nothing behind a healthy one. The slow node stays in the chain
-//! and relays what it can, which pays for what it receives.
+//! There is no verdict to get wrong and no moment of switching over. A node that receives less than
+//! its upstream could send leaves the difference spare, and the node after it takes just that:
+//! everything behind a frozen node, half behind one at half speed, nothing behind a healthy one.
+//! Taking only what is spare is what keeps one bypass from causing the next. The slow node stays in
+//! the chain and relays what it can, which pays for what it receives.
 
 use chainload_model::ChunkId;
 
@@ -22,22 +23,25 @@ pub const PATIENCE: Time = ms(400);
 /// Each further rank of standby is called on after this much more hunger.
 const ESCALATION: Time = ms(400);
 const MAX_RANK: u8 = 3;
-const MAX_PUSH: f64 = 5.0;
 
 pub struct Hunger {
     /// Since when the chain has fallen short.
     pub since: Option<Time>,
     /// The highest rank that we listen to.
     pub reach: u8,
-    /// How hard we compete for a standby's upload. At 1 its own chain wins, so that bypasses do not
-    /// cause more bypasses. It rises while we fall short even with help.
-    push: f64,
 }
 
 impl Default for Hunger {
     fn default() -> Self {
-        Self { since: None, reach: 1, push: 1.0 }
+        Self { since: None, reach: 1 }
     }
+}
+
+/// What we may take from one standby.
+struct Allowance {
+    bytes_in_flight: f64,
+    /// The primary that we are going around.
+    around: Option<(usize, &'static str)>,
 }
 
 impl Intake {
@@ -46,33 +50,41 @@ impl Intake {
             (self.shortfall(false, lines).is_some(), self.shortfall(true, lines).is_some());
         let (hunger, now) = (&mut self.hunger, lines.now);
         hunger.since = is_hungry.then(|| hunger.since.unwrap_or(now));
-        hunger.push = (hunger.push * if is_deprived { 1.1 } else { 0.93 }).clamp(1.0, MAX_PUSH);
         if is_deprived && hunger.since.is_some_and(|since| now - since >= ESCALATION * hunger.reach.into()) {
             hunger.reach = (hunger.reach + 1).min(MAX_RANK);
         }
-        self.pace.consider(self.standby_pace(), now);
     }
 
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
         let Some(shortfall) = self.shortfall(false, lines) else { return };
-        let (push, scale) = (self.hunger.push, self.pace.scale);
         // While we relay for nodes ahead of us, what only we lack is not worth anyone's upload.
         let is_broken = self.links.iter().any(|link| link.is_primary() && link.fault.is_some());
         let is_relaying = self.urgency.lacks.iter().any(|lack| needs.is_behind(lack.chunks.len() as u32, 0));
-        let sound = self.links.iter().filter(|link| link.is_standby() && link.strikes == 0);
-        let mut in_flight: f64 = sound.map(|link| link.window.bytes()).sum();
+        // Nearer standbys go first, and further ones get what is left.
+        let mut in_flight = [0.0; 2];
         for place in 0..self.links.len() {
+            let link = &self.links[place];
+            if !link.is_standby() || !link.is_usable(lines) {
+                continue;
+            }
+            let in_flight = &mut in_flight[usize::from(link.feed.in_domain)];
+            *in_flight += if link.strikes == 0 { link.window.bytes() } else { 0.0 };
+            if link.ready.is_empty() {
+                continue;
+            }
+            let allowance = self.allowance(link, shortfall, lines);
             while let link = &self.links[place]
-                && link.is_standby()
-                && link.is_usable(lines)
-                && in_flight
-                    < (link.window.bytes_in_transit(shortfall) + shortfall * SLACK.as_secs_f64() / 3.0) * push
-                && link.window.has_room(if link.strikes == 0 { 2.0 * push } else { 1.0 }, lines.now, scale)
+                && *in_flight < allowance.bytes_in_flight
+                && link.window.has_room(if link.strikes == 0 { 3.0 } else { 1.0 }, lines.now, self.pace.scale)
                 && let Some(chunk) = self.pick(link, is_broken || !is_relaying)
             {
-                self.note_bypass(chunk, link.feed.in_domain, lines);
-                in_flight += f64::from(self.fetch(place, chunk, needs, lines));
+                *in_flight += f64::from(self.fetch(place, chunk, needs, lines));
+                if let Some((primary, reason)) = allowance.around
+                    && self.links[primary].bypassed.replace((lines.now, reason)).is_none()
+                {
+                    lines.note(Note::Bypass { peer: self.links[primary].feed.from, reason });
+                }
             }
         }
     }
@@ -83,7 +95,7 @@ impl Intake {
         for place in 0..self.links.len() {
             let peer = self.links[place].feed.from;
             // If the other has been just as slow, the trouble may be ours, so wait longer each time.
-            let is_better_elsewhere = |(chunk, asked)| {
+            let is_better_elsewhere = |(chunk, asked): (ChunkId, Time)| {
                 let others =
                     self.links.iter().filter(|other| other.feed.from != peer && other.is_usable(lines));
                 let is_due = |other: &&Link| lines.waited(asked) > patience * (1 << other.strikes.min(6));
@@ -97,34 +109,63 @@ impl Intake {
         }
     }
 
-    /// By how many bytes a second we fall short of our pace.
+    /// Judged by the worst of the primaries that `standby` stands in for.
+    fn allowance(&self, standby: &Link, shortfall: f64, lines: &Lines) -> Allowance {
+        let (now, scale, pace) = (lines.now, self.pace.scale, self.hope(lines));
+        let transit = self.links.iter().filter_map(|link| link.window.fastest).min().unwrap_or_default();
+        // A weak hold on the standby's upload, so that its own chain can win it back.
+        let weak = |rate: f64| rate.min(shortfall) * (transit + SLACK / 3).as_secs_f64();
+        let firm = shortfall * (transit + SLACK).as_secs_f64() + scale.chunk;
+        let usual_latency = SLACK + transit + Time::from_secs_f64((2.0 * scale.chunk / pace).min(10.0));
+        let supply = standby.receiving(now, scale).unwrap_or(pace);
+
+        let judge = |primary: &Link| {
+            let receiving = primary.receiving(now, scale).unwrap_or(pace);
+            let latency = primary.latency(now);
+            if let Some((_, reason)) = primary.fault {
+                (firm, reason)
+            } else if receiving < pace / 4.0 {
+                (firm, "behind")
+            } else if supply - receiving > supply * SHORTFALL {
+                (weak(supply - receiving), "behind")
+            // If our own link were the slow one, the standby would take as long.
+            } else if latency > usual_latency.mul_f64(1.7).max(standby.latency(now).mul_f64(1.5)) {
+                (if latency > usual_latency * 4 { firm } else { weak(shortfall) }, "slow to send")
+            } else {
+                (0.0, "")
+            }
+        };
+        let stands_in_for = |(_, link): &(usize, &Link)| {
+            let is_alike = link.feed.in_domain == standby.feed.in_domain;
+            link.is_primary() && is_alike && link.feed.lane.overlap(standby.feed.lane).is_some()
+        };
+        let verdicts =
+            self.links.iter().enumerate().filter(stands_in_for).map(|(place, link)| (place, judge(link)));
+        match verdicts.max_by(|(_, a), (_, b)| a.0.total_cmp(&b.0)) {
+            Some((place, (bytes_in_flight, reason))) => {
+                Allowance { bytes_in_flight, around: Some((place, reason)) }
+            }
+            None => Allowance { bytes_in_flight: firm, around: None },
+        }
+    }
+
+    /// By how many bytes a second we fall short of what we could receive.
     fn shortfall(&self, with_standbys: bool, lines: &Lines) -> Option<f64> {
-        let links = || self.links.iter().filter(|link| with_standbys || !link.is_standby());
+        let links = self.links.iter().filter(|link| with_standbys || !link.is_standby());
         let rate =
-            self.storage_rate + links().map(|link| link.window.rate(lines.now, self.pace.scale)).sum::<f64>();
-        // While the chain has nothing for us, our own link is not what holds us back.
-        let is_dry = !links().any(|link| !link.ready.is_empty() && link.is_usable(lines));
-        let Scale { chunk, memory } = self.pace.scale;
-        let hope = self.standby_pace().min(rate * 4.0).max(2.0 * chunk / memory.as_secs_f64());
-        let pace = if is_dry { self.pace.best.max(hope) } else { self.pace.best };
+            self.storage_rate + links.map(|link| link.window.rate(lines.now, self.pace.scale)).sum::<f64>();
+        let pace = self.hope(lines);
         Some(pace - rate).filter(|&shortfall| shortfall > pace * SHORTFALL)
     }
 
-    /// The best that a standby with something for us has shown. One that only holds may be any speed.
-    fn standby_pace(&self) -> f64 {
-        let standbys = self.links.iter().filter(|link| link.is_standby() && !link.ready.is_empty());
-        standbys.map(|link| link.progress.map_or(f64::INFINITY, |p| p.pace as f64)).fold(0.0, f64::max)
-    }
-
-    fn note_bypass(&mut self, chunk: ChunkId, in_domain: bool, lines: &mut Lines) {
-        let is_bypassed =
-            |link: &&mut Link| link.feed.in_domain == in_domain && link.feed.lane.contains(chunk);
-        for link in self.links.iter_mut().filter(|link| link.is_primary()).filter(is_bypassed) {
-            let lagging = if link.ready.is_empty() { "behind" } else { "slow to send" };
-            let reason = link.fault.map_or(lagging, |(_, reason)| reason);
-            if link.bypassed.replace((lines.now, reason)).is_none() {
-                lines.note(Note::Bypass { peer: link.feed.from, reason });
-            }
-        }
+    /// Bytes a second: the best that we have received, or that a neighbour is receiving.
+    fn hope(&self, lines: &Lines) -> f64 {
+        let Scale { chunk, memory } = self.pace.scale;
+        let neighbours = self.links.iter().filter_map(|link| link.receiving(lines.now, self.pace.scale));
+        // A holder shows no rate. While it has what the chain cannot give us, suppose that it is faster.
+        let is_dry = self.links.iter().all(|link| link.is_standby() || link.ready.is_empty());
+        let has_holder = self.links.iter().any(|link| link.progress.is_none() && !link.ready.is_empty());
+        let best = self.pace.best * if is_dry && has_holder { 2.0 } else { 1.0 };
+        neighbours.fold(best, |best, rate| best.max(rate * 0.85)).max(2.0 * chunk / memory.as_secs_f64())
     }
 }

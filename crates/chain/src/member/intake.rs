@@ -86,6 +86,7 @@ impl Intake {
         let Some(took) = link.window.end(chunk, *outcome == Outcome::Landed, now, self.pace.scale) else {
             return;
         };
+        link.took = (took, now);
         match outcome {
             Outcome::Landed => {
                 self.latency = (self.latency * 7 + took) / 8;
@@ -157,8 +158,8 @@ impl Intake {
         let has_more = |link: &&Link| !link.ready.is_empty() && !link.window.is_empty();
         let is_backlogged = self.links.iter().filter(has_more).any(|link| link.feed.in_domain);
         let is_importing = self.links.iter().any(|link| !link.feed.in_domain && !link.window.is_empty());
-        let is_helped = self.links.iter().filter(has_more).any(Link::is_standby);
-        self.pace.tick(is_backlogged, is_importing, is_helped, lines.now)
+
+        self.pace.tick(is_backlogged, is_importing, lines.now)
     }
 
     /// Chunks that the chain has ready, of those that matter most.

@@ -4,7 +4,12 @@ use std::collections::VecDeque;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{needs::Needs, urgency::Urgency, window::Window};
+use super::{
+    needs::Needs,
+    outlet::BATCH,
+    urgency::Urgency,
+    window::{Scale, Window},
+};
 use crate::{
     Time, ms,
     talk::{ConnId, Feed, Lines, Message, Progress, Role},
@@ -27,6 +32,9 @@ pub struct Link {
     fresh: VecDeque<(Time, ChunkSet)>,
     /// `None` if it is not loading.
     pub progress: Option<Progress>,
+    offered_at: Time,
+    /// How long the last fetch took, and when it ended.
+    pub took: (Time, Time),
     is_eager: bool,
     /// Failures not yet worked off. Each doubles the next rest.
     pub strikes: u32,
@@ -48,6 +56,8 @@ impl Link {
             ready: ChunkSet::default(),
             fresh: VecDeque::new(),
             progress: None,
+            offered_at: Time::ZERO,
+            took: (Time::ZERO, Time::ZERO),
             is_eager: true,
             strikes: 0,
             rest_until: Time::ZERO,
@@ -71,6 +81,22 @@ impl Link {
     pub fn can_serve(&self, chunk: ChunkId, needs: &Needs) -> bool {
         let is_allowed = self.feed.in_domain || !needs.covered.contains(chunk);
         is_allowed && self.feed.lane.contains(chunk) && self.offered.contains(chunk)
+    }
+
+    /// Bytes a second that it is receiving itself, if it is loading. Offers show that it still is.
+    pub fn receiving(&self, now: Time, scale: Scale) -> Option<f64> {
+        let rate = self.progress?.rate as f64;
+        let gap = (3.0 * scale.chunk / self.feed.lane.share() / rate).min(10.0);
+        let due =
+            self.offered_at + Time::from_secs_f64(gap) + if self.is_eager { GRACE } else { BATCH + GRACE };
+        Some(if now <= due { rate } else { 0.0 })
+    }
+
+    /// How long its fetches are taking. Zero once that is too old to go by.
+    pub fn latency(&self, now: Time) -> Time {
+        let (took, ended) = self.took;
+        let oldest = self.window.chunks().map(|(_, asked)| now - asked).max().unwrap_or_default();
+        if now < ended + took * 16 { oldest.max(took) } else { oldest }
     }
 
     /// Connects if need be, and says what we lack.
@@ -116,6 +142,7 @@ impl Link {
 
     pub fn handle_offer(&mut self, chunks: ChunkSet, needs: &Needs, now: Time) {
         self.offered.add_all(&chunks);
+        self.offered_at = now;
         if self.is_standby() {
             self.fresh.push_back((now, chunks));
         } else {

@@ -66,8 +66,8 @@ impl Load {
         }
     }
 
-    pub fn progress(&self) -> Option<Progress> {
-        self.is_running.then(|| Progress { left: self.needs.left(), pace: self.intake.pace.best as u64 })
+    pub fn progress(&self, now: Time) -> Option<Progress> {
+        self.is_running.then(|| Progress { left: self.needs.left(), rate: self.rate(now) as u64 })
     }
 
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.

@@ -179,7 +179,7 @@ impl Member {
         if let Some(load) = &mut self.load {
             self.follower.ask(load.pump(lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
-            self.outlet.flush(load.progress(), lines);
+            self.outlet.flush(load.progress(lines.now), lines);
         }
         self.follower.set_standing(self.standing(lines));
         self.follower.poll_report(lines);

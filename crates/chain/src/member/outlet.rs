@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// How often a subscriber that is not waiting hears from us.
-const BATCH: Time = ms(200);
+pub const BATCH: Time = ms(200);
 
 #[derive(Default)]
 pub struct Outlet {

@@ -29,7 +29,7 @@ pub struct Window {
     /// When we first asked for anything.
     began: Option<Time>,
     /// The quickest that a whole chunk has come.
-    fastest: Option<Time>,
+    pub fastest: Option<Time>,
 }
 
 impl Window {
@@ -55,11 +55,6 @@ impl Window {
         }
         let age = now.saturating_sub(self.began.unwrap_or(now)).max(SLACK);
         self.rate(now, scale) / (1.0 - (-age.div_duration_f64(scale.memory)).exp())
-    }
-
-    /// The bytes that carry `rate` over a path with no queue.
-    pub fn bytes_in_transit(&self, rate: f64) -> f64 {
-        rate * self.fastest.unwrap_or_default().as_secs_f64()
     }
 
     pub fn bytes(&self) -> f64 {

@@ -79,8 +79,8 @@ pub struct Lack {
 pub struct Progress {
     /// Chunks to go.
     pub left: u32,
-    /// How fast it has shown that it can receive, in bytes a second.
-    pub pace: u64,
+    /// Bytes a second that it is receiving.
+    pub rate: u64,
 }
 
 /// The slowly changing facts about a follower.
