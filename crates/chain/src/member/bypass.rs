@@ -14,10 +14,15 @@ use super::{
     needs::Needs,
     window::{SLACK, Scale},
 };
-use crate::{Action, Note, Source, Time, ms, talk::Lines};
+use crate::{Action, Node, Note, Source, Time, ms, talk::Lines};
 
 /// A smaller shortfall than this is noise in the measurement.
 const SHORTFALL: f64 = 0.2;
+/// We leave a node this much more than it is using. If it was slow only because of us, or has
+/// recovered, it speeds up, and we give way further.
+const HEADROOM: f64 = 1.2;
+/// Competing with us cannot push a node below this share of its pace, so no headroom is needed.
+const STOPPED: f64 = 0.2;
 /// The least we wait before taking a fetch away from one peer and giving it to another.
 pub const PATIENCE: Time = ms(400);
 /// Each further rank of standby is called on after this much more hunger.
@@ -29,17 +34,19 @@ pub struct Hunger {
     pub since: Option<Time>,
     /// The highest rank that we listen to.
     pub reach: u8,
+    /// When standbys may next be asked: in other domains, and in our own.
+    paid_until: [Time; 2],
 }
 
 impl Default for Hunger {
     fn default() -> Self {
-        Self { since: None, reach: 1 }
+        Self { since: None, reach: 1, paid_until: [Time::ZERO; 2] }
     }
 }
 
 /// What we may take from one standby.
 struct Allowance {
-    bytes_in_flight: f64,
+    bytes_per_second: f64,
     /// The primary that we are going around.
     around: Option<(usize, &'static str)>,
 }
@@ -58,28 +65,26 @@ impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
         let Some(shortfall) = self.shortfall(false, lines) else { return };
-        // While we relay for nodes ahead of us, what only we lack is not worth anyone's upload.
-        let is_broken = self.links.iter().any(|link| link.is_primary() && link.fault.is_some());
-        let is_relaying = self.urgency.lacks.iter().any(|lack| needs.is_behind(lack.chunks.len() as u32, 0));
+
         // Nearer standbys go first, and further ones get what is left.
-        let mut in_flight = [0.0; 2];
         for place in 0..self.links.len() {
             let link = &self.links[place];
-            if !link.is_standby() || !link.is_usable(lines) {
+            if !link.is_standby() || link.ready.is_empty() || !link.is_usable(lines) {
                 continue;
             }
-            let in_flight = &mut in_flight[usize::from(link.feed.in_domain)];
-            *in_flight += if link.strikes == 0 { link.window.bytes() } else { 0.0 };
-            if link.ready.is_empty() {
-                continue;
-            }
-            let allowance = self.allowance(link, shortfall, lines);
+            let (allowance, kind) =
+                (self.allowance(link, shortfall, lines), usize::from(link.feed.in_domain));
             while let link = &self.links[place]
-                && *in_flight < allowance.bytes_in_flight
-                && link.window.has_room(if link.strikes == 0 { 3.0 } else { 1.0 }, lines.now, self.pace.scale)
-                && let Some(chunk) = self.pick(link, is_broken || !is_relaying)
+                && allowance.bytes_per_second > self.pace.best * link.feed.lane.share() / 20.0
+                && self.hunger.paid_until[kind] <= lines.now
+                && link.window.has_room(if link.strikes == 0 { 2.0 } else { 1.0 }, lines.now, self.pace.scale)
+                && let Some(chunk) = self.pick(link)
             {
-                *in_flight += f64::from(self.fetch(place, chunk, needs, lines));
+                // TCP shares a link equally whatever the windows, so holding back means spacing fetches out.
+                let cost = f64::from(self.fetch(place, chunk, needs, lines)) / allowance.bytes_per_second;
+                let paid_until = &mut self.hunger.paid_until[kind];
+                *paid_until = lines.now.saturating_sub(Node::TICK).max(*paid_until)
+                    + Time::from_secs_f64(cost.min(5.0));
                 if let Some((primary, reason)) = allowance.around
                     && self.links[primary].bypassed.replace((lines.now, reason)).is_none()
                 {
@@ -91,8 +96,12 @@ impl Intake {
 
     /// Takes back fetches that are long overdue, if another peer could serve them.
     pub(super) fn abort_stragglers(&mut self, needs: &Needs, lines: &mut Lines) {
-        let patience = PATIENCE.max(self.latency * 4);
+        // Until the end is near, a late chunk keeps nobody waiting.
+        let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
         for place in 0..self.links.len() {
+            let usual = self.latency[usize::from(self.links[place].feed.in_domain)].unwrap_or(PATIENCE);
+            let patience =
+                PATIENCE.max(usual * 4) * (1 << self.futile_aborts) * if is_urgent { 1 } else { 3 };
             let peer = self.links[place].feed.from;
             // If the other has been just as slow, the trouble may be ours, so wait longer each time.
             let is_better_elsewhere = |(chunk, asked): (ChunkId, Time)| {
@@ -103,50 +112,57 @@ impl Intake {
                     && others.filter(is_due).any(|other| other.can_serve(chunk, needs))
             };
             if self.links[place].window.chunks().any(is_better_elsewhere) {
-                self.links[place].strike("stalled", lines.now);
+                let link = &mut self.links[place];
+                link.rest(lines.now);
+                link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
+                self.futile_aborts = (self.futile_aborts + 1).min(10);
                 lines.act(Action::Abort(Source::Peer(peer)));
             }
         }
     }
 
-    /// Judged by the worst of the primaries that `standby` stands in for.
+    /// A standby's upload belongs first to the nodes between it and us, and the rest to us.
     fn allowance(&self, standby: &Link, shortfall: f64, lines: &Lines) -> Allowance {
         let (now, scale, pace) = (lines.now, self.pace.scale, self.hope(lines));
-        let transit = self.links.iter().filter_map(|link| link.window.fastest).min().unwrap_or_default();
-        // A weak hold on the standby's upload, so that its own chain can win it back.
-        let weak = |rate: f64| rate.min(shortfall) * (transit + SLACK / 3).as_secs_f64();
-        let firm = shortfall * (transit + SLACK).as_secs_f64() + scale.chunk;
-        let usual_latency = SLACK + transit + Time::from_secs_f64((2.0 * scale.chunk / pace).min(10.0));
-        let supply = standby.receiving(now, scale).unwrap_or(pace);
+        let is_nearer = |(_, link): &(usize, &Link)| {
+            let is_alike = link.feed.in_domain == standby.feed.in_domain && !link.is_retired;
+            is_alike
+                && link.feed.rank < standby.feed.rank
+                && link.feed.lane.overlap(standby.feed.lane).is_some()
+        };
+        let nearer = || self.links.iter().enumerate().filter(is_nearer);
+        let primaries = || nearer().filter(|(_, link)| link.is_primary());
+        let receiving = |link: &Link| match (link.conn, link.fault) {
+            (Some(_), None) => link.receiving(now, scale).unwrap_or(pace),
+            _ => 0.0,
+        };
+        let worst = primaries().min_by(|a, b| receiving(a.1).total_cmp(&receiving(b.1)));
+        let between = nearer().filter(|(_, link)| link.is_standby()).chain(worst);
+        let used = between.map(|(_, link)| receiving(link)).fold(0.0, f64::max);
+        let share = self.share_of_intake(standby.feed.in_domain);
 
-        let judge = |primary: &Link| {
-            let receiving = primary.receiving(now, scale).unwrap_or(pace);
-            let latency = primary.latency(now);
-            if let Some((_, reason)) = primary.fault {
-                (firm, reason)
-            } else if receiving < pace / 4.0 {
-                (firm, "behind")
-            } else if supply - receiving > supply * SHORTFALL {
-                (weak(supply - receiving), "behind")
-            // If our own link were the slow one, the standby would take as long.
-            } else if latency > usual_latency.mul_f64(1.7).max(standby.latency(now).mul_f64(1.5)) {
-                (if latency > usual_latency * 4 { firm } else { weak(shortfall) }, "slow to send")
-            } else {
-                (0.0, "")
-            }
-        };
-        let stands_in_for = |(_, link): &(usize, &Link)| {
-            let is_alike = link.feed.in_domain == standby.feed.in_domain;
-            link.is_primary() && is_alike && link.feed.lane.overlap(standby.feed.lane).is_some()
-        };
-        let verdicts =
-            self.links.iter().enumerate().filter(stands_in_for).map(|(place, link)| (place, judge(link)));
-        match verdicts.max_by(|(_, a), (_, b)| a.0.total_cmp(&b.0)) {
-            Some((place, (bytes_in_flight, reason))) => {
-                Allowance { bytes_in_flight, around: Some((place, reason)) }
-            }
-            None => Allowance { bytes_in_flight: firm, around: None },
+        if used < pace * (1.0 - SHORTFALL) {
+            let bytes_per_second =
+                if used < pace * STOPPED { f64::INFINITY } else { (pace - used * HEADROOM) * share };
+            let around =
+                worst.map(|(place, link)| (place, link.fault.map_or("behind", |(_, reason)| reason)));
+            return Allowance { bytes_per_second, around };
         }
+        // A node that receives well but sends slowly frees no upload, so we can take only a little.
+        // If our own link were the slow one, the standby would take as long.
+        let transit = self.links.iter().filter_map(|link| link.window.fastest).min().unwrap_or_default();
+        let usual = SLACK + transit + Time::from_secs_f64((2.0 * scale.chunk / pace).min(10.0));
+        let slow = (usual * 3).max(standby.latency(now) * 2);
+        let around =
+            primaries().find(|(_, link)| link.latency(now) > slow).map(|(place, _)| (place, "slow to send"));
+        Allowance { bytes_per_second: around.map_or(0.0, |_| shortfall * share.max(0.1) / 3.0), around }
+    }
+
+    /// The part of a version that comes to us around the ring, or the part that we import.
+    fn share_of_intake(&self, in_domain: bool) -> f64 {
+        let imports = self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain);
+        let imported = imports.map(|link| link.feed.lane.share()).sum::<f64>().min(1.0);
+        if in_domain { (1.0 - imported).max(0.5) } else { imported }
     }
 
     /// By how many bytes a second we fall short of what we could receive.
@@ -162,10 +178,9 @@ impl Intake {
     fn hope(&self, lines: &Lines) -> f64 {
         let Scale { chunk, memory } = self.pace.scale;
         let neighbours = self.links.iter().filter_map(|link| link.receiving(lines.now, self.pace.scale));
-        // A holder shows no rate. While it has what the chain cannot give us, suppose that it is faster.
-        let is_dry = self.links.iter().all(|link| link.is_standby() || link.ready.is_empty());
-        let has_holder = self.links.iter().any(|link| link.progress.is_none() && !link.ready.is_empty());
-        let best = self.pace.best * if is_dry && has_holder { 2.0 } else { 1.0 };
-        neighbours.fold(best, |best, rate| best.max(rate * 0.85)).max(2.0 * chunk / memory.as_secs_f64())
+
+        neighbours
+            .fold(self.pace.best, |best, rate| best.max(rate * 0.85))
+            .max(2.0 * chunk / memory.as_secs_f64())
     }
 }

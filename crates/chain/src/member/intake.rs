@@ -19,6 +19,8 @@ use crate::{
 
 /// With this much to get on with, offers may come in batches.
 const WELL_FED: Time = ms(400);
+/// With less than this to get on with, a ring is about to run dry.
+const THIN: Time = ms(100);
 const ACCUSE: Time = ms(1500);
 /// The least and the most time between two words to a primary that is behind.
 const HURRY: (Time, Time) = (ms(150), ms(400));
@@ -29,8 +31,10 @@ pub struct Intake {
     pub pace: Pace,
     pub urgency: Urgency,
     pub(super) hunger: Hunger,
-    /// A smoothed time from asking for a chunk to having it.
-    pub(super) latency: Time,
+    /// Smoothed times from asking for a chunk to having it: from other domains, and from our own.
+    pub(super) latency: [Option<Time>; 2],
+    /// Since a chunk last came. Each doubles our patience, in case it is our own link that is slow.
+    pub(super) futile_aborts: u32,
     /// What this node gets as a head, which its links need not supply.
     pub storage_rate: f64,
     hurried: Time,
@@ -39,7 +43,7 @@ pub struct Intake {
 impl Intake {
     pub fn new(pace: Pace) -> Self {
         let (links, urgency, hunger, latency, hurried) = Default::default();
-        Self { links, pace, urgency, hunger, latency, storage_rate: 0.0, hurried }
+        Self { links, pace, urgency, hunger, latency, futile_aborts: 0, storage_rate: 0.0, hurried }
     }
 
     pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
@@ -66,7 +70,8 @@ impl Intake {
     pub fn handle_message(&mut self, conn: ConnId, message: Message, needs: &Needs, lines: &mut Lines) {
         let Some(link) = self.links.iter_mut().find(|link| link.conn == Some(conn)) else { return };
         link.fault.take_if(|(_, reason)| matches!(*reason, "silent" | "unreachable"));
-        if let Message::Offer { chunks, progress } = message {
+        if let Message::Offer { chunks, sole, progress } = message {
+            link.sole.add_all(&sole.common(&needs.wanted));
             link.handle_offer(chunks, needs, lines.now);
             if mem::replace(&mut link.progress, progress).is_none() {
                 link.hurry(&self.urgency, needs, lines);
@@ -89,12 +94,25 @@ impl Intake {
         link.took = (took, now);
         match outcome {
             Outcome::Landed => {
-                self.latency = (self.latency * 7 + took) / 8;
-                link.fault = None;
-                link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(self.latency * 2));
+                let latency = &mut self.latency[usize::from(link.feed.in_domain)];
+                let latency = *latency.insert(latency.map_or(took, |latency| (latency * 7 + took) / 8));
+                (link.fault, self.futile_aborts) = (None, 0);
+                link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(latency * 2));
             }
             Outcome::Corrupt => link.strike("corrupt", now),
+            // Our own impatience is no evidence: the hold-up may be an uplink that we share.
+            _ if link.aborted.remove(chunk) => {}
             _ => link.strike("stalled", now),
+        }
+    }
+
+    /// Counts a chunk that has landed, from anywhere.
+    pub fn record(&mut self, bytes: u32) {
+        self.pace.record(bytes);
+        for link in &mut self.links {
+            let most =
+                3.0 * self.pace.scale.chunk + link.window.bytes_for(self.pace.best * link.feed.lane.share());
+            link.credit = (link.credit + f64::from(bytes) * link.feed.lane.share() * 1.05).min(most);
         }
     }
 
@@ -119,15 +137,15 @@ impl Intake {
     }
 
     pub fn withdraw(&mut self, chunk: ChunkId) {
-        self.links.iter_mut().for_each(|link| _ = link.ready.remove(chunk));
+        for link in &mut self.links {
+            link.ready.remove(chunk);
+            link.sole.remove(chunk);
+        }
     }
 
     /// Fills every window.
     pub fn pump(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        self.fill_primaries(false, needs, lines);
-        if !self.urgency.lacks.is_empty() && self.backlog(lines) == 0 {
-            self.fill_primaries(true, needs, lines);
-        }
+        self.fill_primaries(needs, lines);
         self.bypass(needs, lines);
         let gap = if self.urgency.has_news { HURRY.0 } else { HURRY.1 };
         if self.hurried + gap <= lines.now {
@@ -164,7 +182,7 @@ impl Intake {
 
     /// Chunks that the chain has ready, of those that matter most.
     pub fn backlog(&self, lines: &Lines) -> u64 {
-        let is_flowing = |link: &&Link| link.is_primary() && link.is_usable(lines) && link.bypassed.is_none();
+        let is_flowing = |link: &&Link| link.is_primary() && link.is_usable(lines) && link.fault.is_none();
         self.links.iter().filter(is_flowing).map(|link| backlog(link, &self.urgency)).sum()
     }
 
@@ -199,22 +217,28 @@ impl Intake {
         self.links.iter().filter(|link| !link.is_retired).map(status).collect()
     }
 
-    /// The most urgent chunk that the link has, or else any if `or_any`.
-    pub(super) fn pick(&self, link: &Link, or_any: bool) -> Option<ChunkId> {
+    /// The chunk to ask the link for next.
+    pub(super) fn pick(&self, link: &Link) -> Option<ChunkId> {
+        if let Some(chunk) = link.sole.iter().find(|&chunk| link.ready.contains(chunk)) {
+            return Some(chunk);
+        }
         // What little a slow link carries should be what no other has.
         if link.bypassed.is_some() && link.is_primary() {
-            let mut unique = link.ready.clone();
+            let mut unique = self
+                .urgency
+                .lacks
+                .first()
+                .map_or_else(|| link.ready.clone(), |lack| link.ready.common(&lack.chunks));
             self.links
                 .iter()
                 .filter(|other| other.is_standby())
                 .for_each(|other| unique.remove_all(&other.ready));
-            let urgent = self.urgency.lacks.first().map(|lack| unique.common(&lack.chunks));
-            if let Some(chunk) = urgent.unwrap_or(unique).min() {
+            if let Some(chunk) = unique.min() {
                 return Some(chunk);
             }
         }
         let urgent = self.urgency.lacks.iter().find_map(|lack| link.pick(Some(&lack.chunks)));
-        urgent.or_else(|| link.pick(None).filter(|_| or_any))
+        urgent.or_else(|| link.pick(None))
     }
 
     /// Returns the chunk's length.
@@ -227,24 +251,29 @@ impl Intake {
     ) -> u32 {
         self.withdraw(chunk);
         let link = &mut self.links[place];
-        needs.fetch(chunk, Source::Peer(link.feed.from), &mut link.window, lines)
+        let len = needs.fetch(chunk, Source::Peer(link.feed.from), &mut link.window, lines);
+        link.credit = (link.credit - f64::from(len)).max(-f64::from(len));
+        len
     }
 
-    fn fill_primaries(&mut self, is_unhurried: bool, needs: &mut Needs, lines: &mut Lines) {
-        let (now, scale, or_any) =
-            (lines.now, self.pace.scale, is_unhurried || self.urgency.lacks.is_empty());
+    fn fill_primaries(&mut self, needs: &mut Needs, lines: &mut Lines) {
+        let (now, scale) = (lines.now, self.pace.scale);
+        let ring = self.links.iter().filter(|link| link.is_primary() && link.feed.in_domain);
+        let ring_bytes = ring.map(|link| backlog(link, &self.urgency)).sum::<u64>() as f64 * scale.chunk;
+        // Importing ahead of our share takes upload that the exporter's own ring needs.
+        let may_import_freely = ring_bytes <= self.pace.best * THIN.as_secs_f64();
         for place in 0..self.links.len() {
-            let link = &self.links[place];
-            if !link.is_primary() || link.ready.is_empty() || !link.is_usable(lines) {
-                continue;
-            }
-            // A sound link keeps the window for its full share even while it gets less. That is its
-            // hold on an upstream that others are also fetching from.
-            let unmet = (self.pace.best * link.feed.lane.share() - link.window.rate(now, scale)).max(0.0);
-            let spare_chunks =
-                if link.strikes == 0 { 2.0 + link.window.bytes_for(unmet) / scale.chunk } else { 1.0 };
-            while self.links[place].window.has_room(spare_chunks, now, scale)
-                && let Some(chunk) = self.pick(&self.links[place], or_any)
+            while let link = &self.links[place]
+                && link.is_primary()
+                && !link.ready.is_empty()
+                && link.is_usable(lines)
+                && link.window.has_room(
+                    1.0 + if link.strikes == 0 { link.feed.lane.share() } else { 0.0 },
+                    now,
+                    scale,
+                )
+                && (link.feed.in_domain || may_import_freely || link.credit > 0.0)
+                && let Some(chunk) = self.pick(link)
             {
                 self.fetch(place, chunk, needs, lines);
             }
@@ -252,6 +281,7 @@ impl Intake {
     }
 }
 
+/// What the link has ready, of what matters most.
 fn backlog(link: &Link, urgency: &Urgency) -> u64 {
     urgency.lacks.first().map_or_else(|| link.ready.len(), |lack| link.ready.intersection_len(&lack.chunks))
 }

@@ -26,12 +26,19 @@ pub struct Link {
     pub conn: Option<ConnId>,
     pub window: Window,
     offered: ChunkSet,
+    /// Offers that it has just read from storage. They go first, so that no chunk has one copy for long.
+    pub sole: ChunkSet,
+    /// Fetches that we last gave up on.
+    pub aborted: ChunkSet,
+    /// Bytes that an import link may take, while our own domain has plenty for us.
+    pub credit: f64,
     /// Offered, wanted, and ours to take from here.
     pub ready: ChunkSet,
     /// A standby's offers, until their grace is over.
     fresh: VecDeque<(Time, ChunkSet)>,
     /// `None` if it is not loading.
     pub progress: Option<Progress>,
+
     offered_at: Time,
     /// How long the last fetch took, and when it ended.
     pub took: (Time, Time),
@@ -53,9 +60,13 @@ impl Link {
             conn: None,
             window: Window::default(),
             offered: ChunkSet::default(),
+            sole: ChunkSet::default(),
+            aborted: ChunkSet::default(),
+            credit: 0.0,
             ready: ChunkSet::default(),
             fresh: VecDeque::new(),
             progress: None,
+
             offered_at: Time::ZERO,
             took: (Time::ZERO, Time::ZERO),
             is_eager: true,
@@ -172,9 +183,13 @@ impl Link {
         among.map_or_else(|| end(&self.ready), |among| end(&self.ready.common(among)))
     }
 
-    /// Rests the link. Failures that come together count once.
     pub fn strike(&mut self, reason: &'static str, now: Time) {
         self.fault = Some((self.fault.map_or(now, |(since, _)| since), reason));
+        self.rest(now);
+    }
+
+    /// Failures that come together count once.
+    pub fn rest(&mut self, now: Time) {
         if self.rest_until <= now {
             self.rest_until = now + ms(100 << self.strikes.min(4));
             self.strikes += 1;

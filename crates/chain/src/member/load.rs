@@ -12,7 +12,7 @@ use crate::{
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
 /// stops being a head by itself, and few chunks ever exist on one node alone.
-const READ_AHEAD: Time = ms(500);
+const READ_AHEAD: Time = ms(250);
 /// No chunk for this long, from upstreams that are at fault, and the plan is no use to us.
 const STUCK: Time = ms(6000);
 
@@ -95,7 +95,7 @@ impl Load {
         }
         if *outcome == Outcome::Landed {
             self.needs.have.insert(chunk);
-            self.intake.pace.record(self.needs.manifest.chunk(chunk).len);
+            self.intake.record(self.needs.manifest.chunk(chunk).len);
             self.progressed = lines.now;
         } else if !self.needs.have.contains(chunk) {
             self.needs.wanted.insert(chunk);

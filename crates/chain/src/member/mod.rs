@@ -76,7 +76,7 @@ impl Member {
         if !lost.is_empty() {
             self.outlet.hang_up(lines);
         }
-        gained.iter().for_each(|chunk| self.outlet.offer(chunk));
+        gained.iter().for_each(|chunk| self.outlet.offer(chunk, false));
         let news = &mut self.follower.news;
         news.lost.remove_all(&gained);
         news.gained.add_all(&gained);
@@ -93,7 +93,7 @@ impl Member {
             self.want = Want::Nothing;
         }
         if outcome == Outcome::Landed {
-            self.outlet.offer(chunk);
+            self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
             self.follower.news.gained.insert(chunk);
             self.follower.news.lost.remove(chunk);
         }
@@ -155,6 +155,7 @@ impl Member {
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
         let Some(load) = &mut self.load else { return };
+
         self.follower.news.speed = load.tick(lines).or(self.follower.news.speed);
         match load.poll_stuck(lines) {
             Some(true) => self.follower.secede(lines),

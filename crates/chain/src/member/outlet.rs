@@ -24,6 +24,7 @@ struct Subscriber {
     lane: Lane,
     is_eager: bool,
     unsent: ChunkSet,
+    unsent_sole: ChunkSet,
     /// `None` until our first word, which goes out even if we have nothing, to say how far behind we are.
     sent_at: Option<Time>,
 }
@@ -31,7 +32,13 @@ struct Subscriber {
 impl Outlet {
     pub fn subscribe(&mut self, conn: ConnId, lane: Lane, useful: &ChunkSet) {
         let is_eager = self.subscribers.get(&conn).is_none_or(|old| old.is_eager);
-        let subscriber = Subscriber { lane, is_eager, unsent: lane.select(useful), sent_at: None };
+        let subscriber = Subscriber {
+            lane,
+            is_eager,
+            unsent: lane.select(useful),
+            unsent_sole: ChunkSet::default(),
+            sent_at: None,
+        };
         self.subscribers.insert(conn, subscriber);
     }
 
@@ -43,9 +50,12 @@ impl Outlet {
         self.subscribers.remove(&conn);
     }
 
-    pub fn offer(&mut self, chunk: ChunkId) {
+    pub fn offer(&mut self, chunk: ChunkId, is_sole: bool) {
         for subscriber in self.subscribers.values_mut().filter(|subscriber| subscriber.lane.contains(chunk)) {
             subscriber.unsent.insert(chunk);
+            if is_sole {
+                subscriber.unsent_sole.insert(chunk);
+            }
         }
     }
 
@@ -56,15 +66,15 @@ impl Outlet {
 
     /// `progress` is `None` once we have stopped loading, and then nothing is worth holding back.
     pub fn flush(&mut self, progress: Option<Progress>, lines: &mut Lines) {
-        for (&conn, subscriber) in
-            self.subscribers.iter_mut().filter(|(_, s)| !s.unsent.is_empty() || s.sent_at.is_none())
-        {
-            if subscriber.is_eager
-                || progress.is_none()
-                || subscriber.sent_at.is_none_or(|at| at + BATCH <= lines.now)
-            {
+        for (&conn, subscriber) in &mut self.subscribers {
+            let is_stale = subscriber.sent_at.is_none_or(|at| at + BATCH <= lines.now);
+            let has_news =
+                !subscriber.unsent.is_empty() && (subscriber.is_eager || progress.is_none() || is_stale);
+            if has_news || subscriber.sent_at.is_none() {
                 subscriber.sent_at = Some(lines.now);
-                lines.send(conn, Message::Offer { chunks: mem::take(&mut subscriber.unsent), progress });
+                let (chunks, sole) =
+                    (mem::take(&mut subscriber.unsent), mem::take(&mut subscriber.unsent_sole));
+                lines.send(conn, Message::Offer { chunks, sole, progress });
             }
         }
     }

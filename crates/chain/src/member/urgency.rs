@@ -15,8 +15,8 @@ use crate::{
     talk::{ConnId, Lack},
 };
 
-/// The nearest to finishing come first; the needs of the rest mostly follow from theirs.
-const MAX_LACKS: usize = 3;
+/// Bounds a message. The least urgent are merged into one.
+const MAX_LACKS: usize = 12;
 const FORGET: Time = ms(1500);
 
 #[derive(Default)]
@@ -42,13 +42,15 @@ impl Urgency {
         self.lacks.clear();
         for lack in heard {
             let chunks = lack.chunks.common(&needs.wanted);
+            let is_full = self.lacks.len() >= MAX_LACKS;
             match self.lacks.last_mut() {
-                Some(last) if !needs.is_behind(lack.left, last.left) => last.chunks.add_all(&chunks),
+                Some(last) if is_full || !needs.is_behind(lack.left, last.left) => {
+                    last.chunks.add_all(&chunks)
+                }
                 _ if chunks.is_empty() => {}
                 _ => self.lacks.push(Lack { left: lack.left, chunks }),
             }
         }
-        self.lacks.truncate(MAX_LACKS);
     }
 
     /// What to tell an upstream that has `left` chunks to go. `only` narrows a set to its business.
@@ -57,6 +59,6 @@ impl Urgency {
             self.lacks.iter().map(|lack| (lack.left, &lack.chunks)).chain([(needs.left(), &needs.wanted)]);
         let ahead = all.filter(|&(theirs, _)| needs.is_behind(left, theirs));
         let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: only(chunks) });
-        lacks.filter(|lack| !lack.chunks.is_empty()).take(MAX_LACKS).collect()
+        lacks.filter(|lack| !lack.chunks.is_empty()).collect()
     }
 }

@@ -6,7 +6,7 @@
 use super::roster::{Entry, Health};
 use crate::{Addr, Want};
 
-/// Two slow neighbours in a row are gone around at once; more, as soon as the planner knows of them.
+/// This many slow nodes in a row can be gone around.
 const STANDBYS: usize = 3;
 
 #[derive(Debug, Default, PartialEq)]
@@ -83,8 +83,8 @@ impl<'a> Ring<'a> {
         let (after, before) = (&self.places[place + 1..], &self.places[..place]);
         let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Outcast);
         let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
-        let healthy = back.filter(|entry| entry.health != Health::Slow).chain(&self.seeds);
-        let mut standbys: Vec<_> = healthy.map(|entry| entry.addr).take(STANDBYS).collect();
+        let further = back.chain(&self.seeds);
+        let mut standbys: Vec<_> = further.map(|entry| entry.addr).take(STANDBYS).collect();
         standbys.dedup();
         Upstreams { primaries, standbys }
     }

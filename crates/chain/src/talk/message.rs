@@ -61,9 +61,10 @@ pub enum Message {
     Hurry(Vec<Lack>),
     /// From downstream: whether it is waiting for offers, or has enough to get on with.
     Eager(bool),
-    /// From upstream. `progress` is `None` if it is not loading.
+    /// From upstream. `sole` are those that it read from storage. `progress` is `None` if it is not loading.
     Offer {
         chunks: ChunkSet,
+        sole: ChunkSet,
         progress: Option<Progress>,
     },
 }
