@@ -1,0 +1,167 @@
+"""Real agents in racks, a real etcd, and the store."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+from models import MIB, Models
+from network import ETCD, Network
+from record import wait_until
+from store import Store
+
+ETCD_URL = f"http://{ETCD}:2379"
+MOST_AGENTS = 12
+TIERS = ("accel", "ram", "disk")
+# MiB in each tier, for versions of 6 MiB: room for one or two in memory, whole or spread.
+SHAPES = [(0, 15, 0), (8, 8, 26), (0, 8, 30), (4, 12, 14), (15, 0, 20), (4, 5, 0), (0, 15, 30)]
+
+
+class Cluster:
+    def __init__(self, binary, work, logs, record, rng):
+        self.binary, self.work, self.logs, self.record = binary, work, logs, record
+        self.network = Network()
+        self.store = Store(work / "store", record)
+        self.models = Models(binary, work / "store", record, rng)
+        self.loads = []
+        (work / "secret").write_text(rng.randbytes(32).hex())
+        (work / "secret").chmod(0o600)
+        self.start_etcd()
+        count = rng.randint(2, 4)
+        racks = [rng.randint(2, MOST_AGENTS // count) for _ in range(count)]
+        places = [(rack, slot) for rack, size in enumerate(racks) for slot in range(size)]
+        shapes = SHAPES[:3] + [rng.choice(SHAPES) for _ in places[3:]]
+        rng.shuffle(shapes)
+        self.nodes = [Node(self, *place, shape) for place, shape in zip(places, shapes)]
+        threading.Thread(target=self.watch, daemon=True).start()
+
+    def start_etcd(self):
+        urls = ["--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL]
+        with open(self.logs / "etcd.log", "a") as log:
+            self.etcd = subprocess.Popen(["etcd", "--data-dir", self.work / "etcd", *urls], stdout=log, stderr=log)
+
+    def wait_until_whole(self):
+        """Waits until the fleet's status names every node."""
+
+        def whole():
+            status = self.nodes[0].ask("status", "--json").stdout
+            return all(f'"{node.name}"' in status for node in self.nodes)
+
+        self.record.add("expect", what="every agent joins the fleet", wanted=True, got=wait_until(whole, 90))
+
+    def watch(self):
+        """Samples the tiers, notices agents that die unasked, and notes when the machine itself stalls."""
+        while True:
+            for node in self.nodes:
+                before = time.monotonic()
+                time.sleep(0.04)
+                if (late := time.monotonic() - before) > 0.25:
+                    self.record.add("stall", seconds=round(late, 2))
+                node.inspect()
+
+
+class Node:
+    def __init__(self, cluster, rack, slot, shape):
+        self.cluster, self.record = cluster, cluster.record
+        self.name, self.rack, self.ip = f"r{rack}n{slot}", f"rack{rack}", f"10.77.{rack}.{slot + 1}"
+        self.caps = {tier: size * MIB for tier, size in zip(TIERS, shape)}
+        self.home = cluster.work / self.name
+        self.socket = self.home / "agent.sock"
+        self.agent = None
+        self.struck = False  # A fault has this node to itself.
+        self.takes_loads = True
+        self.peaks = dict.fromkeys(TIERS, 0)
+        for tier in TIERS:
+            (self.home / tier).mkdir(parents=True)
+        cluster.network.plug(self)
+        self.record.add("node", name=self.name, rack=self.rack, ip=self.ip, caps=self.caps, home=str(self.home))
+        self.start()
+
+    def start(self):
+        cluster = self.cluster
+        command = ["nsenter", f"--net=/run/netns/{self.name}", cluster.binary, "agent", "--node", self.name]
+        command += ["--domain", self.rack, "--listen", f"{self.ip}:7400", "--socket", self.socket]
+        command += ["--store", cluster.store.url, "--etcd", ETCD_URL, "--secret-file", cluster.work / "secret"]
+        command += ["--socket-mode", "666"]
+        for tier, cap in self.caps.items():
+            command += [f"--{tier}-dir", self.home / tier, f"--{tier}-size", str(cap)]
+        with open(cluster.logs / f"{self.name}.log", "a", buffering=1) as log:
+            log.write(f"--- started at t={self.record.now()}\n")
+            self.agent = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def stop(self, how=signal.SIGKILL):
+        agent, self.agent = self.agent, None
+        if agent:
+            agent.send_signal(how)
+            ended = wait_until(lambda: agent.poll() is not None, 60)
+            self.record.add("expect", what=f"{self.name} exits on {how.name}", wanted=True, got=ended)
+            agent.kill()
+
+    def signal(self, number):
+        if agent := self.agent:
+            agent.send_signal(number)
+
+    def power_off(self):
+        self.takes_loads = False
+        self.kill_readers()
+        self.stop()
+        self.wipe("accel")
+        self.wipe("ram")
+
+    def power_on(self):
+        self.start()
+        self.takes_loads = True
+
+    def kill_readers(self):
+        for load in self.cluster.loads:
+            if load.node is self:
+                load.kill()
+
+    def wipe(self, tier):
+        shutil.rmtree(self.home / tier)
+        (self.home / tier).mkdir()
+
+    def ask(self, *words):
+        command = ["timeout", "20", self.cluster.binary, *words, "--socket", self.socket]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def versions(self):
+        listed = json.loads(self.ask("ls", "--json").stdout or "[]")
+        return {entry["model"]: entry for entry in listed}
+
+    def evict(self, ref):
+        since = self.record.now()
+        code = self.ask("evict", ref).returncode
+        self.record.add("evict", since=since, node=self.name, ref=ref, code=code)
+        return code
+
+    def files(self, tier):
+        paths = (os.path.join(folder, name) for folder, _, names in os.walk(self.home / tier) for name in names)
+        return sorted(path for path in paths if os.path.isfile(path) and not os.path.islink(path))
+
+    def inspect(self):
+        agent = self.agent
+        if agent and agent.poll() is not None and agent is self.agent:
+            self.record.add("agent_died", node=self.name, code=agent.returncode)
+            self.agent = None
+        for tier in TIERS:
+            # Only what is there on both of two passes was certainly there all at once.
+            first, second = blocks(self.files(tier)), blocks(self.files(tier))
+            used = sum(min(size, second.get(inode, 0)) for inode, size in first.items())
+            if used > self.peaks[tier]:
+                self.peaks[tier] = used
+                self.record.add("usage", node=self.name, tier=tier, bytes=used)
+
+
+def blocks(paths):
+    sizes = {}
+    for path in paths:
+        try:
+            stat = os.lstat(path)
+        except FileNotFoundError:
+            continue
+        sizes[stat.st_ino] = stat.st_blocks * 512
+    return sizes

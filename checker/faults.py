@@ -1,0 +1,176 @@
+"""Each fault is a context manager of (cluster, a node it has to itself, rng, versions in use); leaving heals it.
+
+A fault that entitles loads to fail records an `excuse`. No other does.
+"""
+
+import os
+import shutil
+import signal
+from contextlib import contextmanager
+
+from models import NAMES
+from network import ETCD, STORE
+
+
+@contextmanager
+def crash(cluster, node, rng, versions):
+    node.stop(rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
+    yield
+    node.start()
+
+
+@contextmanager
+def freeze(cluster, node, rng, versions):
+    node.signal(signal.SIGSTOP)
+    yield
+    node.signal(signal.SIGCONT)
+
+
+@contextmanager
+def reboot(cluster, node, rng, versions):
+    node.power_off()
+    disk, earlier = node.home / "disk", node.home / "earlier-disk"
+    fate = rng.choice(["kept", "empty", "old", "rotten", "rotten", "torn"])
+    cluster.record.add("disk", node=node.name, fate=fate)
+    if fate == "empty":
+        node.wipe("disk")
+    elif fate == "old" and earlier.exists():
+        shutil.rmtree(disk)
+        earlier.rename(disk)
+    elif not earlier.exists():
+        shutil.copytree(disk, earlier, symlinks=True)
+    for path in node.files("disk"):
+        if fate == "rotten" and rng.random() < 0.7:
+            flip_bytes(path, rng)
+        elif fate == "torn" and rng.random() < 0.2:
+            os.unlink(path)
+        elif fate == "torn" and rng.random() < 0.4:
+            os.truncate(path, rng.randint(0, os.path.getsize(path)))
+    yield
+    node.power_on()
+
+
+@contextmanager
+def bad_memory(cluster, node, rng, versions):
+    """The node's own readers are beyond help, so it has none; its peers must not be fooled."""
+    node.takes_loads = False
+    node.kill_readers()
+    for path in node.files("accel") + node.files("ram"):
+        if path.endswith(tuple(NAMES)):
+            try:
+                flip_bytes(path, rng)
+            except FileNotFoundError:
+                pass
+    yield
+    node.power_off()
+    node.power_on()
+
+
+def flip_bytes(path, rng):
+    with open(path, "r+b", buffering=0) as file:
+        size = file.seek(0, os.SEEK_END)
+        for at in rng.sample(range(size), min(size, rng.randint(1, 6))):
+            if byte := os.pread(file.fileno(), 1, at):
+                os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), at)
+
+
+@contextmanager
+def crawl(cluster, node, rng, versions):
+    cluster.network.shape(node, rng.choice(["1mbit", "8mbit"]))
+    yield
+    cluster.network.shape(node)
+
+
+def partition(cluster, node, rng, versions):
+    """A node, its rack or a random half loses the others, or only some, perhaps one way, perhaps etcd too."""
+    rack = [other for other in cluster.nodes if other.rack == node.rack]
+    side = rng.choice([[node], rack, rng.sample(cluster.nodes, len(cluster.nodes) // 2)])
+    share = rng.choice([1, 1, 0.5])
+    others = [other.ip for other in cluster.nodes if other not in side and rng.random() < share]
+    sides = [[member.ip for member in side], others + [ETCD] * (rng.random() < 0.5)]
+    rng.shuffle(sides)
+    one_way = rng.random() < 0.25
+    cluster.record.add("cut", sides=sides, one_way=one_way)
+    return cluster.network.cut(*sides, one_way)
+
+
+@contextmanager
+def lose_storage(cluster, node, rng, versions):
+    with cluster.record.span("excuse", cause="outage", node=node.name), cluster.network.cut([node.ip], [STORE]):
+        yield
+
+
+@contextmanager
+def etcd_down(cluster, node, rng, versions):
+    cluster.etcd.kill()
+    cluster.etcd.wait()
+    if rng.random() < 0.5:
+        cluster.record.add("etcd_emptied")
+        shutil.rmtree(cluster.work / "etcd", ignore_errors=True)
+    yield
+    cluster.start_etcd()
+
+
+@contextmanager
+def etcd_frozen(cluster, node, rng, versions):
+    cluster.etcd.send_signal(signal.SIGSTOP)
+    yield
+    cluster.etcd.send_signal(signal.SIGCONT)
+
+
+@contextmanager
+def store_outage(cluster, node, rng, versions):
+    trouble = rng.choice(["hang", "hang_up", "busy", "cut_short"])
+    with cluster.record.span("excuse", cause="outage", trouble=trouble):
+        cluster.store.trouble = trouble
+        yield
+        cluster.store.trouble = None
+
+
+@contextmanager
+def store_overwritten(cluster, node, rng, versions):
+    """The newest version's file becomes another version's, or noise, or shrinks, or goes."""
+    version, name = versions[-1], rng.choice(NAMES)
+    path, data = cluster.store.root / version.folder / name, version.files[name]
+    wrong = rng.choice([versions[-2].files[name], rng.randbytes(len(data)), data[: len(data) // 2], None])
+    with cluster.record.span("excuse", cause="source", ref=version.ref):
+        replace(path, wrong)
+        yield
+        replace(path, data)
+
+
+def replace(path, data):
+    if data is None:
+        return path.unlink()
+    draft = path.with_name("draft")
+    draft.write_bytes(data)
+    draft.rename(path)
+
+
+@contextmanager
+def readers_frozen(cluster, node, rng, versions):
+    loads = [load for load in cluster.loads if load.node is node]
+    for load in loads:
+        load.signal(signal.SIGSTOP)
+    yield
+    for load in loads:
+        load.signal(signal.SIGCONT)
+
+
+@contextmanager
+def readers_killed(cluster, node, rng, versions):
+    node.kill_readers()
+    yield
+
+
+# Promise 4 holds even if these never heal. The first three take their own node out of it.
+DISABLING = [crash, freeze, reboot]
+LASTING = [*DISABLING, partition, partition, etcd_down, etcd_frozen]
+PASSING = [crash, reboot, bad_memory, crawl, lose_storage, store_outage, store_overwritten]
+ALL = [*LASTING, *PASSING, readers_frozen, readers_killed]
+
+
+def subject(fault):
+    """Faults with the same subject cannot overlap."""
+    prefix = fault.__name__.split("_")[0]
+    return prefix if prefix in ("etcd", "store") else None

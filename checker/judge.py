@@ -1,0 +1,216 @@
+"""Checks a record against the promises. Each check yields a sentence for every breach."""
+
+import collections
+
+EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
+NEVER = {"t": float("inf")}
+STEPS = ("asked", "started", "first", "released", "last", "killed", "due", "ended")
+
+
+class History:
+    def __init__(self, events):
+        self.of = collections.defaultdict(list)
+        loads = collections.defaultdict(dict)
+        for event in events:
+            self.of[event["kind"]].append(event)
+            if event["kind"] in STEPS:
+                loads[event["load"]].setdefault(event["kind"], event)
+        self.loads = list(loads.values())
+        self.nodes = {node["name"]: node for node in self.of["node"]}
+        self.versions = {version["ref"]: version for version in self.of["version"]}
+
+    def size(self, ref):
+        return sum(self.versions[ref]["sizes"].values())
+
+    def views(self):
+        """Everything a reader saw, beside what it should have seen."""
+        for load in self.loads:
+            for when in ("first", "last"):
+                for how in ("mapped", "opened"):
+                    if when in load and load[when][how] is not None and not killed_before(load, when):
+                        wanted = self.versions.get(load["asked"]["ref"], {"hashes": {}})["hashes"]
+                        yield load, when, how, load[when][how], wanted
+
+    def leases(self):
+        """(node, version, from, to) for the times at which a reader certainly held a lease."""
+        for load in self.loads:
+            if "first" in load and load["asked"]["style"] != "squatter":
+                end = min(load.get(step, NEVER)["t"] for step in ("released", "killed", "ended"))
+                yield load["asked"]["node"], load["asked"]["ref"], load["first"]["t"], end
+
+
+def killed_before(load, step):
+    return load.get("killed", NEVER)["t"] <= load[step]["t"]
+
+
+def name(load):
+    asked = load["asked"]
+    return f"load {asked['load']} ({asked['style']}, {asked['ref'][:18]} on {asked['node']} at t={asked['t']})"
+
+
+def right_bytes(history):
+    for load, when, how, seen, wanted in history.views():
+        if wrong := [path for path in seen if path in wanted and seen[path] != wanted[path]]:
+            yield f"{name(load)}: wrong bytes {how} at its {when} look, in {wrong}"
+
+
+def whole_version(history):
+    for load, when, how, seen, wanted in history.views():
+        if when == "first" and seen.keys() != wanted.keys():
+            yield f"{name(load)}: files missing or extra when {how}: {sorted(seen.keys() ^ wanted.keys())}"
+
+
+def leases_hold(history):
+    for load, when, how, seen, wanted in history.views():
+        if when == "last" and seen != load["first"][how]:
+            yield f"{name(load)}: its files, {how}, changed or went while it held them"
+    for load in history.loads:
+        if "started" in load and "last" not in load and "killed" not in load:
+            yield f"{name(load)}: the reader did not live to its release: {load.get('ended')}"
+    for node, ref, start, end in history.leases():
+        for evict in history.of["evict"]:
+            same = (evict["node"], evict["ref"]) == (node, ref)
+            if same and evict["code"] in (0, 66) and start < evict["since"] and evict["t"] < end:
+                yield f"{node}: evict of leased {ref[:18]} exited with {evict['code']} at t={evict['t']}"
+
+
+def caps_hold(history):
+    for usage in history.of["usage"]:
+        if usage["bytes"] > (cap := history.nodes[usage["node"]]["caps"][usage["tier"]]):
+            yield f"{usage['node']}: {usage['bytes']} bytes in {usage['tier']}, capped at {cap}, at t={usage['t']}"
+
+
+def loads_finish(history):
+    for load in history.loads:
+        if "due" in load and min(load.get(step, NEVER)["t"] for step in ("first", "ended")) > load["due"]["t"]:
+            yield f"{name(load)}: still waiting at t={load['due']['t']}, {load['due']['why']}"
+
+
+def errors_have_cause(history):
+    for load in history.loads:
+        if "ended" in load and "started" not in load and "killed" not in load and not has_cause(history, load):
+            yield f"{name(load)}: exit {load['ended']['code']} at t={load['ended']['t']}: {load['ended']['stderr']!r}"
+
+
+def has_cause(history, load):
+    asked, ended = load["asked"], load["ended"]
+    code, flags, ref = ended["code"], asked["flags"], asked["ref"]
+    if ref not in history.versions:
+        return code == 66
+    if code == 73:
+        caps = history.nodes[asked["node"]]["caps"]
+        return history.size(ref) > caps["accel"] + (0 if "accel" in flags else caps["ram"])
+    if code == 75:
+        return "--no-wait" in flags
+    if code == 124:
+        return "--timeout" in flags and ended["t"] - asked["t"] >= float(flags[-1])
+    return any(
+        excuse["since"] <= ended["t"]
+        and asked["t"] <= excuse["t"] + EXCUSE_GRACE_SECONDS
+        and code == {"source": 65, "outage": 1}[excuse["cause"]]
+        and excuse.get("ref", ref) == ref
+        and excuse.get("node", asked["node"]) == asked["node"]
+        for excuse in history.of["excuse"]
+    )
+
+
+def chunk_reads(history, calm, ref):
+    """For each chunk, the reads in which storage sent all of it."""
+    version, reads = history.versions[ref], collections.defaultdict(list)
+    step, prefix = version["chunk_bytes"], version["folder"] + "/"
+    for served in history.of["served"]:
+        if served["path"].startswith(prefix) and served["since"] <= calm["t"]:
+            size = version["sizes"][served["path"].removeprefix(prefix)]
+            for at in range(-(-served["start"] // step) * step, served["end"], step):
+                if min(at + step, size) <= served["end"]:
+                    reads[served["path"], at // step].append(served)
+    return reads
+
+
+def once_per_domain(history):
+    nodes = {node["ip"]: node for node in history.of["node"]}
+    for calm in history.of["calm"]:
+        stall = max((s["seconds"] for s in history.of["stall"] if calm["since"] < s["t"] < calm["t"]), default=0)
+        for ref in calm["refs"]:
+            repeats = [
+                (chunk, [(nodes[read["ip"]]["name"], read["since"]) for read in reads])
+                for chunk, reads in chunk_reads(history, calm, ref).items()
+                if len({nodes[read["ip"]]["rack"] for read in reads}) < len(reads)
+            ]
+            if repeats:
+                yield (
+                    f"{calm['name']} (t={calm['since']}, machine stalled {stall} s): {len(repeats)} chunks of "
+                    f"{ref[:18]} read twice by one rack, such as {repeats[0]}"
+                )
+
+
+def run_is_transparent(history):
+    for load in history.loads:
+        asked, ended = load["asked"], load.get("ended")
+        if "first" in load:
+            home = history.nodes[asked["node"]]["home"]
+            tiers = ("accel",) if "accel" in asked["flags"] else ("accel", "ram")
+            if not all(place.startswith(tuple(f"{home}/{t}/" for t in tiers)) for place in load["first"]["places"]):
+                yield f"{name(load)}: files outside {tiers}: {load['first']['places']}"
+            if load["first"]["writable"] or not load["started"]["same_dir"]:
+                yield f"{name(load)}: writable, or {{}} is not CHAINLOAD_MODEL_DIR"
+        if ended and "killed" not in load:
+            if "last" in load and (ended["code"], ended["pid"]) != (asked["code"], load["started"]["pid"]):
+                yield f"{name(load)}: the command's exit code or process was not run's own"
+            if "started" not in load and not ended["stderr"].strip():
+                yield f"{name(load)}: failed without saying why"
+
+
+def store_is_respected(history):
+    for version in history.of["version"]:
+        if strays := [path for path in version["touched"] if not path.startswith(".chainload/")]:
+            yield f"publishing {version['ref']} wrote {strays}"
+    for request in history.of["odd_request"]:
+        yield f"an agent asked storage for more than a plain GET: {request['line']}"
+
+
+def agents_survive(history):
+    for event in history.of["agent_died"] + history.of["panic"]:
+        yield str(event)
+
+
+def scripted_cases(history):
+    for case in history.of["expect"]:
+        if case["got"] != case["wanted"]:
+            yield f"{case['what']}: wanted {case['wanted']}, got {case['got']} at t={case['t']}"
+
+
+CHECKS = {
+    right_bytes: "promise 1",
+    whole_version: "promise 2",
+    leases_hold: "promise 3",
+    caps_hold: "promise 3",
+    loads_finish: "promise 4",
+    errors_have_cause: "promise 4",
+    once_per_domain: "promise 5",
+    run_is_transparent: "interface",
+    store_is_respected: "interface",
+    agents_survive: "interface",
+    scripted_cases: "docs",
+}
+
+
+def breaches(history):
+    return [f"{promise}, {check.__name__}: {text}" for check, promise in CHECKS.items() for text in check(history)]
+
+
+def summary(history):
+    served = sum("first" in load for load in history.loads)
+    errors = collections.Counter(
+        load["ended"]["code"] for load in history.loads if "ended" in load and not {"started", "killed"} & load.keys()
+    )
+    reads = [
+        len(reads)
+        for calm in history.of["calm"]
+        for ref in calm["refs"]
+        for reads in chunk_reads(history, calm, ref).values()
+    ]
+    return (
+        f"{len(history.nodes)} agents, {len(history.of['fault'])} faults, {len(history.loads)} loads, {served} served, "
+        f"errors {dict(errors)}, {sum(reads)} reads of {len(reads)} chunks in calm"
+    )

@@ -1,0 +1,97 @@
+"""One `chainload run`, as an unprivileged user, with everything it was asked and answered put on record."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import threading
+
+from record import wait_until
+
+NOBODY = 65534
+PYTHON = "/usr/bin/python3"  # The system's, which any user can run.
+PATIENCE_SECONDS = 120  # "Eventually", for loads that take a second.
+
+
+class Load:
+    def __init__(self, node, ref, hold=0.0, style="plain", flags=()):
+        """Holds the model for `hold` seconds, or until `release` if that is None."""
+        cluster = node.cluster
+        self.node, self.ref, self.hold, self.style, self.record = node, ref, hold, style, node.record
+        self.id = len(cluster.loads)
+        self.holding = self.ended = False
+        self.code = None
+        code = self.id % 3 * 21  # None of chainload's own.
+        self.note("asked", node=node.name, ref=ref, style=style, flags=list(flags), code=code)
+        reader = [PYTHON, "-IS", cluster.work / "reader.py", "{}", style, str(code)]
+        self.errors = cluster.work / f"load-{self.id}.log"
+        with open(self.errors, "w") as errors:
+            self.process = subprocess.Popen(
+                [cluster.binary, "run", ref, "--socket", node.socket, *flags, "--", *reader],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=errors,
+                cwd="/",
+                user=NOBODY,
+                group=NOBODY,
+                extra_groups=[],
+                start_new_session=True,
+            )
+        cluster.loads.append(self)
+        threading.Thread(target=self.follow, daemon=True).start()
+
+    def note(self, kind, **fields):
+        self.record.add(kind, load=self.id, **fields)
+
+    def follow(self):
+        for line in self.process.stdout:
+            report = json.loads(line)
+            self.note(**report)
+            if report["kind"] == "first":
+                self.holding = True
+                if self.hold is not None:
+                    threading.Timer(self.hold, self.release).start()
+        self.code = self.process.wait()
+        self.note("ended", code=self.code, pid=self.process.pid, stderr=self.errors.read_text()[-600:])
+        self.process.stdin.close()
+        self.process.stdout.close()
+        self.ended = True
+
+    def release(self):
+        self.note("released")
+        if self.style == "signal":
+            self.process.terminate()
+        else:
+            with contextlib.suppress(OSError, ValueError):
+                os.write(self.process.stdin.fileno(), b"\n")
+
+    def signal(self, number):
+        if not self.ended:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.process.pid, number)
+
+    def kill(self):
+        if not self.ended:
+            self.note("killed")
+            self.signal(signal.SIGKILL)
+
+
+def await_answers(loads, why):
+    """Gives the loads their deadline. Those that miss it are described and killed, so that the run can go on."""
+    wait_until(lambda: all(load.ended or load.holding for load in loads), PATIENCE_SECONDS)
+    for load in loads:
+        load.note("due", why=why)
+    late = [load for load in loads if not (load.ended or load.holding)]
+    for node in {load.node for load in late}:
+        node.record.add("evidence", node=node.name, ls=node.ask("ls").stdout, status=node.ask("status").stdout)
+    for load in late:
+        load.kill()
+
+
+def finish(loads, why):
+    await_answers(loads, why)
+    for load in loads:
+        if load.hold is None:
+            load.release()
+    wait_until(lambda: all(load.ended for load in loads), PATIENCE_SECONDS)

@@ -1,0 +1,65 @@
+"""Makes and publishes versions from a seed, and records what each must contain (SHA-256, not the system's hash)."""
+
+import dataclasses
+import hashlib
+import subprocess
+
+KIB, MIB = 1 << 10, 1 << 20
+NAMES = ["w-1.safetensors", "w-2.safetensors", "deep/er/w 3%41#é+.bin", "w-4.bin", "deep/w-5.bin"]
+
+
+@dataclasses.dataclass
+class Version:
+    ref: str
+    name: str
+    folder: str
+    chunk_bytes: int
+    files: dict
+
+
+class Models:
+    def __init__(self, binary, root, record, rng):
+        self.binary, self.root, self.record, self.rng = binary, root, record, rng
+        self.count = 0
+
+    def fresh(self, name, scale=1):
+        """About 6 MiB, with the awkward cases: empty, tiny, whole chunks exactly, and repeated chunks."""
+        rng = self.rng
+        files = {path: rng.randbytes(scale * rng.randint(1000 * KIB, 1200 * KIB)) for path in NAMES}
+        files |= {"empty": b"", ".config.json": rng.randbytes(37), "twice.bin": rng.randbytes(128 * KIB) * 2}
+        return self.publish(name, files, rng.choice([32, 64, 64, 128]) * KIB)
+
+    def fine_tune(self, base):
+        """Same names and sizes as its base, and most of the same chunks, some of them moved."""
+        files = dict(base.files)
+        rewritten, patched, shifted = self.rng.sample(NAMES, 3)
+        files[rewritten] = self.rng.randbytes(len(files[rewritten]))
+        files[patched] = files[patched][:300000] + self.rng.randbytes(9) + files[patched][300009:]
+        files[shifted] = files[shifted][base.chunk_bytes :] + files[shifted][: base.chunk_bytes]
+        return self.publish(base.name, files, base.chunk_bytes)
+
+    def publish(self, name, files, chunk_bytes):
+        self.count += 1
+        folder = f"{name}/v{self.count}"
+        for path, data in files.items():
+            target = self.root / folder / path
+            target.parent.mkdir(parents=True, exist_ok=True)
+            target.write_bytes(data)
+        before = self.listing()
+        command = [self.binary, "publish", self.root / folder, "--store", self.root, "--name", name]
+        done = subprocess.run([*command, "--chunk-size", str(chunk_bytes)], capture_output=True, text=True, check=True)
+        ref = done.stdout.splitlines()[-1]
+        self.record.add(
+            "version",
+            ref=ref,
+            folder=folder,
+            chunk_bytes=chunk_bytes,
+            sizes={path: len(data) for path, data in files.items()},
+            hashes={path: hashlib.sha256(data).hexdigest() for path, data in files.items()},
+            touched=sorted({path for path, *_ in before ^ self.listing()}),
+        )
+        return Version(ref, name, folder, chunk_bytes, files)
+
+    def listing(self):
+        stats = {path: path.stat() for path in self.root.rglob("*") if path.is_file()}
+        return {(str(path.relative_to(self.root)), s.st_size, s.st_mtime_ns) for path, s in stats.items()}

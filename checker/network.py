@@ -1,0 +1,51 @@
+"""One bridge with a namespace for each node. Everything lives in the run's own namespaces, and dies with them."""
+
+import collections
+import contextlib
+import subprocess
+
+STORE, ETCD = "10.77.255.1", "10.77.255.2"
+LINK_RATE = "120mbit"  # A model then takes half a second to cross a link, so faults land mid-load.
+
+
+def shell(script):
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+class Network:
+    def __init__(self):
+        self.cuts = collections.Counter()
+        shell(f"""ip link set lo up; ip link add hub address 02:00:00:00:00:01 type bridge; ip link set hub up
+                  ip addr add {STORE}/16 dev hub; ip addr add {ETCD}/16 dev hub""")
+
+    def plug(self, node):
+        name = node.name
+        shell(f"""ip netns add {name}; ip link add name {name} type veth peer name eth0 netns {name}
+                  ip link set dev {name} master hub up; ip -n {name} addr add {node.ip}/16 dev eth0
+                  ip -n {name} link set eth0 up; ip -n {name} link set lo up""")
+        self.shape(node)
+
+    def shape(self, node, rate=LINK_RATE):
+        queue = f"root tbf rate {rate} burst 128k latency 50ms"
+        shell(f"tc qdisc replace dev {node.name} {queue}; tc -n {node.name} qdisc replace dev eth0 {queue}")
+
+    @contextlib.contextmanager
+    def cut(self, these, those, one_way=False):
+        """Silently drops packets between two lists of addresses. Cuts may overlap."""
+        pairs = [(a, b) for a in these for b in those if a != b]
+        pairs += [] if one_way else [(b, a) for a, b in pairs]
+        self.cuts.update(pairs)
+        self.apply()
+        try:
+            yield
+        finally:
+            self.cuts.subtract(pairs)
+            self.apply()
+
+    def apply(self):
+        pairs = ", ".join(f"{a} . {b}" for a, b in +self.cuts)
+        rule = f"ip saddr . ip daddr {{ {pairs} }} drop;" if pairs else ""
+        hooks = ("forward", "input", "output")
+        chains = "".join(f"chain on_{h} {{ type filter hook {h} priority 0; {rule} }}\n" for h in hooks)
+        rules = f"flush ruleset\ntable bridge cuts {{\n{chains}}}\n"
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)

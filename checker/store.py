@@ -1,0 +1,102 @@
+"""A plain HTTP store (GET and Range only) that records who was sent which bytes, and can misbehave."""
+
+import http.server
+import re
+import select
+import threading
+import time
+import urllib.parse
+
+from network import STORE
+
+PIECE_BYTES = 16384
+BYTES_PER_SECOND = 6e6  # In all, so that a cold load takes a second.
+
+
+class Store(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
+    url = f"http://{STORE}:8000"
+
+    def __init__(self, root, record):
+        super().__init__((STORE, 8000), Handler)
+        self.root, self.record = root, record
+        self.trouble = None
+        self.free_at = 0
+        self.lock = threading.Lock()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def pace(self, size):
+        with self.lock:
+            self.free_at = max(self.free_at, time.monotonic() - 0.01) + size / BYTES_PER_SECOND
+            wait = self.free_at - time.monotonic()
+        time.sleep(max(0, wait))
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def handle(self):
+        try:
+            super().handle()
+        except ConnectionError:
+            pass
+
+    def log_message(self, *_):
+        pass
+
+    def parse_request(self):
+        parsed = super().parse_request()
+        if parsed and (self.command != "GET" or self.path.endswith("/") or "?" in self.path):
+            self.server.record.add("odd_request", line=self.requestline)
+        return parsed
+
+    def do_GET(self):
+        store = self.server
+        while store.trouble == "hang":
+            time.sleep(0.05)
+        if store.trouble == "hang_up":
+            self.close_connection = True
+            return
+        if store.trouble == "busy":
+            return self.head(503, 0)
+        path = urllib.parse.unquote(self.path).lstrip("/")
+        try:
+            data = (store.root / path).read_bytes()
+        except OSError:
+            return self.head(404, 0)
+        start, end = 0, len(data)
+        if wanted := re.fullmatch(r"bytes=(\d+)-(\d*)", self.headers.get("Range", "")):
+            start, end = int(wanted[1]), min(end, int(wanted[2] or end) + 1)
+            if start >= end:
+                return self.head(416, 0, f"bytes */{len(data)}")
+            self.head(206, end - start, f"bytes {start}-{end - 1}/{len(data)}")
+        else:
+            self.head(200, end)
+        self.body(path, data, start, end)
+
+    def head(self, status, length, content_range=None):
+        self.send_response(status)
+        self.send_header("Content-Length", str(length))
+        if content_range:
+            self.send_header("Content-Range", content_range)
+        self.end_headers()
+
+    def body(self, path, data, start, end):
+        """Counts only what was written while the client was still listening."""
+        store, at, since = self.server, start, self.server.record.now()
+        stop = (start + end) // 2 if store.trouble == "cut_short" else end
+        gone = select.poll()
+        gone.register(self.connection, select.POLLRDHUP)
+        try:
+            while at < stop:
+                piece = data[at : min(stop, at + PIECE_BYTES)]
+                store.pace(len(piece))
+                if gone.poll(0):
+                    break
+                self.wfile.write(piece)
+                at += len(piece)
+        finally:
+            self.close_connection |= at < end
+            ip = self.client_address[0]
+            store.record.add("served", since=since, ip=ip, path=path, start=start, end=at, asked_end=end)

@@ -1,0 +1,53 @@
+"""One seed, from first agent to finished record. `check` starts it in new network, mount and pid namespaces."""
+
+import os
+import pathlib
+import random
+import shutil
+import sys
+import time
+
+import calm
+import contracts
+from cluster import Cluster
+from network import shell
+from record import Record
+from storm import Storm
+
+STORM_SECONDS = 20
+RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
+
+
+def main(binary, out, seed, seconds):
+    shell("mount -t tmpfs -o mode=755 checker /run")
+    os.umask(0o022)
+    work = pathlib.Path("/run/checker")
+    work.mkdir()
+    # Copies that an unprivileged reader can reach.
+    binary = shutil.copy(binary, work / "chainload")
+    shutil.copy(pathlib.Path(__file__).with_name("reader.py"), work)
+    record = Record(out / "record.jsonl")
+    record.add("trial", seed=seed, seconds=seconds, unix_time=time.time())
+    cluster = Cluster(binary, work, out, record, random.Random(f"{seed} cluster"))
+
+    cluster.wait_until_whole()
+    calm.run(cluster, random.Random(f"{seed} before"), "before any fault")
+    contracts.run(cluster)
+    storm = Storm(cluster, random.Random(f"{seed} storm"))
+    storms = max(1, round(seconds / STORM_SECONDS))
+    for _ in range(storms):
+        storm.run(seconds / storms)
+    cluster.wait_until_whole()
+    time.sleep(RECOVERY_SECONDS)
+    calm.run(cluster, random.Random(f"{seed} after"), "after recovery")
+
+    for node in cluster.nodes:
+        for line in (out / f"{node.name}.log").read_text(errors="replace").splitlines():
+            if "panicked" in line:
+                record.add("panic", node=node.name, line=line)
+    with record.lock:
+        os._exit(0)  # This is process 1, so the kernel ends everything else.
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], pathlib.Path(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4]))
