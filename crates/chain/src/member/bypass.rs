@@ -174,13 +174,13 @@ impl Intake {
         Some(pace - rate).filter(|&shortfall| shortfall > pace * SHORTFALL)
     }
 
-    /// Bytes a second: the best that we have received, or that a neighbour is receiving.
+    /// Bytes a second: the best that we have received, unless a neighbour shows that far more is possible.
     fn hope(&self, lines: &Lines) -> f64 {
         let Scale { chunk, memory } = self.pace.scale;
         let neighbours = self.links.iter().filter_map(|link| link.receiving(lines.now, self.pace.scale));
 
         neighbours
-            .fold(self.pace.best, |best, rate| best.max(rate * 0.85))
+            .fold(self.pace.best, |best, rate| best.max(rate * 0.75))
             .max(2.0 * chunk / memory.as_secs_f64())
     }
 }

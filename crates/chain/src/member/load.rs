@@ -67,7 +67,9 @@ impl Load {
     }
 
     pub fn progress(&self, now: Time) -> Option<Progress> {
-        self.is_running.then(|| Progress { left: self.needs.left(), rate: self.rate(now) as u64 })
+        let best = Some(self.intake.pace.best).filter(|&best| best > 0.0).unwrap_or(f64::INFINITY);
+        self.is_running
+            .then(|| Progress { left: self.needs.left(), rate: self.rate(now).min(best * 1.2) as u64 })
     }
 
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.

@@ -5,8 +5,10 @@ use crate::{Time, ms, talk::Speed};
 
 pub struct Pace {
     pub scale: Scale,
-    /// Bytes a second: the best that we have kept up for a whole sample.
+    /// Bytes a second: the best that we have kept up for a while.
     pub best: f64,
+    proven: f64,
+    recent: [Option<f64>; 3],
     sample: Sample,
     previous: Speed,
 }
@@ -24,7 +26,7 @@ impl Pace {
     pub fn new(mean_chunk: f64, now: Time) -> Self {
         let (scale, sample) =
             (Scale { chunk: mean_chunk, memory: ms(150) }, Sample { began: now, ..Sample::default() });
-        Self { scale, best: 0.0, sample, previous: Speed::default() }
+        Self { scale, best: 0.0, proven: 0.0, recent: [None; 3], sample, previous: Speed::default() }
     }
 
     pub fn record(&mut self, bytes: u32) {
@@ -43,7 +45,12 @@ impl Pace {
             return None;
         }
         let rate = sample.bytes as f64 / length.as_secs_f64();
-        self.best = self.best.max(rate);
+        // Chunks land in bunches, so a short sample flatters. The mean of three hardly does.
+        self.recent.rotate_left(1);
+        self.recent[2] = Some(rate);
+        let mean = self.recent.iter().flatten().sum::<f64>() / self.recent.iter().flatten().count() as f64;
+        self.proven = if self.recent[0].is_some() { self.proven.max(mean) } else { 0.0 };
+        self.best = if self.proven > 0.0 { self.proven } else { self.best.max(rate) };
         if self.best > 0.0 {
             self.scale.memory = Time::from_secs_f64((6.0 * self.scale.chunk / self.best).clamp(0.15, 3.0));
         }

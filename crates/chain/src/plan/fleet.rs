@@ -128,8 +128,13 @@ impl FleetPlanner {
             .filter(|entry| entry.health == Health::Good && entry.forgone.is_empty())
             .collect();
         lending.sort_by_key(|entry| !entry.is_loading());
+        // Lenders in other domains cost uplink, so they only make up half of the budget.
+        let near: usize =
+            lending.iter().filter(|entry| entry.is_loading()).map(|entry| entry.standing.lenders.len()).sum();
+        let room = (budget.readers - heads) as usize;
+        let count = near.max((budget.readers / 2).saturating_sub(heads) as usize).min(room);
         let lenders = lending.iter().flat_map(|entry| &entry.standing.lenders).copied();
-        let lenders: Vec<_> = lenders.take((budget.readers - heads) as usize).collect();
+        let lenders: Vec<_> = lenders.take(count).collect();
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders);
