@@ -20,9 +20,12 @@ pub struct Scale {
 
 #[derive(Default)]
 pub struct Window {
-    /// Each chunk in flight, with its length and when we asked for it.
-    in_flight: BTreeMap<ChunkId, (u32, Time)>,
+    /// Each chunk in flight, with its length, when we asked for it, and `landed_bytes` at that time.
+    in_flight: BTreeMap<ChunkId, (u32, Time, u64)>,
     bytes: u64,
+    landed_bytes: u64,
+    /// Bytes a second, over the flight of the chunk that landed last.
+    delivery_rate: f64,
     /// Bytes a second, as of `measured`.
     rate: f64,
     measured: Time,
@@ -45,6 +48,13 @@ impl Window {
     pub fn has_room(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
         self.bytes() + scale.chunk / 2.0
             < spare_chunks * scale.chunk + self.bytes_for(self.early_rate(now, scale))
+    }
+
+    /// Fetches that run side by side land together, which looks like a leap in `rate`. Believed, it would
+    /// widen the window on every round, and what is in flight cannot be stolen.
+    pub fn has_room_abreast(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
+        let rate = self.early_rate(now, scale).min(self.delivery_rate);
+        self.bytes() + scale.chunk / 2.0 < spare_chunks * scale.chunk + self.bytes_for(rate)
     }
 
     /// `rate` takes a young source to have been silent before we asked; this does not. At first it lets
@@ -71,23 +81,25 @@ impl Window {
 
     /// Each chunk in flight, and when we asked for it.
     pub fn chunks(&self) -> impl Iterator<Item = (ChunkId, Time)> {
-        self.in_flight.iter().map(|(&chunk, &(_, asked))| (chunk, asked))
+        self.in_flight.iter().map(|(&chunk, &(_, asked, _))| (chunk, asked))
     }
 
     pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
         self.began.get_or_insert(now);
-        self.in_flight.insert(chunk, (len, now));
+        self.in_flight.insert(chunk, (len, now, self.landed_bytes));
         self.bytes += u64::from(len);
     }
 
     /// Returns how long the fetch took.
     pub fn end(&mut self, chunk: ChunkId, has_landed: bool, now: Time, scale: Scale) -> Option<Time> {
-        let (len, asked) = self.in_flight.remove(&chunk)?;
+        let (len, asked, landed_before) = self.in_flight.remove(&chunk)?;
         self.bytes -= u64::from(len);
         let took = now - asked;
         if has_landed {
             self.rate = self.rate(now, scale) + f64::from(len) / scale.memory.as_secs_f64();
             self.measured = now;
+            self.landed_bytes += u64::from(len);
+            self.delivery_rate = (self.landed_bytes - landed_before) as f64 / took.max(ms(1)).as_secs_f64();
             if f64::from(len) >= scale.chunk {
                 self.fastest = Some(self.fastest.map_or(took, |fastest| fastest.min(took)));
             }
