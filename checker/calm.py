@@ -3,13 +3,13 @@
 import threading
 import time
 
-from load import Load, finish
+from load import PATIENCE_SECONDS, Load, finish
 from models import MIB
 from record import wait_until
 
 
 def run(cluster, rng, label):
-    for stretch in (staggered, cancelled_by_all, lone_canceller, two_versions, left_on_disk):
+    for stretch in (staggered, cancelled_by_all, lone_canceller, two_versions, left_on_disk, thrash, rollout):
         with cluster.record.span("calm", name=f"{stretch.__name__} {label}", refs=(refs := [])):
             refs += [version.ref for version in stretch(cluster, rng)]
 
@@ -52,6 +52,30 @@ def lone_canceller(cluster, rng):
     finish([cancel_soon(Load(node, version.ref), rng)], "with no faults")
     time.sleep(rng.choice([0, 0.5, 4]))
     finish([Load(rng.choice([node, rng.choice(cluster.nodes)]), version.ref)], "with no faults")
+    return [version]
+
+
+def thrash(cluster, rng):
+    """Three nodes each keep one version, while the rest evict them from under each other's transfers."""
+    versions = [cluster.models.fresh("thrash") for _ in range(3)]
+    nodes = rng.sample(cluster.nodes, len(cluster.nodes))
+    keepers = [Load(node, version.ref, hold=None) for node, version in zip(nodes, versions)]
+    time.sleep(0.3)
+    arrive(nodes[3:], versions, rng)
+    finish(keepers, "with no faults")
+    return versions
+
+
+def rollout(cluster, rng):
+    """A prefetch to the whole fleet, which a reader joins."""
+    version, node = cluster.models.fresh("rollout"), rng.choice(cluster.nodes)
+    load = Load(node, version.ref)
+    code = node.ask("prefetch", version.ref, seconds=PATIENCE_SECONDS).returncode
+    staged = sum(other.versions().get(version.ref, {}).get("ready", False) for other in cluster.nodes)
+    wanted = [0, len(cluster.nodes)]
+    node.record.add("expect", what="prefetch returns when all have it", wanted=wanted, got=[code, staged])
+    node.ask("prefetch", version.ref, "--cancel")
+    finish([load], "with no faults")
     return [version]
 
 

@@ -124,9 +124,9 @@ class Node:
         shutil.rmtree(self.home / tier)
         (self.home / tier).mkdir()
 
-    def ask(self, *words):
-        command = ["timeout", "20", self.cluster.binary, *words, "--socket", self.socket]
-        return subprocess.run(command, capture_output=True, text=True)
+    def ask(self, *words, seconds=20, **identity):
+        command = ["timeout", str(seconds), self.cluster.binary, *words, "--socket", self.socket]
+        return subprocess.run(command, capture_output=True, text=True, **identity)
 
     def versions(self):
         listed = json.loads(self.ask("ls", "--json").stdout or "[]")

@@ -3,7 +3,7 @@
 import signal
 
 from calm import empty, wait_until_on_disk
-from load import Load, await_answers, finish
+from load import NOBODY, Load, await_answers, finish
 from models import MIB
 from network import ETCD, STORE
 from record import wait_until
@@ -66,6 +66,8 @@ def leases(node, one, other):
 
 def pins(node, one, other):
     is_served(node, one, "before pinning")
+    denied = node.ask("evict", one.ref, user=NOBODY, group=NOBODY, extra_groups=[])
+    expect(node, "only an admin may evict", 77, denied.returncode)
     expect(node, "pin succeeds", 0, node.ask("pin", one.ref).returncode)
     restart(node, signal.SIGKILL)
     expect(node, "a pin stops evict after a restart", 76, node.evict(one.ref))

@@ -163,11 +163,10 @@ def readers_killed(cluster, node, rng, versions):
     yield
 
 
-# Promise 4 holds even if these never heal. The first three take their own node out of it.
-DISABLING = [crash, freeze, reboot]
+# Promise 4 holds even if these never heal. A disabling one takes its own node out of it.
+DISABLING = [crash, freeze, reboot, bad_memory, crawl, lose_storage]
 LASTING = [*DISABLING, partition, partition, etcd_down, etcd_frozen]
-PASSING = [crash, reboot, bad_memory, crawl, lose_storage, store_outage, store_overwritten]
-ALL = [*LASTING, *PASSING, readers_frozen, readers_killed]
+ALL = [*LASTING, crash, reboot, store_outage, store_overwritten, readers_frozen, readers_killed]
 
 
 def subject(fault):

@@ -115,15 +115,13 @@ def has_cause(history, load):
 
 
 def chunk_reads(history, calm, ref):
-    """For each chunk, the reads in which storage sent all of it."""
+    """For each chunk, the reads in which storage sent any of it."""
     version, reads = history.versions[ref], collections.defaultdict(list)
     step, prefix = version["chunk_bytes"], version["folder"] + "/"
     for served in history.of["served"]:
         if served["path"].startswith(prefix) and served["since"] <= calm["t"]:
-            size = version["sizes"][served["path"].removeprefix(prefix)]
-            for at in range(-(-served["start"] // step) * step, served["end"], step):
-                if min(at + step, size) <= served["end"]:
-                    reads[served["path"], at // step].append(served)
+            for index in range(served["start"] // step, -(-served["end"] // step)):
+                reads[served["path"], index].append(served)
     return reads
 
 
