@@ -99,17 +99,20 @@ impl Intake {
         // Until the end is near, a late chunk keeps nobody waiting.
         let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
         for place in 0..self.links.len() {
-            let usual = self.latency[usize::from(self.links[place].feed.in_domain)].unwrap_or(PATIENCE);
-            let patience =
-                PATIENCE.max(usual * 4) * (1 << self.futile_aborts) * if is_urgent { 1 } else { 3 };
             let peer = self.links[place].feed.from;
             // If the other has been just as slow, the trouble may be ours, so wait longer each time.
+            let patience = |other: &Link| {
+                let usual =
+                    other.took.map(|(took, _)| took).or(self.latency[usize::from(other.feed.in_domain)]);
+                let doublings = (self.futile_aborts + other.strikes).min(10);
+                PATIENCE.max(usual.unwrap_or(PATIENCE) * 4) * (1 << doublings) * if is_urgent { 1 } else { 3 }
+            };
             let is_better_elsewhere = |(chunk, asked): (ChunkId, Time)| {
-                let others =
+                let mut others =
                     self.links.iter().filter(|other| other.feed.from != peer && other.is_usable(lines));
-                let is_due = |other: &&Link| lines.waited(asked) > patience * (1 << other.strikes.min(6));
-                lines.waited(asked) > patience
-                    && others.filter(is_due).any(|other| other.can_serve(chunk, needs))
+                let waited = lines.waited(asked);
+                waited > PATIENCE
+                    && others.any(|other| waited > patience(other) && other.can_serve(chunk, needs))
             };
             if self.links[place].window.chunks().any(is_better_elsewhere) {
                 let link = &mut self.links[place];

@@ -91,7 +91,7 @@ impl Intake {
         let Some(took) = link.window.end(chunk, *outcome == Outcome::Landed, now, self.pace.scale) else {
             return;
         };
-        link.took = (took, now);
+        link.took = Some((took, now));
         match outcome {
             Outcome::Landed => {
                 let latency = &mut self.latency[usize::from(link.feed.in_domain)];

@@ -41,7 +41,7 @@ pub struct Link {
 
     offered_at: Time,
     /// How long the last fetch took, and when it ended.
-    pub took: (Time, Time),
+    pub took: Option<(Time, Time)>,
     is_eager: bool,
     /// Failures not yet worked off. Each doubles the next rest.
     pub strikes: u32,
@@ -68,7 +68,7 @@ impl Link {
             progress: None,
 
             offered_at: Time::ZERO,
-            took: (Time::ZERO, Time::ZERO),
+            took: None,
             is_eager: true,
             strikes: 0,
             rest_until: Time::ZERO,
@@ -105,7 +105,7 @@ impl Link {
 
     /// How long its fetches are taking. Zero once that is too old to go by.
     pub fn latency(&self, now: Time) -> Time {
-        let (took, ended) = self.took;
+        let (took, ended) = self.took.unwrap_or_default();
         let oldest = self.window.chunks().map(|(_, asked)| now - asked).max().unwrap_or_default();
         if now < ended + took * 16 { oldest.max(took) } else { oldest }
     }

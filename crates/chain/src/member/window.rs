@@ -37,7 +37,13 @@ pub struct Window {
 
 impl Window {
     pub fn rate(&self, now: Time, scale: Scale) -> f64 {
-        self.rate * (-now.saturating_sub(self.measured).div_duration_f64(scale.memory)).exp()
+        self.rate * (-now.saturating_sub(self.measured).div_duration_f64(self.memory(scale))).exp()
+    }
+
+    /// Parallel fetches land together. A rate that forgot faster than they come would take each bunch
+    /// for a faster link, and ask for a larger one.
+    fn memory(&self, scale: Scale) -> Time {
+        scale.memory.max(self.fastest.unwrap_or_default() * 4)
     }
 
     /// The bytes that sustain `rate`. A window of this size grows until queues add `SLACK`.
@@ -96,7 +102,7 @@ impl Window {
         self.bytes -= u64::from(len);
         let took = now - asked;
         if has_landed {
-            self.rate = self.rate(now, scale) + f64::from(len) / scale.memory.as_secs_f64();
+            self.rate = self.rate(now, scale) + f64::from(len) / self.memory(scale).as_secs_f64();
             self.measured = now;
             self.landed_bytes += u64::from(len);
             self.delivery_rate = (self.landed_bytes - landed_before) as f64 / took.max(ms(1)).as_secs_f64();
