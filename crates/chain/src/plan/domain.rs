@@ -129,14 +129,16 @@ impl DomainPlanner {
                 lines,
             );
         }
-        let is_dirty = mem::take(&mut self.roster.is_dirty);
+        let is_dirty = self.roster.take_dirty();
         if is_dirty {
             self.replan(lines);
         } else if is_tick {
             self.announce_covered(lines);
         }
         self.poll_census(lines);
-        self.grant(lines);
+        if !self.roster.is_dirty {
+            self.grant(lines);
+        }
         if is_dirty || is_tick {
             self.roster.spread_manifest(self.manifest_from, lines);
             self.follower.set_standing(self.standing(lines));

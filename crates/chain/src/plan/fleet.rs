@@ -78,7 +78,7 @@ impl FleetPlanner {
         if !self.roster.roll_call.is_over() {
             return true;
         }
-        let is_dirty = mem::take(&mut self.roster.is_dirty);
+        let is_dirty = self.roster.take_dirty();
         if is_dirty {
             self.reroute(budget, lines);
         }

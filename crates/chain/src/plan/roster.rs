@@ -18,6 +18,9 @@ const OUTCAST: Time = ms(20_000);
 const BEAT: Time = ms(250);
 /// Beats slow down as followers grow, so that a planner hears about 100 a second at most.
 const BEAT_PER_FOLLOWER: Time = ms(10);
+/// A plan costs as much as there are followers, and in a mass start each of them has news. So a
+/// planner answers at once until it has planned for this many, and then waits for the next tick.
+const PLANS_PER_TICK: usize = 160;
 
 pub struct Roster {
     level: Level,
@@ -32,6 +35,7 @@ pub struct Roster {
     herald: Herald,
     /// Something that plans depend on has changed.
     pub is_dirty: bool,
+    plans_this_tick: usize,
     must_recount: bool,
 }
 
@@ -114,6 +118,7 @@ impl Roster {
             roll_call: RollCall::new(level),
             herald: Herald::default(),
             is_dirty: true,
+            plans_this_tick: 0,
             must_recount: false,
         }
     }
@@ -180,6 +185,7 @@ impl Roster {
 
     /// Judges everyone afresh, and writes off those long gone.
     pub fn tick(&mut self, lines: &mut Lines) {
+        self.plans_this_tick = 0;
         self.cast_out(lines.now);
         let loaders = self.present().filter(|entry| entry.is_loading());
         let fastest = loaders.map(|entry| entry.speed.bytes_per_second).max().unwrap_or(0).max(1) as f64;
@@ -232,6 +238,13 @@ impl Roster {
             lines.note(Note::Judged { level: self.level, peer, verdict: "written off" });
             self.remove(peer, lines);
         }
+    }
+
+    /// Whether to plan again now.
+    pub fn take_dirty(&mut self) -> bool {
+        let should = self.plans_this_tick < PLANS_PER_TICK && mem::take(&mut self.is_dirty);
+        self.plans_this_tick += usize::from(should) * self.entries.len();
+        should
     }
 
     pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
