@@ -52,6 +52,8 @@ impl Layout {
             }
         };
 
+        // Otherwise each member that finishes would send the rest to new exits, for nothing.
+        let has_all = roster.entries.values().any(|e| e.is_complete() && e.health <= Health::Halved);
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
@@ -59,7 +61,7 @@ impl Layout {
             ranked.for_each(|(rank, from)| {
                 add(&mut feeds, Feed { from, lane: Lane::ALL, in_domain: true, rank })
             });
-            if let Some(import) = imports.iter().find(|import| import.addr == addr) {
+            if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
                 add_imports(&mut feeds, import.lane, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
