@@ -8,7 +8,7 @@ use chainload_chain::{Failure, Message};
 use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
-    HostId, ModelId, Time, Violation, ms,
+    Fault, HostId, ModelId, Report, Step, Time, Violation, ms,
     world::{World, addr_of},
 };
 
@@ -129,6 +129,18 @@ impl World<'_> {
         self.report.needless_copies = total(|account| account.needless_bytes);
         self.report.uplink_copies = self.uplink_bytes.iter().copied().max().unwrap_or(0) as f64 / bytes;
         self.report.received = self.received_bytes as f64 / self.kept_bytes.max(1) as f64;
+
+        let in_flight = self.manifests.iter().map(|m| 16.0 * f64::from(m.chunk_bytes())).sum::<f64>() / bytes;
+        let Report { needless_copies, uplink_copies, .. } = self.report;
+        // Behind a cut or a liar, even a well host may be out of reach.
+        let hides_hosts = self.scenario.has_fault(|fault| matches!(fault, Fault::Cut(_) | Fault::Corrupt(_)));
+        if needless_copies > 1.0 + in_flight && !hides_hosts {
+            self.violate("no stampede", format!("{needless_copies:.2} copies were read that peers held"));
+        }
+        let evicts = self.scenario.script.iter().any(|(_, step)| matches!(step, Step::Evict(..)));
+        if uplink_copies > 1.5 + in_flight && !evicts && !self.scenario.has_fault(|_| true) {
+            self.violate("crossing once", format!("an uplink took in {uplink_copies:.2} copies"));
+        }
     }
 
     fn explain_stall(&self, host: HostId, model: ModelId) -> String {

@@ -132,9 +132,8 @@ impl Scenario {
         self.models[0].bytes as f64 / link.min(uplink).min(storage)
     }
 
-    pub(crate) fn has_failures(&self) -> bool {
-        let is_failure = |fault: &Fault| !matches!(fault, Fault::Starve(_));
-        self.script.iter().any(|(_, step)| matches!(step, Step::Strike(_, fault, _) if is_failure(fault)))
+    pub(crate) fn has_fault(&self, is_it: impl Fn(Fault) -> bool) -> bool {
+        self.script.iter().any(|(_, step)| matches!(step, Step::Strike(_, fault, _) if is_it(*fault)))
     }
 }
 

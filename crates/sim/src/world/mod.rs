@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use self::{agent::Host, connections::Connection, streams::Stream};
 use crate::{
-    HostId, ModelId, Report, Scenario, Step, Time, Traffic, Violation, When, agenda::Agenda, ms,
+    Fault, HostId, ModelId, Report, Scenario, Step, Time, Traffic, Violation, When, agenda::Agenda, ms,
     network::Network, promises::Account, registry::Registry,
 };
 
@@ -24,7 +24,7 @@ const WIND_DOWN: Time = ms(20_000);
 const FOREVER: Time = ms(3_600_000);
 
 pub struct World<'a> {
-    scenario: &'a Scenario,
+    pub scenario: &'a Scenario,
     is_traced: bool,
     rng: fastrand::Rng,
     pub agenda: Agenda<Due>,
@@ -130,7 +130,7 @@ impl<'a> World<'a> {
             steps_left: 0,
             strikes: Vec::new(),
             last_waited: Time::ZERO,
-            has_failures: scenario.has_failures(),
+            has_failures: scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
             source_was_bad_at: None,
             uplink_bytes: vec![0; racks],
             received_bytes: 0,
