@@ -5,6 +5,7 @@ mod agent;
 mod appearance;
 mod backends;
 mod bad_input;
+mod catalog;
 mod cli;
 mod lab_commands;
 mod monitoring;
