@@ -6,7 +6,7 @@
 //! Taking only what is spare is what keeps one bypass from causing the next. The slow node stays in
 //! the chain and relays what it can, which pays for what it receives.
 
-use chainload_model::ChunkId;
+use chainload_model::{ChunkId, ChunkSet};
 
 use super::{
     intake::Intake,
@@ -94,8 +94,8 @@ impl Intake {
         }
     }
 
-    /// Takes back fetches that are long overdue, if another peer could serve them.
-    pub(super) fn abort_stragglers(&mut self, needs: &Needs, lines: &mut Lines) {
+    /// Takes back fetches that are long overdue, if another peer or storage could serve them.
+    pub(super) fn abort_stragglers(&mut self, granted: &ChunkSet, needs: &Needs, lines: &mut Lines) {
         // Until the end is near, a late chunk keeps nobody waiting.
         let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
         for place in 0..self.links.len() {
@@ -112,7 +112,8 @@ impl Intake {
                     self.links.iter().filter(|other| other.feed.from != peer && other.is_usable(lines));
                 let waited = lines.waited(asked);
                 waited > PATIENCE
-                    && others.any(|other| waited > patience(other) && other.can_serve(chunk, needs))
+                    && (granted.contains(chunk)
+                        || others.any(|other| waited > patience(other) && other.can_serve(chunk, needs)))
             };
             if self.links[place].window.chunks().any(is_better_elsewhere) {
                 let link = &mut self.links[place];

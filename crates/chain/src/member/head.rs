@@ -25,7 +25,7 @@ const MAX_READ_BYTES: f64 = (256 << 20) as f64;
 pub struct Head {
     permit: Permit,
     /// Ours to read, and not yet begun.
-    granted: ChunkSet,
+    pub granted: ChunkSet,
     /// Given up, which the planner has yet to hear.
     pub returned: ChunkSet,
     channels: BTreeMap<Source, Channel>,

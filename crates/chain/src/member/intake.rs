@@ -155,7 +155,8 @@ impl Intake {
         }
     }
 
-    pub fn tick(&mut self, needs: &Needs, lines: &mut Lines) -> Option<Speed> {
+    /// `granted` are chunks that we may read from storage instead.
+    pub fn tick(&mut self, granted: &ChunkSet, needs: &Needs, lines: &mut Lines) -> Option<Speed> {
         self.links.retain(|link| !link.is_retired || !link.window.is_empty());
         self.links.iter_mut().for_each(|link| link.tick(needs, lines));
         self.judge_hunger(lines);
@@ -171,7 +172,7 @@ impl Intake {
                 _ => {}
             }
         }
-        self.abort_stragglers(needs, lines);
+        self.abort_stragglers(granted, needs, lines);
 
         let has_more = |link: &&Link| !link.ready.is_empty() && !link.window.is_empty();
         let is_backlogged = self.links.iter().filter(has_more).any(|link| link.feed.in_domain);

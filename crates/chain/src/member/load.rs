@@ -116,14 +116,15 @@ impl Load {
         }
         let scale = self.intake.pace.scale;
         self.intake.storage_rate = self.head.rate(lines.now, scale);
-        self.intake.pump(&mut self.needs, lines);
         let backlog = self.intake.backlog(lines) as f64;
         let read_ahead = self.rate(lines.now) * READ_AHEAD.as_secs_f64() / scale.chunk;
-        if backlog > read_ahead.max(4.0) {
-            return 0;
+        let mut ask = 0;
+        // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
+        if backlog <= read_ahead.max(4.0) {
+            ask = self.head.pump(backlog <= 1.0, scale, &mut self.needs, lines);
+            self.head.in_flight().for_each(|chunk| self.intake.withdraw(chunk));
         }
-        let ask = self.head.pump(backlog == 0.0, scale, &mut self.needs, lines);
-        self.head.in_flight().for_each(|chunk| self.intake.withdraw(chunk));
+        self.intake.pump(&mut self.needs, lines);
         ask
     }
 
@@ -131,7 +132,7 @@ impl Load {
         if self.intake.is_crawling(lines.now) {
             self.progressed = lines.now;
         }
-        self.intake.tick(&self.needs, lines).filter(|_| self.is_running)
+        self.intake.tick(&self.head.granted, &self.needs, lines).filter(|_| self.is_running)
     }
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.

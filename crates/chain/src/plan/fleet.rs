@@ -17,8 +17,6 @@ use crate::{
 
 /// Everyone stays in touch this long after the last load, in case another follows.
 const LINGER: Time = ms(2000);
-/// Domains that may read the manifest from storage at once; the rest get it from these.
-const MANIFEST_READERS: usize = 8;
 
 pub struct FleetPlanner {
     pub roster: Roster,
@@ -83,7 +81,7 @@ impl FleetPlanner {
             self.reroute(budget, lines);
         }
         if is_dirty || is_tick {
-            self.roster.spread_manifest((Source::Storage, MANIFEST_READERS), lines);
+            self.roster.spread_manifest((Source::Storage, budget.readers.div_ceil(2) as usize), lines);
             self.refill_pool();
         }
         let may_read = |addr| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0);

@@ -39,7 +39,9 @@ impl Herald {
             let free =
                 holders.iter().map(|&holder| Source::Peer(holder)).filter(|&source| users(source) == 0);
             let untried = free.min_by_key(|&source| last.is_some_and(|errand| errand.source == source));
-            let Some(source) = untried.or((users(outside) < from_outside).then_some(outside)) else { break };
+            // Once anyone has it, chunks are flowing, and the way outside is the more crowded.
+            let may_go_outside = (holders.is_empty() || last.is_some()) && users(outside) < from_outside;
+            let Some(source) = untried.or(may_go_outside.then_some(outside)) else { break };
             let tries = last.map_or(1, |errand| errand.tries + 1);
             self.errands.insert(seeker, Errand { source, deadline: now + DEADLINE * tries, tries });
             sent.push((seeker, source));
