@@ -8,13 +8,14 @@ to depart from its defaults:
 - It retries, even in the middle of a body. Storage is read by permit, so retries are off and the planner decides.
 - Its timeout covers a whole request, which fails a slow link. We time only silence: 2 s, doubling while stalls
   repeat and easing back after good reads. A fixed limit would never read a store that always answers later than that.
+  Since 02abd81 a silent read is also kept until a probe overtakes it, or six times as long.
 - Its directory backend refuses names like `shard#1` and leaves them out of listings, with broken symlinks. A version
   would lose a file without a word, so model files in a directory are walked and read directly.
 
 ## Against what the machine can do
 
 8.6 GB of new random bytes for each of three runs, in 16 files on tmpfs, on eight cores of a machine busy with other
-work (load average 39 to 53 on 32 cores). That noise is why the reference tools ran beside it. Reads are by
+work (load average 39 to 53 on 32 cores), before 53c1c2d. That noise is why the reference tools ran beside it. Reads are by
 `examples/read_speed.rs`, in 4 MiB chunks, each checked. HTTP is nginx on loopback, on the same cores.
 
 | | GB/s |
@@ -34,11 +35,10 @@ work (load average 39 to 53 on 32 cores). That noise is why the reference tools 
 
 Publishing keeps up with `b3sum`, so at the 2 GB/s that our target's storage gives one server, storage is its limit.
 
-HTTP falls short of the machine, and of that 2 GB/s. All connections share the agent's one thread, and a profile puts
+HTTP falls short of the machine, and of that 2 GB/s. All connections shared one thread, and a profile put
 that thread's time in two copies: out of the kernel (24% of all samples) and into the chunk's buffer (15%). The guess
 that fresh buffers were faulting was wrong: with `malloc` told never to give memory back, three runs gave 0.96, 0.98 and
-2.03 GB/s against 1.00, 1.04 and 1.44. A thread for each connection would lift the limit and was not built: 32 readers
-need 0.4 GB/s each to fill a 12.5 GB/s link. It does limit a node that loads alone from fast HTTP storage with no
-idle peers to read for it.
+2.03 GB/s against 1.00, 1.04 and 1.44. Since 53c1c2d an agent spreads heavy reads over up to eight threads, and
+reads straight into the tier. The figures above are what one thread could do before that.
 
 S3 was tested for correctness only; `s3s-fs` is too slow to measure against.

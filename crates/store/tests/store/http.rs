@@ -25,8 +25,22 @@ enum Fault {
 #[derive(Default)]
 struct Script {
     faults: VecDeque<Fault>,
+    /// Other than probes, which ask whether the store is alive and are not subject to `faults`.
     requests: usize,
+    probes: usize,
+    probe_fault: Option<Fault>,
     connections: usize,
+}
+
+impl Script {
+    fn fault_for(&mut self, request: &str) -> Option<Fault> {
+        if request.starts_with("GET /models/.chainload/probe ") {
+            self.probes += 1;
+            return self.probe_fault;
+        }
+        self.requests += 1;
+        self.faults.pop_front()
+    }
 }
 
 struct Server {
@@ -61,8 +75,7 @@ async fn serve(mut stream: BufReader<TcpStream>, root: PathBuf, script: Arc<Mute
         while !head.ends_with("\r\n\r\n") {
             stream.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
         }
-        script.lock().requests += 1;
-        let fault = script.lock().faults.pop_front();
+        let fault = script.lock().fault_for(&head);
         let (head, body) = answer(&head, &root, fault);
         if let Some(Fault::AnswerAfter(delay)) = fault {
             sleep(delay).await;
@@ -121,6 +134,7 @@ async fn a_version_loads_with_one_get_for_each_chunk_on_a_kept_connection() {
     assert_holds(&server.store, &model, &files).await;
     let chunks = directory.manifest(&model).await.unwrap().chunk_count() as usize;
     assert_eq!(server.script.lock().requests, chunks + 2);
+    assert_eq!(server.script.lock().probes, 0);
     assert_eq!(server.script.lock().connections, 1);
 
     let tag = directory.tag(&model, "prod").await.unwrap();
@@ -143,6 +157,7 @@ async fn failures_are_sorted_by_who_can_mend_them_and_never_retried() {
         assert_eq!(error.is_permanent(), permanent, "{fault:?}: {error}");
         assert!(error.to_string().contains("ten"), "{error}");
         assert_eq!(server.script.lock().requests, 1, "{fault:?}");
+        assert_eq!(server.script.lock().probes, usize::from(matches!(fault, StallHalfway)), "{fault:?}");
         assert_eq!(server.store.read("ten", 2, 4).await.unwrap(), [2, 3, 4, 5]);
     }
 }
@@ -168,4 +183,17 @@ async fn a_store_that_is_always_slow_to_answer_is_learnt() {
     assert!(!server.store.read("ten", 0, 1).await.unwrap_err().is_permanent());
     assert_eq!(server.store.read("ten", 1, 1).await.unwrap(), [1]);
     assert_eq!(server.store.read("ten", 2, 1).await.unwrap(), [2]);
+}
+
+#[tokio::test]
+async fn a_silent_read_that_nothing_overtakes_is_awaited_but_not_for_ever() {
+    let (late, never) = (Duration::from_secs(4), Duration::from_secs(3600));
+    let read_after = async |delay| {
+        let server = Server::start(&[Fault::AnswerAfter(delay)]).await;
+        server.script.lock().probe_fault = Some(Fault::AnswerAfter(never));
+        server.store.read("ten", 1, 1).await
+    };
+    let (late, never) = tokio::join!(read_after(late), read_after(never));
+    assert_eq!(late.unwrap(), [1]);
+    assert!(!never.unwrap_err().is_permanent());
 }
