@@ -65,6 +65,11 @@ impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
         let Some(shortfall) = self.shortfall(false, lines) else { return };
+        // If several peers crawl, the hold-up is at our end, and more fetches would only thin out the rest.
+        let crawls = |link: &&Link| link.window.chunks().any(|(_, asked)| lines.now - asked > Node::STALL);
+        if self.links.iter().filter(crawls).count() > 2 {
+            return;
+        }
 
         // Nearer standbys go first, and further ones get what is left.
         for place in 0..self.links.len() {
