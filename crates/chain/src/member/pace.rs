@@ -3,6 +3,10 @@
 use super::window::Scale;
 use crate::{Time, ms, talk::Speed};
 
+/// Rates look back over this many chunks, and at least this long.
+const MEMORY_CHUNKS: f64 = 6.0;
+const MIN_MEMORY: Time = ms(150);
+
 pub struct Pace {
     pub scale: Scale,
     /// Bytes a second: the best that we have kept up for a while.
@@ -25,7 +29,7 @@ struct Sample {
 impl Pace {
     pub fn new(mean_chunk: f64, now: Time) -> Self {
         let (scale, sample) =
-            (Scale { chunk: mean_chunk, memory: ms(150) }, Sample { began: now, ..Sample::default() });
+            (Scale { chunk: mean_chunk, memory: MIN_MEMORY }, Sample { began: now, ..Sample::default() });
         Self { scale, best: 0.0, proven: 0.0, recent: [None; 3], sample, previous: Speed::default() }
     }
 
@@ -41,7 +45,10 @@ impl Pace {
         sample.backlogged_ticks += u32::from(is_backlogged);
         sample.importing_ticks += u32::from(is_importing);
         let length = now - sample.began;
-        if length < self.scale.memory * 3 {
+        // A slow start makes for a long memory, which must not hide that we have sped up since.
+        let is_full =
+            length >= MIN_MEMORY * 3 && sample.bytes as f64 >= 3.0 * MEMORY_CHUNKS * self.scale.chunk;
+        if length < self.scale.memory * 3 && !is_full {
             return None;
         }
         let rate = sample.bytes as f64 / length.as_secs_f64();
@@ -52,7 +59,8 @@ impl Pace {
         self.proven = if self.recent[0].is_some() { self.proven.max(mean) } else { 0.0 };
         self.best = if self.proven > 0.0 { self.proven } else { self.best.max(rate) };
         if self.best > 0.0 {
-            self.scale.memory = Time::from_secs_f64((6.0 * self.scale.chunk / self.best).clamp(0.15, 3.0));
+            self.scale.memory =
+                Time::from_secs_f64((MEMORY_CHUNKS * self.scale.chunk / self.best).min(3.0)).max(MIN_MEMORY);
         }
 
         // One bad sample proves nothing, so report the better of two.
