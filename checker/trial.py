@@ -33,13 +33,8 @@ def main(binary, out, seed, seconds):
     cluster.wait_until_whole()
     calm.run(cluster, random.Random(f"{seed} before"), "before any fault")
     contracts.run(cluster)
-    storm = Storm(cluster, random.Random(f"{seed} storm"))
-    storms = max(1, round(seconds / STORM_SECONDS))
-    for _ in range(storms):
-        storm.run(seconds / storms)
-    cluster.wait_until_whole()
-    time.sleep(RECOVERY_SECONDS)
-    calm.run(cluster, random.Random(f"{seed} after"), "after recovery")
+    if seconds:
+        storms_and_recovery(cluster, seed, seconds)
 
     for node in cluster.nodes:
         for line in (out / f"{node.name}.log").read_text(errors="replace").splitlines():
@@ -47,6 +42,16 @@ def main(binary, out, seed, seconds):
                 record.add("panic", node=node.name, line=line)
     with record.lock:
         os._exit(0)  # This is process 1, so the kernel ends everything else.
+
+
+def storms_and_recovery(cluster, seed, seconds):
+    storm = Storm(cluster, random.Random(f"{seed} storm"))
+    storms = max(1, round(seconds / STORM_SECONDS))
+    for _ in range(storms):
+        storm.run(seconds / storms)
+    cluster.wait_until_whole()
+    time.sleep(RECOVERY_SECONDS)
+    calm.run(cluster, random.Random(f"{seed} after"), "after recovery")
 
 
 if __name__ == "__main__":
