@@ -19,6 +19,9 @@ use rustix::{fs::FallocateFlags, io::Errno};
 /// Up to here, a second copy costs less than mapping pages and zeroing them, as it stays in the CPU's cache.
 const STAGED_BYTES: u32 = 512 << 10;
 
+/// Pages are zeroed this much at a time, so that the CPU still has them cached when they are filled.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
 pub trait Device: Send + Sync {
     /// Creates the file, or reopens it with what it holds. Reading `path` later gives what was
     /// flushed, and unlinking it frees the memory once nobody maps it.
@@ -27,13 +30,18 @@ pub trait Device: Send + Sync {
 
 /// One file, open for writing.
 pub trait Region: Send + Sync {
-    /// A full device fails this or the flush, never a write to the window.
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>>;
 }
 
 /// Where one chunk is received.
 pub trait Window: Send {
+    /// As much of the chunk's place as is ready, from its start.
     fn bytes(&mut self) -> &mut [u8];
+
+    /// Readies more, unless all is. A full device fails this or the flush, never a write to the bytes.
+    fn grow(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Called once the bytes have matched their checksum.
     fn flush(&mut self) -> io::Result<()>;
@@ -54,6 +62,8 @@ struct MappedWindow {
     region: Arc<SharedFile>,
     map: Arc<MmapRaw>,
     range: Range<usize>,
+    /// The pages of `range` exist up to here.
+    ready_to: usize,
 }
 
 /// Gathers a chunk in a buffer, and writes it to its file once it is verified.
@@ -80,12 +90,11 @@ impl Region for SharedFile {
         let map = self.map()?;
         let range = offset as usize..offset as usize + len as usize;
         assert!(range.end <= map.len(), "a window lies inside its file");
-        self.populate(&map, &range)?;
         let mut lent = self.lent.lock();
         assert!(lent.iter().all(|other| other.end <= range.start || range.end <= other.start));
         lent.push(range.clone());
         drop(lent);
-        Ok(Box::new(MappedWindow { region: self, map, range }))
+        Ok(Box::new(MappedWindow { region: self, map, ready_to: range.start, range }))
     }
 }
 
@@ -120,12 +129,25 @@ impl SharedFile {
 impl Window for MappedWindow {
     #[allow(unsafe_code, reason = "chunks are received straight into the file that readers will map")]
     fn bytes(&mut self) -> &mut [u8] {
-        // SAFETY: the range is inside the mapping, which `self` keeps alive, and its pages exist. No
+        // SAFETY: these bytes are in the mapping, which `self` keeps alive, and their pages exist. No
         // other window of this mapping overlaps it, and the cache gives a chunk one writer and no
         // reader until it is committed. Only the agent's user can write the file, and it never shrinks.
         unsafe {
-            std::slice::from_raw_parts_mut(self.map.as_mut_ptr().add(self.range.start), self.range.len())
+            std::slice::from_raw_parts_mut(
+                self.map.as_mut_ptr().add(self.range.start),
+                self.ready_to - self.range.start,
+            )
         }
+    }
+
+    fn grow(&mut self) -> io::Result<()> {
+        let step = chainload_model::trial("grow_kib", HUGE_PAGE_BYTES >> 10) << 10;
+        let more = self.ready_to..(self.ready_to + 1).next_multiple_of(step).min(self.range.end);
+        if !more.is_empty() {
+            self.region.populate(&self.map, &more)?;
+            self.ready_to = more.end;
+        }
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -128,8 +128,10 @@ impl Cache {
             Ok(slot) => slot,
             Err(SlotError::Present | SlotError::Busy) => return Ok(0),
         };
-        if extent.file.read_exact_at(slot.spare()?, extent.offset).is_ok() {
-            slot.advance(extent.len as usize)?;
+        let mut offset = extent.offset;
+        while let Ok(count @ 1..) = extent.file.read_at(slot.spare()?, offset) {
+            slot.advance(count)?;
+            offset += count as u64;
         }
         match slot.commit() {
             Ok(()) => Ok(extent.len.into()),

@@ -1,7 +1,10 @@
 //! The only way for bytes into a tier, and so the home of promise 1: a chunk is held, and can be served,
 //! only once [`Slot::commit`] has matched it against the manifest.
 
-use std::{io, sync::Arc};
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
 
 use chainload_model::{ChunkId, Digest};
 
@@ -63,12 +66,15 @@ impl Slot {
         })
     }
 
-    /// Where the rest of the chunk goes. Empty when it is all there. Fails if the tier is full.
+    /// Where the next bytes go. Empty when the chunk is all there. Fails if the tier is full.
     pub fn spare(&mut self) -> io::Result<&mut [u8]> {
         let window = match &mut self.window {
             Some(window) => window,
             unopened => unopened.insert(self.turn.open_window()?),
         };
+        if window.bytes().len() == self.filled {
+            window.grow()?;
+        }
         Ok(&mut window.bytes()[self.filled..])
     }
 
@@ -89,9 +95,14 @@ impl Slot {
     }
 
     /// Takes in bytes that are in a buffer already.
-    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.spare()?.get_mut(..bytes.len()).ok_or_else(too_many_bytes)?.copy_from_slice(bytes);
-        self.advance(bytes.len())
+    pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match bytes.read(self.spare()?)? {
+                0 => return Err(too_many_bytes()),
+                count => self.advance(count)?,
+            }
+        }
+        Ok(())
     }
 
     /// For a load into the disk tier, this writes to the disk's page cache.

@@ -68,6 +68,9 @@ async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) 
             &name.into(),
         );
     }
+    if let bytes @ 1.. = trial("send_buffer_kib", 0) << 10 {
+        _ = nix::sys::socket::setsockopt(connection.tcp(), nix::sys::socket::sockopt::SndBuf, &bytes);
+    }
     let mut connection = BufReader::with_capacity(256, connection);
     let mut last = None;
     loop {
