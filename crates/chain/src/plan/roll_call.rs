@@ -18,8 +18,10 @@ pub struct RollCall {
     absent: BTreeMap<Addr, Call>,
 }
 
+#[derive(Clone, Copy)]
 struct Call {
     conn: ConnId,
+    first_at: Time,
     at: Time,
     is_present: Option<bool>,
 }
@@ -43,23 +45,26 @@ impl RollCall {
     pub fn poll(&mut self, absent: &[Addr], by_seniority: &[Addr], lines: &mut Lines) {
         let waited = lines.waited(*self.began.insert(self.began.unwrap_or(lines.now)));
         self.absent.retain(|addr, call| {
-            let is_current = absent.contains(addr) && lines.now < call.at + REPEAT;
+            let is_current = absent.contains(addr);
             if !is_current {
                 lines.close(call.conn);
             }
             is_current
         });
         for &addr in absent {
-            self.absent.entry(addr).or_insert_with(|| {
-                let is_senior =
-                    by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
-                let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
-                Call {
-                    conn: lines.open(Role::Planner(self.level), addr, summon),
-                    at: lines.now,
-                    is_present: None,
-                }
+            let last = self.absent.get(&addr);
+            if last.is_some_and(|call| lines.now < call.at + REPEAT) {
+                continue;
+            }
+            let is_senior =
+                by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
+            let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
+            let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);
+            let call = last.map_or(Call { conn, first_at: at, at, is_present: None }, |&last| {
+                lines.close(last.conn);
+                Call { conn, at, ..last }
             });
+            self.absent.insert(addr, call);
         }
         // One that answers and does not join still follows another planner, who may be granting.
         // Missing a domain only costs a second copy, so the fleet planner is less patient.
@@ -68,7 +73,7 @@ impl RollCall {
             Level::Fleet => (ms(400), ms(2000)),
         };
         self.is_over |= self.absent.values().all(|call| match call.is_present {
-            None => waited > for_silent && lines.waited(call.at) > ms(200),
+            None => waited > for_silent && lines.waited(call.first_at) > ms(200),
             Some(true) => waited > for_present,
             Some(false) => true,
         });
