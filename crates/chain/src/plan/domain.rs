@@ -229,6 +229,10 @@ impl DomainPlanner {
         let lost = mem::take(&mut self.roster.lost).without(&self.roster.held);
         if !lost.is_empty() {
             self.roster.take_census(&lost, lines);
+            // Another domain may have fetched these before they went, so the fleet needs a census too.
+            let unreported = lost.common(&self.fleet_grant).without(&self.outstanding());
+            self.fleet_grant.remove_all(&unreported);
+            self.credit(unreported);
         } else if !self.censuses.is_empty() && !self.roster.awaits_census() {
             for chunks in mem::take(&mut self.censuses) {
                 self.credit(chunks.common(&self.roster.held));
