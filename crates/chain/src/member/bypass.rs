@@ -67,7 +67,7 @@ impl Intake {
         let Some(shortfall) = self.shortfall(false, lines) else { return };
         // If several peers crawl, the hold-up is at our end, and more fetches would only thin out the rest.
         let crawls = |link: &&Link| link.window.chunks().any(|(_, asked)| lines.now - asked > Node::STALL);
-        if self.links.iter().filter(crawls).count() > 2 {
+        if self.links.iter().filter(crawls).count() > 1 {
             return;
         }
 
