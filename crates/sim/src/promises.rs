@@ -61,7 +61,9 @@ impl World<'_> {
     }
 
     pub fn check_failure(&mut self, host: HostId, failure: &Failure) {
-        if self.source_was_bad_at.is_none_or(|at| at + STARVED / 4 < self.agenda.now) {
+        // A host that was frozen hears the verdict when it thaws.
+        let heard = self.source_was_bad_at.map(|at| at.max(self.hosts[host].well_since));
+        if heard.is_none_or(|at| at + STARVED / 4 < self.agenda.now) {
             self.violate(
                 "promise 4",
                 format!("host {host} failed with {failure:?}, though the source is good"),
@@ -86,10 +88,11 @@ impl World<'_> {
         }
     }
 
-    /// A chunk that everyone has dropped may be read again.
+    /// A chunk that every agent has dropped may be read again.
     pub fn note_loss(&mut self, model: ModelId) {
         let mut gone = ChunkSet::all(self.manifests[model].chunk_count());
-        self.hosts.iter().for_each(|host| gone.remove_all(&host.copies[model].have));
+        let known = self.hosts.iter().filter(|host| host.view.is_some());
+        known.for_each(|host| gone.remove_all(&host.copies[model].have));
         let account = &mut self.accounts[model];
         account.read_by.iter_mut().for_each(|read| read.remove_all(&gone));
         gone.iter().for_each(|chunk| account.first_held[chunk as usize] = None);

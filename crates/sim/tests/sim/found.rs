@@ -21,7 +21,7 @@ fn evicted_head(at: f64) -> Scenario {
 }
 
 #[test]
-fn a_chunk_evicted_before_it_is_reported_is_neither_forgotten_nor_read_while_a_peer_has_it() {
+fn a_chunk_evicted_before_it_is_reported_is_not_forgotten() {
     for step in 1..10 {
         play(evicted_head(f64::from(step) * 0.07));
     }
@@ -81,4 +81,29 @@ fn a_planner_back_from_a_partition_joins_the_idle_one_that_replaced_it() {
         scenario = scenario.at(0.5, for_seconds(35.0, Who::FleetPlanner, fault));
     }
     assert_copies_at_most(1.5, scenario);
+}
+
+#[test]
+fn a_starved_planner_gives_up_on_an_absentee() {
+    let mut scenario = racks(&[2]).at(0.0, for_good(Who::Host(1), Fault::Freeze));
+    scenario.models[0].bytes /= 10;
+    let starved = scenario.at(0.0, for_good(Who::All, Fault::NoEtcd)).at(0.0, load(0));
+    // Awake for a fifth of every 0.7 s.
+    let pause = |scenario: Scenario, n| {
+        scenario.at(f64::from(n) * 0.7, for_seconds(0.56, Who::Host(0), Fault::Freeze))
+    };
+    for report in play((0..100).fold(starved, pause)) {
+        assert!(report.slowest(true) < 70.0, "it loaded only once it was no longer starved: {report}");
+    }
+}
+
+#[test]
+fn a_chunk_evicted_just_after_another_rack_took_it_is_not_read_again() {
+    let mut scenario = racks(&[1, 1, 1]).at(0.0, LOAD_ALL);
+    scenario.models[0].bytes /= 10;
+    for step in 1..20 {
+        let at = f64::from(step) * 0.03;
+        let quit = scenario.clone().at(at, Step::Cancel(Who::Host(0), 0));
+        play(quit.at(at + 0.2, Step::Evict(Who::Host(0), 0)).at(at + 0.201, load(0)));
+    }
 }
