@@ -62,7 +62,7 @@ impl Layout {
                 add(&mut feeds, Feed { from, lane: Lane::ALL, in_domain: true, rank })
             });
             if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
-                add_imports(&mut feeds, import.lane, route, border);
+                add_imports(&mut feeds, import.lane, &roster.entries[&addr].standing.accused, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
             plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
@@ -81,7 +81,7 @@ fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
     entries.iter().zip(Lane::split(&weights)).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
 }
 
-fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, route: &Route, border: &Border) {
+fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Route, border: &Border) {
     let mut add_exit = |rank, from, lane: Lane| {
         if let Some(lane) = lane.overlap(ours) {
             add(feeds, Feed { from, lane, in_domain: false, rank });
@@ -95,7 +95,8 @@ fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, route: &Route, border: &Border
     for &domain in &route.primaries {
         let exits = border.exits_of(domain);
         for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
-            add_exit(2, next.addr, exit.lane);
+            // If that is a primary already, it cannot stand by as well, so it takes over.
+            add_exit(if accused.contains(&exit.addr) { 0 } else { 2 }, next.addr, exit.lane);
         }
     }
 }

@@ -107,3 +107,10 @@ fn a_chunk_evicted_just_after_another_rack_took_it_is_not_read_again() {
         play(quit.at(at + 0.2, Step::Evict(Who::Host(0), 0)).at(at + 0.201, load(0)));
     }
 }
+
+#[test]
+fn a_lone_importer_goes_around_an_exit_that_is_corrupt() {
+    let holders = racks(&[3, 1]).at(0.0, Step::Hold(Who::Rack(0), 0, 1.0));
+    let corrupt = for_good(Who::Host(1), Fault::Corrupt(1.0));
+    assert_copies_at_most(0.0, holders.at(0.1, load(3)).at(1.0, corrupt));
+}
