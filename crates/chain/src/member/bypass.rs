@@ -109,7 +109,7 @@ impl Intake {
             let patience = |other: &Link| {
                 let usual =
                     other.took.map(|(took, _)| took).or(self.latency[usize::from(other.feed.in_domain)]);
-                let doublings = (self.futile_aborts + other.strikes).min(10);
+                let doublings = (self.futile_aborts.pow(2) + other.strikes).min(10);
                 PATIENCE.max(usual.unwrap_or(PATIENCE) * 4) * (1 << doublings) * if is_urgent { 1 } else { 3 }
             };
             let is_better_elsewhere = |(chunk, asked): (ChunkId, Time)| {

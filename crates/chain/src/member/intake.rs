@@ -33,7 +33,7 @@ pub struct Intake {
     pub(super) hunger: Hunger,
     /// Smoothed times from asking for a chunk to having it: from other domains, and from our own.
     pub(super) latency: [Option<Time>; 2],
-    /// Since a chunk last came. Each doubles our patience, in case it is our own link that is slow.
+    /// Since a chunk last came. Patience grows steeply with them, in case it is our own link that is slow.
     pub(super) futile_aborts: u32,
     /// What this node gets as a head, which its links need not supply.
     pub storage_rate: f64,
