@@ -8,6 +8,7 @@ mod load;
 mod needs;
 mod outlet;
 mod pace;
+mod seeker;
 mod urgency;
 mod window;
 
@@ -15,14 +16,12 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use self::{load::Load, outlet::Outlet};
+use self::{load::Load, outlet::Outlet, seeker::Seeker};
 use crate::{
     Action, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
     talk::{ConnId, Follower, Level, Lines, Message, Order, Plan, Standing},
 };
 
-/// A manifest is not a chunk: when peers are slow to supply it, storage may be asked.
-const MANIFEST_FALLBACK: Time = ms(5000);
 /// How long we stay off duty as an importer, after failing as one.
 const CUT_OFF: Time = ms(20_000);
 
@@ -35,8 +34,7 @@ pub struct Member {
     load: Option<Load>,
     outlet: Outlet,
     plan: Plan,
-    /// When to ask storage for the manifest unbidden. `None` while it is being fetched from there.
-    manifest_fallback: Option<Time>,
+    seeker: Seeker,
     cut_off_until: Option<Time>,
 }
 
@@ -50,7 +48,7 @@ impl Member {
             load: None,
             outlet: Outlet::default(),
             plan: Plan::default(),
-            manifest_fallback: None,
+            seeker: Seeker::default(),
             cut_off_until: None,
         }
     }
@@ -61,7 +59,7 @@ impl Member {
 
     pub fn handle_stock(&mut self, Stock { manifest, have, want, wall_ms }: Stock, lines: &mut Lines) {
         if want == Want::Manifest && self.want != Want::Manifest {
-            self.manifest_fallback = Some(lines.now + MANIFEST_FALLBACK);
+            self.seeker = Seeker::new(lines.now);
         }
         if want == Want::Chunks && self.want != Want::Chunks {
             self.since = Some(wall_ms);
@@ -103,7 +101,7 @@ impl Member {
     }
 
     pub fn handle_manifest_failed(&mut self, failure: Option<Failure>, lines: &mut Lines) {
-        self.manifest_fallback = Some(lines.now + ms(1000));
+        self.seeker.handle_failed(lines.now);
         if let Some(failure) = failure {
             self.announce(failure, lines);
         }
@@ -150,8 +148,8 @@ impl Member {
     }
 
     pub fn tick(&mut self, lines: &mut Lines) {
-        if self.want == Want::Manifest && self.manifest_fallback.is_some_and(|at| at <= lines.now) {
-            self.obey(Order::ManifestFrom(Source::Storage), lines);
+        if self.want == Want::Manifest {
+            self.seeker.tick(lines);
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
         let Some(load) = &mut self.load else { return };
@@ -208,12 +206,7 @@ impl Member {
     fn obey(&mut self, order: Order, lines: &mut Lines) {
         match (order, &mut self.load) {
             (Order::ManifestFrom(source), None) if self.want == Want::Manifest => {
-                let is_reading_storage = self.manifest_fallback.is_none();
-                if source != Source::Storage || !is_reading_storage {
-                    self.manifest_fallback =
-                        (source != Source::Storage).then_some(lines.now + MANIFEST_FALLBACK);
-                    lines.act(Action::FetchManifest(source));
-                }
+                self.seeker.fetch(source, lines);
             }
             (Order::Census(_), _) => self.follower.news.answers += 1,
             (Order::Dismiss, _) => {

@@ -1,0 +1,41 @@
+//! Getting the manifest from wherever the planner says. It is not a chunk: when peers are slow to
+//! supply it, storage may be asked without a permit.
+
+use crate::{Action, Source, Time, ms, talk::Lines};
+
+/// Doubles each time it runs out, so that a fetch that is merely slow gets to finish.
+const PATIENCE: Time = ms(5000);
+const AFTER_FAILURE: Time = ms(1000);
+
+#[derive(Default)]
+pub struct Seeker {
+    /// Where it is being fetched from.
+    source: Option<Source>,
+    /// When to ask storage unbidden.
+    fallback: Time,
+    fallbacks: u32,
+}
+
+impl Seeker {
+    pub fn new(now: Time) -> Self {
+        Self { fallback: now + PATIENCE, ..Self::default() }
+    }
+
+    pub fn fetch(&mut self, source: Source, lines: &mut Lines) {
+        if self.source.replace(source) != Some(source) {
+            self.fallback = lines.now + PATIENCE * (1 << self.fallbacks.min(4));
+            lines.act(Action::FetchManifest(source));
+        }
+    }
+
+    pub fn handle_failed(&mut self, now: Time) {
+        (self.source, self.fallback) = (None, now + AFTER_FAILURE);
+    }
+
+    pub fn tick(&mut self, lines: &mut Lines) {
+        if self.fallback <= lines.now && self.source != Some(Source::Storage) {
+            self.fallbacks += u32::from(self.source.is_some());
+            self.fetch(Source::Storage, lines);
+        }
+    }
+}
