@@ -12,6 +12,11 @@ const OVERHEAD: f64 = 1.012;
 const PACKET_BYTES: usize = 132;
 /// Control messages up to this size do not wait behind chunks.
 const SMALL_BYTES: usize = 190;
+/// A link's buffer holds this much, or this long, whichever is more.
+const BUFFER_BYTES: usize = 512 << 10;
+const BUFFER: Time = Time::from_millis(100);
+/// Flows among which a jammed link is taken to be shared.
+const SHARERS: u32 = 64;
 
 pub struct Network {
     pub rack_of: Vec<usize>,
@@ -62,8 +67,13 @@ impl Network {
         self.for_path(from, to, |link| link.free_at = link.free_at.saturating_sub(link.time_for(bytes)));
     }
 
+    /// A message or a manifest waits only for what a buffer holds, not for all that others have yet to send.
     pub fn carry_message(&mut self, from: HostId, to: HostId, bytes: usize, start: Time) -> Time {
-        let end = self.carry(from, to, bytes + PACKET_BYTES, start);
+        let mut end = start;
+        self.for_path(from, to, |link| {
+            let most = link.time_for(BUFFER_BYTES).max(BUFFER) + link.time_for(bytes) * SHARERS;
+            end = end.max(link.queue(bytes + PACKET_BYTES, start).min(start + most));
+        });
         if bytes <= SMALL_BYTES { start } else { end }
     }
 

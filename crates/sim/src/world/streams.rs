@@ -6,7 +6,7 @@ use chainload_chain::{Event, Node, Outcome, Source};
 use chainload_model::ChunkId;
 
 use super::{Due, Task, World, agent::key_of};
-use crate::{Fault, HostId, ModelId, Time, ms};
+use crate::{Fault, HostId, ModelId, Time, ms, network::Network};
 
 /// Chunks that one stream keeps queued on its links, unless they already wait longer than a buffer holds.
 const QUEUED: usize = 4;
@@ -194,7 +194,8 @@ impl World<'_> {
         }
         if let Some(from) = from {
             let relayed = due + Time::from_secs_f64(f64::from(reads_storage) * bytes as f64 / fleet.link);
-            due = self.network.carry(from, to, bytes, now).max(relayed) + fleet.latency * 2;
+            let carry = if chunk.is_some() { Network::carry } else { Network::carry_message };
+            due = carry(&mut self.network, from, to, bytes, now).max(relayed) + fleet.latency * 2;
             self.hosts[from].sent_bytes += bytes as u64;
             if self.network.rack_of[from] != self.network.rack_of[to] && chunk.is_some() {
                 self.uplink_bytes[self.network.rack_of[to]] += bytes as u64;
