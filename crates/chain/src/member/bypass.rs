@@ -20,7 +20,7 @@ use crate::{Action, Node, Note, Source, Time, ms, talk::Lines};
 const SHORTFALL: f64 = 0.2;
 /// We leave a node this much more than it is using. If it was slow only because of us, or has
 /// recovered, it speeds up, and we give way further.
-const HEADROOM: f64 = 1.2;
+const HEADROOM: f64 = 1.15;
 /// Competing with us cannot push a node below this share of its pace, so no headroom is needed.
 const STOPPED: f64 = 0.2;
 /// The least we wait before taking a fetch away from one peer and giving it to another.
@@ -34,13 +34,31 @@ pub struct Hunger {
     pub since: Option<Time>,
     /// The highest rank that we listen to.
     pub reach: u8,
+    /// Since when we have fallen short even with the standbys within reach.
+    unmet_since: Option<Time>,
+    /// Since when we have been slow with plenty on offer, and how often we have claimed since.
+    squeezed: Option<(Time, u32)>,
+    claim_until: Time,
     /// When standbys may next be asked: in other domains, and in our own.
     paid_until: [Time; 2],
 }
 
 impl Default for Hunger {
     fn default() -> Self {
-        Self { since: None, reach: 1, paid_until: [Time::ZERO; 2] }
+        Self {
+            since: None,
+            reach: 1,
+            squeezed: None,
+            claim_until: Time::ZERO,
+            unmet_since: None,
+            paid_until: [Time::ZERO; 2],
+        }
+    }
+}
+
+impl Hunger {
+    pub fn is_claiming(&self, now: Time) -> bool {
+        now < self.claim_until
     }
 }
 
@@ -55,10 +73,31 @@ impl Intake {
     pub(super) fn judge_hunger(&mut self, lines: &Lines) {
         let (is_hungry, is_deprived) =
             (self.shortfall(false, lines).is_some(), self.shortfall(true, lines).is_some());
+        self.claim_if_squeezed(is_hungry, lines);
         let (hunger, now) = (&mut self.hunger, lines.now);
         hunger.since = is_hungry.then(|| hunger.since.unwrap_or(now));
-        if is_deprived && hunger.since.is_some_and(|since| now - since >= ESCALATION * hunger.reach.into()) {
+        hunger.unmet_since = is_deprived.then(|| hunger.unmet_since.unwrap_or(now));
+        if hunger.unmet_since.take_if(|since| now - *since >= ESCALATION).is_some() {
             hunger.reach = (hunger.reach + 1).min(MAX_RANK);
+        } else if !is_hungry {
+            hunger.reach = 1;
+        }
+    }
+
+    /// A node that others bypass gets less, which makes them bypass it. So now and then, ever more
+    /// rarely, it has them all stop, and finds out whether it is slow by itself.
+    fn claim_if_squeezed(&mut self, is_hungry: bool, lines: &Lines) {
+        let (now, memory) = (lines.now, self.pace.scale.memory);
+        let has_backlog = self.links.iter().any(|link| link.is_primary() && link.ready.len() > 2);
+        let is_stopped = self.pace.latest() < self.hope(lines) * STOPPED * 0.75;
+        let hunger = &mut self.hunger;
+        if is_hungry && has_backlog && !is_stopped {
+            let (since, claims) = hunger.squeezed.get_or_insert((now, 0));
+            if now - *since >= memory * 2 * 3u32.pow((*claims).min(8)) {
+                (*claims, hunger.claim_until) = (*claims + 1, now + memory * 2);
+            }
+        } else if !is_hungry {
+            hunger.squeezed = None;
         }
     }
 
@@ -74,7 +113,11 @@ impl Intake {
         // Nearer standbys go first, and further ones get what is left.
         for place in 0..self.links.len() {
             let link = &self.links[place];
-            if !link.is_standby() || link.ready.is_empty() || !link.is_usable(lines) {
+            if !link.is_standby()
+                || link.feed.rank > self.hunger.reach
+                || link.ready.is_empty()
+                || !link.is_usable(lines)
+            {
                 continue;
             }
             let (allowance, kind) =
@@ -142,6 +185,7 @@ impl Intake {
         let nearer = || self.links.iter().enumerate().filter(is_nearer);
         let primaries = || nearer().filter(|(_, link)| link.is_primary());
         let receiving = |link: &Link| match (link.conn, link.fault) {
+            (Some(_), None) if link.progress.is_some_and(|progress| progress.claims_upload) => pace,
             (Some(_), None) => link.receiving(now, scale).unwrap_or(pace),
             _ => 0.0,
         };

@@ -30,7 +30,7 @@ pub struct Intake {
     pub(super) links: Vec<Link>,
     pub pace: Pace,
     pub urgency: Urgency,
-    pub(super) hunger: Hunger,
+    pub hunger: Hunger,
     /// Smoothed times from asking for a chunk to having it: from other domains, and from our own.
     pub(super) latency: [Option<Time>; 2],
     /// Since a chunk last came. Patience grows steeply with them, in case it is our own link that is slow.
@@ -119,7 +119,7 @@ impl Intake {
     /// Offers a chunk whose fetch failed to every link that has it.
     pub fn retry(&mut self, chunk: ChunkId, needs: &Needs) {
         for link in self.links.iter_mut().filter(|link| link.can_serve(chunk, needs)) {
-            link.ready.insert(chunk);
+            link.retry(chunk);
         }
     }
 

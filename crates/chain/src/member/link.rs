@@ -11,7 +11,7 @@ use super::{
     window::{Scale, Window},
 };
 use crate::{
-    Time, ms,
+    Node, Time, ms,
     talk::{ConnId, Feed, Lines, Message, Progress, Role},
 };
 
@@ -34,6 +34,8 @@ pub struct Link {
     pub credit: f64,
     /// Offered, wanted, and ours to take from here.
     pub ready: ChunkSet,
+    /// A primary's offers, oldest first, a tick's worth to a batch.
+    batches: VecDeque<(Time, ChunkSet)>,
     /// A standby's offers, until their grace is over.
     fresh: VecDeque<(Time, ChunkSet)>,
     /// `None` if it is not loading.
@@ -64,6 +66,7 @@ impl Link {
             aborted: ChunkSet::default(),
             credit: 0.0,
             ready: ChunkSet::default(),
+            batches: VecDeque::new(),
             fresh: VecDeque::new(),
             progress: None,
 
@@ -130,6 +133,7 @@ impl Link {
         self.offered.clear();
         self.ready.clear();
         self.fresh.clear();
+        self.batches.clear();
     }
 
     /// Tells a primary that is behind what it should fetch first.
@@ -156,31 +160,52 @@ impl Link {
         self.offered_at = now;
         if self.is_standby() {
             self.fresh.push_back((now, chunks));
-        } else {
-            self.ready.add_all(&self.ours(&chunks, needs));
+            return;
         }
+        let chunks = self.ours(&chunks, needs);
+        self.ready.add_all(&chunks);
+        match self.batches.back_mut() {
+            Some((at, batch)) if now < *at + Node::TICK => batch.add_all(&chunks),
+            _ => self.batches.push_back((now, chunks)),
+        }
+    }
+
+    /// Takes back a chunk whose fetch failed, ahead of all others.
+    pub fn retry(&mut self, chunk: ChunkId) {
+        self.ready.insert(chunk);
+        self.batches.push_front((Time::ZERO, [chunk].into_iter().collect()));
     }
 
     /// Starts again from all that was offered, after the rules for what to take have changed.
     pub fn review(&mut self, needs: &Needs) {
-        self.ready = self.ours(&self.offered, needs);
+        let ready = self.ours(&self.offered, needs);
+        self.batches.push_front((Time::ZERO, ready.without(&self.ready)));
+        self.ready = ready;
     }
 
     pub fn tick(&mut self, needs: &Needs, lines: &Lines) {
         while let Some((_, chunks)) = self.fresh.pop_front_if(|(at, _)| *at + GRACE <= lines.now) {
             self.ready.add_all(&self.ours(&chunks, needs));
         }
+        self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         if self.conn.is_some_and(|conn| lines.overdue(conn) >= SILENT) {
             self.fault.get_or_insert((lines.now, "silent"));
         }
         self.bypassed.take_if(|(at, _)| *at + ms(1000) < lines.now);
     }
 
-    /// The chain takes the lowest chunk, which left storage first, and a standby the highest, as
-    /// a thief does from a deque. So we and the node that we bypass ask it for different ones.
+    /// The chain takes the oldest offer, so that chunks with far to go are not left until last.
+    /// A standby takes from the other end, as a thief does from a deque, so that we and the node that
+    /// we bypass ask it for different chunks.
     pub fn pick(&self, among: Option<&ChunkSet>) -> Option<ChunkId> {
-        let end = |chunks: &ChunkSet| if self.is_standby() { chunks.max() } else { chunks.min() };
-        among.map_or_else(|| end(&self.ready), |among| end(&self.ready.common(among)))
+        let narrowed = among.map(|among| self.ready.common(among));
+        let candidates = narrowed.as_ref().unwrap_or(&self.ready);
+        if self.is_standby() || candidates.is_empty() {
+            return candidates.max();
+        }
+
+        let oldest = self.batches.iter().find(|(_, batch)| !batch.is_disjoint(candidates));
+        oldest.map_or_else(|| candidates.min(), |(_, batch)| batch.common(candidates).min())
     }
 
     pub fn strike(&mut self, reason: &'static str, now: Time) {

@@ -12,7 +12,7 @@ use crate::{
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
 /// stops being a head by itself, and few chunks ever exist on one node alone.
-const READ_AHEAD: Time = ms(250);
+const READ_AHEAD: Time = ms(400);
 /// No chunk for this long, from upstreams that are at fault, and the plan is no use to us.
 const STUCK: Time = ms(6000);
 
@@ -68,8 +68,11 @@ impl Load {
 
     pub fn progress(&self, now: Time) -> Option<Progress> {
         let best = Some(self.intake.pace.best).filter(|&best| best > 0.0).unwrap_or(f64::INFINITY);
-        self.is_running
-            .then(|| Progress { left: self.needs.left(), rate: self.rate(now).min(best * 1.2) as u64 })
+        self.is_running.then(|| Progress {
+            left: self.needs.left(),
+            rate: self.rate(now).min(best * 1.2) as u64,
+            claims_upload: self.intake.hunger.is_claiming(now),
+        })
     }
 
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.

@@ -18,6 +18,7 @@ pub const BATCH: Time = ms(200);
 #[derive(Default)]
 pub struct Outlet {
     subscribers: BTreeMap<ConnId, Subscriber>,
+    was_claiming: bool,
 }
 
 struct Subscriber {
@@ -66,11 +67,13 @@ impl Outlet {
 
     /// `progress` is `None` once we have stopped loading, and then nothing is worth holding back.
     pub fn flush(&mut self, progress: Option<Progress>, lines: &mut Lines) {
+        let is_claiming = progress.is_some_and(|progress| progress.claims_upload);
+        let has_turned = mem::replace(&mut self.was_claiming, is_claiming) != is_claiming;
         for (&conn, subscriber) in &mut self.subscribers {
             let is_stale = subscriber.sent_at.is_none_or(|at| at + BATCH <= lines.now);
             let has_news =
                 !subscriber.unsent.is_empty() && (subscriber.is_eager || progress.is_none() || is_stale);
-            if has_news || subscriber.sent_at.is_none() {
+            if has_news || has_turned || subscriber.sent_at.is_none() {
                 subscriber.sent_at = Some(lines.now);
                 let (chunks, sole) =
                     (mem::take(&mut subscriber.unsent), mem::take(&mut subscriber.unsent_sole));

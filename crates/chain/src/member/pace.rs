@@ -33,6 +33,11 @@ impl Pace {
         Self { scale, best: 0.0, proven: 0.0, recent: [None; 3], sample, previous: Speed::default() }
     }
 
+    /// Bytes a second, over the last whole sample.
+    pub fn latest(&self) -> f64 {
+        self.previous.bytes_per_second as f64
+    }
+
     pub fn record(&mut self, bytes: u32) {
         self.sample.bytes += u64::from(bytes);
     }

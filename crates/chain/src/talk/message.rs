@@ -82,6 +82,8 @@ pub struct Progress {
     pub left: u32,
     /// Bytes a second that it is receiving.
     pub rate: u64,
+    /// It asks those who bypass it to stop for a moment, in case they are why it is slow.
+    pub claims_upload: bool,
 }
 
 /// The slowly changing facts about a follower.
