@@ -9,6 +9,7 @@ use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::{mpsc, oneshot},
 };
+use tokio_util::io::InspectReader;
 
 use crate::{
     Shared,
@@ -75,8 +76,10 @@ async fn converse(
         writer.shutdown().await
     };
     let listen = async {
-        let mut reader = BufReader::with_capacity(2048, reader);
+        let count = |bytes: &[u8]| _ = shared.counters.add("control_bytes_received", "", bytes.len() as u64);
+        let mut reader = BufReader::with_capacity(2048, InspectReader::new(reader, count));
         while let Ok(message) = frame::read(&mut reader, MAX_MESSAGE_BYTES).await {
+            shared.counters.add("control_messages_received", "", 1);
             _ = inbox.send(Input::Event(Event::Message(id, message)));
         }
     };
