@@ -41,6 +41,9 @@ struct Restart {
     files: u64,
     #[arg(long, default_value_t = 65_536)]
     chunk_kib: u32,
+    /// The fleet's storage budget.
+    #[arg(long, default_value_t = 32)]
+    readers: u32,
     /// Loads start at random within this many seconds.
     #[arg(long, default_value_t = 0.0)]
     spread: f64,
@@ -87,7 +90,8 @@ impl Restart {
         }
         slots.iter().take(self.nodes).for_each(|slot| racks[slot / self.rack_size] += 1);
         racks.retain(|&size| size > 0);
-        let fleet = Fleet { cold_agents: self.cold, ..Fleet::larkspur(racks, self.scale) };
+        let fleet =
+            Fleet { cold_agents: self.cold, readers: self.readers, ..Fleet::larkspur(racks, self.scale) };
         let model =
             Model { bytes: self.model_mb * 1_000_000, files: self.files, chunk_bytes: self.chunk_kib << 10 };
         (0..self.nodes).fold(Scenario { seed: self.seed, ..Scenario::new(fleet, model) }, |scenario, host| {
