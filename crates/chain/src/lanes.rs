@@ -12,13 +12,10 @@ const CIRCLE: u32 = 1 << 12;
 pub struct Lane {
     start: u32,
     end: u32,
-    /// Bit 0 for even chunks, bit 1 for odd.
-    halves: u8,
 }
 
 impl Lane {
-    pub const ALL: Self = Self { start: 0, end: CIRCLE, halves: 3 };
-    pub const HALVES: [Self; 2] = [Self { halves: 1, ..Self::ALL }, Self { halves: 2, ..Self::ALL }];
+    pub const ALL: Self = Self { start: 0, end: CIRCLE };
 
     /// Adjacent lanes that cover the circle, in proportion to `weights`, which are above zero.
     pub fn split(weights: &[u32]) -> Vec<Self> {
@@ -26,21 +23,19 @@ impl Lane {
         let lane = |weight: &u32| {
             let start = sum * CIRCLE / total;
             sum += weight;
-            Self { start, end: sum * CIRCLE / total, halves: 3 }
+            Self { start, end: sum * CIRCLE / total }
         };
         weights.iter().map(lane).collect()
     }
 
     /// The part of a version that it carries.
     pub fn share(self) -> f64 {
-        f64::from(self.end.saturating_sub(self.start)) * f64::from(self.halves.count_ones())
-            / f64::from(2 * CIRCLE)
+        f64::from(self.end.saturating_sub(self.start)) / f64::from(CIRCLE)
     }
 
     pub fn contains(self, chunk: ChunkId) -> bool {
         // Steps of the golden ratio spread any run of chunks as evenly as can be.
         (self.start..self.end).contains(&(chunk.wrapping_mul(0x9E37_79B9) >> 20))
-            && self.halves >> (chunk % 2) & 1 == 1
     }
 
     pub fn select(self, chunks: &ChunkSet) -> ChunkSet {
@@ -49,17 +44,12 @@ impl Lane {
 
     pub fn overlap(self, other: Self) -> Option<Self> {
         let (start, end) = (self.start.max(other.start), self.end.min(other.end));
-        let halves = self.halves & other.halves;
-        (start < end && halves != 0).then_some(Self { start, end, halves })
+        (start < end).then_some(Self { start, end })
     }
 
     /// The narrowest lane that covers both.
     pub fn span(self, other: Self) -> Self {
-        Self {
-            start: self.start.min(other.start),
-            end: self.end.max(other.end),
-            halves: self.halves | other.halves,
-        }
+        Self { start: self.start.min(other.start), end: self.end.max(other.end) }
     }
 }
 

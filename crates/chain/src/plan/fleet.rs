@@ -9,7 +9,6 @@ use super::{
     permits,
     ring::Ring,
     roster::{Health, Roster},
-    shape,
 };
 use crate::{
     Addr, Budget, Note, Source, Time, Want, ms,
@@ -144,9 +143,8 @@ impl FleetPlanner {
         let old = mem::take(&mut self.routes);
         for (addr, mut upstreams) in ring.upstreams() {
             upstreams.standbys.truncate(2);
-            let lanes = shape::reshape(&ring, addr, &mut upstreams);
             let permit = permits.remove(&addr).unwrap_or_default();
-            let route = Route { primaries: upstreams.primaries, lanes, standbys: upstreams.standbys, permit };
+            let route = Route { primaries: upstreams.primaries, standbys: upstreams.standbys, permit };
             if old.get(&addr) != Some(&route) {
                 self.roster.order(addr, Order::Route(route.clone()), lines);
             }

@@ -11,7 +11,6 @@ use super::{
     permits,
     ring::Ring,
     roster::{Entry, Health, Roster},
-    shape::{SHAPE, Shape},
 };
 use crate::{
     Addr,
@@ -35,8 +34,7 @@ impl Layout {
         let mut permits = permits::deal(&route.permit, ring.loaders());
         let upstreams = ring.upstreams();
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
-        let is_one_ring = *SHAPE == Shape::OneRing;
-        let imports = deal_lanes(importers.take(if is_one_ring { 1 } else { usize::MAX }).collect());
+        let imports = deal_lanes(importers.collect());
 
         let exits = if ring.places.is_empty() && ring.seeds.is_empty() {
             ring.partial.iter().map(|entry| Exit { addr: entry.addr, lane: Lane::ALL }).collect()
@@ -50,7 +48,6 @@ impl Layout {
             match () {
                 _ if !spare_seeds.is_empty() => deal_lanes(spare_seeds),
                 _ if !ring.seeds.is_empty() && !tails.is_empty() => deal_lanes(tails),
-                _ if is_one_ring => deal_lanes(ring.places.last().copied().into_iter().collect()),
                 _ => deal_lanes(ring.places.iter().chain(&ring.seeds).copied().collect()),
             }
         };
@@ -85,22 +82,21 @@ fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
 }
 
 fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Route, border: &Border) {
-    let mut add_exit = |rank, from, lane: Lane, part: Lane| {
-        if let Some(lane) = lane.overlap(ours).and_then(|lane| lane.overlap(part)) {
+    let mut add_exit = |rank, from, lane: Lane| {
+        if let Some(lane) = lane.overlap(ours) {
             add(feeds, Feed { from, lane, in_domain: false, rank });
         }
     };
-    let primaries = || route.primaries.iter().zip(route.lanes.iter().copied());
-    let standbys = (1..).zip(&route.standbys).map(|(rank, domain)| (rank.min(2), (domain, Lane::ALL)));
-    for (rank, (&domain, part)) in primaries().map(|primary| (0, primary)).chain(standbys) {
-        border.exits_of(domain).iter().for_each(|exit| add_exit(rank, exit.addr, exit.lane, part));
+    let ranked = route.primaries.iter().map(|domain| (0, domain)).chain((1..).zip(&route.standbys));
+    for (rank, &domain) in ranked {
+        border.exits_of(domain).iter().for_each(|exit| add_exit(rank, exit.addr, exit.lane));
     }
     // Where no other domain has a lane, the next node in its exit's ring has it too.
-    for (&domain, part) in primaries() {
+    for &domain in &route.primaries {
         let exits = border.exits_of(domain);
         for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
             // If that is a primary already, it cannot stand by as well, so it takes over.
-            add_exit(if accused.contains(&exit.addr) { 0 } else { 2 }, next.addr, exit.lane, part);
+            add_exit(if accused.contains(&exit.addr) { 0 } else { 2 }, next.addr, exit.lane);
         }
     }
 }

@@ -12,7 +12,6 @@ mod permits;
 mod ring;
 mod roll_call;
 mod roster;
-mod shape;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;

@@ -176,8 +176,6 @@ pub struct Feed {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Route {
     pub primaries: Vec<Addr>,
-    /// What each primary supplies.
-    pub lanes: Vec<Lane>,
     pub standbys: Vec<Addr>,
     pub permit: Permit,
 }
