@@ -6,6 +6,7 @@ A fault that entitles loads to fail records an `excuse`. No other does.
 import os
 import shutil
 import signal
+import subprocess
 from contextlib import contextmanager
 
 from models import NAMES
@@ -38,7 +39,7 @@ def reboot(cluster, node, rng, versions):
         shutil.rmtree(disk)
         earlier.rename(disk)
     elif not earlier.exists():
-        shutil.copytree(disk, earlier, symlinks=True)
+        subprocess.run(["cp", "-a", "--sparse=always", disk, earlier], check=True)  # Filled holes would break the cap.
     for path in node.files("disk"):
         if fate == "rotten" and rng.random() < 0.7:
             flip_bytes(path, rng)
