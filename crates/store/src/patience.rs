@@ -1,6 +1,6 @@
-//! When to give up a silent read. Asking again reads the chunk twice, and a saturated store can
-//! starve one client for seconds, so silence alone is not enough: a read is dropped once a later
-//! request has overtaken it. That also ends it promptly after an outage, when TCP would go on waiting.
+//! When to give up a silent read. Asking again reads the chunk twice, and a saturated store or a lossy
+//! path can silence one client for seconds, so silence alone is not enough. Small probes tell more:
+//! if the store was out and is back, the read is dropped at once, where TCP would go on backing off.
 
 use std::{
     pin::pin,
@@ -9,13 +9,17 @@ use std::{
 };
 
 use futures::future::{Either, select};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Ten times a bucket's usual wait for the first byte.
 const LEAST_MS: u64 = 2_000;
 const MOST_MS: u64 = 64_000;
 /// If nothing overtakes it either, the store is out of our reach, and another node should try.
 const ALONE_FACTOR: u32 = 6;
+/// On a congested path a connection can lose the same packet several times, while a new one gets
+/// through. Short of an outage, TCP gets this much longer to recover.
+const LOSS_FACTOR: u32 = 4;
+const OUTAGE_PROBES: u32 = 2;
 const PROBE_GAP: Duration = Duration::from_millis(500);
 /// Lets waiting bytes win against a timer or a probe that woke with them.
 const SECOND_LOOK: Duration = Duration::from_millis(300);
@@ -52,8 +56,13 @@ impl Stopwatch<'_> {
         let (began, limit) = (Instant::now(), Duration::from_millis(self.limit_ms));
         let overtaken = async {
             sleep(limit).await;
+            let mut unanswered = 0;
             while timeout(limit, probe()).await != Ok(true) {
+                unanswered += 1;
                 sleep(PROBE_GAP).await;
+            }
+            if unanswered < OUTAGE_PROBES {
+                sleep_until(began + limit * LOSS_FACTOR).await;
             }
         };
         let outcome = match select(pin!(step), pin!(timeout(limit * ALONE_FACTOR, overtaken))).await {

@@ -178,8 +178,14 @@ async fn a_trickle_is_not_a_stall() {
 }
 
 #[tokio::test]
+async fn a_read_that_a_probe_overtakes_gets_time_to_recover_from_loss() {
+    let server = Server::start(&[Fault::AnswerAfter(Duration::from_secs(4))]).await;
+    assert_eq!(server.store.read("ten", 1, 1).await.unwrap(), [1]);
+}
+
+#[tokio::test]
 async fn a_store_that_is_always_slow_to_answer_is_learnt() {
-    let server = Server::start(&[Fault::AnswerAfter(Duration::from_secs(3)); 3]).await;
+    let server = Server::start(&[Fault::AnswerAfter(Duration::from_secs(9)); 3]).await;
     assert!(!server.store.read("ten", 0, 1).await.unwrap_err().is_permanent());
     assert_eq!(server.store.read("ten", 1, 1).await.unwrap(), [1]);
     assert_eq!(server.store.read("ten", 2, 1).await.unwrap(), [2]);
