@@ -20,7 +20,7 @@ use crate::{Action, Node, Note, Source, Time, ms, talk::Lines};
 const SHORTFALL: f64 = 0.2;
 /// We leave a node this much more than it is using. If it was slow only because of us, or has
 /// recovered, it speeds up, and we give way further.
-const HEADROOM: f64 = 1.15;
+const HEADROOM: f64 = 1.05;
 /// Competing with us cannot push a node below this share of its pace, so no headroom is needed.
 const STOPPED: f64 = 0.2;
 /// The least we wait before taking a fetch away from one peer and giving it to another.
@@ -93,7 +93,7 @@ impl Intake {
         let hunger = &mut self.hunger;
         if is_hungry && has_backlog && !is_stopped {
             let (since, claims) = hunger.squeezed.get_or_insert((now, 0));
-            if now - *since >= memory * 2 * 3u32.pow((*claims).min(8)) {
+            if now - *since >= memory * 2 * 4u32.pow((*claims).min(8)) {
                 (*claims, hunger.claim_until) = (*claims + 1, now + memory * 2);
             }
         } else if !is_hungry {
@@ -215,7 +215,7 @@ impl Intake {
     fn share_of_intake(&self, in_domain: bool) -> f64 {
         let imports = self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain);
         let imported = imports.map(|link| link.feed.lane.share()).sum::<f64>().min(1.0);
-        if in_domain { (1.0 - imported).max(0.5) } else { imported }
+        if in_domain { (1.07 - imported).clamp(0.5, 1.0) } else { imported }
     }
 
     /// By how many bytes a second we fall short of what we could receive.

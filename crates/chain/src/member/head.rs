@@ -168,7 +168,7 @@ impl Head {
         let sustaining = windows().map(|window| window.bytes_for(rate)).fold(0.0, f64::max);
         let use_lenders = use_lenders && bytes < 6.0 * scale.chunk + sustaining.min(rate) * 1.25;
         let is_free = |channel: &Channel| {
-            let spare_chunks = if channel.failures == 0 { 2.0 } else { 1.0 };
+            let spare_chunks = if channel.failures == 0 { 1.5 } else { 1.0 };
             let has_room = channel.window.has_room_abreast(spare_chunks, now, scale);
             has_room && channel.rest_until <= now && channel.paid_until <= now
         };

@@ -175,7 +175,11 @@ impl Intake {
         self.abort_stragglers(granted, needs, lines);
 
         let has_more = |link: &&Link| !link.ready.is_empty() && !link.window.is_empty();
-        let is_backlogged = self.links.iter().filter(has_more).any(|link| link.feed.in_domain);
+        // An upstream that is behind us too may well be the slow one.
+        let is_ahead =
+            |link: &Link| link.progress.is_none_or(|theirs| !needs.is_behind(theirs.left, needs.left()));
+        let is_backlogged =
+            self.links.iter().filter(has_more).any(|link| link.feed.in_domain && is_ahead(link));
         let is_importing = self.links.iter().any(|link| !link.feed.in_domain && !link.window.is_empty());
 
         self.pace.tick(is_backlogged, is_importing, lines.now)

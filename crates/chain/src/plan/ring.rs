@@ -29,7 +29,8 @@ impl<'a> Ring<'a> {
     pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
         let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new() };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
-            if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some()) {
+            if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some() && !entry.is_seed)
+            {
                 ring.places.push(entry);
             } else if entry.is_complete() && entry.health != Health::Outcast {
                 ring.seeds.push(entry);

@@ -49,6 +49,7 @@ pub struct Entry {
     /// The speed that it was found slow against, which others may no longer show for want of its chunks.
     yardstick: f64,
     pub health: Health,
+    pub is_seed: bool,
     outcast_until: Option<Time>,
     counted: Counted,
     unanswered_censuses: u32,
@@ -159,6 +160,7 @@ impl Roster {
                     have,
                     speed,
                     yardstick: 0.0,
+                    is_seed: false,
                     health,
                     outcast_until,
                     counted: if outcast_until.is_none() { Counted::All } else { Counted::Nothing },
@@ -323,15 +325,25 @@ impl Roster {
         entry.speed = report.speed.unwrap_or(entry.speed);
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);
+        let was_loading = entry.is_loading();
         if let Some(standing) = report.standing {
             entry.standing = standing;
         }
+        let has_begun = entry.is_loading() && !was_loading;
         let chunks = self.ledger.update(entry.addr, &report.gained, &report.returned, report.ask);
         if chunks > 0 {
             lines.note(Note::Steal { level: self.level, victim: entry.addr, chunks });
         }
         entry.count(&report.gained, &mut self.held);
         self.ledger.pool.remove_all(&self.held);
+        if has_begun {
+            self.retire_finished();
+        }
+    }
+
+    /// Those who had everything before a loader began are of more use to it as seeds than in the ring.
+    fn retire_finished(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.is_seed = entry.is_complete());
     }
 
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
