@@ -84,7 +84,7 @@ impl Device for SharedMemory {
 
 impl Region for SharedFile {
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
-        if len as usize <= chainload_model::trial("staged_kib", STAGED_BYTES as usize >> 10) << 10 {
+        if len <= STAGED_BYTES {
             return Ok(StagedWindow::open(self.file.clone(), offset, len));
         }
         let map = self.map()?;
@@ -141,8 +141,7 @@ impl Window for MappedWindow {
     }
 
     fn grow(&mut self) -> io::Result<()> {
-        let step = chainload_model::trial("grow_kib", HUGE_PAGE_BYTES >> 10) << 10;
-        let more = self.ready_to..(self.ready_to + 1).next_multiple_of(step).min(self.range.end);
+        let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
             self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;
@@ -161,21 +160,9 @@ impl Drop for MappedWindow {
     }
 }
 
-thread_local! {
-    static SPARE: std::cell::Cell<Vec<u8>> = std::cell::Cell::default();
-}
-
-impl Drop for StagedWindow {
-    fn drop(&mut self) {
-        SPARE.set(std::mem::take(&mut self.bytes));
-    }
-}
-
 impl StagedWindow {
     pub fn open(file: Arc<File>, offset: u64, len: u32) -> Box<dyn Window> {
-        let mut bytes = SPARE.take();
-        bytes.resize(len as usize, 0);
-        Box::new(Self { bytes, file, offset })
+        Box::new(Self { bytes: vec![0; len as usize], file, offset })
     }
 }
 

@@ -4,14 +4,12 @@ mod chunk_set;
 mod digest;
 mod manifest;
 mod reference;
-mod trial;
 mod verified;
 
 pub use chunk_set::ChunkSet;
 pub use digest::{BadDigest, Digest};
 pub use manifest::{Chunk, FileEntry, Manifest, ManifestError};
 pub use reference::{BadReference, ModelRef, check_name};
-pub use trial::trial;
 pub use verified::{Mismatch, VerifiedChunk};
 
 /// A chunk's place in its version, counting through the files in manifest order.

@@ -12,8 +12,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::protocol::step;
 
-/// Small enough to be hashed while it is still in the CPU's cache.
-const MOST_BYTES: usize = 256 << 10;
+/// Little enough to be hashed while it is still in the CPU's cache.
+const MOST_BYTES: usize = 1 << 20;
 /// Then we settle for any byte, since a slow link must not look like a stalled one.
 const SNOOZE: Duration = Duration::from_millis(250);
 
@@ -36,9 +36,7 @@ impl Alarm {
         from: &mut (impl AsyncRead + Unpin),
         buffer: &mut [u8],
     ) -> io::Result<usize> {
-        let most = buffer.len().min(chainload_model::trial("read_kib", 1 << 20) << 10);
-        let buffer = &mut buffer[..most];
-        self.set(most.min(chainload_model::trial("wake_kib", MOST_BYTES >> 10) << 10))?;
+        self.set(buffer.len().min(MOST_BYTES))?;
         match tokio::time::timeout(SNOOZE, from.read(buffer)).await {
             Ok(read) => read,
             Err(_) => {

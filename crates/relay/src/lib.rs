@@ -8,6 +8,7 @@ mod control;
 mod counters;
 mod job;
 mod lending;
+mod pacing;
 mod pipe;
 mod protocol;
 mod server;

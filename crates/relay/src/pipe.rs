@@ -12,7 +12,7 @@ use std::{
 };
 
 use chainload_chain::Outcome;
-use chainload_model::{Digest, trial};
+use chainload_model::Digest;
 use tokio::{
     io::AsyncWriteExt,
     sync::{mpsc, oneshot},
@@ -62,10 +62,7 @@ impl Pipe {
         let has_bulk = self.streams.iter().any(|stream| stream.is_bulk);
         let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == has_bulk);
         let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
-            Some((place, stream))
-                if queued(stream) < (trial("stream_mib", STREAM_BYTES as usize >> 20) << 20) as u64
-                    || self.streams.len() > trial("streams", MAX_STREAMS) =>
-            {
+            Some((place, stream)) if queued(stream) < STREAM_BYTES || self.streams.len() > MAX_STREAMS => {
                 place
             }
             least_busy => {

@@ -1,15 +1,16 @@
 //! Serving peers. Chunks go straight from the cache, which holds only verified ones; the state
 //! machines are not involved.
 
-use std::{io, sync::Arc};
+use std::{io, net::IpAddr, sync::Arc};
 
 use chainload_cache::Extent;
-use chainload_model::{ChunkId, Digest, trial};
+use chainload_model::{ChunkId, Digest};
 use chainload_wire::{Connection, Listener, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 use crate::{
     Shared, lending,
+    pacing::Pacing,
     protocol::{Hello, MAX_MESSAGE_BYTES, step},
     session::{self, Input},
     threads,
@@ -21,13 +22,20 @@ const CAPPED_PIECE_BYTES: usize = 32 << 10;
 const ABANDONED: std::time::Duration = std::time::Duration::from_secs(300);
 
 pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
+    let pacing = Pacing::suspend(&listener);
     loop {
-        tokio::spawn(answer(listener.accept().await, shared.clone()));
+        tokio::spawn(answer(listener.accept().await, pacing, shared.clone()));
     }
 }
 
-async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
-    match step(frame::read(&mut connection, MAX_MESSAGE_BYTES)).await? {
+async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>) -> io::Result<()> {
+    let hello = step(frame::read(&mut connection, MAX_MESSAGE_BYTES)).await?;
+    if !(matches!(hello, Hello::Chunks { is_bulk: true, .. })
+        && shared.is_in_domain(connection.tcp().peer_addr()?.ip()))
+    {
+        pacing.resume(&connection);
+    }
+    match hello {
         Hello::Control(version) => session::send(&shared, version, Input::Accepted(connection)),
         Hello::Chunks { version, is_bulk: false } => serve_chunks(connection, version, &shared).await?,
         Hello::Chunks { version, is_bulk: true } => {
@@ -61,16 +69,6 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
 }
 
 async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) -> io::Result<()> {
-    if let Some(name) = [None, Some("cubic"), Some("reno")][trial("congestion", 0)] {
-        _ = nix::sys::socket::setsockopt(
-            connection.tcp(),
-            nix::sys::socket::sockopt::TcpCongestion,
-            &name.into(),
-        );
-    }
-    if let bytes @ 1.. = trial("send_buffer_kib", 0) << 10 {
-        _ = nix::sys::socket::setsockopt(connection.tcp(), nix::sys::socket::sockopt::SndBuf, &bytes);
-    }
     let mut connection = BufReader::with_capacity(256, connection);
     let mut last = None;
     loop {
@@ -115,14 +113,6 @@ async fn send_from_disk(
 
 async fn send_extent(connection: &mut Connection, extent: &Extent, shared: &Shared) -> io::Result<()> {
     let len = extent.len as usize;
-    if trial("plain_sends", 0) == 1 {
-        #[allow(unsafe_code, reason = "a trial of sending from a mapping")]
-        // SAFETY: a verified chunk is never written again, and its file never shrinks.
-        let map = unsafe {
-            memmap2::MmapOptions::new().offset(extent.offset).len(len).populate().map(&*extent.file)
-        }?;
-        return shared.send_bytes(connection, &map).await;
-    }
     for start in (0..len).step_by(shared.piece_bytes()) {
         let piece = shared.piece_bytes().min(len - start);
         shared.pay(piece).await;
@@ -142,6 +132,14 @@ impl Shared {
             connection.write_all(piece).await?;
         }
         connection.flush().await
+    }
+
+    fn is_in_domain(&self, ip: IpAddr) -> bool {
+        self.view
+            .borrow()
+            .iter()
+            .flat_map(|view| &view.members)
+            .any(|peer| peer.addr.ip() == ip.to_canonical())
     }
 
     fn piece_bytes(&self) -> usize {

@@ -30,8 +30,8 @@ use crate::{
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;
-/// Each reads and verifies about 1 GB/s.
-const MAX_THREADS: usize = 8;
+/// Each reads and verifies about 1.5 GB/s, and storage seldom gives one node more than 2.
+const MAX_THREADS: usize = 4;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// One load's way to storage. A trickle is read on the agent's own thread, and more on threads of
@@ -78,7 +78,7 @@ impl Origin {
             return;
         }
         let queued = |thread: &Thread| thread.queued_bytes.load(Relaxed);
-        if self.threads.len() < chainload_model::trial("readers", MAX_THREADS)
+        if self.threads.len() < MAX_THREADS
             && self.threads.iter().all(|thread| queued(thread) >= READER_BYTES)
         {
             self.threads.push(Thread::start(self.own.clone()));

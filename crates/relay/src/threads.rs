@@ -5,7 +5,7 @@ use std::future::Future;
 pub fn spawn<F: Future>(name: &str, work: impl FnOnce() -> F + Send + 'static) {
     let run = move || {
         let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
+            tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(4).build();
         runtime.map(|runtime| _ = runtime.block_on(work()))
     };
     if let Err(error) = std::thread::Builder::new().name(name.to_owned()).spawn(run) {

@@ -78,6 +78,11 @@ impl Listener {
         self.local_addr
     }
 
+    /// For socket options, which accepted connections inherit.
+    pub fn tcp(&self) -> &TcpListener {
+        &self.socket
+    }
+
     /// Cancel-safe. Dialers get through only while this is being awaited.
     pub async fn accept(&mut self) -> Connection {
         loop {

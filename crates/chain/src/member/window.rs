@@ -8,6 +8,8 @@ use crate::{Time, ms};
 
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
 pub const SLACK: Time = ms(30);
+/// Bytes a second. A slower link is filled by a few chunks, and a quick start only lengthens its queue.
+const QUICK_START_RATE: f64 = 50e6;
 
 /// The units that rates and windows are measured in. They follow the version and the link.
 #[derive(Clone, Copy)]
@@ -59,18 +61,19 @@ impl Window {
     /// Fetches that run side by side land together, which looks like a leap in `rate`. Believed, it would
     /// widen the window on every round, and what is in flight cannot be stolen.
     pub fn has_room_abreast(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
-        let rate = self.early_rate(now, scale).min(self.delivery_rate);
+        let rate = self.rate(now, scale).min(self.delivery_rate);
         self.bytes() + scale.chunk / 2.0 < spare_chunks * scale.chunk + self.bytes_for(rate)
     }
 
     /// `rate` takes a young source to have been silent before we asked; this does not. At first it lets
     /// about one more chunk into flight for each that lands, as TCP's slow start does.
     fn early_rate(&self, now: Time, scale: Scale) -> f64 {
-        if chainload_model::trial("quick_start", 0) == 0 {
-            return self.rate(now, scale);
+        let rate = self.rate(now, scale);
+        if rate < QUICK_START_RATE {
+            return rate;
         }
         let age = now.saturating_sub(self.began.unwrap_or(now)).max(SLACK);
-        self.rate(now, scale) / (1.0 - (-age.div_duration_f64(scale.memory)).exp())
+        rate / (1.0 - (-age.div_duration_f64(self.memory(scale))).exp())
     }
 
     pub fn bytes(&self) -> f64 {
