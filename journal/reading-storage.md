@@ -42,3 +42,10 @@ that fresh buffers were faulting was wrong: with `malloc` told never to give mem
 reads straight into the tier. The figures above are what one thread could do before that.
 
 S3 was tested for correctness only; `s3s-fs` is too slow to measure against.
+
+## Later: a probe that gets through proves little
+
+On an uplink narrow enough to drop packets, healthy reads were silent for over 2 s while a probe on a new connection
+was answered: 0.011 copies read twice with no fault, which breaks promise 5. Since 7a01551 a read is dropped at once
+only after two probes have failed, which means an outage. Otherwise TCP gets four times as long. Heads also keep half a
+chunk less in flight. The same run then read nothing twice. The cost is that one hung request holds its chunk for 8 s.

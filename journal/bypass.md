@@ -1,0 +1,79 @@
+# Going around a slow node
+
+In a ring every node sends one copy and receives one, so there is no slack. Two things follow. A moment in which a
+node's link is idle is lost for good, so a bypass must start at once. And upload that a bypass takes is taken from
+someone, so a needless bypass makes a second slow node. Every design below met the first need. The work was the second.
+
+We never built the obvious design, in which a planner finds the slow node and moves it behind the tail. A ring with
+many heads has no tail, and a half-speed leaf would halve whoever feeds it. Left in the ring, a slow node relays as
+much as it receives, and is at full speed the moment it recovers. So each node keeps *standby* links to the nodes
+before its upstream, and the only question is how much to take from them.
+
+Real figures are from the external judge on kernel-shaped links, on a busy machine, one run each unless there are
+several. Simulated ones are means of three seeds from `cargo run --release --example shapes`, as multiples of the floor.
+The simulator's link model changed along the way, so compare them only within a row.
+
+## 1. Take what I fall short by (40b8702)
+
+Each node learns its own best rate, and fills any shortfall from a standby. It passed the 16-node straggler scenario
+at once (16.6 to 17.1 s, floor 16 s), which misled us. With 400 healthy nodes it logged 4,337 bypasses and took 60.5 s.
+Per-link rates showed why: chains had melted into a mesh, each node taking a quarter from each of four upstreams.
+One node's bypass slowed its neighbour, who then had a shortfall too, and the mesh was stable.
+
+It also needed a rule for "perhaps I am the slow one", and that rule misfired: behind a 5% node, a healthy node
+concluded that it was slow and settled at 10 to 30% (simulated: 1.7 to 1.9).
+
+## 2. The same, with a weak hold (fdcf476)
+
+Standbys got small windows, so that an upstream's own successor would win. **Wrong guess:** that windows decide shares.
+TCP shares a link equally between streams however much each has queued. 64 healthy nodes: 20.8 and 22.2 s (floor 19.2).
+
+## 3. Take what the bypassed node leaves (f963274, 739320d)
+
+Every offer says how fast its sender is receiving. If my upstream receives at 40%, its upstream has 60% spare, and I
+take that by spacing out my fetches. A node that is slow itself sees a healthy upstream, and takes nothing. The
+"am I slow" rule disappeared.
+
+| simulated | design 2 | design 3 |
+| --- | --: | --: |
+| four healthy racks | 1.21 | 1.05 |
+| one 5% node | 1.74 | 1.04 |
+| four 5% nodes in four racks | 2.50 | 1.29 |
+
+## 4. Take what the standby says is spare (never landed)
+
+Senders metered their upload and advertised what was free. It looked cleaner and was worse: 1.72 against 1.25 with
+four 5% nodes. Spare capacity went to whoever took it first, so a node two places on could lock out the one that
+needed it. Ownership has to follow position in the ring. Adding it on top of design 3 did not help (1.148 against
+1.135 over all shapes). It was tried in a working tree only, so no commit has it.
+
+## 5. Let the victim call it off (18c9cc9, 0ea5c06): what we kept
+
+Design 3 can still feed itself: I take half because you are slow, and you are slow because I take half. Leaving you
+20% headroom usually ends that, but not with two bypassers, and it costs a tenth of my rate when you really are slow.
+Now a node that is slow with chunks on offer tells all its bypassers to stop for 0.3 s, at growing intervals. If they
+were the cause, it is over. With that, headroom could fall to 5%.
+
+| | before | after |
+| --- | --: | --: |
+| 1,008 nodes arriving over 8 s, real (floor 25.6 s; with the order change in [latecomers](latecomers.md)) | 35.2 s | 31.2 s |
+| the same, simulated, this change alone | 37.0 s | 31.1 s |
+| one half-speed node among 48, real (floor 16 s; headroom 15%, then 5%) | 19.8 s | 17.2 s |
+
+## What else went wrong
+
+- **A flattering pace.** A node's best rate was the best half-second sample. Parallel storage reads land in bunches,
+  so it read 15 on a 12.5 MB/s link, and the node bypassed a healthy upstream for good (24.3 s for 64 nodes). It is now
+  the best mean of three samples, and reads no longer bunch (50d8df1): 20.4 s.
+- **Aborting too eagerly.** Taking a late fetch elsewhere after 0.4 s moved 1.57 copies through a narrow uplink
+  (simulated). Patience is now four times what the *alternative* takes, and three times that until the end is near: 1.01.
+- **A slow rack traps chunks** that only it has read. No bypass helps, and healthy racks waited 21 s for a 9.6 s load.
+  The fleet planner now lets another domain read those again: 10.6 s, for a tenth of a copy. Promise 5 is kept.
+- **cubic against BBR** made no difference (5edf0bf).
+
+## Still weak
+
+- Half-speed nodes in racks of two or three, or two of them side by side: 1.3 to 1.4 simulated, 1.13 in one real run.
+- A node that receives well but sends slowly frees no upload, so its successor gets only a third of its shortfall.
+- If the only holder of a version is slow from the start, everyone waits for it: nothing shows that storage is faster.
+- A planner whose own link crawls hears late, and may misjudge its members.
