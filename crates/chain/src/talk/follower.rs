@@ -1,6 +1,6 @@
 //! The lower end of the conversation with a planner: finding one, joining it and reporting to it.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
@@ -12,6 +12,9 @@ const PLANNER_LOST: Time = ms(1000);
 /// While our planner is not the most senior, we look for a better one this often. Otherwise two
 /// groups stay apart for as long as the senior one has no reason to call a roll.
 const RETRY: Time = ms(1500);
+/// A lost planner sits out one election, and this much longer each time it is lost again. Otherwise
+/// one that flaps would be elected whenever it woke, and never last long enough to grant anything.
+const SHUNNED: Time = ms(10_000);
 /// Long enough to get real work done alone, before trying the others again.
 const SECESSION: Time = ms(30_000);
 
@@ -21,8 +24,8 @@ pub struct Follower {
     election: Option<Election>,
     should_elect: bool,
     elected: Time,
-    /// A planner that went silent, which the next election need not wait for.
-    lost: Option<Addr>,
+    /// Planners that went silent: how often, and until when they may not stand.
+    lost: BTreeMap<Addr, (u32, Time)>,
     /// A planner that knows us for its junior, though we do not know it.
     stranger: Option<Addr>,
     alone_until: Option<Time>,
@@ -42,7 +45,7 @@ impl Follower {
             election: None,
             should_elect: false,
             elected: Time::ZERO,
-            lost: None,
+            lost: BTreeMap::new(),
             stranger: None,
             alone_until: None,
             told: Standing::default(),
@@ -91,14 +94,15 @@ impl Follower {
         self.should_elect |= self.alone_until.take_if(|until| *until < lines.now).is_some();
         if let Some((addr, conn)) = self.planner.take_if(|(_, conn)| lines.overdue(*conn) > PLANNER_LOST) {
             lines.close(conn);
-            self.lost = Some(addr);
+            let (times, until) = self.lost.entry(addr).or_default();
+            (*until, *times) = (lines.now + SHUNNED * (*times).min(6), *times + 1);
         }
         let (seniors, is_alone) = (self.seniors(directory), self.is_alone());
         let is_makeshift = !is_alone && seniors.first().is_some_and(|&first| Some(first) != self.planner());
         self.should_elect |= is_makeshift && self.election.is_none() && self.elected + RETRY < lines.now;
         if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
-            let lost = self.lost.take();
-            let may_stand = |addr: &Addr| !is_alone && Some(*addr) != lost;
+            let is_shunned = |addr: &Addr| self.lost.get(addr).is_some_and(|&(_, until)| lines.now <= until);
+            let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr);
             self.stranger = self.stranger.filter(|addr| may_stand(addr) && !seniors.contains(addr));
             let seniors = seniors.iter().copied().filter(may_stand);
             self.election = Some(Election::new(self.level, self.stranger, seniors, lines));

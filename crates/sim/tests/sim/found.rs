@@ -114,3 +114,18 @@ fn a_lone_importer_goes_around_an_exit_that_is_corrupt() {
     let corrupt = for_good(Who::Host(1), Fault::Corrupt(1.0));
     assert_copies_at_most(0.0, holders.at(0.1, load(3)).at(1.0, corrupt));
 }
+
+#[test]
+fn a_planner_that_keeps_freezing_is_passed_over() {
+    // Host 0 starts first, and so is senior. Host 2 is gone, and every roll call waits for it.
+    let mut scenario = racks(&[3]).at(0.0, load(0)).at(0.2, load(2)).at(0.4, load(1));
+    scenario.fleet.cold_agents = true;
+    scenario =
+        scenario.at(0.6, for_good(Who::All, Fault::NoEtcd)).at(0.6, for_good(Who::Host(2), Fault::Freeze));
+    let pause = |scenario: Scenario, n| {
+        scenario.at(f64::from(n) * 2.6 + 0.6, for_seconds(1.8, Who::Host(0), Fault::Freeze))
+    };
+    for report in play((0..40).fold(scenario, pause)) {
+        assert!(report.slowest(false) < 60.0, "{report}");
+    }
+}
