@@ -35,3 +35,6 @@ process instead, and when that closes it kills the children's process group and 
 | chaos, seed 12 | After etcd was emptied, a node changed fleet planner every 1.5 s, and no roll call ever ended. | bde918f |
 | chaos, seed 3 | An agent went silent for good, soon after storage began to answer 503. | **cause not found**; seen once |
 | the benchmark | A head's window grew without bound; see `baseline.md`. | 0a48094 |
+
+Since bde918f, 18 chaos runs with a real etcd (6,966 requests, 729 faults) have broken no promise. Their slowest round
+took 40 s, where a calm one takes 2 s.

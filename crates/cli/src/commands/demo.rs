@@ -63,7 +63,7 @@ struct Board<'c> {
 
 impl<'c> Board<'c> {
     fn new(cluster: &'c Cluster, model: &'c Model) -> Self {
-        let style = ProgressStyle::with_template("  {prefix:<8} {bar:30.cyan/dim} {percent:>3}%  {wide_msg}");
+        let style = ProgressStyle::with_template("  {prefix:<8} {bar:24.cyan/dim} {percent:>3}%  {wide_msg}");
         let (style, all) = (style.expect("the template is fixed"), MultiProgress::new());
         let bar = |rack| {
             all.add(
