@@ -57,7 +57,7 @@ impl Stopwatch<'_> {
         let overtaken = async {
             sleep(limit).await;
             let mut unanswered = 0;
-            while timeout(limit, probe()).await != Ok(true) {
+            while timeout(limit / 2, probe()).await != Ok(true) {
                 unanswered += 1;
                 sleep(PROBE_GAP).await;
             }
