@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Shared;
 
-/// The worst chunk set of the largest version is 4 MiB, and a message has at most three.
+/// The worst chunk set of the largest version is 4 MiB, and a report has three.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 /// The first frame, which says what the connection is for.

@@ -123,19 +123,21 @@ impl Session {
         self.restock();
         loop {
             tokio::select! {
-                            _ = inputs.recv_many(&mut batch, 256) => batch.drain(..).for_each(|input| self.handle_input(input)),
-                            Ok(()) = view.changed() => self.handle_view(view.borrow_and_update().as_ref()),
-                            lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
-                                self.restock();
-                            },
-                            _ = ticker.tick() => {
-                                self.tell(Event::Tick);
-            ticks = (ticks + 1) % CHORE_TICKS;
-                                if ticks == 0 && !self.do_chores(&inputs) {
-                                    return;
-                                }
-                            }
-                        }
+                _ = inputs.recv_many(&mut batch, 256) => {
+                    batch.drain(..).for_each(|input| self.handle_input(input));
+                }
+                Ok(()) = view.changed() => self.handle_view(view.borrow_and_update().as_ref()),
+                lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
+                    self.restock();
+                },
+                _ = ticker.tick() => {
+                    self.tell(Event::Tick);
+                    ticks = (ticks + 1) % CHORE_TICKS;
+                    if ticks == 0 && !self.do_chores(&inputs) {
+                        return;
+                    }
+                }
+            }
             if self.waiters.settle(self.manifest.as_ref()) {
                 self.restock();
             }

@@ -17,7 +17,7 @@ use crate::{
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
-/// Reads are buffered whole. 64 of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
+/// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;
 const MAX_READ_BYTES: f64 = (256 << 20) as f64;
 

@@ -40,7 +40,6 @@ pub struct Link {
     fresh: VecDeque<(Time, ChunkSet)>,
     /// `None` if it is not loading.
     pub progress: Option<Progress>,
-
     offered_at: Time,
     /// How long the last fetch took, and when it ended.
     pub took: Option<(Time, Time)>,
@@ -69,7 +68,6 @@ impl Link {
             batches: VecDeque::new(),
             fresh: VecDeque::new(),
             progress: None,
-
             offered_at: Time::ZERO,
             took: None,
             is_eager: true,

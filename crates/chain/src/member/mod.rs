@@ -225,7 +225,6 @@ impl Member {
                     load.head.give_back(usize::MAX);
                 }
             }
-
             (Order::Revoke(count), Some(load)) => load.head.give_back(count as usize),
             (Order::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}

@@ -12,7 +12,6 @@ pub struct Needs {
     pub have: ChunkSet,
     /// Neither held nor in flight. Taking a chunk from here is what makes it move only once.
     pub wanted: ChunkSet,
-
     /// In our domain already, so not to be fetched from another.
     pub covered: ChunkSet,
 }

@@ -30,7 +30,7 @@ pub struct DomainPlanner {
     born: Time,
     route: Route,
     layout: Layout,
-    /// Chunks that healthy members hold or may read: as the importers were last told.
+    /// Chunks that healthy members hold, as the importers were last told.
     covered: ChunkSet,
     /// What the fleet planner believes that we may read, and that we hold.
     fleet_grant: ChunkSet,
@@ -44,7 +44,6 @@ pub struct DomainPlanner {
     grew: Time,
     /// As last reported.
     speed: Speed,
-
     is_dismissed: bool,
 }
 
@@ -66,7 +65,6 @@ impl DomainPlanner {
             manifest_from: (Source::Storage, 0),
             grew: now,
             speed: Speed::default(),
-
             is_dismissed: false,
         }
     }
@@ -104,7 +102,6 @@ impl DomainPlanner {
     ) -> bool {
         if is_tick {
             self.roster.tick(lines);
-
             self.follower.news.speed = self.speed().or(self.follower.news.speed);
             self.border.watch(&self.route, lines);
         }
@@ -342,7 +339,6 @@ impl DomainPlanner {
             since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
             manifest_at: members().find_map(|standing| standing.manifest_at),
-            // The fleet planner needs to know only whether we could use the whole budget.
             loaders: loaders().count() as u32,
             lenders: members()
                 .filter(|s| s.since.is_none())

@@ -5,7 +5,6 @@ mod border;
 mod domain;
 mod fleet;
 mod herald;
-
 mod layout;
 mod ledger;
 mod permits;

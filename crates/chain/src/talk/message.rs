@@ -159,7 +159,6 @@ pub enum Order {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub feeds: Vec<Feed>,
-
     pub permit: Permit,
 }
 
