@@ -103,8 +103,8 @@ pub enum Action {
     /// What was sent before still arrives.
     Close(ConnId),
     Fetch(Source, ChunkId),
-    /// Give up every fetch from this source. Each still gets its [`Event::Fetched`].
-    Abort(Source),
+    /// Give up every fetch from this peer. Each still gets its [`Event::Fetched`].
+    Abort(Addr),
     /// Replaces any earlier manifest fetch.
     FetchManifest(Source),
     /// The local load has failed. Answer with a [`Stock`] that wants nothing.

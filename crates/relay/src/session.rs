@@ -234,8 +234,7 @@ impl Session {
             }
             Action::Close(conn) => _ = self.controls.remove(&conn),
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
-            Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
-            Action::Abort(_) => {}
+            Action::Abort(peer) => _ = self.pipes.remove(&peer),
             Action::FetchManifest(source) => {
                 let Some(model) = self.model.clone() else { return };
                 let fetch = tokio::spawn(async move {

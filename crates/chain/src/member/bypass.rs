@@ -14,7 +14,7 @@ use super::{
     needs::Needs,
     window::{SLACK, Scale},
 };
-use crate::{Action, Node, Note, Source, Time, ms, talk::Lines};
+use crate::{Action, Node, Note, Time, ms, talk::Lines};
 
 /// A smaller shortfall than this is noise in the measurement.
 const SHORTFALL: f64 = 0.2;
@@ -168,7 +168,7 @@ impl Intake {
                 link.rest(lines.now);
                 link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
                 self.futile_aborts = (self.futile_aborts + 1).min(10);
-                lines.act(Action::Abort(Source::Peer(peer)));
+                lines.act(Action::Abort(peer));
             }
         }
     }
