@@ -5,11 +5,7 @@ use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{
-    border::Border,
-    layout::Layout,
-    roster::{Health, Roster},
-};
+use super::{border::Border, layout::Layout, roster::Roster};
 use crate::{
     Addr, Directory, Source, Time, Want, ms,
     talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed, Standing},
@@ -199,7 +195,7 @@ impl DomainPlanner {
 
     fn count_covered(&self) -> ChunkSet {
         let mut covered = ChunkSet::default();
-        for entry in self.roster.entries.values().filter(|entry| entry.health <= Health::Halved) {
+        for entry in self.roster.entries.values().filter(|entry| entry.is_able()) {
             covered.add_all(&entry.have);
         }
         covered
@@ -223,9 +219,7 @@ impl DomainPlanner {
 
     /// Asks the members about what we or the fleet planner have lost track of, and then answers it.
     fn poll_census(&mut self, lines: &mut Lines) {
-        let lost = mem::take(&mut self.roster.lost).without(&self.roster.held);
-        if !lost.is_empty() {
-            self.roster.take_census(&lost, lines);
+        if let Some(lost) = self.roster.take_census(lines) {
             // Another domain may have fetched these before they went, so the fleet needs a census too.
             let unreported = lost.common(&self.fleet_grant).without(&self.outstanding());
             self.fleet_grant.remove_all(&unreported);

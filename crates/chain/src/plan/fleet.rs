@@ -95,9 +95,7 @@ impl FleetPlanner {
     }
 
     fn poll_census(&mut self, lines: &mut Lines) {
-        let lost = mem::take(&mut self.roster.lost).without(&self.roster.held);
-        if !lost.is_empty() {
-            self.roster.take_census(&lost, lines);
+        if let Some(lost) = self.roster.take_census(lines) {
             self.roster.ledger.pool.remove_all(&lost);
             self.doubtful.add_all(&lost);
         } else if !self.doubtful.is_empty() && !self.roster.awaits_census() {

@@ -53,7 +53,7 @@ impl Layout {
         };
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
-        let has_all = roster.entries.values().any(|e| e.is_complete() && e.health <= Health::Halved);
+        let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));

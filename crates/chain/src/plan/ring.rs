@@ -4,7 +4,7 @@
 //! one who has it, so each point of entry heads a chain of its own, and every link is busy.
 
 use super::roster::{Entry, Health};
-use crate::{Addr, Want};
+use crate::Addr;
 
 /// This many slow nodes in a row can be gone around.
 const STANDBYS: usize = 3;
@@ -43,7 +43,7 @@ impl<'a> Ring<'a> {
     }
 
     pub fn loaders(&self) -> Vec<&'a Entry> {
-        self.places.iter().copied().filter(|entry| entry.standing.want == Want::Chunks).collect()
+        self.places.iter().copied().filter(|entry| entry.is_loading()).collect()
     }
 
     /// The upstreams of each loader.

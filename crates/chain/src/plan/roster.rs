@@ -98,6 +98,11 @@ impl Entry {
         self.standing.chunk_count.is_some_and(|count| self.have.len() >= count.into())
     }
 
+    /// At no less than about half speed, and within reach.
+    pub fn is_able(&self) -> bool {
+        self.health <= Health::Halved
+    }
+
     fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {
         match self.counted {
             Counted::All => held.add_all(chunks),
@@ -192,8 +197,7 @@ impl Roster {
         let loaders = self.present().filter(|entry| entry.is_loading());
         let fastest = loaders.map(|entry| entry.speed.bytes_per_second).max().unwrap_or(0).max(1) as f64;
         let beat = BEAT.max(BEAT_PER_FOLLOWER * (self.entries.len() as u32).next_multiple_of(25));
-        let has_healthy_loader =
-            self.present().any(|entry| entry.is_loading() && entry.health <= Health::Halved);
+        let has_healthy_loader = self.present().any(|entry| entry.is_loading() && entry.is_able());
         let mut gone = Vec::new();
         for entry in self.entries.values_mut() {
             let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
@@ -269,10 +273,12 @@ impl Roster {
         }
     }
 
-    /// Gains are reported late or not at all, so ask before calling a chunk lost.
-    pub fn take_census(&mut self, chunks: &ChunkSet, lines: &mut Lines) {
-        self.tell_all(&Message::Order(Order::Census(chunks.clone())), lines);
+    /// Gains are reported late or not at all, so ask before calling a chunk lost. Returns what it asked about.
+    pub fn take_census(&mut self, lines: &mut Lines) -> Option<ChunkSet> {
+        let lost = Some(mem::take(&mut self.lost).without(&self.held)).filter(|lost| !lost.is_empty())?;
+        self.tell_all(&Message::Order(Order::Census(lost.clone())), lines);
         self.entries.values_mut().for_each(|entry| entry.unanswered_censuses += 1);
+        Some(lost)
     }
 
     pub fn awaits_census(&self) -> bool {
@@ -283,7 +289,7 @@ impl Roster {
         let is_seeking =
             |standing: &Standing| standing.want == Want::Manifest && standing.manifest_at.is_none();
         let seekers: Vec<_> = self.present().filter(|e| is_seeking(&e.standing)).map(|e| e.addr).collect();
-        let able = self.present().filter(|entry| entry.health <= Health::Halved);
+        let able = self.present().filter(|entry| entry.is_able());
         let holders: Vec<_> = able.filter_map(|entry| entry.standing.manifest_at).collect();
         for (seeker, source) in self.herald.poll(&seekers, &holders, outside, lines.now) {
             self.order(seeker, Order::ManifestFrom(source), lines);
@@ -349,7 +355,7 @@ impl Roster {
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
     fn cast_out(&mut self, now: Time) {
         let mut accusers = BTreeMap::<Addr, usize>::new();
-        let trusted = || self.present().filter(|entry| entry.is_loading() && entry.health <= Health::Halved);
+        let trusted = || self.present().filter(|entry| entry.is_loading() && entry.is_able());
         for addr in trusted().flat_map(|entry| &entry.standing.accused) {
             *accusers.entry(*addr).or_default() += 1;
         }
