@@ -5,11 +5,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
-use super::{
-    permits,
-    ring::Ring,
-    roster::{Health, Roster},
-};
+use super::{entry::Health, permits, ring::Ring, roster::Roster};
 use crate::{
     Addr, Budget, Note, Source, Time, Want, ms,
     talk::{ConnId, Level, Lines, Message, Order, Permit, Route},

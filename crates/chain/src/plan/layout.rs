@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use super::{
     border::Border,
+    entry::{Entry, Health},
     permits,
     ring::Ring,
-    roster::{Entry, Health, Roster},
+    roster::Roster,
 };
 use crate::{
     Addr,

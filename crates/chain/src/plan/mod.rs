@@ -3,6 +3,7 @@
 
 mod border;
 mod domain;
+mod entry;
 mod fleet;
 mod herald;
 mod layout;
@@ -11,6 +12,7 @@ mod permits;
 mod ring;
 mod roll_call;
 mod roster;
+mod verdicts;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::roster::{Entry, Health};
+use super::entry::{Entry, Health};
 use crate::{Addr, talk::Permit};
 
 /// After this many failed reads in a row, even a slow node is the better reader.

@@ -3,7 +3,7 @@
 //! Loaders form a ring in order of arrival. A chunk may enter anywhere and travels until it meets
 //! one who has it, so each point of entry heads a chain of its own, and every link is busy.
 
-use super::roster::{Entry, Health};
+use super::entry::{Entry, Health};
 use crate::Addr;
 
 /// This many slow nodes in a row can be gone around.

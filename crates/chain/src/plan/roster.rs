@@ -4,26 +4,23 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
-use super::{herald::Herald, ledger::Ledger, roll_call::RollCall};
+use super::{
+    entry::{Counted, Entry, Health},
+    herald::Herald,
+    ledger::Ledger,
+    roll_call::RollCall,
+};
 use crate::{
-    Addr, Note, Source, Time, Want, ms,
+    Addr, Note, Source, Want,
     talk::{ConnId, Level, Lines, Message, Order, Report, Role, Speed, Standing},
 };
 
-/// Chains close around a follower this late. A mistake costs a reconnection.
-const SILENT: Time = ms(450);
-/// Its chunks and its grant are given up for lost. A mistake costs a second storage read.
-const WRITTEN_OFF: Time = ms(2000);
-const OUTCAST: Time = ms(20_000);
-const BEAT: Time = ms(250);
-/// Beats slow down as followers grow, so that a planner hears about 100 a second at most.
-const BEAT_PER_FOLLOWER: Time = ms(10);
 /// A plan costs as much as there are followers, and in a mass start each of them has news. So a
 /// planner answers at once until it has planned for this many, and then waits for the next tick.
 const PLANS_PER_TICK: usize = 160;
 
 pub struct Roster {
-    level: Level,
+    pub(super) level: Level,
     pub entries: BTreeMap<Addr, Entry>,
     by_conn: BTreeMap<ConnId, Addr>,
     /// What those we count on hold between them.
@@ -35,81 +32,8 @@ pub struct Roster {
     herald: Herald,
     /// Something that plans depend on has changed.
     pub is_dirty: bool,
-    plans_this_tick: usize,
-    must_recount: bool,
-}
-
-pub struct Entry {
-    pub addr: Addr,
-    conn: ConnId,
-    closed_at: Option<Time>,
-    pub standing: Standing,
-    pub have: ChunkSet,
-    pub speed: Speed,
-    /// The speed that it was found slow against, which others may no longer show for want of its chunks.
-    yardstick: f64,
-    pub health: Health,
-    pub is_seed: bool,
-    outcast_until: Option<Time>,
-    counted: Counted,
-    unanswered_censuses: u32,
-    /// What others were let read again, when it was slow.
-    pub forgone: ChunkSet,
-}
-
-/// Which of a follower's chunks are within reach of the others.
-#[derive(Clone, Copy, PartialEq)]
-enum Counted {
-    All,
-    UnlessForgone,
-    Nothing,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Health {
-    Good,
-    /// Gets a narrower lane.
-    Halved,
-    /// Stays in the ring, with no other duty.
-    Slow,
-    /// Others cannot fetch from it. It is fed, and feeds nobody.
-    Outcast,
-    Silent,
-}
-
-impl Health {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Good => "healthy",
-            Self::Halved => "at half speed",
-            Self::Slow => "slow",
-            Self::Outcast => "unreachable or corrupt",
-            Self::Silent => "silent",
-        }
-    }
-}
-
-impl Entry {
-    pub fn is_loading(&self) -> bool {
-        self.standing.want == Want::Chunks
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.standing.chunk_count.is_some_and(|count| self.have.len() >= count.into())
-    }
-
-    /// At no less than about half speed, and within reach.
-    pub fn is_able(&self) -> bool {
-        self.health <= Health::Halved
-    }
-
-    fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {
-        match self.counted {
-            Counted::All => held.add_all(chunks),
-            Counted::UnlessForgone => held.add_all(&chunks.without(&self.forgone)),
-            Counted::Nothing => {}
-        }
-    }
+    pub(super) plans_this_tick: usize,
+    pub(super) must_recount: bool,
 }
 
 impl Roster {
@@ -187,62 +111,6 @@ impl Roster {
         self.roll_call.handle_answer(conn, false, lines);
         if let Some(entry) = self.by_conn.remove(&conn).and_then(|addr| self.entries.get_mut(&addr)) {
             (entry.closed_at, entry.health, self.is_dirty) = (Some(lines.now), Health::Silent, true);
-        }
-    }
-
-    /// Judges everyone afresh, and writes off those long gone.
-    pub fn tick(&mut self, lines: &mut Lines) {
-        self.plans_this_tick = 0;
-        self.cast_out(lines.now);
-        let loaders = self.present().filter(|entry| entry.is_loading());
-        let fastest = loaders.map(|entry| entry.speed.bytes_per_second).max().unwrap_or(0).max(1) as f64;
-        let beat = BEAT.max(BEAT_PER_FOLLOWER * (self.entries.len() as u32).next_multiple_of(25));
-        let has_healthy_loader = self.present().any(|entry| entry.is_loading() && entry.is_able());
-        let mut gone = Vec::new();
-        for entry in self.entries.values_mut() {
-            let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
-            let is_limited = entry.speed.is_limit && entry.is_loading();
-            // A verdict is easier to earn than to shed, so that it does not flap.
-            entry.yardstick =
-                if entry.health == Health::Slow { entry.yardstick.max(fastest) } else { fastest };
-            let share = entry.speed.bytes_per_second as f64 / entry.yardstick;
-            let is_under =
-                |limit, verdict| is_limited && share < limit + f64::from(entry.health == verdict) * 0.1;
-            let health = match () {
-                _ if late > SILENT || entry.closed_at.is_some() => Health::Silent,
-                _ if entry.outcast_until.is_some() => Health::Outcast,
-                _ if is_under(0.25, Health::Slow) => Health::Slow,
-                _ if self.level == Level::Domain && is_under(0.68, Health::Halved) => Health::Halved,
-                _ => Health::Good,
-            };
-            if mem::replace(&mut entry.health, health) != health {
-                lines.note(Note::Judged { level: self.level, peer: entry.addr, verdict: health.name() });
-                self.is_dirty = true;
-            }
-            let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
-            lines.set_beat(entry.conn, if is_bystander { beat.max(ms(1000)) } else { beat });
-            let counted = match health {
-                _ if entry.outcast_until.is_some() => Counted::Nothing,
-                // A slow domain's chunks are quicker read again, by another, than waited for.
-                Health::Slow if self.level == Level::Fleet && has_healthy_loader => Counted::UnlessForgone,
-                Health::Silent => entry.counted,
-                _ => Counted::All,
-            };
-            if mem::replace(&mut entry.counted, counted) != counted {
-                self.must_recount = true;
-                let given_up = match counted {
-                    Counted::All => ChunkSet::default(),
-                    Counted::UnlessForgone => self.ledger.forgo(entry.addr),
-                    Counted::Nothing => self.ledger.cancel(entry.addr),
-                };
-                entry.forgone.add_all(&given_up);
-                self.lost.add_all(&given_up);
-            }
-            gone.extend((late > WRITTEN_OFF).then_some(entry.addr));
-        }
-        for peer in gone {
-            lines.note(Note::Judged { level: self.level, peer, verdict: "written off" });
-            self.remove(peer, lines);
         }
     }
 
@@ -352,26 +220,7 @@ impl Roster {
         self.entries.values_mut().for_each(|entry| entry.is_seed = entry.is_complete());
     }
 
-    /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
-    fn cast_out(&mut self, now: Time) {
-        let mut accusers = BTreeMap::<Addr, usize>::new();
-        let trusted = || self.present().filter(|entry| entry.is_loading() && entry.is_able());
-        for addr in trusted().flat_map(|entry| &entry.standing.accused) {
-            *accusers.entry(*addr).or_default() += 1;
-        }
-        let mut loaders = trusted().count();
-        for entry in self.entries.values_mut() {
-            let is_needed = loaders == 0 && entry.is_loading();
-            entry.outcast_until.take_if(|until| *until < now || is_needed);
-            let others = loaders.saturating_sub(entry.is_loading().into());
-            let is_accused = accusers.get(&entry.addr).is_some_and(|&count| others > 0 && count >= 2);
-            if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
-                (entry.outcast_until, loaders) = (Some(now + OUTCAST), others);
-            }
-        }
-    }
-
-    fn remove(&mut self, addr: Addr, lines: &mut Lines) -> Option<Entry> {
+    pub(super) fn remove(&mut self, addr: Addr, lines: &mut Lines) -> Option<Entry> {
         let entry = self.entries.remove(&addr)?;
         self.by_conn.remove(&entry.conn);
         lines.close(entry.conn);
