@@ -8,13 +8,11 @@ use chainload_model::ChunkSet;
 use super::{border::Border, layout::Layout, roster::Roster};
 use crate::{
     Addr, Directory, Source, Time, Want, ms,
-    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed, Standing},
+    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed},
 };
 
 /// We join the fleet planner when our roll call is over, or after this long.
 const JOIN_ANYWAY: Time = ms(250);
-/// Enough to fill a link, when each lends a sixteenth of one.
-const MAX_LENDERS: usize = 16;
 /// Nothing new has entered the domain for this long, and the domain before it does not answer.
 const STUCK: Time = ms(8000);
 
@@ -24,8 +22,8 @@ pub struct DomainPlanner {
     pub border: Border,
     stealing: bool,
     born: Time,
-    route: Route,
-    layout: Layout,
+    pub(super) route: Route,
+    pub(super) layout: Layout,
     /// Chunks that healthy members hold, as the importers were last told.
     covered: ChunkSet,
     /// What the fleet planner believes that we may read, and that we hold.
@@ -39,7 +37,7 @@ pub struct DomainPlanner {
     manifest_from: (Source, usize),
     grew: Time,
     /// As last reported.
-    speed: Speed,
+    pub(super) speed: Speed,
     is_dismissed: bool,
 }
 
@@ -288,60 +286,6 @@ impl DomainPlanner {
         } else if (is_walled_in || has_no_importer) && lines.waited(self.grew) > STUCK {
             self.follower.secede(lines);
             (self.route, self.roster.is_dirty, self.grew) = (Route::default(), true, lines.now);
-        }
-    }
-
-    /// A domain is as fast as its fastest node, and at its limit if most importers are kept waiting.
-    fn speed(&mut self) -> Option<Speed> {
-        let speeds =
-            || self.layout.imports.iter().filter_map(|lane| Some(self.roster.entries.get(&lane.addr)?.speed));
-        let is_limit =
-            speeds().filter(|speed| speed.is_importing || speed.is_limit).count() * 2 > speeds().count();
-        let speed = Speed {
-            bytes_per_second: speeds().map(|speed| speed.bytes_per_second).max()?,
-            is_limit,
-            is_importing: false,
-        };
-        let has_moved =
-            speed.bytes_per_second.abs_diff(self.speed.bytes_per_second) > self.speed.bytes_per_second / 4;
-        (has_moved || is_limit != self.speed.is_limit).then(|| self.speed = speed).map(|()| speed)
-    }
-
-    fn storage_failures(&self) -> u32 {
-        let loaders = self.roster.present().filter(|entry| entry.is_loading());
-        loaders.map(|entry| entry.standing.storage_failures).min().unwrap_or(0)
-    }
-
-    fn want(&self) -> Want {
-        self.roster.present().map(|entry| entry.standing.want).max().unwrap_or_default()
-    }
-
-    fn standing(&self, lines: &Lines) -> Standing {
-        let members = || self.roster.present().map(|entry| &entry.standing);
-        let loaders = || members().filter(|standing| standing.want == Want::Chunks);
-        let accuses = |addr| loaders().any(|standing| standing.accused.contains(&addr));
-        let is_faulty = |domain: &Addr| {
-            let exits = self.border.exits_of(*domain);
-            !exits.is_empty() && exits.iter().all(|exit| accuses(exit.addr))
-        };
-        let upstream = self.route.primaries.iter().chain(&self.route.standbys).copied();
-        let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
-        accused.sort();
-        accused.dedup();
-        Standing {
-            want: self.want(),
-            since: self.roster.since(),
-            chunk_count: self.roster.chunk_count(),
-            manifest_at: members().find_map(|standing| standing.manifest_at),
-            loaders: loaders().count() as u32,
-            lenders: members()
-                .filter(|s| s.since.is_none())
-                .flat_map(|s| s.lenders.clone())
-                .take(MAX_LENDERS)
-                .collect(),
-            storage_failures: self.storage_failures(),
-            accused,
-            cut_off: false,
         }
     }
 }

@@ -12,6 +12,7 @@ mod permits;
 mod ring;
 mod roll_call;
 mod roster;
+mod summary;
 mod verdicts;
 
 pub use domain::DomainPlanner;

@@ -1,0 +1,66 @@
+//! A domain as the fleet planner sees it: one follower, summed up from its members.
+
+use super::domain::DomainPlanner;
+use crate::{
+    Addr, Want,
+    talk::{Lines, Speed, Standing},
+};
+
+/// Enough to fill a link, when each lends a sixteenth of one.
+const MAX_LENDERS: usize = 16;
+
+impl DomainPlanner {
+    /// A domain is as fast as its fastest node, and at its limit if most importers are kept waiting.
+    pub(super) fn speed(&mut self) -> Option<Speed> {
+        let speeds =
+            || self.layout.imports.iter().filter_map(|lane| Some(self.roster.entries.get(&lane.addr)?.speed));
+        let is_limit =
+            speeds().filter(|speed| speed.is_importing || speed.is_limit).count() * 2 > speeds().count();
+        let speed = Speed {
+            bytes_per_second: speeds().map(|speed| speed.bytes_per_second).max()?,
+            is_limit,
+            is_importing: false,
+        };
+        let has_moved =
+            speed.bytes_per_second.abs_diff(self.speed.bytes_per_second) > self.speed.bytes_per_second / 4;
+        (has_moved || is_limit != self.speed.is_limit).then(|| self.speed = speed).map(|()| speed)
+    }
+
+    pub(super) fn storage_failures(&self) -> u32 {
+        let loaders = self.roster.present().filter(|entry| entry.is_loading());
+        loaders.map(|entry| entry.standing.storage_failures).min().unwrap_or(0)
+    }
+
+    pub(super) fn want(&self) -> Want {
+        self.roster.present().map(|entry| entry.standing.want).max().unwrap_or_default()
+    }
+
+    pub(super) fn standing(&self, lines: &Lines) -> Standing {
+        let members = || self.roster.present().map(|entry| &entry.standing);
+        let loaders = || members().filter(|standing| standing.want == Want::Chunks);
+        let accuses = |addr| loaders().any(|standing| standing.accused.contains(&addr));
+        let is_faulty = |domain: &Addr| {
+            let exits = self.border.exits_of(*domain);
+            !exits.is_empty() && exits.iter().all(|exit| accuses(exit.addr))
+        };
+        let upstream = self.route.primaries.iter().chain(&self.route.standbys).copied();
+        let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
+        accused.sort();
+        accused.dedup();
+        Standing {
+            want: self.want(),
+            since: self.roster.since(),
+            chunk_count: self.roster.chunk_count(),
+            manifest_at: members().find_map(|standing| standing.manifest_at),
+            loaders: loaders().count() as u32,
+            lenders: members()
+                .filter(|s| s.since.is_none())
+                .flat_map(|s| s.lenders.clone())
+                .take(MAX_LENDERS)
+                .collect(),
+            storage_failures: self.storage_failures(),
+            accused,
+            cut_off: false,
+        }
+    }
+}
