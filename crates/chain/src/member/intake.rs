@@ -5,13 +5,7 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{
-    bypass::{Hunger, PATIENCE},
-    link::Link,
-    needs::Needs,
-    pace::Pace,
-    urgency::Urgency,
-};
+use super::{hunger::Hunger, link::Link, needs::Needs, pace::Pace, stragglers::PATIENCE, urgency::Urgency};
 use crate::{
     Addr, Node, Outcome, Source, Time, UpstreamStatus, ms,
     talk::{ConnId, Feed, Lines, Message, Speed},

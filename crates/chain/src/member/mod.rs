@@ -2,6 +2,7 @@
 
 mod bypass;
 mod head;
+mod hunger;
 mod intake;
 mod link;
 mod load;
@@ -9,6 +10,7 @@ mod needs;
 mod outlet;
 mod pace;
 mod seeker;
+mod stragglers;
 mod urgency;
 mod window;
 
