@@ -60,6 +60,31 @@ were the cause, it is over. With that, headroom could fall to 5%.
 | the same, simulated, this change alone | 37.0 s | 31.1 s |
 | one half-speed node among 48, real (floor 16 s; headroom 15%, then 5%) | 19.8 s | 17.2 s |
 
+## Time to react, and false alarms
+
+Real agents under the external judge, three runs each, on a machine with a load average of 90 to 160 on 32 cores. Every
+load is 120 MB, with a floor of 9.6 s. In a rack of 16, one node is frozen, or its link cut to 5%, 3 s in and for 15 s.
+*React* is from then until its successor logs "bypassing an upstream" for it. *Wait* is the slowest healthy node's.
+The calm load is four racks of 16 with no fault, so each bypass and each verdict in it is a false alarm.
+
+| seconds, or lines logged | 1 (40b8702, built at 6ab0fc8) | 2 (fdcf476) | 3 (739320d) | 5, kept (3e14654) |
+| --- | --- | --- | --- | --- |
+| frozen: react | 0.12, already, already | 0.13, already, 0.13 | 0.12, 0.13, 0.16 | 0.13, 0.12, 0.14 |
+| frozen: wait | 10.4, 10.2, 10.3 | 10.3, 10.5, 10.2 | 10.0, 10.1, 10.1 | 10.0, 10.0, 9.9 |
+| 5%: react | already, 0.06, already | 0.03, 0.06, 0.05 | 0.09, 0.10, 0.11 | 0.09, 0.04, 0.09 |
+| 5%: wait | 10.6, 10.4, 10.7 | 14.3, 14.4, 14.8 | 12.5, 11.5, 10.2 | 10.3, 10.1, 10.1 |
+| calm: bypasses | 169, 149, 156 | 222, 149, 136 | 66, 45, 41 | 19, 18, 13 |
+| calm: verdicts | 0, 0, 0 | 2, 2, 2 | 0, 0, 0 | 0, 0, 0 |
+| calm: wait | 10.7, 10.6, 10.7 | 10.7, 10.7, 10.8 | 10.6, 10.6, 10.5 | 10.3, 10.3, 10.3 |
+
+"Already" means that the successor began to bypass that node in the second before the fault was in place, and so logged
+nothing new. Reshaping a link took up to 0.08 s, and the clock starts when it is done, so those reactions may be that
+much longer. Design 2's verdicts are one node called "at half speed", and then "healthy" again. The builds differ in
+more than their detectors, so the waits are not the detectors' doing alone.
+
+All four react within 0.2 s. What the later ones gained is fewer false alarms: a ninth as many, but not none. Nearly all
+that remain come in the first or the last moments of a load.
+
 ## What else went wrong
 
 - **A flattering pace.** A node's best rate was the best half-second sample. Parallel storage reads land in bunches,
