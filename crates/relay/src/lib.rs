@@ -8,6 +8,7 @@ mod control;
 mod counters;
 mod job;
 mod lending;
+mod manifests;
 mod pacing;
 mod pipe;
 mod protocol;

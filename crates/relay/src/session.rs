@@ -20,9 +20,10 @@ use crate::{
     RelayError, Shared, TransferStatus,
     control::Control,
     job::Job,
+    manifests::fetch_manifest,
     pipe::Pipe,
     protocol::Hello,
-    storage::{Origin, fetch_manifest},
+    storage::Origin,
     waiters::{Reply, Waiters},
 };
 

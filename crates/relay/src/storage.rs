@@ -1,9 +1,7 @@
-//! Reading a version from where it was published, and its manifest from there or from a peer.
+//! Reading a version from where it was published.
 //! Each read is one attempt; the state machine decides when to try again, and who.
 
 use std::{
-    io,
-    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,22 +9,15 @@ use std::{
     time::Duration,
 };
 
-use chainload_chain::{Failure, Outcome, Source};
-use chainload_model::{Digest, Manifest, ModelRef};
+use chainload_chain::{Outcome, Source};
+use chainload_model::ModelRef;
 use chainload_store::{Store, StoreError};
 use tokio::{
-    io::AsyncReadExt,
     sync::{OnceCell, mpsc},
     task::JoinSet,
 };
 
-use crate::{
-    RelayError, Shared,
-    job::Job,
-    lending::Lenders,
-    protocol::{Hello, step},
-    threads,
-};
+use crate::{RelayError, Shared, job::Job, lending::Lenders, threads};
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;
@@ -154,28 +145,4 @@ pub fn outcome_of(error: &StoreError) -> Outcome {
 
 pub fn wrong_bytes(path: &str, offset: u64) -> Outcome {
     Outcome::BadSource(format!("{path} has changed since it was published (in the chunk at byte {offset})"))
-}
-
-/// A failure of `None` is worth another try.
-pub async fn fetch_manifest(
-    source: Source,
-    model: &ModelRef,
-    shared: &Shared,
-) -> Result<Manifest, Option<Failure>> {
-    if let Source::Peer(peer) = source {
-        return manifest_from_peer(peer, model.digest, shared).await.map_err(|_| None);
-    }
-    shared.store.manifest(model).await.map_err(|error| match error.to_string() {
-        why if error.is_not_found() => Some(Failure::UnknownVersion(why)),
-        why if error.is_permanent() => Some(Failure::BadManifest(why)),
-        _ => None,
-    })
-}
-
-async fn manifest_from_peer(peer: SocketAddr, version: Digest, shared: &Shared) -> io::Result<Manifest> {
-    let mut connection = step(shared.call(peer, &Hello::Manifest(version))).await?;
-    let len = step(connection.read_u32_le()).await?.min(Manifest::MAX_ENCODED_BYTES as u32);
-    let (mut body, mut bytes) = (connection.take(len.into()), Vec::new());
-    while step(body.read_buf(&mut bytes)).await? > 0 {}
-    Manifest::decode(&bytes, version).map_err(io::Error::other)
 }

@@ -1,0 +1,36 @@
+//! One attempt to get a version's manifest, from a peer or from storage.
+
+use std::{io, net::SocketAddr};
+
+use chainload_chain::{Failure, Source};
+use chainload_model::{Digest, Manifest, ModelRef};
+use tokio::io::AsyncReadExt;
+
+use crate::{
+    Shared,
+    protocol::{Hello, step},
+};
+
+/// A failure of `None` is worth another try.
+pub async fn fetch_manifest(
+    source: Source,
+    model: &ModelRef,
+    shared: &Shared,
+) -> Result<Manifest, Option<Failure>> {
+    if let Source::Peer(peer) = source {
+        return manifest_from_peer(peer, model.digest, shared).await.map_err(|_| None);
+    }
+    shared.store.manifest(model).await.map_err(|error| match error.to_string() {
+        why if error.is_not_found() => Some(Failure::UnknownVersion(why)),
+        why if error.is_permanent() => Some(Failure::BadManifest(why)),
+        _ => None,
+    })
+}
+
+async fn manifest_from_peer(peer: SocketAddr, version: Digest, shared: &Shared) -> io::Result<Manifest> {
+    let mut connection = step(shared.call(peer, &Hello::Manifest(version))).await?;
+    let len = step(connection.read_u32_le()).await?.min(Manifest::MAX_ENCODED_BYTES as u32);
+    let (mut body, mut bytes) = (connection.take(len.into()), Vec::new());
+    while step(body.read_buf(&mut bytes)).await? > 0 {}
+    Manifest::decode(&bytes, version).map_err(io::Error::other)
+}
