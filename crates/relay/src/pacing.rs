@@ -28,3 +28,23 @@ impl Pacing {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use chainload_wire::{Dialer, Security};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_starts_unpaced_and_can_have_the_hosts_choice_back() {
+        let security = Security::new(None, None).unwrap();
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), security.clone()).unwrap();
+        let hosts_choice = tcp_congestion(listener.tcp()).unwrap();
+        let pacing = Pacing::suspend(&listener);
+        let (dialer, addr) = (Dialer::new(security, None), listener.local_addr());
+        let (_dialed, accepted) = tokio::join!(dialer.dial(addr), listener.accept());
+        assert_ne!(tcp_congestion(accepted.tcp()).unwrap(), PACED);
+        pacing.resume(&accepted);
+        assert_eq!(tcp_congestion(accepted.tcp()).unwrap(), hosts_choice);
+    }
+}

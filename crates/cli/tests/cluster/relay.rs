@@ -137,3 +137,17 @@ fn several_models_load_at_once_with_no_throttle_in_between() -> Result<()> {
     models.iter().for_each(|model| assert_read_once(&cluster, model));
     Ok(())
 }
+
+/// Only large chunks are written through a mapping, and read and relayed on threads of their own.
+#[test]
+fn large_chunks_that_straddle_huge_pages_are_read_once_and_relayed() -> Result<()> {
+    let shape = Shape { bytes: 100_000_000, files: 3, chunk_bytes: 5_000_001 };
+    let mut spec = Spec { rates: Rates::default(), ..spec(&[3]) };
+    spec.tiers.ram = 2 * shape.bytes;
+    let cluster = Cluster::start(spec)?;
+    let model = cluster.publish("m", shape)?;
+    all_served(&cluster.load_on(0..1, &model)?)?;
+    all_served(&cluster.load_on(1..3, &model)?)?;
+    assert_read_once(&cluster, &model);
+    Ok(())
+}

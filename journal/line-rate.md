@@ -1,0 +1,77 @@
+# Line rate
+
+640 GB in 90 s means that every node receives, verifies, stores and forwards 7.1 GB/s. The test is the external judge's
+unshaped scenario: three agents in network namespaces on **one** machine, 8 GB of new bytes in 4 MiB chunks, tiers with
+huge pages, every byte compared. One node reads storage; then two more load from it. The limits are 1.13 s and
+1.2 CPU-seconds for each GB delivered. Unless said otherwise, figures are from 32-vCPU AMD EPYC virtual machines
+(AVX2, BBR) that ran nothing else, and all runs are listed.
+
+## Result
+| | before (`5e182c1`) | after (`50426ec`) |
+| --- | --- | --- |
+| two hops, s | 1.59, 1.56, 1.42 | 0.99, 0.95, 0.80 (8.1 to 10.0 GB/s) |
+| CPU-s a GB | 1.39, 1.43, 1.32 | **1.21**, 1.14, 1.08 |
+| heap, MB | 104, 87, 91 | 8, 8, 8 |
+| from storage, s | 4.07, 4.14, 3.88 | 1.90, 1.83, 1.86 (4.3 GB/s) |
+| from storage, CPU-s a GB | 1.09, 1.07, 1.03 | 0.83, 0.84, 0.81 |
+
+So the time is met, and the CPU limit in two runs of three. The chain's scheduler also changed between these commits.
+**12.5 GB/s through two hops was not reached.** The three agents keep about 21 of the 32 vCPUs busy, and a GB costs
+0.85 CPU-s on one stream but 1.2 on twelve, probably because vCPUs share cores and memory. One hop alone took 0.69, 0.61 and 0.86 s
+(9.4 to 13.2 GB/s) in the second round below. Nothing here crossed a real NIC, and TLS was not measured.
+
+## What the profile showed
+- **Pages were zeroed on the agent's one control thread**, when a fetch was scheduled: a quarter of a CPU-second a GB, which
+  capped a node near 4 GB/s however many streams it had. A slot now only claims its chunk, and whoever writes the first byte readies it.
+- **Storage was read on that thread too**, into a buffer that was then copied. Bodies now stream into the slot, on up to four
+  threads that exist only while 4 MiB or more is wanted at once. Each has its own client: a pooled connection is driven by the runtime that made it.
+- **Half of a sender's time was BBR setting pacing timers** (17% of the data path).
+
+## The rivals
+All were behind a switch in `925cccd`, `3470853` and `2ac1913`; `50426ec` removed the losers. For these rounds the judge was changed to
+reuse one model's bytes in emptied tiers, and to compare them once. Unless named: mapping, `sendfile`, 12 streams, quick start.
+
+| first round | two hops, s | CPU-s a GB |
+| --- | --- | --- |
+| **as above** | 0.95, 1.01, 0.88 | 1.20, 1.26, 1.14 |
+| the same again, last in each run | 0.88, 1.04, 0.91 | 1.15, 1.35, 1.17 |
+| receive into a reused buffer, then `pwrite` | 1.29, 1.41, 1.39 | 1.76, 1.90, 1.89 |
+| `send` from a mapping | 1.46, 1.48, 1.57 | 1.66, 1.73, 1.80 |
+| 1 stream | 3.00, 3.32, 3.18 | 0.84, 0.93, 0.85 |
+| 4 streams | 1.25, 1.38, 1.36 | 0.93, 1.03, 0.99 |
+| 8 streams | 0.87, 1.01, 0.92 | 1.11, 1.24, 1.20 |
+| 24 streams | 0.99, 1.11, 1.05 | 1.29, 1.44, 1.35 |
+| reads of at most 256 KiB | 0.97, 1.14, 1.01 | 1.36, 1.49, 1.42 |
+| **wake for 1 MiB**, not 256 KiB | 0.87, 0.94, 0.89 | 1.15, 1.27, 1.15 |
+| no quick start | 0.95, 1.09, 0.90 | 1.19, 1.24, 1.17 |
+| 4 KiB pages, no quick start | 2.94, 2.82, 2.65 | 3.32, 3.12, 3.05 |
+| the same with `pwrite` | 4.18, 3.37, 3.47 | 3.43, 3.17, 3.43 |
+
+| second round: 8 streams, on a noisy host | two hops, s | CPU-s a GB |
+| --- | --- | --- |
+| **zero 2 MiB ahead of the bytes** | 1.57, 0.96, 1.03 | 1.55, 1.10, 1.14 |
+| zero the whole chunk first | 1.56, 1.09, 1.30 | 1.72, 1.21, 1.30 |
+| send buffer fixed at 512 KiB | 1.56, 1.02, 1.51 | 1.78, 1.32, 1.73 |
+| send buffer fixed at 4 MiB | 1.42, 1.07, 1.47 | 1.41, 1.12, 1.41 |
+| wake for 256 KiB, quick start | 1.51, 0.93, 1.02 | 1.54, 1.13, 1.20 |
+| wake for 256 KiB, no quick start | 1.62, 1.08, 1.15 | 1.56, 1.15, 1.21 |
+
+From storage (nginx with two workers), 1, 4, 8 and 16 threads took 4.6 to 5.3, **1.5 to 1.8**, 1.8 to 1.9 and 1.8 s.
+That server is probably the limit: sixteen `curl`s that threw the bytes away took 1.8 to 2.0 s from it, though on another, busy machine.
+
+## Wrong guesses
+- Writing whole huge pages spares the kernel zeroing them, so `pwrite` looked cheaper. It lost even with small pages. Writes to one
+  file take turns on its lock, and the streams are usually all in one file.
+- Switching a stream to CUBIC or Reno changed nothing, and the timers stayed in the profile. A socket that BBR has once started stays paced.
+  With the choice made on the listener (`pacing.rs`) they left the profile; that change was not timed on its own.
+- A quick start of the window (about one more chunk for each that lands) seemed harmless everywhere. One rack of 16 on 12.5 MB/s links did not
+  mind (16.60, 16.49, 16.49 s against 16.61, 16.50, 16.48), but four racks on 2.5 MB/s links were slower in six pairs of seven, by about 0.1 s.
+  It now applies only above 50 MB/s.
+
+## The other extreme: 27 KB chunks
+Each chunk paid for `madvise` and page faults, an `open` to mark it and another to serve it, and each file for `mmap` and `munmap`.
+Chunks of up to 512 KiB are now gathered, verified and written with one `pwrite`; the marks stay open during a fill; and a sender keeps its last
+file open until the next request or an eviction. With five fleets of 64 agents at once, mapping cost 35.9, 31.2 and 31.5 CPU-s a GB, and
+writing 32.1, 28.5 and 29.2. The saved opens were not timed, and nor was any size between 32 KiB and 4 MiB, so the threshold is a guess.
+File calls are now about a tenth of the profile. A third is sending and receiving packets, and the rest is user code with no hot spot.
+Link-time optimisation with one codegen unit gave 31.7, 26.5 and 27.1.
