@@ -19,6 +19,7 @@ So the time is met, and the CPU limit in two runs of three. The chain's schedule
 **12.5 GB/s through two hops was not reached.** The three agents keep about 21 of the 32 vCPUs busy, and a GB costs
 0.85 CPU-s on one stream but 1.2 on twelve, probably because vCPUs share cores and memory. One hop alone took 0.69, 0.61 and 0.86 s
 (9.4 to 13.2 GB/s) in the second round below. Nothing here crossed a real NIC, and TLS was not measured.
+On an Intel machine busy with other work (load average 65), the same build took 1.02, 1.63 and 1.36 s, at 0.76, 1.28 and 0.91 CPU-s a GB.
 
 ## What the profile showed
 - **Pages were zeroed on the agent's one control thread**, when a fetch was scheduled: a quarter of a CPU-second a GB, which
