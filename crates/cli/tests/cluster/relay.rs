@@ -51,7 +51,7 @@ fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
         let loads = cluster.load_on(cluster.all(), &model)?;
         under_way(&cluster, 0, &model)?;
         let head = cluster.reads(&model).readers()[0];
-        let _slow = cluster.strike(Fault::SlowStorage(0.1), &[head])?;
+        let _slow = cluster.strike(Fault::SlowStorage(0.02), &[head])?;
         let before = cluster.reads(&model).bytes_by(head);
         all_served(&loads)?;
         assert_read_once(&cluster, &model);
