@@ -10,6 +10,10 @@ fn chunks_that_land_after_a_cancel_reach_the_others() {
     scenario.fleet.storage_latency = ms(300);
     scenario.models[0].bytes /= 10;
     play(scenario.at(0.55, Step::Cancel(Who::Host(2), 0)));
+
+    let mut scenario = racks(&[3]).at(0.0, LOAD_ALL).at(0.15, Step::Cancel(Who::Host(2), 0));
+    scenario.fleet.storage_latency = ms(100);
+    play(scenario);
 }
 
 /// A head is cancelled at this time, and its chunks are evicted as soon as they have all landed.
@@ -72,6 +76,22 @@ fn a_head_finds_the_lender_that_can_read() {
     for report in play(scenario.at(0.1, load(0)).at(60.0, load(2))) {
         assert!(report.slowest(true) < 60.0 - 1.0, "{report}");
     }
+}
+
+#[test]
+fn another_rack_loads_beside_a_head_that_cannot_read() {
+    let blind = for_good(Who::Hosts(vec![0, 1]), Fault::NoStorage);
+    let mut scenario = racks(&[3, 1]).at(0.0, blind).at(0.1, Step::Load(Who::Hosts(vec![0, 3]), 0));
+    scenario.models[0].bytes /= 10;
+    play(scenario);
+}
+
+#[test]
+fn a_lender_does_not_read_again_what_it_read_for_a_slow_rack() {
+    let mut scenario = racks(&[4, 4, 4]);
+    scenario.models.push(scenario.models[0]);
+    scenario.fleet.uplink /= 4.0;
+    play(scenario.at(0.0, Step::Load(Who::Rack(0), 1)).at(0.0, Step::Load(Who::Hosts(vec![0, 4]), 0)));
 }
 
 #[test]
