@@ -61,14 +61,18 @@ impl World<'_> {
     }
 
     pub fn check_failure(&mut self, host: HostId, failure: &Failure) {
-        // A host that was frozen hears the verdict when it thaws.
-        let heard = self.source_was_bad_at.map(|at| at.max(self.hosts[host].well_since));
-        if heard.is_none_or(|at| at + STARVED / 4 < self.agenda.now) {
+        if !self.is_verdict_fresh(host, self.agenda.now) {
             self.violate(
                 "promise 4",
                 format!("host {host} failed with {failure:?}, though the source is good"),
             );
         }
+    }
+
+    /// Whether word of a bad source could still be on its way to the host, which hears nothing while frozen.
+    pub fn is_verdict_fresh(&self, host: HostId, at: Time) -> bool {
+        self.source_was_bad_at
+            .is_some_and(|bad| at <= bad.max(self.hosts[host].woke_to_verdict) + STARVED / 4)
     }
 
     /// `reader` is `host`, or a lender who reads for it.

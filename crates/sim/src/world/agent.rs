@@ -23,6 +23,9 @@ pub struct Host {
     pub off_turns: Vec<usize>,
     pub was_struck: bool,
     pub well_since: Time,
+    pub paused_at: Time,
+    /// When it last woke from a pause that may have kept it from hearing of a bad source.
+    pub woke_to_verdict: Time,
     /// Remembered across restarts.
     pub view: Option<Arc<Directory>>,
     pub has_view: bool,

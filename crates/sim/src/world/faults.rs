@@ -75,6 +75,9 @@ impl World<'_> {
             self.hosts[id].faults.retain(|(other, _)| *other != step);
             self.hosts[id].well_since = self.agenda.now;
             self.reshape(id);
+            if self.hosts[id].pauses > 0 && self.is_verdict_fresh(id, self.hosts[id].paused_at) {
+                self.hosts[id].woke_to_verdict = self.agenda.now;
+            }
             self.end_pause(step, id);
             if was_down && !self.is_down(id) {
                 self.start(id);
@@ -90,6 +93,9 @@ impl World<'_> {
         if !self.end_pause(step, id) && self.hosts[id].is_running {
             self.hosts[id].off_turns.push(step);
             self.hosts[id].pauses += 1;
+            if self.hosts[id].pauses == 1 {
+                self.hosts[id].paused_at = self.agenda.now;
+            }
         }
         if let Fault::Flap(longest) | Fault::Starve(longest) = fault {
             let turn = self.up_to(longest);
