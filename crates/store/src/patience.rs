@@ -84,3 +84,24 @@ impl Stopwatch<'_> {
         self.patience.limit_ms.store(eased.max(needed).clamp(LEAST_MS, MOST_MS), Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending};
+
+    use super::*;
+
+    /// Seconds for which a read that never ends is kept, if the store ignores this many probes.
+    async fn kept_for(unanswered: u32) -> f64 {
+        let probes = Cell::new(0);
+        let probe = || std::future::ready(probes.replace(probes.get() + 1) >= unanswered);
+        Patience::new().start().wait(pending::<()>(), probe).await.unwrap_err().as_secs_f64()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_read_is_dropped_as_soon_as_an_outage_ends_and_otherwise_in_bounded_time() {
+        assert!(kept_for(2).await < 3.5);
+        assert!(kept_for(0).await < 8.5);
+        assert!(kept_for(u32::MAX).await < 12.5);
+    }
+}
