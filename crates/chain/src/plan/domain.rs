@@ -13,7 +13,7 @@ use crate::{
 
 /// We join the fleet planner when our roll call is over, or after this long.
 const JOIN_ANYWAY: Time = ms(250);
-/// Nothing new has entered the domain for this long, and the domain before it does not answer.
+/// Nothing new has entered the domain for this long, and the domain before it does not answer or sends garbage.
 const STUCK: Time = ms(8000);
 
 pub struct DomainPlanner {
@@ -132,8 +132,9 @@ impl DomainPlanner {
         }
         if is_dirty || is_tick {
             self.roster.spread_manifest(self.manifest_from, lines);
-            self.follower.set_standing(self.standing(lines));
-            self.secede_if_stuck(lines);
+            let standing = self.standing(lines);
+            self.secede_if_stuck(&standing.accused, lines);
+            self.follower.set_standing(standing);
         }
         self.settle_with_fleet();
         self.follower.poll_report(lines);
@@ -277,9 +278,8 @@ impl DomainPlanner {
         outstanding
     }
 
-    fn secede_if_stuck(&mut self, lines: &mut Lines) {
-        let is_walled_in =
-            self.border.unreachable(lines).any(|domain| self.route.primaries.contains(&domain));
+    fn secede_if_stuck(&mut self, accused: &[Addr], lines: &mut Lines) {
+        let is_walled_in = accused.iter().any(|domain| self.route.primaries.contains(domain));
         let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
         if self.layout.plans.is_empty() {
             self.grew = lines.now;
