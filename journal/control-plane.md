@@ -1,0 +1,89 @@
+# What planning costs
+
+No process may handle every node's every chunk, and neither etcd nor a node should work harder
+because the fleet beyond its own domain has grown. So there are two levels of planner, chunks are
+offered between neighbours, and etcd holds only membership. This is the check on that design.
+
+## Method
+Real processes and a real etcd under the external judge on kernel-shaped links, in racks of 16, all
+loading one version. **One run at each size**, of `f2e1c8b` with the counters of `803cecd`. Other
+work had the machine oversubscribed, so CPU times are rough, and the two large runs missed their
+limits (58 s and 32 s; the first also read one chunk twice, after a read had failed). The order in
+which chunks are relayed changed afterwards, in `18c9cc9`.
+
+Messages and bytes are the agents' `control_messages`, `control_bytes` and their `_received` twins,
+scraped after the load. They leave out handshakes, TCP's own overhead, and requests for chunks,
+which go with the data. CPU, threads and sockets come from `/proc`. A planner is also an ordinary
+node, so its row includes relaying and hashing a whole copy.
+
+| | 64 nodes | 400 nodes | 1,008 nodes |
+| --- | --: | --: | --: |
+| domains | 4 | 25 | 63 |
+| model | 240 MB | 128 MB | 32 MB |
+| chunks | 1,920 | 4,800 | 1,080 |
+| slowest wait | 20.3 s | 59.3 s | 35.6 s |
+
+## Agents
+Totals for the load, sent and received together.
+
+| | | 64 nodes | 400 nodes | 1,008 nodes |
+| --- | --- | --: | --: | --: |
+| median agent | messages | 5,011 | 13,187 | 4,670 |
+| | kB | 76 | 294 | 196 |
+| | CPU seconds | 1.2 | 2.1 | 0.7 |
+| | most TCP sockets seen | 21 | 29 | 26 |
+| median domain planner* | messages | 9,377 | 23,192 | 10,895 |
+| | kB | 171 | 620 | 359 |
+| | CPU seconds | 1.6 | 3.2 | 1.1 |
+| | most TCP sockets seen | 43 | 59 | 47 |
+| fleet planner | messages | 9,791 | 40,551 | 22,607 |
+| | kB | 175 | 1,411 | 641 |
+| | CPU seconds | 1.6 | 4.5 | 2.0 |
+| | most TCP sockets seen | 42 | 96 | 112 |
+
+\* Taken to be the agents with the most messages after the fleet planner, one for each other domain.
+
+The fleet planner had the most messages and CPU in every run, and used under a tenth of a core. At
+400 nodes another agent had more bytes, 1,638 kB. No agent was seen with over 6 MB of its own memory.
+
+The median agent handles 2.6, 2.7 and 4.3 messages for each chunk, in 0.03%, 0.2% and 0.6% of the
+model's bytes. The three scenarios differ in link speed and in how loads arrive, so that rise is not
+the fleet's size alone, and these runs cannot tell the causes apart.
+
+## etcd
+From its own `/metrics`. CPU includes answering a scrape every two seconds.
+
+| | | 64 nodes | 400 nodes | 1,008 nodes |
+| --- | --- | --: | --: | --: |
+| from its start to the end of the load | gRPC messages, both ways | 1,900 | 24,177 | 57,925 |
+| | kB, both ways | 198 | 1,975 | 5,486 |
+| | CPU seconds | 1.0 | 7.1 | 10.9 |
+| | writes | 132 | 804 | 2,020 |
+| while agents join | kB for each agent | 2.2 | 3.4 | 4.0 |
+| idle, afterwards | requests a second | 22 | 145 | 355 |
+| | kB a second | 1 | 12 | 26 |
+| | share of a core | 2% | 8% | 17% |
+| | most resident memory, MB | 53 | 171 | 409 |
+
+An agent costs two writes when it joins, and a renewal every three seconds. **A load writes nothing**:
+the count of writes stood still once the last agent had joined, and requests came at about the idle rate.
+
+## Threads
+Counted for every process, every two seconds, and the same at all three sizes: an idle agent has 1,
+a loading agent 1, and a waiting `run` 1. An agent has 2 for a moment as it starts. These links are
+slow (at most 12.5 MB/s), and threads were not counted on fast ones.
+
+## What does grow
+- **The fleet planner's connections**: one for each domain. Its messages beyond a domain planner's
+  were 400, 17,000 and 12,000. In the large runs that is 4 and 11 for each chunk of the version, so
+  it is fair to say that at these speeds its batches save little. It is still a cost for each domain
+  and each read of storage, where the 1,008 nodes made a million chunk transfers. Heartbeats slow
+  down as followers grow; each new plan takes time at least in proportion to their number.
+- **The seat list.** The three most senior members of each domain watch every domain's seat, so a
+  fleet starting from nothing costs etcd about 3 x domains² entries: 12,000 at 63 domains, and by
+  arithmetic 1.2 million at 625 (10,000 nodes), which was not run. With one node to a domain, every
+  node is such a watcher. The other members read only eight seats.
+- **etcd's total** is linear in nodes, since each holds a lease and a connection.
+
+The first two are exceptions to "no worse than its own domain". A third level of planner would
+remove them, and nothing measured here calls for one.
