@@ -1,0 +1,51 @@
+"""A program that outlives the command that started it, found again by a file."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+
+class Daemon:
+    def __init__(self, home):
+        self.home, self.log, self.pid_file = home, home / "log", home / "pid"
+
+    def start(self, command):
+        self.home.mkdir(parents=True, exist_ok=True)
+        with open(self.log, "ab") as log:
+            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        # With its start time, so that a pid reused after a reboot is not taken for ours.
+        self.pid_file.write_text(f"{child.pid} {stat(child.pid)[19]}")
+
+    @property
+    def pid(self):
+        try:
+            pid, started = self.pid_file.read_text().split()
+            fields = stat(pid)
+        except (OSError, ValueError):
+            return None
+        return int(pid) if fields[19] == started and fields[0] != "Z" else None
+
+    def send(self, number):
+        if pid := self.pid:
+            os.killpg(pid, number)
+
+    def kill(self):
+        self.send(signal.SIGKILL)
+        while self.pid:
+            time.sleep(0.01)
+
+    def usage(self):
+        """CPU seconds so far, and bytes of memory beside mapped files and tiers."""
+        if not (pid := self.pid):
+            return 0, 0
+        fields = stat(pid)
+        status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+        seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return seconds, int(status["RssAnon"].split()[0]) * 1024
+
+
+def stat(pid):
+    """The fields of /proc/PID/stat, from the state on."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
