@@ -66,7 +66,7 @@ class Cluster:
 class Node:
     def __init__(self, cluster, rack, slot, shape):
         self.cluster, self.record = cluster, cluster.record
-        self.name, self.rack, self.ip = f"r{rack}n{slot}", f"rack{rack}", f"10.77.{rack}.{slot + 1}"
+        self.name, self.rack, self.ip = f"r{rack}n{slot}", f"rack{rack}", f"10.201.{rack}.{slot + 1}"
         self.caps = {tier: size * MIB for tier, size in zip(TIERS, shape)}
         self.home = cluster.work / self.name
         self.socket = self.home / "agent.sock"

@@ -4,7 +4,7 @@ import collections
 import contextlib
 import subprocess
 
-STORE, ETCD = "10.77.255.1", "10.77.255.2"
+STORE, ETCD = "10.201.255.1", "10.201.255.2"
 LINK_RATE = "120mbit"  # A model then takes half a second to cross a link, so faults land mid-load.
 
 
