@@ -36,7 +36,9 @@ class Agent(Daemon):
             "accel-dir": self.memory / "accel",
             "disk-dir": self.disk,
         }
-        self.start([*self.prefix, "chainload", "agent", *(f"--{flag}={value}" for flag, value in flags.items())])
+        self.start(
+            [*self.prefix, "chainload", "agent", *(f"--{flag}={value}" for flag, value in flags.items())]
+        )
 
     def counters(self):
         """Nothing, if the agent is not up."""

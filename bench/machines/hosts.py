@@ -1,4 +1,4 @@
-"""The hosts file: one line for each machine, `ADDRESS storage`, `ADDRESS etcd` or `ADDRESS agents DOMAIN COUNT`."""
+"""The hosts file: lines of `ADDRESS storage`, `ADDRESS etcd` or `ADDRESS agents DOMAIN COUNT`."""
 
 import sys
 from dataclasses import dataclass

@@ -62,7 +62,7 @@ def change_rate(fleet, mb_s):
 
 
 def received(fleet):
-    """Bytes so far, by the sender's domain or service. A sender's own count would include what its queue drops."""
+    """Bytes so far, by the sender's domain or service. Senders would count what their queues drop, too."""
     names = {host.address: host.domain or host.role for host in fleet.hosts}
     listed = json.loads(output("nft", "-j", f"list set {TABLE} senders"))["nftables"][-1]["set"]
     counts = Counter()
@@ -107,7 +107,8 @@ def storage_limits(device, hosts, total, each):
         lines += [
             f"class add dev {device} parent 1:1 classid 1:{number:x} {htb(mtu, assured, each)}",
             # One priority holds only about 2,000 filters.
-            f"filter add dev {device} parent 1: prio {1 + number // 1000} protocol ip u32 {reader} flowid 1:{number:x}",
+            f"filter add dev {device} parent 1: prio {1 + number // 1000} protocol ip "
+            f"u32 {reader} flowid 1:{number:x}",
         ]
     return lines
 
@@ -115,7 +116,8 @@ def storage_limits(device, hosts, total, each):
 def htb(mtu, assured, ceiling):
     """Bursts of 10 ms or two packets: enough to make up for a late timer, too few to beat the floor."""
     burst = max(2 * mtu, int(ceiling * 1e4))
-    return f"htb rate {assured * 8e6:.0f}bit ceil {ceiling * 8e6:.0f}bit burst {burst} cburst {burst} quantum {mtu}"
+    rates = f"rate {assured * 8e6:.0f}bit ceil {ceiling * 8e6:.0f}bit"
+    return f"htb {rates} burst {burst} cburst {burst} quantum {mtu}"
 
 
 def counting_rules(device):
@@ -129,7 +131,9 @@ def counting_rules(device):
 
 def device_of(fleet):
     devices = json.loads(output("ip", "-j", "address"))
-    return next(it["ifname"] for it in devices if any(a["local"] == fleet.me.address for a in it["addr_info"]))
+    return next(
+        it["ifname"] for it in devices if any(a["local"] == fleet.me.address for a in it["addr_info"])
+    )
 
 
 def mtu_of(device):

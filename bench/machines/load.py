@@ -110,8 +110,19 @@ def load_model(fleet, args, record):
 
 def read(agent, facts, timeout, record):
     seconds = max(1, round(timeout - record.now()))
-    command = ["chainload", "run", facts["ref"], f"--socket={agent.socket}", f"--timeout={seconds}", "--", *READER]
-    with open(agent.log, "ab") as log, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as reader:
+    command = [
+        "chainload",
+        "run",
+        facts["ref"],
+        f"--socket={agent.socket}",
+        f"--timeout={seconds}",
+        "--",
+        *READER,
+    ]
+    with (
+        open(agent.log, "ab") as log,
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as reader,
+    ):
         was_served = reader.stdout.readline() == b"ready\n"
         wait = record.now()
         is_right = reader.stdout.read().decode().strip() == facts["sha256"]
@@ -165,5 +176,7 @@ class Meter:
             cpu=round(self.cpu, 2),
             memory=self.memory,
             planners=dict(followed),
-            counters={name: value - self.counters.get(name, 0) for name, value in self.agent.counters().items()},
+            counters={
+                name: value - self.counters.get(name, 0) for name, value in self.agent.counters().items()
+            },
         )

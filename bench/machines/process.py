@@ -14,7 +14,9 @@ class Daemon:
     def start(self, command):
         self.home.mkdir(parents=True, exist_ok=True)
         with open(self.log, "ab") as log:
-            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            child = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
         # With its start time, so that a pid reused after a reboot is not taken for ours.
         self.pid_file.write_text(f"{child.pid} {stat(child.pid)[19]}")
 

@@ -34,7 +34,9 @@ def nginx(fleet, home):
 
 def etcd(fleet, home):
     me = fleet.me.address
-    members = ",".join(f"{host.address}=http://{host.address}:{ETCD_PEER_PORT}" for host in fleet.having("etcd"))
+    members = ",".join(
+        f"{host.address}=http://{host.address}:{ETCD_PEER_PORT}" for host in fleet.having("etcd")
+    )
     return [
         "etcd",
         f"--name={me}",
@@ -60,4 +62,6 @@ def count_reads(fleet, lines, name):
             counts["domain_rereads"] += (domains[address], path, span) in seen
             seen.add((domains[address], path, span))
             readers.add(address)
-    return {key: counts[key] for key in ("bytes", "domain_rereads", "manifest_reads")} | {"readers": len(readers)}
+    return {key: counts[key] for key in ("bytes", "domain_rereads", "manifest_reads")} | {
+        "readers": len(readers)
+    }

@@ -15,6 +15,8 @@ def show(fleet, args):
             event = json.loads(line)
             events[event["event"]][path.stem].append(event)
 
+    if not events["agent"]:
+        sys.exit("no machine with agents finished its record in these folders")
     silent = [host.address for host in fleet.having("agents") if host.address not in events["agent"]]
     if silent:
         print(f"no full record from {len(silent)} machines, such as {', '.join(silent[:5])}")
@@ -22,7 +24,8 @@ def show(fleet, args):
     for [reads] in events["storage"].values():
         print(
             f"storage: {reads['bytes'] / reads['model_bytes']:.3f} copies by {reads['readers']} machines, "
-            f"{reads['domain_rereads']} chunks read twice by a domain, {reads['manifest_reads']} manifest reads"
+            f"{reads['domain_rereads']} chunks read twice by a domain, "
+            f"{reads['manifest_reads']} manifest reads"
         )
     show_traffic(fleet, events["received"], args)
     busy = [machine[-1]["busy"] for machine in events["machine"].values()]
@@ -79,15 +82,16 @@ def show_traffic(fleet, received, args):
         rows = {domain: uplink_use(seconds, args.uplink) for domain, seconds in sorted(uplinks.items())}
         totals, peaks, queues = zip(*rows.values(), strict=True)
         print(
-            f"uplinks {way}: {median(totals):.0f} MB (most {max(totals):.0f}, or {max(totals) / args.uplink:.1f} s "
-            f"at {args.uplink:g} MB/s), busiest second {max(peaks):.1f} MB, longest queue {max(queues):.1f} s"
+            f"uplinks {way}: {median(totals):.0f} MB (most {max(totals):.0f}, "
+            f"or {max(totals) / args.uplink:.1f} s at {args.uplink:g} MB/s), "
+            f"busiest second {max(peaks):.1f} MB, longest queue {max(queues):.1f} s"
         )
         for domain, (total, peak, queue) in rows.items() if args.domains else ():
             print(f"  {domain}: {total:.0f} MB, busiest second {peak:.1f} MB, longest queue {queue:.1f} s")
 
 
 def uplink_use(mb_by_second, mb_s):
-    """MB in all, in the busiest second, and how many seconds an uplink of this rate would have fallen behind."""
+    """MB in all, in the busiest second, and how many seconds behind an uplink of this rate would fall."""
     queued = longest = 0
     for second in range(max(mb_by_second) + 1):
         queued = max(0, queued + mb_by_second[second] - mb_s)
