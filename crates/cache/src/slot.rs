@@ -85,7 +85,7 @@ impl Slot {
             return Err(too_many_bytes());
         }
         self.filled += count;
-        let end = if self.filled == bytes.len() {
+        let end = if self.filled == self.turn.claim.0.manifest.chunk(self.turn.id).len as usize {
             self.filled
         } else {
             self.filled / HASH_STEP_BYTES * HASH_STEP_BYTES

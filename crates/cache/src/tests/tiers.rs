@@ -196,3 +196,20 @@ async fn a_device_out_of_memory_fails_the_load_and_leaks_nothing() {
     model.load_in(&cache, Placement::Only(Ram)).await;
     node.check_nothing_leaked(&cache);
 }
+
+#[tokio::test]
+async fn a_chunk_may_arrive_in_pieces_that_end_just_past_a_huge_page() {
+    use chainload_model::{Digest, FileEntry, Manifest};
+    const ODD: usize = 1_500_001;
+    let mut model = Model::sized("odd", &[2 * ODD]);
+    let hashes = model.files[0].chunks(ODD).map(Digest::of).collect();
+    let files = vec![FileEntry { path: "weights".into(), size: 2 * ODD as u64 }];
+    model.manifest = Manifest::new(ODD as u32, files, hashes).unwrap().into();
+    let node = Node::new([8 << 20, 0, 0]);
+    let fill = model.admit(&node.open()).await;
+    let mut slot = fill.slot(1).unwrap();
+    let (first, rest) = model.files[0][ODD..].split_at((2 << 20) - ODD + 1);
+    slot.write(first).unwrap();
+    slot.write(rest).unwrap();
+    slot.commit().unwrap();
+}
