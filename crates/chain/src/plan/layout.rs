@@ -55,10 +55,20 @@ impl Layout {
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
+        let feeders = deal_lanes(ring.places.iter().copied().filter(|entry| entry.is_able()).collect());
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
             let mut feeds = Vec::new();
+            // An outcast relays nothing in return, so everyone bears a share of feeding it.
+            if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 {
+                feeds.extend(feeders.iter().map(|exit| Feed {
+                    from: exit.addr,
+                    lane: exit.lane,
+                    in_domain: true,
+                    rank: 0,
+                }));
+            }
             ranked.for_each(|(rank, from)| {
                 add(&mut feeds, Feed { from, lane: Lane::ALL, in_domain: true, rank })
             });
