@@ -6,8 +6,10 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// One packet. So small a message queues only behind its like, as under fair queueing.
+/// One packet. So small a message is charged but not queued, as under fair queueing...
 const SMALL_BYTES: usize = 1500;
+/// ...unless the queue is this long, so that a stream of small messages is throttled too.
+const SMALL_QUEUE: Duration = Duration::from_millis(250);
 /// An idle link's whole burst: one tick of the timer.
 const BURST: Duration = Duration::from_millis(1);
 /// A flow that this machine woke late may catch up by this much.
@@ -22,16 +24,13 @@ struct State {
     full_rate: f64,
     rate: f64,
     free_at: Instant,
-    free_of_small_at: Instant,
     carried_bytes: u64,
 }
 
 impl Link {
     pub fn new(rate: Option<u64>) -> Arc<Self> {
         let rate = rate.map_or(f64::INFINITY, |rate| rate as f64);
-        let now = Instant::now();
-        let state = State { full_rate: rate, rate, free_at: now, free_of_small_at: now, carried_bytes: 0 };
-        Arc::new(Self(Mutex::new(state)))
+        Arc::new(Self(Mutex::new(State { full_rate: rate, rate, free_at: Instant::now(), carried_bytes: 0 })))
     }
 
     /// Sets the rate to a share of the full one.
@@ -50,13 +49,8 @@ impl Link {
     fn book(&self, bytes: usize, earliest: Instant) -> Instant {
         let mut state = self.0.lock();
         state.carried_bytes += bytes as u64;
-        let crossing = Duration::from_secs_f64(bytes as f64 / state.rate);
-        state.free_at = state.free_at.max(earliest) + crossing;
-        if bytes > SMALL_BYTES {
-            return state.free_at;
-        }
-        state.free_of_small_at = state.free_of_small_at.max(earliest) + crossing;
-        state.free_of_small_at
+        state.free_at = state.free_at.max(earliest) + Duration::from_secs_f64(bytes as f64 / state.rate);
+        state.free_at
     }
 }
 
@@ -83,7 +77,7 @@ impl Flow {
         let now = Instant::now();
         let earliest = now - BURST - self.late_by;
         let arrival = self.links.iter().map(|link| link.book(bytes, earliest)).max().unwrap_or(now);
-        if arrival > now {
+        if arrival > if bytes <= SMALL_BYTES { now + SMALL_QUEUE } else { now } {
             tokio::time::sleep_until(arrival).await;
         }
         self.late_by = arrival.elapsed().saturating_sub(BURST).min(MAX_CATCH_UP);
@@ -122,8 +116,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_small_message_passes_a_queue_but_a_stream_of_them_is_throttled() {
         let link = Link::new(Some(100_000));
-        link.book(1_000_000, Instant::now());
-        assert!(seconds_to_send(&[&link], 100).await < 0.01);
+        link.book(10_000, Instant::now());
+        assert_eq!(seconds_to_send(&[&link], 100).await, 0.0);
         let (mut flow, start) = (Flow::new(vec![link], 4000), Instant::now());
         for _ in 0..1000 {
             flow.carry(1000).await;
