@@ -48,6 +48,13 @@ pub struct Directory {
     pub seats: Vec<Addr>,
 }
 
+impl Directory {
+    pub(crate) fn without(&self, addr: Addr) -> Self {
+        let others = |all: &[Addr]| all.iter().copied().filter(|&other| other != addr).collect();
+        Self { members: others(&self.members), seats: others(&self.seats) }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Stock {
     pub manifest: Option<Arc<Manifest>>,

@@ -10,6 +10,9 @@ use crate::{
     talk::{Follower, Lines, Role},
 };
 
+/// How long a choked node leaves planning to others.
+const ASIDE: Time = ms(20_000);
+
 pub struct Node {
     config: Config,
     lines: Lines,
@@ -18,6 +21,8 @@ pub struct Node {
     member: Member,
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
+    /// A node whose link is choked hears its followers late and misjudges them, so it stands aside.
+    aside_until: Option<Time>,
     due: Due,
 }
 
@@ -44,6 +49,7 @@ impl Node {
             member: Member::new(),
             domain: None,
             fleet: None,
+            aside_until: None,
             due: Due::default(),
         }
     }
@@ -125,6 +131,10 @@ impl Node {
         self.follower(level).is_some_and(Follower::is_alone)
     }
 
+    fn refuses(&self, level: Level) -> bool {
+        self.is_alone(level) || self.aside_until.is_some()
+    }
+
     fn is_leading(&self, level: Level) -> bool {
         self.follower(level).and_then(Follower::planner) == Some(self.config.me)
     }
@@ -145,9 +155,15 @@ impl Node {
     }
 
     fn act(&mut self) {
-        self.resign_if(Self::is_alone);
+        if self.due.tick && self.member.is_choked(&self.lines) {
+            self.aside_until = Some(self.lines.now + ASIDE);
+        }
+        self.aside_until.take_if(|until| *until < self.lines.now);
+        self.resign_if(Self::refuses);
         let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));
-        let (due, lines, directory) = (mem::take(&mut self.due), &mut self.lines, self.directory.as_deref());
+        let without_us = self.aside_until.and(self.directory.as_ref()).map(|all| all.without(self.config.me));
+        let directory = without_us.as_ref().or(self.directory.as_deref());
+        let (due, lines) = (mem::take(&mut self.due), &mut self.lines);
         if due.member {
             self.member.poll(directory, lines);
         }
@@ -221,7 +237,7 @@ impl Node {
     fn greet(&mut self, conn: ConnId, first: &Message) {
         if let Message::Knock { level, .. } | Message::Summon { level, .. } | Message::Join { level, .. } =
             *first
-            && self.is_alone(level)
+            && if let Message::Summon { .. } = first { self.is_alone(level) } else { self.refuses(level) }
             && !self.lines.is_local(conn)
         {
             return self.lines.close(conn);

@@ -67,6 +67,7 @@ impl Intake {
         if let Message::Offer { chunks, sole, progress } = message {
             link.sole.add_all(&sole.common(&needs.wanted));
             link.handle_offer(chunks, needs, lines.now);
+            link.best_rate = link.best_rate.max(progress.map_or(0.0, |progress| progress.rate as f64));
             if mem::replace(&mut link.progress, progress).is_none() {
                 link.hurry(&self.urgency, needs, lines);
             }
@@ -196,6 +197,16 @@ impl Intake {
     /// A fetch that has outlived the stall limit is slow, but getting somewhere.
     pub fn is_crawling(&self, now: Time) -> bool {
         self.in_flight().any(|(_, asked)| now - asked > Node::STALL + ms(500))
+    }
+
+    /// Whether our link may be all but dead: we get a sliver of what a neighbour that still talks has
+    /// shown, and its chunk is taking ages. If the fault is the neighbour's, standing aside does no harm.
+    pub fn is_choked(&self, lines: &Lines) -> bool {
+        let ours = self.storage_rate + self.rate(lines.now);
+        self.links.iter().filter(|link| link.feed.in_domain).any(|link| {
+            let is_doing_well = link.best_rate > 25.0 * ours && link.is_usable(lines);
+            is_doing_well && link.window.chunks().any(|(_, asked)| lines.waited(asked) > ACCUSE / 2)
+        })
     }
 
     /// Upstreams from which nothing good has come for a while.

@@ -40,6 +40,8 @@ pub struct Link {
     fresh: VecDeque<(Time, ChunkSet)>,
     /// `None` if it is not loading.
     pub progress: Option<Progress>,
+    /// The most that it has said it was receiving, in bytes a second.
+    pub best_rate: f64,
     offered_at: Time,
     /// How long the last fetch took, and when it ended.
     pub took: Option<(Time, Time)>,
@@ -68,6 +70,7 @@ impl Link {
             batches: VecDeque::new(),
             fresh: VecDeque::new(),
             progress: None,
+            best_rate: 0.0,
             offered_at: Time::ZERO,
             took: None,
             is_eager: true,

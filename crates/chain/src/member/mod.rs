@@ -59,6 +59,10 @@ impl Member {
         self.is_enlisted || self.want != Want::Nothing || self.load.as_ref().is_some_and(Load::is_fetching)
     }
 
+    pub fn is_choked(&self, lines: &Lines) -> bool {
+        self.load.as_ref().is_some_and(|load| load.is_running && load.intake.is_choked(lines))
+    }
+
     pub fn handle_stock(&mut self, Stock { manifest, have, want, wall_ms }: Stock, lines: &mut Lines) {
         if want == Want::Manifest && self.want != Want::Manifest {
             self.seeker = Seeker::new(lines.now);
