@@ -1,0 +1,150 @@
+# The simulator
+
+`crates/sim` runs the shipped `chain::Node`s, one for each agent and version, on a virtual clock. Every figure here is
+simulated unless its column says "real".
+
+    cargo run --release -p chainload-sim -- seeds 10000          # random fleets and faults
+    cargo run --release -p chainload-sim -- replay 283 --trace   # one of them, message by message
+    cargo run --release -p chainload-sim -- restart --nodes 400 --chunk-kib 8192
+
+## What is modelled, and what is not
+
+Node links, uplinks and storage (in all and for each node) are first-come queues, and a stream keeps a few chunks
+queued. That costs one event for each chunk and hop; a fluid model would have to share rates out again on every one.
+There is latency, hashing time and 1.2% of headers. Control messages are ordered, counted, held up by partitions with
+TCP's backoff, and reset by the dead. The registry has leases, seniority, seats and late views. Agents take no CPU time,
+except that a fault can pause them by turns.
+
+A seed draws up to 40 hosts, three models, holders, cancels, evictions and up to six faults, aimed at
+planners, heads and the last chunks as often as at random. It costs about 20 ms.
+
+| checked | how |
+| --- | --- |
+| promises 1 and 2 | only what the state machines owe: never offer an unverified chunk, never fetch one that is held, coming or not in the version. Bytes are the cache's business |
+| promise 3 | **not checked here.** Leases are kernel locks on real files, so the cache is not in the loop; its own tests and `chainload chaos` cover it |
+| promise 4 | a host that reaches storage gets a chunk at least every 60 s and finishes while others stay broken; then all are mended, and must finish too |
+| promise 5 | at every read, when nothing failed. CPU starvation is not a failure. A lender's read counts against its own rack |
+| no stampede | at most one copy is read of chunks that a well host held (not judged behind cuts or corrupt senders). `tests/sim/thrift.rs` has tighter bounds |
+| crossing once | with no faults or evictions, no uplink takes in over 1.5 copies. At size it is 1.00 to 1.02 |
+| quiet, idle | nobody floods its peers, and every node is dropped after the last load |
+
+## Seeds
+
+The tests play seeds 0 to 999. Seeds 0 to 99,999 were played once, at 4de9926: **99,989 passed and 11 did not.** None
+broke promise 1, 2 or 5, and with the 60 s limit lifted for the occasion, every load in all 11 ended.
+
+| seeds | what happened |
+| --- | --- |
+| 5914, 33539, 49343, 51148, 65689 | over 60 s without a chunk, where a link or a shared uplink is at 5% for good |
+| 62638, 90215 | the same, where hosts flap for good behind a partition |
+| 37886 | the same, behind corrupt senders; fixed in 18cda64 |
+| 41226, 69816, 61324 | a bad source and a 5% uplink: nodes fell idle, or a load failed, later than allowed. In 41226, the only one traced, storage reads were still landing 20 s after the load had failed |
+
+Three things in the simulator were changed after seeds failed on them, because it was they that were wrong. Queues held
+tens of seconds of data, and a manifest waited behind it all, where a real buffer holds 512 KiB. A cache whose agent had
+never run counted as a reachable holder. A host frozen while the source was bad was not allowed to hear that verdict
+when it thawed. The 60 s limit has not moved.
+
+Planted bugs, each tried on seeds 0 to 299 at about 4b8d7a1:
+
+| bug | seeds that fail | rule |
+| --- | --: | --- |
+| grant before the roll call is over | 3 | promise 5 |
+| a robbed head keeps what it returns | 45 | promise 5 (44), promise 4 |
+| offer a chunk that failed its checksum | 17 | promise 1 |
+| keep a dead head's grant | 12 | promise 4 |
+| do not queue a failed fetch again | 46 | promise 4 |
+| the fleet planner never dismisses | 300 | going idle |
+
+## What it found
+
+Those marked * have a scenario in `tests/sim/found.rs` that was seen to fail with the fix taken out.
+
+| fix | what went wrong |
+| --- | --- |
+| cb48434 * | chunks that landed after a cancel counted as held, and nobody was sent to their holder: everyone hung |
+| 4b399ca * | a chunk evicted before it was reported stayed granted for ever |
+| 2ab7406 * | two heads swapped failing lenders without end |
+| 9ab8ddf * | a planner that seceded kept its followers, and so got the same useless plan |
+| e373ae2 *, 329867e * | a corrupt partial holder, or exit, had one accuser only, and nobody went around it |
+| fdc57ec *, a0e92af * | a reader that could not reach storage got the same chunks back, or tried the same two channels |
+| 5516d5a * | two groups never merged while the senior one was idle: 2.0 copies |
+| 4de9926 * | the cure for that re-elected a flapping planner whenever it woke, and its followers starved |
+| 91877fc * | a planner starved of CPU never ended its roll call |
+| 1f6a7bb *, 727c1d9 * | promise 5: a chunk evicted just as a peer received it was read again |
+| 40cb855, 0b03131 | promise 5: a busy uplink got a rack cast out or found slow, and a lender's rack read twice |
+| c01ccda, 855eee5, e133cc0, 9d25a47 | behind a jammed uplink, nodes aborted and restarted fetches faster than any could finish |
+| 756ac9a | a lone node that flapped threw its planners away at every pause |
+| 45fb160 | one slow first sample made a node report itself stopped for 9 s: 6.2 to 9.3 s for a 4.8 s load at 400 nodes, then 6.0 to 6.4 |
+
+The first sweep had no limit on messages, met a livelock, and filled 77 GB. Hence the rule about flooding.
+
+Known and left: agents that start with etcd down and have never had a view each read a copy. While a domain's senior
+member is dead and still registered, the roll call does not find that domain's idle holders. Planners that hold no seat
+cannot find each other when every seat is out of reach.
+
+## Error against real processes
+
+Slowest healthy wait in seconds. "Real" is the external judge on kernel-shaped links, on a machine that other work kept
+busy. The first eight rows are three runs each at 8a5f4f1, and the error is that of the medians. The last two are one
+run each at f2e1c8b, with a load average of 100 to 180.
+
+| | real | simulated | error |
+| --- | --- | --- | --: |
+| 16 nodes | 16.4, 16.5, 16.8 | 16.5, 16.5, 16.5 | -0.3% |
+| 16 nodes, one at 5% | 16.6, 16.7, 17.6 | 16.6, 16.7, 17.9 | -0.1% |
+| 16 nodes, one frozen | 16.5, 16.6, 16.6 | 16.5, 16.6, 16.6 | -0.1% |
+| 16 nodes, a head frozen | 16.6, 16.8, 16.8 | 16.5, 16.5, 16.6 | -1.5% |
+| 16 nodes, three crashes | 16.7, 16.8, 16.9 | 16.8, 16.8, 16.8 | +0.1% |
+| 64 nodes | 20.4, 20.4, 20.7 | 20.1, 20.1, 20.2 | -1.8% |
+| 64 nodes, one loading | 19.6, 19.6, 19.6 | 19.5, 19.5, 19.5 | -0.4% |
+| 64 nodes, arriving over 25 s | 21.7, 21.9, 22.7 | 21.7, 22.0, 22.4 | +0.6% |
+| 400 nodes, started cold | 59.3 | 54.8 | -7.5% |
+| 1,008 nodes, arriving over 8 s | 35.6 | 35.4 | -0.6% |
+
+It is optimistic where CPU is short. It says nothing about whether a node can move 12.5 GB/s.
+
+## True sizes
+
+640 GB in 1,200 files on the target's links; the floor is 51.2 s. One run each, at 8a5f4f1. A run costs 6 minutes of a
+core or more, so the chunks are larger than the 4 MiB that ships.
+
+| nodes | racks | chunk | slowest | copies from storage |
+| --: | --- | --: | --: | --: |
+| 400 | 25 whole racks | 8 MiB | 52.4 s | 1.000 |
+| 400 | scattered over 150 | 8 MiB | 53.6 s | 1.000 |
+| 2,400 | 150 whole racks | 64 MiB | 54.3 s | 1.000 |
+| 2,400 | scattered over 300 | 64 MiB | 56.4 s | 1.000 |
+| 10,000 | 625 whole racks | 256 MiB | not finished |  |
+| 10,000 | scattered over 1,250 | 256 MiB | not finished |  |
+
+Unfinished runs were stopped after 20 minutes of CPU, having broken no rule. A 12.5 GB model in 64 MiB chunks did finish
+on 10,000 nodes, a little before 05e9cf4: one copy read, and 9.0 s over its floor.
+
+The ring of domains is as deep as there are domains, and each costs about two chunk times. With one node in each
+domain, 4 MiB chunks and a 2 s model, 25, 150 and 625 domains lose 0.13, 0.25 and 0.67 s; with 16 MiB chunks 625 lose
+1.44 s. So the large runs' excess is mostly their chunks'.
+
+## Control traffic
+
+Sent and received during one load of 32 MB in 1,200 chunks at 1/5000 scale (14 s), in racks of 16, at 4de9926. The
+busiest node's figure includes what it says as an ordinary member.
+
+| nodes | busiest node: messages | bytes | median node: messages | bytes |
+| --: | --: | --: | --: | --: |
+| 64 | 6,594 | 133 kB | 3,115 | 51 kB |
+| 400 | 10,419 | 175 kB | 3,229 | 52 kB |
+| 1,008 | 11,839 | 215 kB | 3,332 | 55 kB |
+
+What did not scale was the start. Every follower's news made a new plan for all of them, and a 1 s load on 10,000 nodes
+was still in its first 40 ms after four million events. Planners now make at most 160 followers' plans a tick (05e9cf4).
+
+| plans a tick | busiest node's time in `Node`, 1,008 nodes | a 1 s load on 16 nodes |
+| --- | --: | --: |
+| no limit | 190 ms | 1.09 s |
+| 512 followers' | 45 ms | 1.12 s |
+| **160 followers'** | 37 ms | 1.16 s |
+| three, whatever their size | 28 ms | 1.25 s |
+
+Those times are real ones, taken by a clock put around the calls for the occasion. With three plans a tick, the fleet
+planner of 10,000 nodes spent 1.7 s of one core on a 10 s load.
