@@ -38,5 +38,7 @@ Measured with real processes, 40 nodes and a 9.6 s floor, at about 50d8df1:
   a 16 s load. One that finished before a loader began is now a seed, outside the ring: 17.1 s (0ea5c06).
 - **That a slow planner is only slow.** On a link at 0.5% whose small messages queue behind chunks, it heard its members
   late, judged them silent, and kept the lanes for itself. We first made the test's links kinder (073a5df), which was
-  wrong, and undid that. A node that gets under 4% of what its neighbours have shown now stands aside as planner. Eight
-  runs of that test took 7 to 8 s; before, six took 23 to 42 s and two were stopped at 60 s.
+  wrong, and undid that. Now a node whose own link is choked stands aside as planner, and the chunks that only a
+  member under 8% of its neighbours has, or is reading, are read again. Sixteen runs of that test took 6 to 10 s; before,
+  six took 23 to 42 s and two were stopped at 60 s. A first, looser rule also made healthy nodes that were merely waiting
+  stand aside, one after another, until each was reading storage alone. The simulator found that in 1 seed of 100,000.

@@ -78,6 +78,13 @@ impl Head {
         self.channels.values().flat_map(|channel| channel.window.chunks()).map(|(chunk, _)| chunk)
     }
 
+    pub fn has_read_older_than(&self, age: Time, lines: &Lines) -> bool {
+        self.channels
+            .values()
+            .flat_map(|channel| channel.window.chunks())
+            .any(|(_, at)| lines.waited(at) > age)
+    }
+
     pub fn rate(&self, now: Time, scale: Scale) -> f64 {
         self.channels.values().map(|channel| channel.window.rate(now, scale)).sum()
     }

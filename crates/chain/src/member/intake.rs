@@ -15,6 +15,7 @@ use crate::{
 const WELL_FED: Time = ms(400);
 /// With less than this to get on with, a ring is about to run dry.
 const THIN: Time = ms(100);
+pub const AGES: Time = ms(750);
 const ACCUSE: Time = ms(1500);
 /// The least and the most time between two words to a primary that is behind.
 const HURRY: (Time, Time) = (ms(150), ms(400));
@@ -199,13 +200,15 @@ impl Intake {
         self.in_flight().any(|(_, asked)| now - asked > Node::STALL + ms(500))
     }
 
-    /// Whether our link may be all but dead: we get a sliver of what a neighbour that still talks has
-    /// shown, and its chunk is taking ages. If the fault is the neighbour's, standing aside does no harm.
-    pub fn is_choked(&self, lines: &Lines) -> bool {
+    /// Whether our link is all but dead: we get a sliver of what a neighbour has shown, and its chunk is
+    /// taking ages. That could be its fault, unless it is pulling ahead or others are as slow.
+    pub fn is_choked(&self, is_storage_slow: bool, needs: &Needs, lines: &Lines) -> bool {
         let ours = self.storage_rate + self.rate(lines.now);
-        self.links.iter().filter(|link| link.feed.in_domain).any(|link| {
-            let is_doing_well = link.best_rate > 25.0 * ours && link.is_usable(lines);
-            is_doing_well && link.window.chunks().any(|(_, asked)| lines.waited(asked) > ACCUSE / 2)
+        let slow =
+            || self.links.iter().filter(|link| link.window.chunks().any(|(_, at)| lines.waited(at) > AGES));
+        let are_others_slow = is_storage_slow || slow().count() > 1;
+        slow().filter(|link| link.feed.in_domain && link.best_rate > 25.0 * ours).any(|link| {
+            are_others_slow || needs.is_behind(needs.left(), link.progress.map_or(0, |theirs| theirs.left))
         })
     }
 

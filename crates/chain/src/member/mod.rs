@@ -60,7 +60,14 @@ impl Member {
     }
 
     pub fn is_choked(&self, lines: &Lines) -> bool {
-        self.load.as_ref().is_some_and(|load| load.is_running && load.intake.is_choked(lines))
+        self.load.as_ref().is_some_and(|load| {
+            load.is_running
+                && load.intake.is_choked(
+                    load.head.has_read_older_than(intake::AGES, lines),
+                    &load.needs,
+                    lines,
+                )
+        })
     }
 
     pub fn handle_stock(&mut self, Stock { manifest, have, want, wall_ms }: Stock, lines: &mut Lines) {

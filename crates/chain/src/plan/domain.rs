@@ -99,7 +99,8 @@ impl DomainPlanner {
             self.follower.news.speed = self.speed().or(self.follower.news.speed);
             self.border.watch(&self.route, lines);
         }
-        if is_tick || !self.roster.roll_call.is_over() {
+        // A summons that crossed a dismissal would start it all again.
+        if !self.roster.roll_call.is_over() || (is_tick && self.want() != Want::Nothing) {
             self.roster.call_roll(members, lines);
         }
         self.roster.recount();

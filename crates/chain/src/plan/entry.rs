@@ -16,6 +16,7 @@ pub struct Entry {
     pub speed: Speed,
     /// The speed that it was found slow against, which others may no longer show for want of its chunks.
     pub yardstick: f64,
+    pub crawling_since: Option<Time>,
     pub health: Health,
     pub is_seed: bool,
     pub outcast_until: Option<Time>,

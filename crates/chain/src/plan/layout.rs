@@ -49,7 +49,16 @@ impl Layout {
             match () {
                 _ if !spare_seeds.is_empty() => deal_lanes(spare_seeds),
                 _ if !ring.seeds.is_empty() && !tails.is_empty() => deal_lanes(tails),
-                _ => deal_lanes(ring.places.iter().chain(&ring.seeds).copied().collect()),
+                _ => {
+                    // One that has fallen far behind would hold up its lane, whatever its verdict.
+                    let all = || ring.places.iter().chain(&ring.seeds).copied();
+                    let whole = all().filter(|e| e.is_complete() && e.is_able()).map(|e| e.have.len()).max();
+                    deal_lanes(
+                        all()
+                            .filter(|e| whole.is_none_or(|whole| e.have.len() >= whole - whole / 8))
+                            .collect(),
+                    )
+                }
             }
         };
 

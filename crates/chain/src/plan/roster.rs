@@ -89,6 +89,7 @@ impl Roster {
                     have,
                     speed,
                     yardstick: 0.0,
+                    crawling_since: None,
                     is_seed: false,
                     health,
                     outcast_until,

@@ -17,6 +17,10 @@ use crate::{
 const SILENT: Time = ms(450);
 /// Its chunks and its grant are given up for lost. A mistake costs a second storage read.
 const WRITTEN_OFF: Time = ms(2000);
+/// A member this far below its neighbours for this long has failed. Everyone would be waiting for the
+/// few chunks that only it has, or is reading.
+const CRAWLING: f64 = 0.08;
+const CRAWLING_FOR: Time = ms(1500);
 const OUTCAST: Time = ms(20_000);
 const BEAT: Time = ms(250);
 /// Beats slow down as followers grow, so that a planner hears about 100 a second at most.
@@ -54,10 +58,14 @@ impl Roster {
             }
             let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
             lines.set_beat(entry.conn, if is_bystander { beat.max(ms(1000)) } else { beat });
+            let is_crawling = health == Health::Slow && share < CRAWLING;
+            entry.crawling_since = is_crawling.then(|| entry.crawling_since.unwrap_or(lines.now));
+            let has_failed = entry.crawling_since.is_some_and(|since| lines.waited(since) > CRAWLING_FOR);
             let counted = match health {
                 _ if entry.outcast_until.is_some() => Counted::Nothing,
                 // A slow domain's chunks are quicker read again, by another, than waited for.
                 Health::Slow if self.level == Level::Fleet && has_healthy_loader => Counted::UnlessForgone,
+                Health::Slow if has_failed && has_healthy_loader => Counted::Nothing,
                 Health::Silent => entry.counted,
                 _ => Counted::All,
             };
