@@ -1,0 +1,123 @@
+# Real machines
+
+One machine hides what separate ones do, so we ran the target at 1/1000 on 400 virtual machines, and the whole
+fleet on 150. The drivers are in [bench/machines](../bench/machines/README.md). Every run used new random bytes
+and a three-member etcd, and every load was checked with SHA-256 against the source. **No load failed, and none
+got a wrong byte.** Every run is below, the bad ones too.
+
+All figures are measured, with bytes and rates scaled down together, so the floor is the real one.
+A wait includes starting the agent. Copies are from storage's own log.
+
+Caveats:
+- The machines were joined by tunnels that run on their own cores, and speeds vary between runs. Processors
+  differed by up to a factor of 2. A tunnel that has been idle can hold up a first packet, for seconds.
+- Links were limited by `tc` (HTB) on each machine, each way, with packets under 256 bytes going first. Storage
+  was nginx behind HTB, with a class for each agent. The hosts' TCP used BBR.
+- Agents' memory is their anonymous memory, sampled each second, beside the tiers.
+
+## 400 machines
+One core each, 25 domains of 16, 640 MB in 1,200 files, 128 KiB chunks, 12.5 MB/s links, storage at 40 MB/s and
+2 MB/s to each, 60,000-byte packets, and debug logs on. **The floor is 51.2 s.**
+
+**The 25 MB/s uplinks were not limited**, since separate machines share no link that we could shape. We counted
+what crossed each domain's border every second, and replayed it through a 25 MB/s queue. "Queue" is the furthest
+that any uplink would have fallen behind. It could carry 1,280 MB in 51.2 s.
+
+| run | commit | slowest healthy | median | slowest struck | copies | most MB into, out of a domain | queue |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| clean | f2e1c8b | 52.8 s | 52.6 s | | 1.000 | 646, 629 | 0 s |
+| clean, one machine unreachable (below) | 4de9926 | **90.6 s** | 52.1 s | | 1.103 | 669, 633 | 0 s |
+| clean, overlapped (below) | 4de9926 | 85.6 s | 55.3 s | | 1.68* | 830, 751 | 2.6 s |
+| clean, overlapped | 4de9926 | 100.5 s | 53.1 s | | 1.16* | 747, 643 | 0.1 s |
+| slow and frozen, overlapped | 4de9926 | 81.4 s | 54.7 s | 75.4 s | 1.480 | 744, 701 | 4.1 s |
+| **power loss** | 4de9926 | 61.6 s | 55.0 s | 84.7 s | 1.782 | 962, 1,012 | 11.7 s |
+| **partition** | 4de9926 | 52.5 s | 52.2 s | 52.4 s | 1.388 | 742, 652 | 0.6 s |
+| **clean** | 3aa02c5 | 53.0 s | 52.1 s | | 1.000 | 657, 633 | 0.4 s |
+| **clean** | 3aa02c5 | 52.6 s | 52.3 s | | 1.000 | 647, 634 | 0 s |
+| **clean** | 3aa02c5 | 52.7 s | 52.1 s | | 1.000 | 646, 634 | 0 s |
+| **slow and frozen** | 3aa02c5 | 53.3 s | 52.2 s | 72.4 s | 1.000 | 650, 635 | 0 s |
+
+\* By the agents' count, because storage's recorder started late. Five more runs never began: we had failed to
+make their models.
+
+- **Slow and frozen:** 12 links at 5% from 8 s to 28 s, and 12 agents stopped from 12 s to 32 s.
+- **Power loss:** at 19 s, one whole domain and one machine in each of 16 others. They came back 3 s later with
+  empty memory and no disk tier, so they could not have finished before 73 s.
+- **Partition:** five domains and one member of etcd, cut off from the rest from about 14 s to 34 s. Both sides
+  could reach storage, and each read for itself what it lacked.
+
+In the three clean runs on 3aa02c5, the busiest planner used 5.4 CPU-seconds and 7.2 MB, no more than the busiest
+plain relay. The busiest member of etcd used 3.6 CPU-seconds and 151 MB.
+
+### What went wrong
+For some minutes, two machines' tunnels were sick. Some peers could not call them, and their own plain HTTP
+requests to storage, which do not involve Chainload, were up to 30 s late for the start. We infer the cause from
+that; we did not see inside the tunnels. Both machines were well again for the last four runs.
+
+1. **A node that can call but cannot be called cost its successor 39 s.** The planner rightly cast it out. But
+   it kept its upstream, which now also fed its successor, so both got 4 MB/s, and the six after them finished at
+   62 to 74 s. That broke the 90 s target for a healthy node. The other 24 domains finished within 54 s.
+   bb1c985 feeds an outcast from the whole ring instead.
+2. **We had scheduled runs 73 s apart**, so that run spilled into the next three. Their slowest machines began
+   14 to 30 s late, and agents left over from one run took part in the next. We repeated all four.
+3. **The most senior seat was one of the sick machines.** In the power loss run, only 11 domains followed it at first.
+   The others rightly chose another planner, each group read storage for itself, and they merged at 37 s. So its
+   1.78 copies are mostly that partition, not the power loss. We did not repeat it.
+4. **A domain that is catching up takes more than an uplink would give.** After the power loss, the emptied
+   domain drew up to 83 MB/s. Behind a real uplink its queue would have reached 11 s, and its sender's too.
+   So that run's waits may be too good. The external judge's `larkspur-storm` reboots a rack behind a limited uplink.
+
+## The whole fleet
+2,400 agents in 150 domains, one domain to each one-core machine, at 1/10,000: 64 MB in 1,200 files, 32 KiB
+chunks, 9,000-byte packets. Each agent had its own namespace and a 1.25 MB/s link. Here **the 2.5 MB/s uplinks
+were limited**. Storage gave 4 MB/s, and 0.2 MB/s to each agent. The floor is 51.2 s, and the commit 3aa02c5.
+A restart is SIGKILL and empty tiers. The 400 were two or three in every domain.
+
+| restarted | slowest | median | copies | busiest planner | busiest member of etcd | `chainload status` mid-load |
+| --- | --: | --: | --: | --: | --: | --: |
+| 400 | 58.1 s | 56.9 s | 1.000 | 2.5 CPU-s, 3.9 MB | 13.0 CPU-s, 470 MB | 1.1 s |
+| all | 85.1 s | 60.7 s | 1.000 | 3.6 CPU-s, 6.9 MB | 17.8 CPU-s, 542 MB | 15.9 s |
+| 400 | 57.8 s | 56.8 s | 1.000 | 3.2 CPU-s, 5.6 MB | 14.0 CPU-s, 528 MB | 0.8 s |
+| all | 85.2 s | 58.2 s | 1.000 | 3.6 CPU-s, 6.7 MB | 16.8 CPU-s, 436 MB | 11.2 s |
+| 400 | 58.8 s | 57.0 s | 1.000 | 2.8 CPU-s, 5.1 MB | 13.4 CPU-s, 403 MB | 1.0 s |
+| all | 73.5 s | 56.8 s | 1.000 | 3.6 CPU-s, 6.2 MB | 15.3 CPU-s, 466 MB | 9.3 s |
+
+A planner's CPU includes its own relaying. etcd's is over 66 to 68 s, and its busiest second took 1.1 cores.
+
+When all restart, 16 loading agents and the tunnel share one core, and the slowest waits are on the machines that
+ran short of it. Those under 80% busy, 113 to 121 of the 150, finished within 62.5, 60.4 and 58.5 s. We did not
+repeat it with more cores. `status` heard from all 2,400 every time and fitted one screen, but took 9 to 16 s
+when all were loading, and we did not find out how much of that is the crowded core.
+
+## A few machines
+12 agents in 3 domains with the links above, on 240 MB, so the floor is 19.2 s. The commit is 0b03131.
+
+| fault | slowest | copies | what we saw |
+| --- | --: | --: | --- |
+| power loss on 4, with disks capped at 10 MiB/s | 20.5 s healthy, 58.1 s struck | 1.015 | see below |
+| 4 disks full, and 4 filling mid-load | 20.2 s | 1.000 | one `not kept on disk` on each |
+| the next load, with space freed | 20.4 s | 1.000 | written to disk again, with no restart |
+| every clock off by up to a day, etcd's too; two thirds jump an hour mid-load | 20.3, 20.7 s | 1.000 | no extra election |
+| 1% loss each way, 60,000-byte packets | 20.6, 22.7, 20.8 s | 1.000 | one failed storage read in all |
+| 1% loss each way, 9,000-byte packets | 21.2, 21.2, 21.8 s | 1.000 | one extra election in all |
+| one link at 5%, one agent frozen, for 10 s | 22.2 s healthy, 32.1 s struck | 1.013 | |
+
+The power went at 12, 18, 26 and 34 s. The first two machines were still loading, had nothing on disk afterwards,
+and fetched everything again. The third had finished loading but not writing: it restored 92 MB and fetched the
+rest. The fourth restored all 240 MB, at its capped disk's speed. The drivers' very first run, of 640 MB on these
+12 machines at 2babd5f, took 53.4 s.
+
+## How to put many agents on a machine
+Three tries, each with 192 agents on 12 machines at 1/10,000, all restarting:
+
+| an agent's link | cores | commit | slowest | what was wrong |
+| --- | --: | --- | --: | --- |
+| `--max-send-rate`, storage limited by machine | 1 | 5e182c1 | 84.8 s | CPUs 92% busy. 36 of them alone took 60.7 s |
+| the same, with more storage for each machine | 2 | deca074 | 78.1 s | nothing limited receiving: the fastest took 42 s, under the floor, and starved others |
+| a namespace with a shaped link | 2 | 50d8df1 | 56.8 s | kept |
+
+The first two also showed that when storage's queue grows past a second, the 1 s connect timeout fails thousands of
+reads before they begin. They are retried, and copies stayed at 1.04 or less.
+
+We first counted a domain's outgoing bytes at the sender, and saw 72 MB/s leave a 2.5 MB/s link: that count includes
+what the sender's own queue drops and TCP sends again. Receivers count them now.
