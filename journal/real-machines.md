@@ -2,8 +2,9 @@
 
 One machine hides what separate ones do, so we ran the target at 1/1000 on 400 virtual machines, and the whole
 fleet on 150. The drivers are in [bench/machines](../bench/machines/README.md). Every run used new random bytes
-and a three-member etcd, and every load was checked with SHA-256 against the source. **No load failed, and none
-got a wrong byte.** Every run is below, the bad ones too.
+and a three-member etcd (one member, to test the fix below), and every load was checked with SHA-256 against the
+source. **None got a wrong byte**, and all finished but seven that we timed out while testing that fix.
+Every run is below, the bad ones too.
 
 All figures are measured, with bytes and rates scaled down together, so the floor is the real one.
 A wait includes starting the agent. Copies are from storage's own log.
@@ -57,7 +58,10 @@ that; we did not see inside the tunnels. Both machines were well again for the l
 1. **A node that can call but cannot be called cost its successor 39 s.** The planner rightly cast it out. But
    it kept its upstream, which now also fed its successor, so both got 4 MB/s, and the six after them finished at
    62 to 74 s. That broke the 90 s target for a healthy node. The other 24 domains finished within 54 s.
-   bb1c985 feeds an outcast from the whole ring instead.
+   bb1c985 feeds an outcast from the whole ring instead. We tried it on 14 machines in one domain, dropping all
+   calls to one, with 160 MB (floor 12.8 s), alternating the commits. Before it (3aa02c5), 1, 3 and 3 loads were
+   still unfinished at our 28 s timeout. After it (53efdce), the slowest took 19.2, 19.3 and 19.0 s, and the
+   median 14.6 s. So it helps, but one healthy node still pays about 5 s. We did not repeat the 400 with it.
 2. **We had scheduled runs 73 s apart**, so that run spilled into the next three. Their slowest machines began
    14 to 30 s late, and agents left over from one run took part in the next. We repeated all four.
 3. **The most senior seat was one of the sick machines.** In the power loss run, only 11 domains followed it at first.
