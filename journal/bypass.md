@@ -100,5 +100,7 @@ that remain come in the first or the last moments of a load.
 
 - Half-speed nodes in racks of two or three, or two of them side by side: 1.3 to 1.4 simulated, 1.13 in one real run.
 - A node that receives well but sends slowly frees no upload, so its successor gets only a third of its shortfall.
+- With one other loader, and that one crawling, the planner has no fast node to compare with, and may find neither slow.
+  That is our guess at why the [independent check](independent-check.md) saw a healthy node wait over two minutes.
 - If the only holder of a version is slow from the start, everyone waits for it: nothing shows that storage is faster.
 

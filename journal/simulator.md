@@ -40,6 +40,9 @@ broke promise 1, 2 or 5, and with the 60 s limit lifted for the occasion, every 
 | 37886 | the same, behind corrupt senders; fixed in 18cda64 |
 | 41226, 69816, 61324 | a bad source and a 5% uplink: nodes fell idle, or a load failed, later than allowed. In 41226, the only one traced, storage reads were still landing 20 s after the load had failed |
 
+They were played again at 5aca661: **7 fail**. Seeds 5914, 33539, 49343, 65689 and 86796 go 60 s without a chunk, and
+41226 and 69816 fall idle late. The first four have an uplink at 5% for good; 86796 has not been traced.
+
 Three things in the simulator were changed after seeds failed on them, because it was they that were wrong. Queues held
 tens of seconds of data, and a manifest waited behind it all, where a real buffer holds 512 KiB. A cache whose agent had
 never run counted as a reachable holder. A host frozen while the source was bad was not allowed to hear that verdict
