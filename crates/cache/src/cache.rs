@@ -130,9 +130,11 @@ impl Cache {
 
     /// Removes a version from every tier. Blocks while the disk finishes writing it.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
-        loop {
-            let mut ledger = self.ledger();
-            let version = ledger.versions.get(&digest).ok_or(ManageError::NotCached)?;
+        let mut ledger = self.ledger();
+        if !ledger.versions.contains_key(&digest) {
+            return Err(ManageError::NotCached);
+        }
+        while let Some(version) = ledger.versions.get(&digest) {
             let (status, replicas) = (status(version), replicas(version));
             let is_claimed_for = |purpose| version.entries.iter().any(|entry| entry.is_claimed_for(purpose));
             if status.leased {
@@ -147,12 +149,11 @@ impl Cache {
             for replica in replicas {
                 ledger.evict(replica.id);
             }
-            if !ledger.versions.contains_key(&digest) {
-                return Ok(());
+            if ledger.versions.contains_key(&digest) {
+                MutexGuard::unlocked(&mut ledger, || std::thread::sleep(crate::admission::POLL_INTERVAL));
             }
-            drop(ledger);
-            std::thread::sleep(crate::admission::POLL_INTERVAL);
         }
+        Ok(())
     }
 
     pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
