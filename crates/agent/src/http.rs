@@ -5,9 +5,9 @@ use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 
 use hyper::{Request, Response, StatusCode, header::CONTENT_TYPE, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
+use tokio::{net::TcpListener, time::timeout};
 
-use crate::{Agent, metrics, socket::ACCEPT_RETRY};
+use crate::{Agent, accept, metrics};
 
 /// Nobody is authenticated here, so connections are few, small and brief.
 const MAX_CONNECTIONS: usize = 64;
@@ -18,21 +18,16 @@ const PLAIN: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub async fn serve(agent: Arc<Agent>, listener: TcpListener) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY).await;
-            continue;
-        };
+    let converse = |(stream, _)| {
         let agent = agent.clone();
-        tokio::spawn(async move {
+        async move {
             let service = service_fn(|request| ready(Ok::<_, Infallible>(answer(&agent, &request))));
             let mut server = http1::Builder::new();
             server.keep_alive(false).max_buf_size(MAX_BUFFER_BYTES);
             let _ = timeout(CONNECTION_LIFE, server.serve_connection(TokioIo::new(stream), service)).await;
-            drop(place);
-        });
-    }
+        }
+    };
+    accept::at_most(MAX_CONNECTIONS, || listener.accept(), converse).await;
 }
 
 fn answer<B>(agent: &Agent, request: &Request<B>) -> Response<String> {

@@ -3,6 +3,7 @@
 //! It owns nothing that must last: versions and leases belong to the cache and the kernel, and rollouts
 //! to the registry. After a crash, waiting clients simply ask again.
 
+mod accept;
 mod access;
 mod config;
 mod http;

@@ -5,22 +5,16 @@ use std::{
     os::unix::fs::{FileTypeExt, OpenOptionsExt, PermissionsExt, chown},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
-use tokio::{
-    net::{UnixListener, UnixSocket},
-    sync::Semaphore,
-};
+use tokio::net::{UnixListener, UnixSocket};
 
-use crate::{Agent, access::find_group, session};
+use crate::{Agent, accept, access::find_group, session};
 
 /// Each may buffer a request of 64 KiB, so 32 MiB in all. More wait in the kernel's backlog.
 const MAX_CLIENTS: usize = 512;
 const BACKLOG: u32 = 4096;
-/// Out of descriptors, accepting again at once would spin.
-pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// The sole right to a socket's path. Dropping it removes the socket.
 pub struct Socket {
@@ -63,20 +57,15 @@ impl Socket {
     }
 
     pub async fn serve(agent: &Arc<Agent>, listener: UnixListener) {
-        let places = Arc::new(Semaphore::new(MAX_CLIENTS));
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let Ok((stream, _)) = listener.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY).await;
-                continue;
-            };
+        let answer = |(stream, _)| {
             let agent = agent.clone();
-            tokio::spawn(async move {
+            async move {
                 if let Err(error) = session::serve(&agent, stream).await {
                     tracing::debug!(%error, "a client went away");
                 }
-                drop(place);
-            });
-        }
+            }
+        };
+        accept::at_most(MAX_CLIENTS, || listener.accept(), answer).await;
     }
 }
 
