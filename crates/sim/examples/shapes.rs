@@ -32,6 +32,10 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
         change(&mut scenario.fleet);
         scenario
     };
+    let slow = |at, who, fault, scenario: Scenario| scenario.at(at, Step::Strike(who, fault, None));
+    let (first, crawl) = (|| Who::Host(0), Fault::Slow(0.05));
+    let pair = || load(fleet(&[16; 2]), 30, 0.1, seed);
+    let held_by_rack = load(fleet(&[4, 16, 16]).at(0.0, Step::Hold(Who::Rack(0), 0, 1.0)), 4, 0.1, seed);
     let some = Who::Hosts(vec![5, 20, 21, 40]);
     vec![
         ("one rack", together(&[16])),
@@ -60,6 +64,22 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
             together(&[16; 4]).at(3.0, Step::Strike(some, Fault::Freeze, Some(Time::from_secs(6)))),
         ),
         ("slow rack", strike(&[16, 16, 8], Who::Rack(0), Fault::SlowUplink(0.05))),
+        ("half-speed rack", strike(&[16, 16, 8], Who::Rack(0), Fault::SlowUplink(0.25))),
+        ("5% planner", strike(&[16; 4], Who::FleetPlanner, crawl)),
+        ("5% from the start", slow(0.0, Who::Hosts(vec![0, 5, 20]), crawl, together(&[16; 4]))),
+        ("5% singleton", strike(&[1; 40], Who::Host(5), crawl)),
+        ("50% singleton", strike(&[1; 40], Who::Host(5), Fault::Slow(0.5))),
+        ("5% fellow", slow(3.0, Who::Host(30), crawl, pair())),
+        ("5% fellow, always", slow(0.0, Who::Host(30), crawl, pair())),
+        ("1% fellow, always", slow(0.0, Who::Host(30), Fault::Slow(0.01), pair())),
+        ("5% lender", slow(3.0, Who::Hosts(vec![17, 18]), crawl, pair())),
+        ("5% holder", slow(3.0, first(), crawl, seeded(&[16; 4]))),
+        ("5% holder, always", slow(0.0, first(), crawl, seeded(&[16; 4]))),
+        ("50% holder", slow(3.0, first(), Fault::Slow(0.5), seeded(&[16; 4]))),
+        ("5% holder, far", slow(3.0, first(), crawl, seeded(&[1, 16, 16]))),
+        ("5% holder, far, always", slow(0.0, first(), crawl, seeded(&[1, 16, 16]))),
+        ("5% holder of four", slow(3.0, first(), crawl, held_by_rack.clone())),
+        ("holders' rack slow", slow(3.0, first(), Fault::SlowUplink(0.05), held_by_rack)),
     ]
 }
 
