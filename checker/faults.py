@@ -7,7 +7,8 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from mmap import PAGESIZE
 
 from models import NAMES
 from network import ETCD, STORE
@@ -70,9 +71,24 @@ def bad_memory(cluster, node, rng, versions):
 def flip_bytes(path, rng):
     with open(path, "r+b", buffering=0) as file:
         size = file.seek(0, os.SEEK_END)
+        filled = filled_pages(file, size)
         for at in rng.sample(range(size), min(size, rng.randint(1, 6))):
+            # Writing in a hole would take a page, which the agent would be blamed for. Hit real data instead.
+            if filled and at // PAGESIZE not in filled:
+                at = min(size - 1, filled[at // PAGESIZE % len(filled)] * PAGESIZE + at % PAGESIZE)
             if byte := os.pread(file.fileno(), 1, at):
-                os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), at)
+                flipped = bytes([byte[0] ^ 1 << rng.randrange(8)])
+                if filled:
+                    os.pwrite(file.fileno(), flipped, at)
+
+
+def filled_pages(file, size):
+    pages = []
+    with suppress(OSError):  # The rest is one hole.
+        for start in range(0, size, PAGESIZE):
+            if file.seek(start, os.SEEK_DATA) == start:
+                pages.append(start // PAGESIZE)
+    return pages
 
 
 @contextmanager
