@@ -132,6 +132,9 @@ class Node:
         listed = json.loads(self.ask("ls", "--json").stdout or "[]")
         return {entry["model"]: entry for entry in listed}
 
+    def describe(self):
+        self.record.add("evidence", node=self.name, ls=self.ask("ls").stdout, status=self.ask("status").stdout)
+
     def evict(self, ref):
         since = self.record.now()
         code = self.ask("evict", ref).returncode

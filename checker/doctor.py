@@ -43,6 +43,7 @@ LIES = [
     (judge.errors_have_cause, lambda h: refused(h)["ended"].update(code=2)),
     (judge.errors_have_cause, lambda h: reader(h).pop("started")),
     (judge.once_per_domain, read_again),
+    (judge.healthy_keep_pace, lambda h: reader(h).update(timed={"seconds": 0, "what": "doctored"})),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(places=["/var/cache"])),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(writable=["w-4.bin"])),
     (judge.run_is_transparent, lambda h: reader(h)["ended"].update(code=99)),

@@ -4,7 +4,7 @@ import collections
 
 EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
 NEVER = {"t": float("inf")}
-STEPS = ("asked", "started", "first", "released", "last", "killed", "due", "ended")
+STEPS = ("asked", "started", "first", "released", "last", "killed", "due", "timed", "ended")
 
 
 class History:
@@ -84,6 +84,17 @@ def loads_finish(history):
     for load in history.loads:
         if "due" in load and min(load.get(step, NEVER)["t"] for step in ("first", "ended")) > load["due"]["t"]:
             yield f"{name(load)}: still waiting at t={load['due']['t']}, {load['due']['why']}"
+
+
+def waits(history):
+    """(load, seconds until its command started) for the loads that have a limit."""
+    return [(load, load.get("started", NEVER)["t"] - load["asked"]["t"]) for load in history.loads if "timed" in load]
+
+
+def healthy_keep_pace(history):
+    for load, wait in waits(history):
+        if wait > load["timed"]["seconds"]:
+            yield f"{name(load)}: waited {wait:.1f} s beside a crawling {load['timed']['what']}"
 
 
 def errors_have_cause(history):
@@ -186,6 +197,7 @@ CHECKS = {
     loads_finish: "promise 4",
     errors_have_cause: "promise 4",
     once_per_domain: "promise 5",
+    healthy_keep_pace: "stragglers",
     run_is_transparent: "interface",
     store_is_respected: "interface",
     agents_survive: "interface",
@@ -211,4 +223,4 @@ def summary(history):
     return (
         f"{len(history.nodes)} agents, {len(history.of['fault'])} faults, {len(history.loads)} loads, {served} served, "
         f"errors {dict(errors)}, {sum(reads)} reads of {len(reads)} chunks in calm"
-    )
+    ) + (f", slowest beside a crawler {max(wait for _, wait in waits(history)):.1f} s" if waits(history) else "")

@@ -84,7 +84,7 @@ def await_answers(loads, why):
         load.note("due", why=why)
     late = [load for load in loads if not (load.ended or load.holding)]
     for node in {load.node for load in late}:
-        node.record.add("evidence", node=node.name, ls=node.ask("ls").stdout, status=node.ask("status").stdout)
+        node.describe()
     for load in late:
         load.kill()
 

@@ -9,6 +9,7 @@ import time
 
 import calm
 import contracts
+import crawl
 from cluster import Cluster
 from network import shell
 from record import Record
@@ -16,9 +17,11 @@ from storm import Storm
 
 STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
+DIRECTED = {"crawl": crawl.run}  # These come last, and draw from their own generators.
+STRETCHES = ["storms", *DIRECTED]
 
 
-def main(binary, out, seed, seconds):
+def main(binary, out, seed, seconds, stretches):
     shell("mount -t tmpfs -o mode=755 checker /run")
     os.umask(0o022)
     work = pathlib.Path("/run/checker")
@@ -33,8 +36,12 @@ def main(binary, out, seed, seconds):
     cluster.wait_until_whole()
     calm.run(cluster, random.Random(f"{seed} before"), "before any fault")
     contracts.run(cluster)
-    if seconds:
+    if seconds and "storms" in stretches:
         storms_and_recovery(cluster, seed, seconds)
+    for name, stretch in DIRECTED.items():
+        if name in stretches:
+            cluster.models.rng = random.Random(f"{seed} {name} models")
+            stretch(cluster, random.Random(f"{seed} {name}"))
 
     for node in cluster.nodes:
         for line in (out / f"{node.name}.log").read_text(errors="replace").splitlines():
@@ -55,4 +62,4 @@ def storms_and_recovery(cluster, seed, seconds):
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], pathlib.Path(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4]))
+    main(sys.argv[1], pathlib.Path(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4]), sys.argv[5:])
