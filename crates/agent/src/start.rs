@@ -32,6 +32,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         warn!(%error, "cannot raise the limit on open files");
     }
+    if chainload_model::switch!("FD", 0) == 1 {
+        _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 1023);
+    }
     // Readers may be other users: they must be able to read the tiers, and never to write them.
     umask(Mode::WGRP | Mode::WOTH);
     let runtime = tokio::runtime::Builder::new_current_thread()

@@ -143,6 +143,9 @@ impl Window for MappedWindow {
     fn grow(&mut self) -> io::Result<()> {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
+            if chainload_model::switch!("TOUCH", 0) == 1 {
+                self.touch()?;
+            }
             self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;
         }
@@ -150,6 +153,17 @@ impl Window for MappedWindow {
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl MappedWindow {
+    /// Faults in the first page that is not ready, without the lock on the whole address space.
+    #[allow(unsafe_code, reason = "a page fault takes only its own mapping's lock")]
+    fn touch(&mut self) -> io::Result<()> {
+        rustix::fs::fallocate(&self.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)?;
+        // SAFETY: the byte is in this window, which nobody else reads or writes, and its page exists.
+        unsafe { self.map.as_mut_ptr().add(self.ready_to).write_volatile(0) };
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use chainload_chain::Outcome;
-use chainload_model::Digest;
+use chainload_model::{Digest, switch};
 use tokio::{
     io::AsyncWriteExt,
     sync::{mpsc, oneshot},
@@ -60,9 +60,12 @@ impl Pipe {
         let queued = |stream: &Stream| stream.queued_bytes.load(Relaxed);
         // Once there are bulk streams, the agent's own thread is left to plan.
         let has_bulk = self.streams.iter().any(|stream| stream.is_bulk);
+        let full = if has_bulk { (switch!("Q", 8) as u64) << 20 } else { STREAM_BYTES };
         let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == has_bulk);
         let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
-            Some((place, stream)) if queued(stream) < STREAM_BYTES || self.streams.len() > MAX_STREAMS => {
+            Some((place, stream))
+                if queued(stream) < full || self.streams.len() > switch!("N", MAX_STREAMS) =>
+            {
                 place
             }
             least_busy => {

@@ -266,6 +266,7 @@ impl Session {
             Err(SlotError::Busy) => return answer(Outcome::Failed),
         };
         let chunk = fill.manifest().chunk(id);
+        tracing::trace!(chunk = id, ?source, "asked");
         let job = Job::new(source, id, chunk, slot, self.inbox.clone());
         if let Source::Peer(peer) = source {
             self.pipes
@@ -280,6 +281,7 @@ impl Session {
 
     fn count(&mut self, source: Source, chunk: ChunkId) {
         let bytes = self.manifest.as_ref().map_or(0, |manifest| manifest.chunk(chunk).len.into());
+        tracing::trace!(chunk, ?source, "landed");
         let status = &mut self.status;
         if self.have.insert(chunk) {
             status.held_bytes += bytes;
