@@ -15,10 +15,11 @@ use crate::{
     Cache, Placement, Tier,
     admission::POLL_INTERVAL,
     layout::Shape,
-    ledger::{Claim, Entry, Ledger, Purpose, Version, held_by},
+    ledger::{Demotion, Ledger},
     plan::Step,
     replica::ReplicaId,
     restore::Pace,
+    version::{Claim, Entry, Purpose, Version, held_by},
 };
 
 /// Whether a thread is writing a version to disk.
@@ -31,16 +32,8 @@ pub(crate) enum Backup {
 }
 
 impl Cache {
-    /// Starts copying an accelerator replica to RAM, if the space there is free by now.
-    pub(crate) fn demote(&self, ledger: &mut Ledger, id: ReplicaId) {
-        let source = ledger.find(id).expect("planned under the same lock").1.replica.clone();
-        let layout = Shape::new(&source.manifest, ledger.tiers.granules).all_in(Tier::Ram);
-        if !layout.space.fits_in(ledger.free()) {
-            return;
-        }
-        // Tried once: if it fails, the replica is evicted like any other.
-        ledger.entry_mut(id).expect("just found").demoted_bytes = None;
-        let claim = ledger.reserve(&source.name, &source.manifest, layout).claim(Purpose::Demotion);
+    /// Starts copying an accelerator replica to RAM.
+    pub(crate) fn demote(&self, Demotion { source, claim }: Demotion) {
         let cache = self.clone();
         let work = move || {
             let copied =

@@ -1,23 +1,21 @@
 //! The cache's handle: opening it, serving chunks to peers, and what an operator can see and do.
 
-use std::{collections::HashMap, os::unix::fs::FileExt, sync::Arc, time::SystemTime};
+use std::{os::unix::fs::FileExt, sync::Arc, time::SystemTime};
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, VerifiedChunk};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
 
 use crate::{
-    Config, Counters, Device, Extent, Holder, ManageError, OpenError, SharedMemory, Tier, TierUsage,
-    VersionStatus,
-    admission::Queue,
-    ledger::{Entry, Ledger, Purpose, Version, held_by},
+    Config, Counters, Device, Extent, Holder, ManageError, Obstacle, OpenError, SharedMemory, Tier,
+    TierUsage, VersionStatus,
+    admission::POLL_INTERVAL,
+    ledger::Ledger,
     policy::{Policy, ReuseGap},
     replica::Replica,
     tier::{Space, Tiers},
+    version::{Entry, Version},
 };
-
-/// Losses not yet heard. A receiver that lags is told so, and should look at every version again.
-const LOSS_BACKLOG: usize = 64;
 
 #[derive(Clone)]
 pub struct Cache(Arc<Mutex<Ledger>>);
@@ -41,17 +39,9 @@ impl Cache {
     }
 
     pub fn open_with(config: Config, parts: Parts) -> Result<Self, OpenError> {
-        let mut ledger = Ledger {
-            tiers: Tiers::open(config, parts.accel)?,
-            versions: HashMap::new(),
-            removals: Vec::new(),
-            queue: Queue::default(),
-            policy: parts.policy,
-            counters: Counters::default(),
-            losses: broadcast::Sender::new(LOSS_BACKLOG),
-            // From the clock, so that a path given out by an earlier agent never names a new replica.
-            next_id: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
-        };
+        // From the clock, so that a path given out by an earlier agent never names a new replica.
+        let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let mut ledger = Ledger::new(Tiers::open(config, parts.accel)?, parts.policy, first_id);
         ledger.recover();
         let digests: Vec<_> = ledger.versions.keys().copied().collect();
         let cache = Self(Arc::new(Mutex::new(ledger)));
@@ -65,7 +55,7 @@ impl Cache {
 
     /// Its chunks in any tier, partial loads included.
     pub fn held(&self, version: Digest) -> ChunkSet {
-        held_by(self.ledger().versions.get(&version).into_iter().flat_map(|version| &version.entries))
+        self.ledger().held(version).unwrap_or_default()
     }
 
     pub fn chunk_in_memory(&self, version: Digest, id: ChunkId) -> Option<Extent> {
@@ -95,7 +85,7 @@ impl Cache {
         let mut ledger = self.ledger();
         ledger.refresh();
         let mut found: Vec<_> =
-            ledger.versions.values().map(|version| (status(version), replicas(version))).collect();
+            ledger.versions.values().map(|version| (status(version), version.replicas())).collect();
         drop(ledger);
         found.sort_by(|(a, _), (b, _)| a.model.cmp(&b.model));
         let with_holders = |(status, replicas): (VersionStatus, Vec<_>)| VersionStatus {
@@ -134,26 +124,19 @@ impl Cache {
         if !ledger.versions.contains_key(&digest) {
             return Err(ManageError::NotCached);
         }
-        while let Some(version) = ledger.versions.get(&digest) {
-            let (status, replicas) = (status(version), replicas(version));
-            let is_claimed_for = |purpose| version.entries.iter().any(|entry| entry.is_claimed_for(purpose));
-            if status.leased {
-                drop(ledger);
-                return Err(ManageError::Leased(holders(&replicas)));
-            } else if status.pinned {
-                return Err(ManageError::Pinned);
-            } else if is_claimed_for(Purpose::Reader) || is_claimed_for(Purpose::Prefetch) {
-                return Err(ManageError::Loading);
-            }
-            // Memory goes first, which ends any copying down. What was being copied to goes next time round.
-            for replica in replicas {
-                ledger.evict(replica.id);
-            }
-            if ledger.versions.contains_key(&digest) {
-                MutexGuard::unlocked(&mut ledger, || std::thread::sleep(crate::admission::POLL_INTERVAL));
+        loop {
+            match ledger.evict_version(digest) {
+                Ok(true) => return Ok(()),
+                Ok(false) => MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL)),
+                Err(Obstacle::Pinned) => return Err(ManageError::Pinned),
+                Err(Obstacle::Loading) => return Err(ManageError::Loading),
+                Err(Obstacle::Leased) => {
+                    let replicas = ledger.versions[&digest].replicas();
+                    drop(ledger);
+                    return Err(ManageError::Leased(holders(&replicas)));
+                }
             }
         }
-        Ok(())
     }
 
     pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -167,11 +150,7 @@ impl Cache {
     }
 
     fn set_pinned(&self, digest: Digest, pinned: bool) -> Result<(), ManageError> {
-        let mut ledger = self.ledger();
-        let version = ledger.versions.get_mut(&digest).ok_or(ManageError::NotCached)?;
-        version.pinned = pinned;
-        let replicas = replicas(version);
-        drop(ledger);
+        let replicas = self.ledger().set_pinned(digest, pinned).ok_or(ManageError::NotCached)?;
         Ok(replicas.iter().try_for_each(|replica| replica.set_pinned(pinned))?)
     }
 }
@@ -190,11 +169,6 @@ fn status(version: &Version) -> VersionStatus {
         leased: version.in_memory().any(Entry::is_leased),
         holders: Vec::new(),
     }
-}
-
-/// Memory first.
-fn replicas(version: &Version) -> Vec<Arc<Replica>> {
-    version.in_memory().chain(version.on_disk()).map(|entry| entry.replica.clone()).collect()
 }
 
 fn holders(replicas: &[Arc<Replica>]) -> Vec<Holder> {

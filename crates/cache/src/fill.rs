@@ -4,15 +4,25 @@ use std::{
     io,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, Ordering},
     },
+    time::Instant,
 };
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use tokio::sync::watch;
 
-use crate::{Cache, Slot, SlotError, Tier, ledger::Claim, replica::Replica, restore::Pace};
+use crate::{
+    AdmitError, Cache, Request, Slot, SlotError, Tier, WaitingFor,
+    admission::{POLL_INTERVAL, Ticket, Verdict},
+    replica::Replica,
+    restore::Pace,
+    version::Claim,
+};
+
+/// What admission counts its time from.
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Fills of one version share one reservation and one set of chunks. It cannot be evicted while any of
 /// them, or any of their slots, lives. After that, an unfinished one keeps its chunks and gives back the rest.
@@ -34,12 +44,51 @@ pub struct Sealed {
 
 struct CancelOnDrop(Arc<AtomicBool>);
 
-impl Fill {
-    pub(crate) fn new(cache: Cache, claim: Arc<Claim>, preempted: Option<watch::Receiver<()>>) -> Self {
-        Self { cache, claim, preempted }
-    }
+/// Leaves the queue on drop.
+struct Queued<'a>(&'a Cache, Ticket);
 
-    pub(crate) fn replica(&self) -> &Arc<Replica> {
+impl Cache {
+    /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
+    /// each new reason for waiting. Drop the future to leave the queue.
+    pub async fn admit(
+        &self,
+        request: Request,
+        mut on_wait: impl FnMut(&WaitingFor),
+    ) -> Result<Arc<Fill>, AdmitError> {
+        let (digest, for_disk) = (request.manifest.digest(), request.placement.is_disk());
+        let mut queued = Queued(self, Ticket::take(&mut self.ledger(), request)?);
+        let mut told = None;
+        let fill = loop {
+            let is_unsaved = |ledger: &mut _, id| self.is_on_its_way_to_disk(ledger, id);
+            let verdict = queued.1.poll(&mut self.ledger(), EPOCH.elapsed(), is_unsaved);
+            let reason = match verdict {
+                Verdict::Enter(claim, preempted) => break Fill { cache: self.clone(), claim, preempted },
+                Verdict::Refuse(error) => return Err(error),
+                Verdict::Wait(reason) => reason,
+                Verdict::Demote(demotion) => {
+                    self.demote(demotion);
+                    WaitingFor::Eviction
+                }
+            };
+            if told.as_ref() != Some(&reason) {
+                on_wait(told.insert(reason));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        };
+        drop(queued);
+        let replica = fill.replica().clone();
+        if for_disk {
+            tokio::task::spawn_blocking(move || replica.create()).await.map_err(io::Error::other)??;
+        } else {
+            self.back_up(&mut self.ledger(), digest);
+            replica.create()?;
+        }
+        Ok(Arc::new(fill))
+    }
+}
+
+impl Fill {
+    fn replica(&self) -> &Arc<Replica> {
         &self.claim.0
     }
 
@@ -110,6 +159,12 @@ impl Fill {
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.
     pub fn tie_to_process(&self, pid: u32) -> io::Result<()> {
         self.replica().leases().map_or(Ok(()), |leases| leases.tie_to_process(pid))
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.1.leave(&mut self.0.ledger());
     }
 }
 

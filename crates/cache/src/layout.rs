@@ -1,6 +1,6 @@
 //! Which tier each file of a version goes to, and all that it will occupy there. No I/O.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 use chainload_model::Manifest;
 
@@ -15,7 +15,7 @@ use crate::{
 pub(crate) const DISK_ALIGN_BYTES: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Layout {
+pub struct Layout {
     /// The tier with the bookkeeping and the model's directory, which links to files in the other one.
     pub home: Tier,
     pub files: Vec<Tier>,
@@ -24,16 +24,21 @@ pub(crate) struct Layout {
 }
 
 /// A version's sizes, rounded as each tier rounds them.
-pub(crate) struct Shape<'a> {
-    manifest: &'a Manifest,
+pub(crate) struct Shape {
+    manifest: Arc<Manifest>,
     granules: Space,
     bookkeeping: Space,
     whole: Space,
 }
 
-impl<'a> Shape<'a> {
-    pub fn new(manifest: &'a Manifest, granules: Space) -> Self {
-        let mut shape = Self { manifest, granules, bookkeeping: Space::default(), whole: Space::default() };
+impl Shape {
+    pub fn new(manifest: &Arc<Manifest>, granules: Space) -> Self {
+        let mut shape = Self {
+            manifest: manifest.clone(),
+            granules,
+            bookkeeping: Space::default(),
+            whole: Space::default(),
+        };
         let chunks = u64::from(manifest.chunk_count());
         for tier in Tier::ALL {
             let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);

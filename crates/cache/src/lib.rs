@@ -7,6 +7,7 @@
 mod admission;
 mod backup;
 mod cache;
+mod contents;
 mod crash;
 mod device;
 mod extent;
@@ -14,8 +15,10 @@ mod fill;
 mod layout;
 mod lease;
 mod ledger;
+mod medium;
 mod plan;
 pub mod policy;
+mod queue;
 mod record;
 mod recovery;
 mod removal;
@@ -27,6 +30,21 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod tier;
+mod version;
+
+/// Accounting, admission and eviction without their I/O. [`Cache`] runs them on files, and the simulator
+/// on a model.
+pub mod books {
+    pub use crate::{
+        admission::{POLL_INTERVAL, Ticket, Verdict},
+        contents::Contents,
+        ledger::{Demotion, Ledger},
+        medium::{Medium, Remains, Stored},
+        replica::ReplicaId,
+        tier::Space,
+        version::Claim,
+    };
+}
 
 pub use cache::{Cache, Parts};
 pub use device::{Device, Region, SharedMemory, Window};

@@ -11,9 +11,9 @@ use chainload_model::{ChunkSet, Digest, Manifest};
 
 use crate::{
     Tier,
+    contents::Contents,
     layout::Shape,
     ledger::Ledger,
-    plan::Hold,
     record::{BOOT, Record},
     removal::{Removal, measure},
     replica::{MARKS, RECORD, Replica},
@@ -21,7 +21,7 @@ use crate::{
 };
 
 impl Ledger {
-    pub fn recover(&mut self) {
+    pub(crate) fn recover(&mut self) {
         let mut found: BTreeMap<_, Vec<(Tier, PathBuf)>> = BTreeMap::new();
         for tier in Tier::ALL {
             let entries = self.tiers.root(tier).into_iter().flat_map(fs::read_dir).flatten().flatten();
@@ -31,42 +31,50 @@ impl Ledger {
                 found.entry((id, digest)).or_default().push((tier, entry.path()));
             }
         }
+        let (mut replicas, mut remains) = (Vec::new(), Vec::new());
         for ((id, _), dirs) in found {
-            match dirs.iter().find_map(|(home, dir)| self.read_replica(id, *home, dir)) {
+            match dirs.iter().find_map(|(home, dir)| self.read_replica(id, *home, dir, &replicas)) {
                 Some((replica, held)) => {
-                    let (pinned, digest) = (replica.adopt(held), replica.manifest.digest());
-                    self.insert(replica, pinned);
-                    self.policy.handle_use(&self.versions[&digest].model);
+                    let pinned = replica.adopt(held);
+                    replicas.push((replica, pinned));
                 }
                 // Half made, half removed, or beyond our reading. A reader may still lease it.
                 None => {
                     let space = dirs.iter().map(|(tier, dir)| Space::only(*tier, measure(dir))).sum();
                     let dirs = dirs.into_iter().map(|(_, dir)| dir).collect();
-                    self.removals.push(Removal::new(dirs, space, Arc::default()));
+                    remains.push(Removal::new(dirs, space, Arc::default()));
                 }
             }
         }
-        self.refresh();
-        self.shrink_to_caps();
+        self.take_up(replicas, remains);
     }
 
-    fn read_replica(&self, id: u64, home: Tier, dir: &Path) -> Option<(Replica, ChunkSet)> {
+    fn read_replica(
+        &self,
+        id: u64,
+        home: Tier,
+        dir: &Path,
+        earlier: &[(Replica, bool)],
+    ) -> Option<(Replica, ChunkSet)> {
         let record = Record::read(&dir.join(RECORD), home)?;
-        let known = self.versions.get(&record.digest);
-        let manifest = match known {
-            Some(version) => version.manifest.clone(),
+        let mut earlier = earlier.iter().map(|(replica, _)| replica);
+        let mut siblings =
+            earlier.clone().filter(|other| other.manifest.digest() == record.digest).peekable();
+        let manifest = match siblings.peek() {
+            Some(sibling) => sibling.manifest.clone(),
             None => Arc::new(Manifest::decode(&record.manifest, record.digest).ok()?),
         };
         let is_sound = record.files.len() == manifest.files().len()
             && record.files.iter().all(|&tier| self.tiers.root(tier).is_some())
-            && self.find(id).is_none()
+            && earlier.all(|other| other.id != id)
             && match home {
-                Tier::Disk => known.is_none_or(|version| version.on_disk().is_none()),
+                Tier::Disk => !siblings.any(|sibling| sibling.is_on_disk()),
                 Tier::Accel | Tier::Ram => record.boot == *BOOT,
             };
         is_sound.then_some(())?;
         let layout = Shape::new(&manifest, self.tiers.granules).layout(home, record.files);
-        let replica = Replica::new(id, &record.name, manifest.clone(), layout, &self.tiers);
+        let replica =
+            Replica::new(Contents::new(id, &record.name, manifest.clone(), layout), false, &self.tiers);
         let marks = fs::read(dir.join(MARKS)).ok()?;
         let held: ChunkSet =
             (0..manifest.chunk_count()).zip(marks).filter(|&(_, mark)| mark != 0).map(|(id, _)| id).collect();
@@ -78,19 +86,6 @@ impl Ledger {
         let is_whole =
             replica.home() == dir && (home == Tier::Disk || (0..manifest.files().len()).all(is_in_place));
         is_whole.then_some((replica, held))
-    }
-
-    /// The caps may have been lowered. What is leased or pinned stays, even above them.
-    fn shrink_to_caps(&mut self) {
-        for on_disk in [false, true] {
-            let plan = self.plan(on_disk, false);
-            let mut excess = plan.used - plan.caps;
-            for resident in plan.residents.iter().filter(|resident| resident.hold == Hold::Free) {
-                if excess - resident.space != excess && self.evict(resident.id) {
-                    excess = excess - resident.space;
-                }
-            }
-        }
     }
 }
 

@@ -15,11 +15,12 @@ use crate::{
     Tier, crash,
     extent::{LINGER_PATIENCE, OpenFiles},
     lease::Leases,
+    medium::Remains,
     replica::RECORD,
     tier::{Space, occupied},
 };
 
-pub(crate) struct Removal {
+pub struct Removal {
     dirs: Vec<PathBuf>,
     space: Space,
     open_files: Arc<OpenFiles>,
@@ -37,17 +38,18 @@ enum Stage {
 }
 
 impl Removal {
-    pub fn new(dirs: Vec<PathBuf>, space: Space, open_files: Arc<OpenFiles>) -> Self {
+    pub(crate) fn new(dirs: Vec<PathBuf>, space: Space, open_files: Arc<OpenFiles>) -> Self {
         open_files.announce_eviction();
         Self { dirs, space, open_files, stage: Stage::Waiting }
     }
+}
 
-    pub fn space(&self) -> Space {
+impl Remains for Removal {
+    fn space(&self) -> Space {
         self.space
     }
 
-    /// Is its space worth waiting for?
-    pub fn is_imminent(&self) -> bool {
+    fn is_imminent(&self) -> bool {
         match self.stage {
             Stage::Unlinking(_) => true,
             Stage::Lingering { since } => since.elapsed() < LINGER_PATIENCE,
@@ -55,8 +57,7 @@ impl Removal {
         }
     }
 
-    /// Moves on as far as it can without blocking. Returns whether anything is left to do.
-    pub fn poll(&mut self) -> bool {
+    fn poll(&mut self) -> bool {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Failed) {
             Stage::Waiting if self.space[Tier::Disk] > 0 || self.dirs.iter().all(|dir| Leases(dir).end()) => {
                 // Freeing hundreds of gigabytes takes seconds.

@@ -14,21 +14,26 @@ use std::{
     collections::BTreeMap,
     fs::{self, File, Permissions},
     io,
+    ops::Deref,
     os::unix::fs::{FileExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
+use chainload_model::{ChunkId, ChunkSet};
 use parking_lot::Mutex;
 
 use crate::{
-    Device, Extent, Region, SharedMemory, Tier, crash,
+    Device, Extent, Region, SharedMemory, Tier,
+    contents::Contents,
+    crash,
     device::open_for_writing,
     extent::OpenFiles,
-    layout::{DISK_ALIGN_BYTES, Layout},
+    layout::DISK_ALIGN_BYTES,
     lease::Leases,
+    medium::Stored,
     record::{BOOT, Record},
+    removal::{Removal, measure},
     tier::{Space, Tiers, make_dirs},
 };
 
@@ -38,17 +43,13 @@ pub(crate) const RECORD: &str = "record";
 pub(crate) const MARKS: &str = "marks";
 
 /// Later replicas have higher ids.
-pub(crate) type ReplicaId = u64;
+pub type ReplicaId = u64;
 
-pub(crate) struct Replica {
-    pub id: ReplicaId,
-    pub name: String,
-    pub manifest: Arc<Manifest>,
-    pub layout: Layout,
-    pub chunks: Mutex<Chunks>,
+pub struct Replica {
+    contents: Contents,
     /// Held while copying from other replicas, so that whoever comes second finds the work done.
     pub copying: Mutex<()>,
-    pub open_files: Arc<OpenFiles>,
+    open_files: Arc<OpenFiles>,
     dirs: [Option<PathBuf>; 3],
     accel: Arc<dyn Device>,
     /// On disk, where each file starts in `data`.
@@ -57,15 +58,6 @@ pub(crate) struct Replica {
     /// Open while the replica is being filled.
     marks: Mutex<Option<File>>,
     folder: Mutex<Folder>,
-}
-
-#[derive(Default)]
-pub(crate) struct Chunks {
-    pub held: ChunkSet,
-    /// Those that a slot is writing.
-    pub claimed: ChunkSet,
-    /// Verified bytes.
-    pub bytes: Space,
 }
 
 struct Folder {
@@ -77,7 +69,8 @@ struct Folder {
 
 impl Replica {
     /// Touches no file. Every tier of the layout is on.
-    pub fn new(id: ReplicaId, name: &str, manifest: Arc<Manifest>, layout: Layout, tiers: &Tiers) -> Self {
+    pub fn new(contents: Contents, pinned: bool, tiers: &Tiers) -> Self {
+        let Contents { id, manifest, layout, .. } = &contents;
         let mut dirs = [None, None, None];
         for tier in layout.tiers() {
             dirs[tier as usize] =
@@ -85,13 +78,9 @@ impl Replica {
         }
         let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
         let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
-        let folder = Folder { created: false, pinned: false, finished: vec![false; layout.files.len()] };
+        let folder = Folder { created: false, pinned, finished: vec![false; layout.files.len()] };
         Self {
-            id,
-            name: name.to_owned(),
-            manifest,
-            layout,
-            chunks: Mutex::default(),
+            contents,
             copying: Mutex::default(),
             open_files: Arc::default(),
             dirs,
@@ -101,26 +90,6 @@ impl Replica {
             marks: Mutex::default(),
             folder: Mutex::new(folder),
         }
-    }
-
-    pub fn model(&self) -> ModelRef {
-        ModelRef { name: self.name.clone(), digest: self.manifest.digest() }
-    }
-
-    pub fn is_on_disk(&self) -> bool {
-        self.layout.home == Tier::Disk
-    }
-
-    pub fn held(&self) -> ChunkSet {
-        self.chunks.lock().held.clone()
-    }
-
-    pub fn holds(&self, id: ChunkId) -> bool {
-        self.chunks.lock().held.contains(id)
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.chunks.lock().held.len() == u64::from(self.manifest.chunk_count())
     }
 
     pub fn dirs(&self) -> Vec<PathBuf> {
@@ -135,7 +104,7 @@ impl Replica {
         self.home().join("model")
     }
 
-    pub fn leases(&self) -> Option<Leases<'_>> {
+    pub(crate) fn leases(&self) -> Option<Leases<'_>> {
         (!self.is_on_disk()).then(|| Leases(self.home()))
     }
 
@@ -201,13 +170,6 @@ impl Replica {
         }
         regions.insert(file, region.clone());
         Ok(region)
-    }
-
-    /// Nobody is filling it any more.
-    pub fn close(&self) {
-        *self.marks.lock() = None;
-        let regions = std::mem::take(&mut *self.regions.lock());
-        drop(regions);
     }
 
     /// The chunk's bytes are verified and in place.
@@ -281,17 +243,6 @@ impl Replica {
         }
     }
 
-    fn set_held(&self, id: ChunkId, held: bool) -> bool {
-        let chunk = self.manifest.chunk(id);
-        let bytes = Space::only(self.layout.files[chunk.file], chunk.len.into());
-        let mut chunks = self.chunks.lock();
-        let changed = if held { chunks.held.insert(id) } else { chunks.held.remove(id) };
-        if changed {
-            chunks.bytes = if held { chunks.bytes + bytes } else { chunks.bytes - bytes };
-        }
-        changed
-    }
-
     fn open_marks(&self) -> io::Result<File> {
         File::options().write(true).open(self.home().join(MARKS))
     }
@@ -303,6 +254,44 @@ impl Replica {
             false if path.exists() => fs::remove_file(path),
             false => Ok(()),
         }
+    }
+}
+
+impl Deref for Replica {
+    type Target = Contents;
+
+    fn deref(&self) -> &Contents {
+        &self.contents
+    }
+}
+
+impl Stored for Replica {
+    type Remains = Removal;
+
+    fn is_leased(&self) -> bool {
+        self.leases().is_some_and(Leases::are_held)
+    }
+
+    fn end_leases(&self) -> bool {
+        self.leases().is_none_or(Leases::end)
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.leases().is_some_and(|leases| leases.file().try_exists().is_ok_and(|found| !found))
+    }
+
+    fn measure(&self) -> Space {
+        Space(self.dirs.each_ref().map(|dir| dir.as_deref().map_or(0, measure)))
+    }
+
+    fn close(&self) {
+        *self.marks.lock() = None;
+        let regions = std::mem::take(&mut *self.regions.lock());
+        drop(regions);
+    }
+
+    fn remove(&self, charge: Space) -> Removal {
+        Removal::new(self.dirs(), charge, self.open_files.clone())
     }
 }
 

@@ -16,8 +16,8 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
     Cache, CommitError, Slot, SlotError,
-    ledger::Claim,
     replica::{RECORD, Replica},
+    version::Claim,
 };
 
 /// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.

@@ -11,7 +11,7 @@ use chainload_model::{ChunkId, Digest};
 use crate::{
     Window, crash,
     device::{StagedWindow, open_for_writing},
-    ledger::Claim,
+    version::Claim,
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.

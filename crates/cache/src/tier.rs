@@ -13,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::device::Device;
+use crate::{contents::Contents, device::Device, medium::Medium, replica::Replica};
 
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ impl FromStr for Tier {
 
 /// A number of bytes in each tier. Subtraction stops at zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Space(pub [u64; 3]);
+pub struct Space(pub [u64; 3]);
 
 impl Space {
     pub fn only(tier: Tier, bytes: u64) -> Self {
@@ -122,7 +122,7 @@ impl std::iter::Sum for Space {
 }
 
 /// The open tiers. Each stays locked against other agents for as long as this lives.
-pub(crate) struct Tiers {
+pub struct Tiers {
     roots: [Option<(PathBuf, File)>; 3],
     pub caps: Space,
     /// What a file's size is rounded up to: a page, a huge page or a disk block.
@@ -165,6 +165,22 @@ impl Tiers {
         }
         self.roots[tier as usize] = Some((root.canonicalize().map_err(TryLockError::Error)?, lock));
         Ok(())
+    }
+}
+
+impl Medium for Tiers {
+    type Replica = Replica;
+
+    fn caps(&self) -> Space {
+        self.caps
+    }
+
+    fn granules(&self) -> Space {
+        self.granules
+    }
+
+    fn place(&self, contents: Contents, pinned: bool) -> Replica {
+        Replica::new(contents, pinned, self)
     }
 }
 

@@ -1,0 +1,63 @@
+//! What one copy of a version is, and which of its chunks are verified. No I/O.
+
+use std::sync::Arc;
+
+use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
+use parking_lot::Mutex;
+
+use crate::{Tier, layout::Layout, replica::ReplicaId, tier::Space};
+
+pub struct Contents {
+    pub id: ReplicaId,
+    pub name: String,
+    pub manifest: Arc<Manifest>,
+    pub layout: Layout,
+    pub(crate) chunks: Mutex<Chunks>,
+}
+
+#[derive(Default)]
+pub(crate) struct Chunks {
+    pub held: ChunkSet,
+    /// Those that a slot is writing.
+    pub claimed: ChunkSet,
+    /// Verified bytes.
+    pub bytes: Space,
+}
+
+impl Contents {
+    pub fn new(id: ReplicaId, name: &str, manifest: Arc<Manifest>, layout: Layout) -> Self {
+        Self { id, name: name.to_owned(), manifest, layout, chunks: Mutex::default() }
+    }
+
+    pub fn model(&self) -> ModelRef {
+        ModelRef { name: self.name.clone(), digest: self.manifest.digest() }
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.layout.home == Tier::Disk
+    }
+
+    pub fn held(&self) -> ChunkSet {
+        self.chunks.lock().held.clone()
+    }
+
+    pub fn holds(&self, id: ChunkId) -> bool {
+        self.chunks.lock().held.contains(id)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.chunks.lock().held.len() == u64::from(self.manifest.chunk_count())
+    }
+
+    /// Returns whether that changed anything.
+    pub fn set_held(&self, id: ChunkId, held: bool) -> bool {
+        let chunk = self.manifest.chunk(id);
+        let bytes = Space::only(self.layout.files[chunk.file], chunk.len.into());
+        let mut chunks = self.chunks.lock();
+        let changed = if held { chunks.held.insert(id) } else { chunks.held.remove(id) };
+        if changed {
+            chunks.bytes = if held { chunks.bytes + bytes } else { chunks.bytes - bytes };
+        }
+        changed
+    }
+}

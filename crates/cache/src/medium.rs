@@ -1,0 +1,52 @@
+//! All that the ledger asks of the machine. The agent answers from files and kernel locks, and the
+//! simulator from a model of them.
+
+use std::ops::Deref;
+
+use crate::{contents::Contents, tier::Space};
+
+/// The tiers of one node.
+pub trait Medium {
+    type Replica: Stored;
+
+    fn caps(&self) -> Space;
+
+    /// What a file's size is rounded up to.
+    fn granules(&self) -> Space;
+
+    /// Gives a new replica its place. It takes no space yet.
+    fn place(&self, contents: Contents, pinned: bool) -> Self::Replica;
+}
+
+/// A replica where it lies.
+pub trait Stored: Deref<Target = Contents> {
+    type Remains: Remains;
+
+    fn is_leased(&self) -> bool;
+
+    /// If nobody holds a lease, makes sure that nobody ever will, and returns true.
+    fn end_leases(&self) -> bool;
+
+    /// Someone has removed it behind the ledger's back.
+    fn is_deleted(&self) -> bool;
+
+    /// What it really occupies.
+    fn measure(&self) -> Space;
+
+    /// Nobody is filling it any more.
+    fn close(&self);
+
+    /// Starts to give back the space that it was charged.
+    fn remove(&self, charge: Space) -> Self::Remains;
+}
+
+/// What is left of a removed replica. It counts as used until it is really free.
+pub trait Remains {
+    fn space(&self) -> Space;
+
+    /// Is its space worth waiting for?
+    fn is_imminent(&self) -> bool;
+
+    /// Moves on as far as it can without blocking. Returns whether anything is left to do.
+    fn poll(&mut self) -> bool;
+}

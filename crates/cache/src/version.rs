@@ -1,0 +1,151 @@
+//! One version in the ledger: its replicas, their charges, and what keeps each in place. No I/O.
+
+use std::sync::{Arc, Weak};
+
+use chainload_model::{ChunkSet, Manifest, ModelRef};
+use tokio::sync::watch;
+
+use crate::{Obstacle, Tier, backup::Backup, medium::Stored, plan::Hold, replica::Replica, tier::Space};
+
+/// Always has a replica: at most one on disk, and more than one in memory only while it moves.
+pub(crate) struct Version<R: Stored = Replica> {
+    pub model: ModelRef,
+    pub manifest: Arc<Manifest>,
+    pub entries: Vec<Entry<R>>,
+    pub pinned: bool,
+    pub backup: Backup,
+    /// Tells its prefetches to let go.
+    pub preempt: watch::Sender<()>,
+}
+
+pub(crate) struct Entry<R: Stored = Replica> {
+    pub replica: Arc<R>,
+    /// The whole layout while it is claimed or complete; otherwise what it really occupies.
+    pub charge: Space,
+    /// The charge has not been reviewed since the last claim.
+    reserved: bool,
+    /// What it would take in RAM. `None` if it has no part in the accelerator, or a demotion has failed.
+    pub demoted_bytes: Option<u64>,
+    claims: [Weak<Claim<R>>; 4],
+}
+
+/// Keeps a replica, and its whole reservation, in place. Only a claim's holder writes chunks.
+pub struct Claim<R: Stored = Replica>(pub Arc<R>);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    Reader,
+    Prefetch,
+    Demotion,
+    Backup,
+}
+
+impl<R: Stored> Drop for Claim<R> {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl<R: Stored> Entry<R> {
+    pub fn new(replica: R, demoted_bytes: Option<u64>) -> Self {
+        let charge = replica.layout.space;
+        Self { replica: Arc::new(replica), charge, reserved: true, demoted_bytes, claims: Default::default() }
+    }
+
+    pub fn claim(&mut self, purpose: Purpose) -> Arc<Claim<R>> {
+        (self.charge, self.reserved) = (self.replica.layout.space, true);
+        let claim = self.claims[purpose as usize].upgrade();
+        let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.replica.clone())));
+        self.claims[purpose as usize] = Arc::downgrade(&claim);
+        claim
+    }
+
+    pub fn is_claimed_for(&self, purpose: Purpose) -> bool {
+        self.claims[purpose as usize].strong_count() > 0
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        self.claims.iter().any(|claim| claim.strong_count() > 0)
+    }
+
+    /// A reader or a prefetch is waiting for chunks of it.
+    pub fn is_loading(&self) -> bool {
+        (self.is_claimed_for(Purpose::Reader) || self.is_claimed_for(Purpose::Prefetch))
+            && !self.replica.is_complete()
+    }
+
+    pub fn is_leased(&self) -> bool {
+        self.replica.is_leased()
+    }
+
+    /// The space it lacks for a claim.
+    pub fn growth(&self) -> Space {
+        self.replica.layout.space - self.charge
+    }
+
+    pub fn give_back_unused(&mut self) {
+        if !self.reserved || self.is_claimed() {
+            return;
+        }
+        self.reserved = false;
+        if !self.replica.is_complete() {
+            let real = self.replica.measure();
+            self.charge = Space(Tier::ALL.map(|tier| self.charge[tier].min(real[tier])));
+        }
+    }
+}
+
+impl<R: Stored> Version<R> {
+    pub fn in_memory(&self) -> impl Iterator<Item = &Entry<R>> {
+        self.entries.iter().filter(|entry| !entry.replica.is_on_disk())
+    }
+
+    pub fn on_disk(&self) -> Option<&Entry<R>> {
+        self.entries.iter().find(|entry| entry.replica.is_on_disk())
+    }
+
+    /// Memory first.
+    pub fn replicas(&self) -> Vec<Arc<R>> {
+        self.in_memory().chain(self.on_disk()).map(|entry| entry.replica.clone()).collect()
+    }
+
+    pub fn hold(&self, entry: &Entry<R>) -> Hold {
+        // A replica that is being filled copies from the others.
+        let draws_on_it = |other: &&Entry<R>| {
+            other.replica.id == entry.replica.id
+                || !(other.replica.is_on_disk() || other.replica.is_complete())
+        };
+        let used_for =
+            |purpose| self.entries.iter().filter(draws_on_it).any(|other| other.is_claimed_for(purpose));
+        if self.pinned {
+            Hold::Kept(Obstacle::Pinned)
+        } else if entry.is_leased() {
+            Hold::Kept(Obstacle::Leased)
+        } else if [Purpose::Reader, Purpose::Demotion, Purpose::Backup].into_iter().any(used_for) {
+            Hold::Kept(Obstacle::Loading)
+        } else if used_for(Purpose::Prefetch) {
+            Hold::Prefetch
+        } else {
+            Hold::Free
+        }
+    }
+
+    /// It has no chunks, or someone has deleted it, or a promotion or demotion has left it behind.
+    pub fn is_useless(&self, entry: &Entry<R>) -> bool {
+        let (replica, held) = (&entry.replica, entry.replica.held());
+        let covers_it = |other: &Entry<R>| {
+            let theirs = other.replica.held();
+            held.is_subset(&theirs) && (other.replica.id > replica.id || held.len() < theirs.len())
+        };
+        !entry.is_claimed()
+            && (held.is_empty() && !replica.is_complete()
+                || replica.is_deleted()
+                || !replica.is_on_disk() && self.in_memory().any(covers_it))
+    }
+}
+
+pub(crate) fn held_by<'a, R: Stored + 'a>(entries: impl Iterator<Item = &'a Entry<R>>) -> ChunkSet {
+    let mut held = ChunkSet::default();
+    entries.for_each(|entry| held.add_all(&entry.replica.chunks.lock().held));
+    held
+}
