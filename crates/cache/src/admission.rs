@@ -1,7 +1,7 @@
 //! Lets loads in. A load gets its whole reservation or none of it, so loads cannot deadlock. No I/O.
 //!
 //! A load that needs no new space does not wait for its turn: a restarting server must not wait behind
-//! a load that is waiting for it.
+//! a load that is waiting for it. Only a [drain](crate::drain) holds it back, and not for good.
 
 use std::{sync::Arc, time::Duration};
 
@@ -77,7 +77,7 @@ impl Ticket {
     ) -> Verdict<M::Replica> {
         ledger.refresh();
         let mut demotion = None;
-        let delay = match self.attempt(ledger) {
+        let delay = match self.check_drain(ledger, now).and_then(|()| self.attempt(ledger)) {
             Ok(Move::Claim(id)) => return self.enter(ledger, id),
             Ok(Move::Demote(id)) => {
                 self.has_demoted = true;
@@ -93,7 +93,7 @@ impl Ticket {
             }
             Err(delay) => delay,
         };
-        ledger.queue.handle_delay(self.place, &delay);
+        ledger.queue.handle_delay(self.place, &delay, now);
         match delay {
             (reason, standing) if self.request.no_wait && standing != Standing::Moving => {
                 Verdict::Refuse(AdmitError::WouldWait(reason))
@@ -113,6 +113,16 @@ impl Ticket {
         let claim = ledger.entry_mut(id).expect("found under the same lock").claim(purpose);
         ledger.policy.handle_use(&ModelRef { name: self.request.name.clone(), digest });
         Verdict::Enter(claim, is_prefetch.then(|| ledger.versions[&digest].preempt.subscribe()))
+    }
+
+    fn check_drain<M: Medium>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
+        let Some(space) = holding(ledger, &self.request).map(|entry| entry.charge) else { return Ok(()) };
+        if self.request.priority == Priority::Prefetch
+            || ledger.versions[&self.request.manifest.digest()].pinned
+        {
+            return Ok(());
+        }
+        ledger.queue.check_drain(self.place, space, now)
     }
 
     fn attempt<M: Medium>(&self, ledger: &mut Ledger<M>) -> Result<Move, Delay> {

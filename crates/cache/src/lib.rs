@@ -10,6 +10,7 @@ mod cache;
 mod contents;
 mod crash;
 mod device;
+mod drain;
 mod extent;
 mod fill;
 mod layout;

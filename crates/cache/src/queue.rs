@@ -1,10 +1,10 @@
 //! Whose turn it is for space: readers before prefetches, and otherwise in order of arrival.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use chainload_model::Digest;
 
-use crate::{Placement, Priority, Request, WaitingFor};
+use crate::{Placement, Priority, Request, WaitingFor, drain::Drains, tier::Space};
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -31,6 +31,8 @@ struct Waiter {
     version: Digest,
     placement: Placement,
     standing: Standing,
+    /// From when it is a reader that is first in line, and blocked.
+    drains: Option<Drains>,
 }
 
 impl Queue {
@@ -38,7 +40,7 @@ impl Queue {
         self.next_number += 1;
         let place = (request.priority, self.next_number);
         let (version, placement) = (request.manifest.digest(), request.placement);
-        self.waiters.insert(place, Waiter { version, placement, standing: Standing::Moving });
+        self.waiters.insert(place, Waiter { version, placement, standing: Standing::Moving, drains: None });
         place
     }
 
@@ -50,17 +52,37 @@ impl Queue {
         self.waiters.values().any(|waiter| waiter.version == version)
     }
 
-    pub fn handle_delay(&mut self, place: Place, (_, standing): &Delay) {
-        self.waiters.get_mut(&place).expect("a ticket has its place").standing = *standing;
+    pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {
+        let waiter = self.waiters.get_mut(&place).expect("a ticket has its place");
+        waiter.standing = delay.1;
+        if matches!((place.0, delay), (Priority::Reader, (WaitingFor::Space { .. }, Standing::Blocked))) {
+            waiter.drains.get_or_insert(Drains::new(now));
+        }
     }
 
     /// For a load that needs new space.
     pub fn check_turn(&self, place: Place) -> Result<(), Delay> {
-        let for_disk = self.waiters[&place].placement.is_disk();
-        let earlier = self.waiters.range(..place).map(|(_, waiter)| waiter);
-        let mut ahead = earlier
-            .filter(|waiter| waiter.placement.is_disk() == for_disk && waiter.standing != Standing::Aside);
+        let mut ahead = self.ahead_of(place).map(|(_, waiter)| waiter);
         let Some(first) = ahead.next() else { return Ok(()) };
         Err((WaitingFor::Turn { ahead: 1 + ahead.count() }, first.standing))
+    }
+
+    /// For a reader of a cached version that occupies `space`, and that could be evicted but for leases.
+    pub fn check_drain(&mut self, place: Place, space: Space, now: Duration) -> Result<(), Delay> {
+        let first = self.ahead_of(place).next().map(|(&place, _)| place);
+        let first = first.and_then(|place| self.waiters.get_mut(&place));
+        let hindered = first.filter(|first| first.placement.tiers().into_iter().any(|tier| space[tier] > 0));
+        match hindered.and_then(|waiter| waiter.drains.as_mut()?.handle_reader(now)) {
+            Some(length) => Err((WaitingFor::Drain { seconds: length.as_secs() }, Standing::Blocked)),
+            None => Ok(()),
+        }
+    }
+
+    fn ahead_of(&self, place: Place) -> impl Iterator<Item = (&Place, &Waiter)> {
+        let for_disk = self.waiters[&place].placement.is_disk();
+        let is_rival = move |waiter: &Waiter| {
+            waiter.placement.is_disk() == for_disk && waiter.standing != Standing::Aside
+        };
+        self.waiters.range(..place).filter(move |(_, waiter)| is_rival(waiter))
     }
 }

@@ -39,6 +39,8 @@ pub enum WaitingFor {
     Turn { ahead: usize },
     /// These versions occupy the space and cannot be evicted.
     Space { needed_bytes: u64, held_by: Vec<(ModelRef, Obstacle)> },
+    /// It is cached, but gives an earlier load this long to get the space.
+    Drain { seconds: u64 },
     /// The same version is being loaded into another tier.
     OtherLoad,
     /// Space is being made: versions are moving down a tier, or being unlinked.
@@ -95,6 +97,12 @@ impl fmt::Display for WaitingFor {
                     format!("{}@{} ({why})", model.name, model.digest.short())
                 };
                 write!(f, "{} of space, held by {}", size(*needed_bytes), join(held_by, ", ", describe))
+            }
+            Self::Drain { seconds } => {
+                write!(
+                    f,
+                    "up to {seconds} s, so that an earlier load may get its space (a pin prevents this)"
+                )
             }
             Self::OtherLoad => write!(f, "a load of the same version into another tier"),
             Self::Eviction => write!(f, "unleased versions to be demoted or evicted"),
