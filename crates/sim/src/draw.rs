@@ -1,47 +1,33 @@
 //! Random fleets and scripts. They are small, so that a seed costs a fraction of a second.
 
-use std::{
-    ops::Range,
-    panic::{AssertUnwindSafe, catch_unwind},
-};
-
 use fastrand::Rng;
-use rayon::prelude::*;
 
-use crate::{Cut, Fault, Fleet, Model, Scenario, Step, Time, When, Who, ms, run};
+use crate::{Cut, Fault, Fleet, Model, Scenario, Step, Time, When, Who, ms};
 
 /// The scenario of this seed. One in three has no failures.
 pub fn draw(seed: u64) -> Scenario {
     let rng = &mut Rng::with_seed(seed);
     let fleet = fleet(rng);
     let models = (0..pick(rng, [1, 1, 1, 1, 2, 3])).map(|_| model(rng, &fleet)).collect();
-    let mut scenario = Scenario { seed, fleet, models, script: Vec::new() };
+    let mut scenario = Scenario { seed, fleet, memory: None, models, script: Vec::new() };
     for model in 0..scenario.models.len() {
         add_loads(rng, &mut scenario, model);
     }
-    if rng.u8(..6) == 0 {
-        let starve = Fault::Starve(ms(pick(rng, [20, 100, 300])));
-        scenario = scenario.at(0.0, Step::Strike(Who::All, starve, None));
-    }
-    for _ in 0..pick(rng, [0, 0, 0, 1, 1, 1, 2, 3, 6]) {
-        add_fault(rng, &mut scenario);
-    }
+    add_faults(rng, &mut scenario);
     scenario
 }
 
-/// Plays these seeds on every core, and says what went wrong with each that failed.
-pub fn failing_seeds(seeds: Range<u64>) -> Vec<String> {
-    let play = |seed| {
-        let problem = match catch_unwind(AssertUnwindSafe(|| run(&draw(seed), false))) {
-            Ok(result) => result.err()?.to_string(),
-            Err(_) => "a panic".to_owned(),
-        };
-        Some(format!("seed {seed}: {problem}; replay it with `cargo run -p chainload-sim -- replay {seed}`"))
-    };
-    seeds.into_par_iter().filter_map(play).collect()
+pub fn add_faults(rng: &mut Rng, scenario: &mut Scenario) {
+    if rng.u8(..6) == 0 {
+        let starve = Fault::Starve(ms(pick(rng, [20, 100, 300])));
+        scenario.script.push((When::At(Time::ZERO), Step::Strike(Who::All, starve, None)));
+    }
+    for _ in 0..pick(rng, [0, 0, 0, 1, 1, 1, 2, 3, 6]) {
+        add_fault(rng, scenario);
+    }
 }
 
-fn fleet(rng: &mut Rng) -> Fleet {
+pub fn fleet(rng: &mut Rng) -> Fleet {
     let (racks, largest) = pick(rng, [(1, 3), (1, 12), (2, 6), (3, 6), (3, 2), (5, 4), (10, 2), (4, 10)]);
     let mut fleet = Fleet::larkspur((0..racks).map(|_| rng.usize(1..=largest)).collect(), 1000.0);
     fleet.uplink = fleet.link * pick(rng, [0.5, 1.0, 2.0, 2.0]);
@@ -132,6 +118,6 @@ fn add_fault(rng: &mut Rng, scenario: &mut Scenario) {
         .extend(faults.into_iter().map(|fault| (when, Step::Strike(who.clone(), fault, duration))));
 }
 
-fn pick<T, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
+pub fn pick<T, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
     rng.choice(choices).expect("there is a choice")
 }

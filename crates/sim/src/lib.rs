@@ -1,21 +1,27 @@
-//! Runs the shipped [`chainload_chain::Node`]s on a virtual clock and a model of a fleet.
+//! Runs the shipped [`chainload_chain::Node`]s and the cache's [`chainload_cache::books`] on a virtual
+//! clock and a model of a fleet.
 //!
 //! A [`Scenario`] is written by hand or drawn from a seed, and [`run`] plays it while checking the
 //! promises. The same scenario always plays the same way.
 
 mod agenda;
+mod crowded;
 mod draw;
+mod family;
 mod network;
 mod promises;
 mod registry;
 mod report;
+mod room;
 mod scenario;
+mod tmpfs;
 mod world;
 
 pub use chainload_chain::Time;
-pub use draw::{draw, failing_seeds};
+pub use draw::draw;
+pub use family::Family;
 pub use report::{Report, Traffic, Violation, Wait};
-pub use scenario::{Cut, Fault, Fleet, Model, Scenario, Step, When, Who};
+pub use scenario::{Cut, Fault, Fleet, Memory, Model, Reader, Scenario, Step, When, Who};
 pub use world::run;
 
 /// Hosts are numbered rack by rack, from 0.

@@ -1,6 +1,6 @@
 use std::process::ExitCode;
 
-use chainload_sim::{Fleet, Model, Scenario, Step, Who, draw, failing_seeds, run};
+use chainload_sim::{Family, Fleet, Model, Scenario, Step, Who, run};
 use clap::{Args, Parser};
 
 /// Runs Chainload's state machines on a simulated fleet.
@@ -11,10 +11,15 @@ enum Command {
         count: u64,
         #[arg(long, default_value_t = 0)]
         first: u64,
+        /// Play only this family of scenarios.
+        #[arg(long)]
+        family: Option<Family>,
     },
     /// Plays one seed.
     Replay {
         seed: u64,
+        #[arg(long, default_value = "roomy")]
+        family: Family,
         /// Print what every node hears and does.
         #[arg(long)]
         trace: bool,
@@ -58,15 +63,20 @@ struct Restart {
 
 fn main() -> ExitCode {
     let (scenario, trace) = match Command::parse() {
-        Command::Seeds { count, first } => {
-            let failures = failing_seeds(first..first + count);
-            failures.iter().for_each(|failure| println!("{failure}"));
-            println!("{} of {count} seeds failed", failures.len());
-            return ExitCode::from(u8::from(!failures.is_empty()));
+        Command::Seeds { count, first, family } => {
+            let mut has_failed = false;
+            for family in family.map_or(Family::ALL.to_vec(), |only| vec![only]) {
+                let failures = family.failing_seeds(first..first + count);
+                failures.iter().for_each(|failure| println!("{failure}"));
+                println!("{family:?}: {} of {count} seeds failed", failures.len());
+                has_failed |= !failures.is_empty();
+            }
+            return ExitCode::from(u8::from(has_failed));
         }
-        Command::Replay { seed, trace } => {
-            let scenario = draw(seed);
+        Command::Replay { seed, family, trace } => {
+            let scenario = family.draw(seed);
             println!("{:?}\n{:?}", scenario.fleet, scenario.models);
+            scenario.memory.inspect(|memory| println!("{memory:?}"));
             scenario.script.iter().for_each(|(when, step)| println!("{when:?}: {step:?}"));
             (scenario, trace)
         }

@@ -1,8 +1,8 @@
 //! The rules that a run must keep, checked from outside the nodes.
 //!
-//! Bytes are checked by the cache, which is not simulated. So promises 1 and 2 appear here as what
-//! the state machines owe it: to offer only chunks that were verified, and to fetch only chunks of
-//! the version that are neither held nor already on their way.
+//! Bytes are not simulated. So promises 1 and 2 appear here as what the state machines owe the cache:
+//! to offer only chunks that were verified, and to fetch only chunks of the version that are neither
+//! held nor already on their way. Promise 3 is in [`crate::room`].
 
 use chainload_chain::{Failure, Message};
 use chainload_model::{ChunkId, ChunkSet};
@@ -58,6 +58,9 @@ impl World<'_> {
         {
             self.violate("promise 2", format!("host {host} fetched chunk {chunk}, which it has no room for"));
         }
+        if self.hosts[host].cache.as_mut().is_some_and(|cache| !cache.open_slot(model, chunk)) {
+            self.violate("promise 3", format!("host {host} fetched chunk {chunk} without a reservation"));
+        }
     }
 
     pub fn check_failure(&mut self, host: HostId, failure: &Failure) {
@@ -107,6 +110,9 @@ impl World<'_> {
         let (now, mut is_anyone_waiting) = (self.agenda.now, false);
         for id in 0..self.hosts.len() {
             let is_owed = self.is_owed(id);
+            let mut processes = self.hosts[id].cache.iter().flat_map(|cache| cache.processes.values());
+            is_anyone_waiting |= is_owed
+                && processes.any(|process| process.is_waiting() || process.reader.successors > Some(0));
             for model in 0..self.manifests.len() {
                 let copy = &mut self.hosts[id].copies[model];
                 if !is_owed || copy.asked.is_none() {
@@ -144,7 +150,8 @@ impl World<'_> {
         if needless_copies > 1.0 + in_flight && !hides_hosts {
             self.violate("no stampede", format!("{needless_copies:.2} copies were read that peers held"));
         }
-        let evicts = self.scenario.script.iter().any(|(_, step)| matches!(step, Step::Evict(..)));
+        let evicts =
+            self.has_evicted || self.scenario.script.iter().any(|(_, step)| matches!(step, Step::Evict(..)));
         if uplink_copies > 1.5 + in_flight && !evicts && !self.scenario.has_fault(|_| true) {
             self.violate("crossing once", format!("an uplink took in {uplink_copies:.2} copies"));
         }

@@ -1,5 +1,6 @@
 //! What to simulate: a fleet, some models, and a script of loads and faults.
 
+use chainload_cache::{Placement, Priority};
 use chainload_model::{Digest, FileEntry, Manifest};
 
 use crate::{HostId, ModelId, Time};
@@ -9,6 +10,8 @@ pub struct Scenario {
     /// For delays, and for whatever the script leaves to chance.
     pub seed: u64,
     pub fleet: Fleet,
+    /// With `None` everything fits, and the cache is not in the loop.
+    pub memory: Option<Memory>,
     pub models: Vec<Model>,
     pub script: Vec<(When, Step)>,
 }
@@ -31,6 +34,25 @@ pub struct Fleet {
     pub cold_agents: bool,
 }
 
+/// The caps of every host's tiers.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    pub accel_bytes: u64,
+    pub ram_bytes: u64,
+}
+
+/// A process that asks for a model, and holds a lease on it unless it is a prefetch.
+#[derive(Clone, Copy, Debug)]
+pub struct Reader {
+    pub placement: Placement,
+    pub priority: Priority,
+    pub no_wait: bool,
+    pub lease: Time,
+    /// Halfway through its lease another starts. That happens so many times, and then for as long as
+    /// a reader with no successors waits on its host.
+    pub successors: Option<u32>,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Model {
     pub bytes: u64,
@@ -47,11 +69,17 @@ pub enum When {
 
 #[derive(Clone, Debug)]
 pub enum Step {
+    /// Only without [`Memory`].
     Load(Who, ModelId),
+    /// Only with [`Memory`].
+    Run(Who, ModelId, Reader),
+    /// Or unpin. Only with [`Memory`].
+    Pin(Who, ModelId, bool),
+    /// Kills the model's readers, waiting or not.
     Cancel(Who, ModelId),
-    /// Has no effect on a host that is loading the model.
+    /// Has no effect on a host that is using the model.
     Evict(Who, ModelId),
-    /// This share of the model is in the cache, from some earlier day.
+    /// This share of the model is in the cache, from some earlier day. Only without [`Memory`].
     Hold(Who, ModelId, f64),
     /// With no duration, it lasts until everyone who can finish in spite of it has finished.
     Strike(Who, Fault, Option<Time>),
@@ -118,7 +146,7 @@ pub enum Cut {
 
 impl Scenario {
     pub fn new(fleet: Fleet, model: Model) -> Self {
-        Self { seed: 0, fleet, models: vec![model], script: Vec::new() }
+        Self { seed: 0, fleet, memory: None, models: vec![model], script: Vec::new() }
     }
 
     pub fn at(mut self, seconds: f64, step: Step) -> Self {
@@ -159,12 +187,28 @@ impl Fleet {
     }
 }
 
+impl Reader {
+    pub fn new(lease: Time) -> Self {
+        Self {
+            placement: Placement::Memory,
+            priority: Priority::Reader,
+            no_wait: false,
+            lease,
+            successors: None,
+        }
+    }
+
+    pub(crate) fn is_lone(self) -> bool {
+        self.priority == Priority::Reader && self.successors.is_none()
+    }
+}
+
 impl Model {
-    pub(crate) fn manifest(self) -> Manifest {
+    pub(crate) fn manifest(self, id: ModelId) -> Manifest {
         let size = self.bytes / self.files;
         let files = (0..self.files).map(|number| FileEntry { path: format!("{number:06}"), size }).collect();
         let chunks = size.div_ceil(self.chunk_bytes.into()) * self.files;
-        Manifest::new(self.chunk_bytes, files, vec![Digest::of(b""); chunks as usize])
+        Manifest::new(self.chunk_bytes, files, vec![Digest::of(&id.to_le_bytes()); chunks as usize])
             .expect("the model has a usable chunk size")
     }
 }

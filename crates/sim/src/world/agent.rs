@@ -6,8 +6,8 @@ use chainload_chain::{Action, Budget, Config, ConnId, Directory, Event, Node, No
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
 
-use super::{Due, Task, World, addr_of, host_of};
-use crate::{Fault, HostId, ModelId, Time, Wait, ms};
+use super::{Cache, Due, Process, Stage, Task, World, addr_of, cache::Order, host_of};
+use crate::{Fault, HostId, ModelId, Scenario, Time, Wait, ms};
 
 #[derive(Default)]
 pub struct Host {
@@ -31,6 +31,8 @@ pub struct Host {
     pub has_view: bool,
     pub view_revision: u64,
     pub copies: Vec<Copy>,
+    /// If memory is limited. The copies then only show what it holds and wants.
+    pub cache: Option<Cache>,
     pub sent_bytes: u64,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
@@ -72,28 +74,30 @@ pub fn key_of(source: Source) -> SourceKey {
 }
 
 impl Host {
-    pub fn new(models: usize) -> Self {
-        Self { copies: (0..models).map(|_| Copy::default()).collect(), ..Self::default() }
+    pub fn new(scenario: &Scenario) -> Self {
+        let copies = scenario.models.iter().map(|_| Copy::default()).collect();
+        Self { copies, cache: scenario.memory.map(Cache::new), ..Self::default() }
     }
 }
 
 impl World<'_> {
     pub(super) fn load(&mut self, host: HostId, model: ModelId) {
-        if !self.hosts[host].is_running && !self.is_down(host) {
-            self.start(host);
-        }
+        assert!(self.scenario.memory.is_none(), "a scenario with memory runs readers");
+        self.start_if_cold(host);
         let copy = &mut self.hosts[host].copies[model];
         copy.asked.get_or_insert(self.agenda.now);
         self.perform(host, Task::Restock(model));
     }
 
     pub(super) fn cancel(&mut self, host: HostId, model: ModelId) {
-        let copy = &mut self.hosts[host].copies[model];
-        (copy.asked, copy.is_admitted) = (None, false);
+        self.end_loads(host, model, |_| true);
         self.perform(host, Task::Restock(model));
     }
 
     pub(super) fn evict(&mut self, host: HostId, model: ModelId) {
+        if self.scenario.memory.is_some() {
+            return self.order(host, model, Order::Evict);
+        }
         self.hosts[host].copies[model].must_evict = true;
         self.perform(host, Task::Restock(model));
     }
@@ -111,6 +115,9 @@ impl World<'_> {
 
     /// Tells the node what the cache holds and what the reader wants.
     pub(super) fn restock(&mut self, host: HostId, model: ModelId) {
+        if self.scenario.memory.is_some() {
+            return self.poll_cache(host, Some(model));
+        }
         if !self.hosts[host].is_running {
             return;
         }
@@ -127,16 +134,20 @@ impl World<'_> {
             copy.is_admitted = false;
             self.report.waits.push(Wait { host, model, took: now - asked, was_struck });
         }
-        let (is_queued, is_needed) =
-            (copy.asked.is_some() && copy.has_manifest && !copy.is_admitted, copy.asked.is_some());
-        if copy.transfer.is_some() {
-            self.tell(host, model, Event::Stock(self.stock(host, model)));
-        } else if is_needed {
-            self.wake(host, model);
-        }
+        let is_queued = copy.asked.is_some() && copy.has_manifest && !copy.is_admitted;
+        self.tell_stock(host, model);
         if is_queued {
             let delay = self.up_to(ms(20));
             self.agenda.after(delay, Due::Agent(host, Task::Admit(model)));
+        }
+    }
+
+    pub(super) fn tell_stock(&mut self, host: HostId, model: ModelId) {
+        let copy = &self.hosts[host].copies[model];
+        if copy.transfer.is_some() {
+            self.tell(host, model, Event::Stock(self.stock(host, model)));
+        } else if copy.asked.is_some() {
+            self.wake(host, model);
         }
     }
 
@@ -239,13 +250,20 @@ impl World<'_> {
                 Action::Fail(failure) => {
                     self.check_failure(host, &failure);
                     self.report.failed_loads += 1;
-                    let copy = &mut self.hosts[host].copies[model];
-                    (copy.asked, copy.is_admitted) = (None, false);
+                    self.end_loads(host, model, |process| matches!(process.stage, Stage::Fetching(_)));
                     self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
                 }
-                Action::Note(note) => *self.report.notes.entry(kind_of(&note)).or_default() += 1,
+                Action::Note(note) => self.note(kind_of(&note)),
             }
         }
+    }
+
+    fn end_loads(&mut self, host: HostId, model: ModelId, is_it: fn(&Process) -> bool) {
+        if self.scenario.memory.is_some() {
+            return self.end_readers(host, |_, process| process.model == model && is_it(process));
+        }
+        let copy = &mut self.hosts[host].copies[model];
+        (copy.asked, copy.is_admitted) = (None, false);
     }
 
     fn stock(&self, host: HostId, model: ModelId) -> Stock {

@@ -163,12 +163,15 @@ impl World<'_> {
         (host.is_running, host.life, host.pauses) = (false, host.life + 1, 0);
         host.off_turns.clear();
         self.resume(id);
+        if self.scenario.memory.is_some() {
+            self.kill_cache(id, how);
+        }
         for model in 0..self.manifests.len() {
             self.drop_transfer(id, model, how == Fault::Crash);
             let copy = &mut self.hosts[id].copies[model];
             let kept = match how {
                 Fault::Crash => continue,
-                Fault::Reboot => self.rng.f64(),
+                Fault::Reboot if self.scenario.memory.is_none() => self.rng.f64(),
                 _ => 0.0,
             };
             copy.have = copy.have.iter().filter(|_| self.rng.f64() < kept).collect();

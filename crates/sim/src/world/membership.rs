@@ -24,6 +24,12 @@ impl World<'_> {
         hosts.into_iter().for_each(|host| self.adopt_view(host));
     }
 
+    pub(super) fn start_if_cold(&mut self, host: HostId) {
+        if !self.hosts[host].is_running && !self.is_down(host) {
+            self.start(host);
+        }
+    }
+
     pub(super) fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
         host.well_since = self.agenda.now;

@@ -1,9 +1,11 @@
 //! The simulated fleet, and the loop that plays a scenario on it.
 
 mod agent;
+mod cache;
 mod connections;
 mod faults;
 mod membership;
+mod readers;
 mod streams;
 
 use std::{mem, net::IpAddr, sync::Arc};
@@ -12,7 +14,11 @@ use chainload_chain::Addr;
 use chainload_model::Manifest;
 use rustc_hash::FxHashMap;
 
-use self::{agent::Host, connections::Connection, streams::Stream};
+use self::{agent::Host, cache::Order, connections::Connection, readers::Act, streams::Stream};
+pub use self::{
+    cache::Cache,
+    readers::{Process, Stage},
+};
 use crate::{
     Fault, HostId, ModelId, Report, Scenario, Step, Time, Traffic, Violation, When, agenda::Agenda, ms,
     network::Network, promises::Account, registry::Registry,
@@ -44,6 +50,8 @@ pub struct World<'a> {
     strikes: Vec<(usize, Vec<HostId>)>,
     last_waited: Time,
     pub has_failures: bool,
+    /// Some host's ledger has dropped chunks.
+    pub has_evicted: bool,
     pub source_was_bad_at: Option<Time>,
     pub accounts: Vec<Account>,
     pub uplink_bytes: Vec<u64>,
@@ -61,6 +69,7 @@ pub enum Due {
     Turn(usize, HostId),
     Registry,
     Inspection,
+    Reader(HostId, u64, Act),
     /// Waits while the host is paused.
     Agent(HostId, Task),
 }
@@ -74,6 +83,7 @@ pub enum Task {
     /// The reader or the cache has done something.
     Restock(ModelId),
     Admit(ModelId),
+    Cache,
     View,
     Connection {
         number: u64,
@@ -97,6 +107,7 @@ pub fn run(scenario: &Scenario, is_traced: bool) -> Result<Report, Violation> {
             Due::Registry => world.poll_registry(),
             Due::Inspection if world.inspect() => break,
             Due::Inspection => world.agenda.after(ms(250), Due::Inspection),
+            Due::Reader(host, number, act) => world.act(host, number, act),
             Due::Agent(host, task) => world.perform(host, task),
         }
     }
@@ -107,7 +118,8 @@ pub fn run(scenario: &Scenario, is_traced: bool) -> Result<Report, Violation> {
 impl<'a> World<'a> {
     fn new(scenario: &'a Scenario, is_traced: bool) -> Self {
         let (fleet, racks) = (&scenario.fleet, scenario.fleet.racks.len());
-        let manifests: Vec<_> = scenario.models.iter().map(|model| Arc::new(model.manifest())).collect();
+        let manifests: Vec<_> =
+            scenario.models.iter().enumerate().map(|(id, model)| Arc::new(model.manifest(id))).collect();
         let account = |manifest: &Arc<Manifest>| Account {
             read_by: vec![Default::default(); racks],
             first_held: vec![None; manifest.chunk_count() as usize],
@@ -120,7 +132,7 @@ impl<'a> World<'a> {
             agenda: Agenda::new(),
             network: Network::new(fleet),
             registry: Registry::new(racks),
-            hosts: (0..fleet.hosts()).map(|_| Host::new(manifests.len())).collect(),
+            hosts: (0..fleet.hosts()).map(|_| Host::new(scenario)).collect(),
             accounts: manifests.iter().map(account).collect(),
             manifests,
             last_number: 0,
@@ -131,6 +143,7 @@ impl<'a> World<'a> {
             strikes: Vec::new(),
             last_waited: Time::ZERO,
             has_failures: scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
+            has_evicted: false,
             source_was_bad_at: None,
             uplink_bytes: vec![0; racks],
             received_bytes: 0,
@@ -162,6 +175,8 @@ impl<'a> World<'a> {
         self.steps_left -= 1;
         let step = &self.scenario.script[number].1;
         let (Step::Load(who, _)
+        | Step::Run(who, ..)
+        | Step::Pin(who, ..)
         | Step::Cancel(who, _)
         | Step::Evict(who, _)
         | Step::Hold(who, ..)
@@ -170,6 +185,12 @@ impl<'a> World<'a> {
         self.trace(|| format!("STEP {step:?} on {hosts:?}"));
         match *step {
             Step::Load(_, model) => hosts.into_iter().for_each(|host| self.load(host, model)),
+            Step::Run(_, model, reader) => {
+                hosts.into_iter().for_each(|host| self.run_reader(host, model, reader))
+            }
+            Step::Pin(_, model, pinned) => {
+                hosts.into_iter().for_each(|host| self.order(host, model, Order::Pin(pinned)))
+            }
             Step::Cancel(_, model) => hosts.into_iter().for_each(|host| self.cancel(host, model)),
             Step::Evict(_, model) => hosts.into_iter().for_each(|host| self.evict(host, model)),
             Step::Hold(_, model, share) => hosts.into_iter().for_each(|host| self.hold(host, model, share)),
@@ -203,6 +224,7 @@ impl<'a> World<'a> {
             Task::Tick { model, transfer } => self.tick(host, model, transfer),
             Task::Restock(model) => self.restock(host, model),
             Task::Admit(model) => self.admit(host, model),
+            Task::Cache => self.poll_cache(host, None),
             Task::View => self.adopt_view(host),
             Task::Connection { number, side } => self.poll_connection(number, side),
             Task::Stream(number) => self.poll_stream(number),
@@ -222,6 +244,10 @@ impl<'a> World<'a> {
 
     fn up_to(&mut self, most: Time) -> Time {
         Time::from_nanos(self.rng.u64(..=most.as_nanos() as u64))
+    }
+
+    fn note(&mut self, kind: impl Into<String>) {
+        *self.report.notes.entry(kind.into()).or_default() += 1;
     }
 
     fn trace(&self, line: impl FnOnce() -> String) {

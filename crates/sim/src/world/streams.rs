@@ -79,6 +79,9 @@ impl World<'_> {
         match arrived {
             Some((_, Cargo::Chunk(chunk), outcome)) => {
                 self.hosts[to].copies[model].coming.remove(chunk);
+                if let Some(cache) = &mut self.hosts[to].cache {
+                    cache.close_slot(model, chunk, outcome == Outcome::Landed);
+                }
                 if outcome == Outcome::Landed {
                     self.land(to, model, chunk);
                 }

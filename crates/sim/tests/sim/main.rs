@@ -2,6 +2,7 @@
 //! something. What the tests assert is what they expect beyond that.
 
 mod found;
+mod leases;
 mod seeds;
 mod thrift;
 

@@ -1,14 +1,34 @@
-use chainload_sim::{draw, failing_seeds, run};
+use chainload_sim::{Family, run};
 
 #[test]
 fn a_thousand_random_fleets_keep_the_promises() {
-    let failures = failing_seeds(0..1000);
+    let failures = Family::ALL.map(|family| family.failing_seeds(0..1000)).concat();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..20 {
-        assert_eq!(run(&draw(seed), false), run(&draw(seed), false));
+    for family in Family::ALL {
+        for seed in 0..20 {
+            assert_eq!(run(&family.draw(seed), false), run(&family.draw(seed), false));
+        }
     }
+}
+
+#[test]
+fn crowded_seeds_reach_every_turn_of_the_cache() {
+    let mut unseen = vec![
+        "cache: eviction",
+        "cache: demotion",
+        "cache: refusal",
+        "cache: a load had to wait",
+        "cache: a prefetch gave way",
+        "cache: a lease outlived its agent",
+        "cache: a reader had to ask again",
+    ];
+    for seed in 0..100 {
+        let report = run(&Family::Crowded.draw(seed), false).unwrap();
+        unseen.retain(|&kind| !report.notes.contains_key(kind));
+    }
+    assert_eq!(unseen, [""; 0]);
 }

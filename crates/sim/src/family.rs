@@ -1,0 +1,44 @@
+//! Every seed draws one scenario of each family.
+
+use std::{
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+use clap::ValueEnum;
+use rayon::prelude::*;
+
+use crate::{Scenario, crowded::draw_crowded, draw, run};
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Family {
+    /// Every host has room for every model.
+    Roomy,
+    /// Models compete for memory, and readers hold leases.
+    Crowded,
+}
+
+impl Family {
+    pub const ALL: [Self; 2] = [Self::Roomy, Self::Crowded];
+
+    pub fn draw(self, seed: u64) -> Scenario {
+        match self {
+            Self::Roomy => draw(seed),
+            Self::Crowded => draw_crowded(seed),
+        }
+    }
+
+    /// Plays these seeds on every core, and says what went wrong with each that failed.
+    pub fn failing_seeds(self, seeds: Range<u64>) -> Vec<String> {
+        let name = format!("{self:?}").to_lowercase();
+        let play = |seed| {
+            let problem = match catch_unwind(AssertUnwindSafe(|| run(&self.draw(seed), false))) {
+                Ok(result) => result.err()?.to_string(),
+                Err(_) => "a panic".to_owned(),
+            };
+            let replay = format!("cargo run -p chainload-sim -- replay {seed} --family {name}");
+            Some(format!("seed {seed}: {problem}; replay it with `{replay}`"))
+        };
+        seeds.into_par_iter().filter_map(play).collect()
+    }
+}

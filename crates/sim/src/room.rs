@@ -1,0 +1,166 @@
+//! Promise 3, checked from outside the ledger: from what the kernel holds, and what the readers do.
+
+use std::sync::Arc;
+
+use chainload_cache::{
+    AdmitError, Placement, Priority, Tier,
+    books::{Contents, POLL_INTERVAL, ReplicaId, Space},
+};
+use chainload_model::{ChunkSet, Manifest};
+
+use crate::{
+    HostId, Reader, Time, ms,
+    tmpfs::{Folder, PAGE_BYTES},
+    world::{Cache, Process, Stage, World},
+};
+
+/// Time enough to demote and unlink every other model.
+const MAKING_ROOM: Time = ms(3000);
+
+impl World<'_> {
+    /// After everything that the agent does to its cache.
+    pub fn check_memory(&mut self, host: HostId) {
+        let cache = self.hosts[host].cache.as_mut().expect("it has memory to check");
+        let harm = check_removals(cache).or_else(|| check_caps(cache));
+        if let Some(harm) = harm.or_else(|| check_queue(cache, &self.manifests, self.agenda.now)) {
+            self.violate("promise 3", format!("host {host} {harm}"));
+        }
+    }
+
+    pub fn check_lease(&mut self, host: HostId, id: ReplicaId, reader: Reader) {
+        if !will_do(&self.cache(host).tmpfs.kernel().folders[&id].contents, reader) {
+            self.violate(
+                "promise 2",
+                format!("host {host} gave folder {id}, unfinished or in the wrong tier"),
+            );
+        }
+    }
+
+    pub fn check_refusal(&mut self, host: HostId, number: u64, refusal: &AdmitError) {
+        let cache = self.hosts[host].cache.as_ref().expect("it has memory to check");
+        let Process { model, reader, .. } = cache.processes[&number];
+        let manifest = &self.manifests[model];
+        let is_right = match refusal {
+            AdmitError::NeverFits { .. } => !fits(manifest, reader, cache.tmpfs.kernel().caps),
+            AdmitError::WouldWait(_) => {
+                reader.no_wait && (queue(cache).len() > 1 || !has_room(cache, manifest, reader))
+            }
+            AdmitError::Io(_) => false,
+        };
+        if !is_right {
+            self.violate("promise 3", format!("host {host} had room for model {model}, but said {refusal}"));
+        }
+    }
+}
+
+fn check_removals(cache: &Cache) -> Option<String> {
+    let mut kernel = cache.tmpfs.kernel();
+    std::mem::take(&mut kernel.removed).into_iter().find_map(|id| {
+        let Folder { contents, leases, is_pinned, .. } = &kernel.folders[&id];
+        let mut left = ChunkSet::default();
+        kernel.siblings(contents).for_each(|other| left.add_all(&other.contents.held()));
+        let why = if *leases > 0 {
+            "leased"
+        } else if filled(cache, Priority::Prefetch).any(|other| other.id == id) {
+            "being filled"
+        } else if *is_pinned && !contents.held().is_subset(&left) {
+            "pinned"
+        } else {
+            return None;
+        };
+        Some(format!("evicted folder {id}, which is {why}"))
+    })
+}
+
+/// What is there, and all that admitted loads may yet write, is within the caps.
+fn check_caps(cache: &Cache) -> Option<String> {
+    let kernel = cache.tmpfs.kernel();
+    let due = |Folder { contents, bytes, .. }: &Folder| {
+        if !filled(cache, Priority::Prefetch).any(|other| other.id == contents.id) {
+            return *bytes;
+        }
+        let files = contents.manifest.files().iter().zip(&contents.layout.files);
+        files.map(|(file, &tier)| Space::only(tier, file.size)).sum()
+    };
+    let (due, caps) = (kernel.folders.values().map(due).sum::<Space>(), kernel.caps);
+    (!due.fits_in(caps)).then(|| format!("has given out {due:?}, with caps of {caps:?}"))
+}
+
+/// The first in the queue starts once it has room, and one that will not wait is answered.
+fn check_queue(cache: &mut Cache, manifests: &[Arc<Manifest>], now: Time) -> Option<String> {
+    let first = queue(cache).into_iter().min().map(|(.., number)| number)?;
+    let Process { model, reader, .. } = cache.processes[&first];
+    let (has_room, is_settled) = (has_room(cache, &manifests[model], reader), !has_stray_slots(cache));
+    // An agent that was frozen has had no time.
+    let elapsed = (now - cache.polled_at).min(POLL_INTERVAL);
+    cache.processes.iter_mut().find_map(|(&number, process)| {
+        let Stage::Queued(queued) = &mut process.stage else { return None };
+        let is_owed = number == first && has_room || process.reader.no_wait && is_settled;
+        queued.overdue = if is_owed { queued.overdue + elapsed } else { Time::ZERO };
+        (queued.overdue > MAKING_ROOM).then(|| format!("neither starts nor refuses reader {number}"))
+    })
+}
+
+/// For each queued load: its priority, its order of arrival and its own number.
+fn queue(cache: &Cache) -> Vec<(Priority, u64, u64)> {
+    let place = |(&number, process): (&u64, &Process)| match &process.stage {
+        Stage::Queued(queued) => Some((process.reader.priority, queued.number, number)),
+        _ => None,
+    };
+    cache.processes.iter().filter_map(place).collect()
+}
+
+/// Whether it is cached, or would fit if every version went that nobody is using. When in doubt, no.
+fn has_room(cache: &Cache, manifest: &Manifest, reader: Reader) -> bool {
+    let kernel = cache.tmpfs.kernel();
+    let told = |process: &Process| if let Stage::Told(id, _) = process.stage { Some(id) } else { None };
+    let is_kept = |folder: &Folder| {
+        folder.leases > 0
+            || folder.is_pinned
+            || cache.processes.values().filter_map(told).any(|id| id == folder.contents.id)
+    };
+    let is_filled =
+        |of: &Manifest| filled(cache, reader.priority).any(|other| other.manifest.digest() == of.digest());
+    let folders = || kernel.folders.values().filter(|folder| folder.has_lease_file);
+    let in_use = folders().filter(|folder| is_kept(folder) || is_filled(&folder.contents.manifest));
+    let room = kernel.caps - in_use.map(|folder| folder.contents.layout.space).sum();
+    folders().any(|folder| {
+        folder.contents.manifest.digest() == manifest.digest() && will_do(&folder.contents, reader)
+    }) || fits(manifest, reader, room) && !is_filled(manifest) && !has_stray_slots(cache)
+}
+
+/// The folders that are being written, for loads of this priority or a higher one.
+fn filled(cache: &Cache, priority: Priority) -> impl Iterator<Item = &Contents> {
+    let loads = cache.processes.values().filter(move |process| process.reader.priority <= priority);
+    let loads = loads.filter_map(|process| match &process.stage {
+        Stage::Restoring(fill, _) | Stage::Fetching(fill) => Some(&fill.claim),
+        _ => None,
+    });
+    let demotions = cache.demotions.iter().map(|(_, demotion)| &demotion.claim);
+    let slots = cache.slots.values().filter(move |_| priority == Priority::Prefetch);
+    loads.chain(demotions).chain(slots).map(|claim| &**claim.0)
+}
+
+/// Chunks are still on their way to a load that has ended or given way.
+fn has_stray_slots(cache: &Cache) -> bool {
+    let is_fetched = |claim| {
+        let mut stages = cache.processes.values().map(|process| &process.stage);
+        stages.any(|stage| matches!(stage, Stage::Fetching(fill) if Arc::ptr_eq(&fill.claim, claim)))
+    };
+    !cache.slots.values().all(is_fetched)
+}
+
+/// In one tier, with the allowance that `docs/tiers.md` asks for and three pages more.
+fn fits(manifest: &Manifest, reader: Reader, room: Space) -> bool {
+    let pages = manifest.files().len() as u64 + 3;
+    let bytes = manifest.total_bytes() + pages * PAGE_BYTES + 33 * u64::from(manifest.chunk_count());
+    match reader.placement {
+        Placement::Memory => bytes <= room[Tier::Accel].max(room[Tier::Ram]),
+        Placement::Only(tier) => bytes <= room[tier],
+    }
+}
+
+fn will_do(contents: &Contents, reader: Reader) -> bool {
+    contents.is_complete()
+        && (reader.placement != Placement::Only(Tier::Accel) || contents.layout.space[Tier::Ram] == 0)
+}

@@ -1,0 +1,64 @@
+//! One host, with memory for one of two models.
+
+use chainload_sim::{Fault, Memory, ModelId, Reader, Report, Scenario, Step, Time, Who};
+
+use crate::{for_seconds, play, racks};
+
+fn tight() -> Scenario {
+    let scenario = racks(&[1]);
+    let memory = Some(Memory { accel_bytes: 0, ram_bytes: 60_000_000 });
+    Scenario { memory, models: scenario.models.repeat(2), ..scenario }
+}
+
+fn read(model: ModelId, seconds: u64) -> Step {
+    Step::Run(Who::All, model, Reader::new(Time::from_secs(seconds)))
+}
+
+/// Whole seconds, in the order served.
+fn waits(report: &Report, model: ModelId) -> Vec<u64> {
+    report.waits.iter().filter(|wait| wait.model == model).map(|wait| wait.took.as_secs()).collect()
+}
+
+/// Fetching either takes 25 s, and a little.
+const FETCH: u64 = 25;
+
+#[test]
+fn a_load_waits_for_a_lease_that_has_outlived_its_agent() {
+    let scenario = tight().at(0.0, read(0, 1000)).at(30.0, for_seconds(1.0, Who::All, Fault::Crash));
+    for report in play(scenario.at(40.0, read(1, 1)).at(60.0, Step::Cancel(Who::All, 0))) {
+        assert_eq!(waits(&report, 1), [20 + FETCH]);
+    }
+}
+
+#[test]
+fn leases_that_always_overlap_do_not_starve_a_queued_load() {
+    let stream = Reader { successors: Some(1), ..Reader::new(Time::from_secs(100)) };
+    for report in play(tight().at(0.0, Step::Run(Who::All, 0, stream)).at(30.0, read(1, 1))) {
+        assert!(matches!(waits(&report, 1)[..], [100..600]), "{:?}", report.waits);
+    }
+}
+
+/// A server holds the model, a load is stuck behind it, and a worker restarts three times.
+fn restarts() -> Scenario {
+    let stuck = tight().at(0.0, read(0, 300)).at(30.0, read(1, 1));
+    [50.0, 200.0, 300.0].into_iter().fold(stuck, |scenario, at| scenario.at(at, read(0, 1)))
+}
+
+#[test]
+fn a_restarting_worker_does_not_wait_for_a_load_that_waits_for_its_server() {
+    for report in play(restarts()) {
+        assert_eq!(waits(&report, 0), [FETCH, 0, 1, 2]);
+    }
+}
+
+#[test]
+fn readers_of_a_pinned_version_never_wait() {
+    let pin = |pinned| Step::Pin(Who::All, 0, pinned);
+    // A third model leaves the stuck load room beside the pinned one, so it is not the pin that it waits for.
+    let mut scenario = restarts().at(26.0, pin(true)).at(26.0, read(2, 300)).at(310.0, pin(false));
+    scenario.models.push(scenario.models[0]);
+    scenario.memory = Some(Memory { accel_bytes: 0, ram_bytes: 110_000_000 });
+    for report in play(scenario) {
+        assert_eq!(waits(&report, 0), [FETCH, 0, 0, 0]);
+    }
+}
