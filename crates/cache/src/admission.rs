@@ -5,7 +5,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use chainload_model::ModelRef;
 use tokio::sync::watch;
 
 use crate::{
@@ -111,7 +110,7 @@ impl Ticket {
             (self.request.manifest.digest(), self.request.priority == Priority::Prefetch);
         let purpose = if is_prefetch { Purpose::Prefetch } else { Purpose::Reader };
         let claim = ledger.entry_mut(id).expect("found under the same lock").claim(purpose);
-        ledger.policy.handle_use(&ModelRef { name: self.request.name.clone(), digest });
+        ledger.policy.handle_use(&self.request.model());
         Verdict::Enter(claim, is_prefetch.then(|| ledger.versions[&digest].preempt.subscribe()))
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use chainload_model::Digest;
+use chainload_model::{Digest, ModelRef};
 
 use crate::{Placement, Priority, Request, WaitingFor, drain::Drains, tier::Space};
 
@@ -28,7 +28,7 @@ pub(crate) enum Standing {
 }
 
 struct Waiter {
-    version: Digest,
+    model: ModelRef,
     placement: Placement,
     standing: Standing,
     /// From when it is a reader that is first in line, and blocked.
@@ -39,8 +39,8 @@ impl Queue {
     pub fn join(&mut self, request: &Request) -> Place {
         self.next_number += 1;
         let place = (request.priority, self.next_number);
-        let (version, placement) = (request.manifest.digest(), request.placement);
-        self.waiters.insert(place, Waiter { version, placement, standing: Standing::Moving, drains: None });
+        let (model, placement) = (request.model(), request.placement);
+        self.waiters.insert(place, Waiter { model, placement, standing: Standing::Moving, drains: None });
         place
     }
 
@@ -49,7 +49,7 @@ impl Queue {
     }
 
     pub fn wants(&self, version: Digest) -> bool {
-        self.waiters.values().any(|waiter| waiter.version == version)
+        self.waiters.values().any(|waiter| waiter.model.digest == version)
     }
 
     pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {
@@ -64,18 +64,17 @@ impl Queue {
     pub fn check_turn(&self, place: Place) -> Result<(), Delay> {
         let mut ahead = self.ahead_of(place).map(|(_, waiter)| waiter);
         let Some(first) = ahead.next() else { return Ok(()) };
-        Err((WaitingFor::Turn { ahead: 1 + ahead.count() }, first.standing))
+        Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.model.clone() }, first.standing))
     }
 
     /// For a reader of a cached version that occupies `space`, and that could be evicted but for leases.
     pub fn check_drain(&mut self, place: Place, space: Space, now: Duration) -> Result<(), Delay> {
         let first = self.ahead_of(place).next().map(|(&place, _)| place);
-        let first = first.and_then(|place| self.waiters.get_mut(&place));
-        let hindered = first.filter(|first| first.placement.tiers().into_iter().any(|tier| space[tier] > 0));
-        match hindered.and_then(|waiter| waiter.drains.as_mut()?.handle_reader(now)) {
-            Some(length) => Err((WaitingFor::Drain { seconds: length.as_secs() }, Standing::Blocked)),
-            None => Ok(()),
-        }
+        let Some(first) = first.and_then(|place| self.waiters.get_mut(&place)) else { return Ok(()) };
+        let is_in_its_way = first.placement.tiers().into_iter().any(|tier| space[tier] > 0);
+        let drains = first.drains.as_mut().filter(|_| is_in_its_way);
+        let Some(length) = drains.and_then(|drains| drains.handle_reader(now)) else { return Ok(()) };
+        Err((WaitingFor::Drain { seconds: length.as_secs(), first: first.model.clone() }, Standing::Blocked))
     }
 
     fn ahead_of(&self, place: Place) -> impl Iterator<Item = (&Place, &Waiter)> {

@@ -36,11 +36,11 @@ pub enum Priority {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WaitingFor {
     /// This many loads came first and also need space.
-    Turn { ahead: usize },
+    Turn { ahead: usize, first: ModelRef },
     /// These versions occupy the space and cannot be evicted.
     Space { needed_bytes: u64, held_by: Vec<(ModelRef, Obstacle)> },
     /// It is cached, but gives an earlier load this long to get the space.
-    Drain { seconds: u64 },
+    Drain { seconds: u64, first: ModelRef },
     /// The same version is being loaded into another tier.
     OtherLoad,
     /// Space is being made: versions are moving down a tier, or being unlinked.
@@ -69,6 +69,12 @@ pub enum AdmitError {
     Io(#[from] io::Error),
 }
 
+impl Request {
+    pub(crate) fn model(&self) -> ModelRef {
+        ModelRef { name: self.name.clone(), digest: self.manifest.digest() }
+    }
+}
+
 impl Placement {
     pub(crate) fn tiers(self) -> Vec<Tier> {
         match self {
@@ -86,8 +92,10 @@ impl Placement {
 impl fmt::Display for WaitingFor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Turn { ahead: 1 } => write!(f, "space, behind 1 earlier load"),
-            Self::Turn { ahead } => write!(f, "space, behind {ahead} earlier loads"),
+            Self::Turn { ahead: 1, first } => write!(f, "space, behind 1 earlier load, of {}", first.short()),
+            Self::Turn { ahead, first } => {
+                write!(f, "space, behind {ahead} earlier loads, the first of {}", first.short())
+            }
             Self::Space { needed_bytes, held_by } if held_by.is_empty() => {
                 write!(f, "{} of space, held by evicted files that are still open", size(*needed_bytes))
             }
@@ -98,11 +106,8 @@ impl fmt::Display for WaitingFor {
                 };
                 write!(f, "{} of space, held by {}", size(*needed_bytes), join(held_by, ", ", describe))
             }
-            Self::Drain { seconds } => {
-                write!(
-                    f,
-                    "up to {seconds} s, so that an earlier load may get its space (a pin prevents this)"
-                )
+            Self::Drain { seconds, first } => {
+                write!(f, "up to {seconds} s, so that an earlier load, of {}, may get space", first.short())
             }
             Self::OtherLoad => write!(f, "a load of the same version into another tier"),
             Self::Eviction => write!(f, "unleased versions to be demoted or evicted"),

@@ -43,7 +43,7 @@ async fn a_small_load_waits_its_turn_behind_a_big_one_but_a_cached_one_does_not(
     let reader = held.load(&cache).await;
     let (first, _) = queue(&cache, big.request(Memory)).await;
     let (second, reason) = queue(&cache, small.request(Memory)).await;
-    assert_eq!(reason, WaitingFor::Turn { ahead: 1 });
+    assert_eq!(reason.to_string(), format!("space, behind 1 earlier load, of big@{}", big.digest().short()));
     held.load(&cache).await;
 
     drop(reader);
