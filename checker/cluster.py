@@ -1,5 +1,6 @@
 """Real agents in racks, a real etcd, and the store."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -27,6 +28,7 @@ class Cluster:
         self.store = Store(work / "store", record)
         self.models = Models(binary, work / "store", record, rng)
         self.loads = []
+        self.guests = []
         (work / "secret").write_text(rng.randbytes(32).hex())
         (work / "secret").chmod(0o600)
         self.start_etcd()
@@ -43,19 +45,30 @@ class Cluster:
         with open(self.logs / "etcd.log", "a") as log:
             self.etcd = subprocess.Popen(["etcd", "--data-dir", self.work / "etcd", *urls], stdout=log, stderr=log)
 
-    def wait_until_whole(self):
+    @contextlib.contextmanager
+    def guest(self, shape=(0, 32, 0), rack=9, **flags):
+        """A new agent for one case. Its flags replace the usual ones, and None leaves one out."""
+        node = Node(self, rack, 20 + len(self.guests), shape, flags)
+        self.guests.append(node)
+        node.wait_until_up()
+        yield node
+        node.kill_readers()
+        node.stop(signal.SIGTERM)
+
+    def wait_until_whole(self, nodes=None):
         """Waits until the fleet's status names every node."""
+        nodes = nodes or self.nodes
 
         def whole():
-            status = self.nodes[0].ask("status", "--json").stdout
-            return all(f'"{node.name}"' in status for node in self.nodes)
+            status = nodes[0].ask("status", "--json").stdout
+            return all(f'"{node.name}"' in status for node in nodes)
 
         self.record.add("expect", what="every agent joins the fleet", wanted=True, got=wait_until(whole, 90))
 
     def watch(self):
         """Samples the tiers, notices agents that die unasked, and notes when the machine itself stalls."""
         while True:
-            for node in self.nodes:
+            for node in self.nodes + [guest for guest in self.guests if guest.agent]:
                 before = time.monotonic()
                 time.sleep(0.04)
                 if (late := time.monotonic() - before) > 0.25:
@@ -64,8 +77,8 @@ class Cluster:
 
 
 class Node:
-    def __init__(self, cluster, rack, slot, shape):
-        self.cluster, self.record = cluster, cluster.record
+    def __init__(self, cluster, rack, slot, shape, flags=None):
+        self.cluster, self.record, self.flags = cluster, cluster.record, flags or {}
         self.name, self.rack, self.ip = f"r{rack}n{slot}", f"rack{rack}", f"10.201.{rack}.{slot + 1}"
         self.caps = {tier: size * MIB for tier, size in zip(TIERS, shape)}
         self.home = cluster.work / self.name
@@ -80,17 +93,24 @@ class Node:
         self.record.add("node", name=self.name, rack=self.rack, ip=self.ip, caps=self.caps, home=str(self.home))
         self.start()
 
-    def start(self):
+    def command(self, **overrides):
         cluster = self.cluster
-        command = ["nsenter", f"--net=/run/netns/{self.name}", cluster.binary, "agent", "--node", self.name]
-        command += ["--domain", self.rack, "--listen", f"{self.ip}:7400", "--socket", self.socket]
-        command += ["--store", cluster.store.url, "--etcd", ETCD_URL, "--secret-file", cluster.work / "secret"]
-        command += ["--socket-mode", "666"]
+        flags = {"node": self.name, "domain": self.rack, "listen": f"{self.ip}:7400", "socket": self.socket}
+        flags |= {"store": cluster.store.url, "etcd": ETCD_URL, "secret_file": cluster.work / "secret"}
+        flags |= {"socket_mode": "666"}
         for tier, cap in self.caps.items():
-            command += [f"--{tier}-dir", self.home / tier, f"--{tier}-size", str(cap)]
-        with open(cluster.logs / f"{self.name}.log", "a", buffering=1) as log:
+            flags |= {f"{tier}_dir": self.home / tier, f"{tier}_size": cap}
+        flags |= self.flags | overrides
+        words = [f"--{flag.replace('_', '-')}={value}" for flag, value in flags.items() if value is not None]
+        return ["nsenter", f"--net=/run/netns/{self.name}", cluster.binary, "agent", *words]
+
+    def start(self, env=None):
+        with open(self.cluster.logs / f"{self.name}.log", "a", buffering=1) as log:
             log.write(f"--- started at t={self.record.now()}\n")
-            self.agent = subprocess.Popen(command, stdout=log, stderr=log)
+            self.agent = subprocess.Popen(self.command(), stdout=log, stderr=log, env=os.environ | (env or {}))
+
+    def wait_until_up(self):
+        wait_until(lambda: self.ask("ls").returncode == 0, 60)
 
     def stop(self, how=signal.SIGKILL):
         agent, self.agent = self.agent, None
@@ -131,6 +151,12 @@ class Node:
     def versions(self):
         listed = json.loads(self.ask("ls", "--json").stdout or "[]")
         return {entry["model"]: entry for entry in listed}
+
+    def has(self, version):
+        return self.versions().get(version.ref, {}).get("ready", False)
+
+    def bytes_held(self, version, tier="ram"):
+        return self.versions().get(version.ref, {"tiers": {}})["tiers"].get(tier, 0)
 
     def describe(self):
         self.record.add("evidence", node=self.name, ls=self.ask("ls").stdout, status=self.ask("status").stdout)

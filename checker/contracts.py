@@ -6,7 +6,6 @@ from calm import empty, wait_until_on_disk
 from load import NOBODY, Load, await_answers, finish
 from models import MIB
 from network import ETCD, STORE
-from record import wait_until
 
 
 def run(cluster):
@@ -19,6 +18,10 @@ def run(cluster):
 
 def expect(node, what, wanted, got):
     node.record.add("expect", what=what, wanted=wanted, got=got)
+
+
+def expect_at_most(node, what, most, got):
+    node.record.add("expect", what=f"{what} ({got} against at most {most})", wanted=True, got=got <= most)
 
 
 def is_served(node, version, why):
@@ -36,7 +39,7 @@ def is_refused(node, ref, code, what, *flags):
 def restart(node, how):
     node.stop(how)
     node.start()
-    wait_until(lambda: node.ask("ls").returncode == 0, 60)
+    node.wait_until_up()
 
 
 def refusals(node, one, other):

@@ -11,7 +11,7 @@ from load import Load, finish
 from record import wait_until
 
 CRAWL_RATE = "1mbit"  # A version takes 47 s at this rate.
-# Storage delivers a version in 1 s, and the README gives a bad node under 1 s more. Five times that, for a busy machine.
+# Storage delivers a version in 1 s, and the README gives a bad node 1 s more. Five times that, for a busy machine.
 LIMIT_SECONDS = 10
 
 

@@ -19,6 +19,11 @@ def evict_under_a_lease(history):
     history.of["evict"].append({"node": node, "ref": ref, "since": start + 0.001, "t": end - 0.001, "code": 0})
 
 
+def deny_every_eviction(history):
+    for evict in history.of["evict"]:
+        evict["code"] = evict["code"] or 66
+
+
 def answer_late(history):
     load = reader(history)
     load["due"] = {"t": load["asked"]["t"], "why": "doctored"}
@@ -38,6 +43,7 @@ LIES = [
     (judge.leases_hold, lambda h: reader(h)["last"]["opened"].clear()),
     (judge.leases_hold, lambda h: reader(h).pop("last")),
     (judge.leases_hold, evict_under_a_lease),
+    (judge.evict_is_truthful, deny_every_eviction),
     (judge.caps_hold, lambda h: h.of["usage"][0].update(bytes=1 << 30)),
     (judge.loads_finish, answer_late),
     (judge.errors_have_cause, lambda h: refused(h)["ended"].update(code=2)),

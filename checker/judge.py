@@ -74,6 +74,22 @@ def leases_hold(history):
                 yield f"{node}: evict of leased {ref[:18]} exited with {evict['code']} at t={evict['t']}"
 
 
+def evict_is_truthful(history):
+    """A version that `ls` showed in memory is still cached, unless a load or another `evict` may have removed it."""
+    for evict in history.of["evict"]:
+        node, ref = evict["node"], evict["ref"]
+        listings = [ls for ls in history.of["listed"] if ls["node"] == node and ls["t"] <= evict["since"]]
+        if evict["code"] != 66 or not listings:
+            continue
+        since, tiers = listings[-1]["since"], listings[-1]["tiers"].get(ref, {})
+        loads = [(load["asked"], load.get("ended", NEVER)) for load in history.loads if load["asked"]["node"] == node]
+        evicts = [e for e in history.of["evict"] if (e["node"], e["ref"]) == (node, ref) and e["code"] not in (66, 76)]
+        spans = [(asked["t"], ended["t"]) for asked, ended in loads] + [(e["since"], e["t"]) for e in evicts]
+        undisturbed = not any(start < evict["t"] and since < end for start, end in spans)
+        if undisturbed and (tiers.get("accel") or tiers.get("ram")):
+            yield f"{node}: evict called {ref[:18]} not cached at t={evict['t']}, but ls had shown {tiers}"
+
+
 def caps_hold(history):
     for usage in history.of["usage"]:
         if usage["bytes"] > (cap := history.nodes[usage["node"]]["caps"][usage["tier"]]):
@@ -201,6 +217,7 @@ CHECKS = {
     run_is_transparent: "interface",
     store_is_respected: "interface",
     agents_survive: "interface",
+    evict_is_truthful: "docs",
     scripted_cases: "docs",
 }
 
@@ -210,6 +227,7 @@ def breaches(history):
 
 
 def summary(history):
+    agents = sum(node["t"] < history.of["calm"][0]["since"] for node in history.of["node"])  # Without the guests.
     served = sum("first" in load for load in history.loads)
     errors = collections.Counter(
         load["ended"]["code"] for load in history.loads if "ended" in load and not {"started", "killed"} & load.keys()
@@ -221,6 +239,6 @@ def summary(history):
         for reads in chunk_reads(history, calm, ref).values()
     ]
     return (
-        f"{len(history.nodes)} agents, {len(history.of['fault'])} faults, {len(history.loads)} loads, {served} served, "
+        f"{agents} agents, {len(history.of['fault'])} faults, {len(history.loads)} loads, {served} served, "
         f"errors {dict(errors)}, {sum(reads)} reads of {len(reads)} chunks in calm"
     ) + (f", slowest beside a crawler {max(wait for _, wait in waits(history)):.1f} s" if waits(history) else "")

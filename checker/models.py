@@ -16,6 +16,18 @@ class Version:
     chunk_bytes: int
     files: dict
 
+    @property
+    def size(self):
+        return sum(map(len, self.files.values()))
+
+    @property
+    def distinct_bytes(self):
+        return sum(map(len, set(self.chunks())))
+
+    def chunks(self):
+        step = self.chunk_bytes
+        return [data[at : at + step] for data in self.files.values() for at in range(0, len(data), step)]
+
 
 class Models:
     def __init__(self, binary, root, record, rng):

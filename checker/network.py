@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import json
 import subprocess
 
 STORE, ETCD = "10.201.255.1", "10.201.255.2"
@@ -28,6 +29,10 @@ class Network:
     def shape(self, node, rate=LINK_RATE):
         queue = f"root tbf rate {rate} burst 128k latency 50ms"
         shell(f"tc qdisc replace dev {node.name} {queue}; tc -n {node.name} qdisc replace dev eth0 {queue}")
+
+    def bytes_sent_to(self, node):
+        link = subprocess.check_output(["ip", "-json", "-stats", "link", "show", "dev", node.name])
+        return json.loads(link)[0]["stats64"]["tx"]["bytes"]
 
     @contextlib.contextmanager
     def cut(self, these, those, one_way=False):

@@ -1,5 +1,6 @@
 """A plain HTTP store (GET and Range only) that records who was sent which bytes, and can misbehave."""
 
+import collections
 import http.server
 import re
 import select
@@ -21,9 +22,16 @@ class Store(http.server.ThreadingHTTPServer):
         super().__init__((STORE, 8000), Handler)
         self.root, self.record = root, record
         self.trouble = None
+        self.bytes_sent = collections.Counter()  # By address and path.
         self.free_at = 0
         self.lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def bytes_read(self, version, node=None):
+        """Of a version's files so far, by one node or by all."""
+        with self.lock:
+            sent = [(ip, size) for (ip, path), size in self.bytes_sent.items() if path.startswith(f"{version.folder}/")]
+        return sum(size for ip, size in sent if node is None or ip == node.ip)
 
     def pace(self, size):
         with self.lock:
@@ -94,6 +102,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
                 store.pace(len(piece))
                 if gone.poll(0):
                     break
+                with store.lock:
+                    store.bytes_sent[self.client_address[0], path] += len(piece)
                 self.wfile.write(piece)
                 at += len(piece)
         finally:

@@ -8,8 +8,12 @@ import sys
 import time
 
 import calm
+import commands
 import contracts
 import crawl
+import fleets
+import rollouts
+import tiers
 from cluster import Cluster
 from network import shell
 from record import Record
@@ -17,7 +21,8 @@ from storm import Storm
 
 STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
-DIRECTED = {"crawl": crawl.run}  # These come last, and draw from their own generators.
+# These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
+DIRECTED = {module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets)}
 STRETCHES = ["storms", *DIRECTED]
 
 
@@ -41,9 +46,9 @@ def main(binary, out, seed, seconds, stretches):
     for name, stretch in DIRECTED.items():
         if name in stretches:
             cluster.models.rng = random.Random(f"{seed} {name} models")
-            stretch(cluster, random.Random(f"{seed} {name}"))
+            stretch.run(cluster, random.Random(f"{seed} {name}"))
 
-    for node in cluster.nodes:
+    for node in cluster.nodes + cluster.guests:
         for line in (out / f"{node.name}.log").read_text(errors="replace").splitlines():
             if "panicked" in line:
                 record.add("panic", node=node.name, line=line)
