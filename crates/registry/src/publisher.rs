@@ -32,6 +32,7 @@ pub struct Reporter {
     reports: mpsc::UnboundedSender<Report>,
     rollouts: watch::Sender<Option<Rollouts>>,
     current: Arc<AtomicBool>,
+    seats_wanted: watch::Sender<()>,
 }
 
 enum Report {
@@ -55,7 +56,8 @@ pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver
         tokio::spawn(memory::keep(dir, view.clone()));
     }
     tokio::spawn(run(Publisher::new(me, remembered, Instant::now()), inbox, views));
-    (Reporter { reports, rollouts: watch::Sender::new(None), current: Arc::default() }, view)
+    let (rollouts, seats_wanted) = Default::default();
+    (Reporter { reports, rollouts, current: Arc::default(), seats_wanted }, view)
 }
 
 async fn run(
@@ -104,6 +106,11 @@ impl Reporter {
 
     pub fn rollouts(&self) -> &watch::Sender<Option<Rollouts>> {
         &self.rollouts
+    }
+
+    /// Changes whenever the agent asks for every seat.
+    pub fn seats_wanted(&self) -> &watch::Sender<()> {
+        &self.seats_wanted
     }
 
     pub fn set_rollouts(&self, rollouts: Rollouts) {

@@ -95,6 +95,7 @@ struct Shared {
     cache: Cache,
     store: Store,
     view: watch::Receiver<Option<View>>,
+    on_planning: Box<dyn Fn() + Send + Sync>,
     sessions: Mutex<HashMap<Digest, Handle>>,
     send_throttle: Throttle,
     lending_bytes: Semaphore,
@@ -103,7 +104,7 @@ struct Shared {
 }
 
 impl Relay {
-    /// Starts serving peers, on the current runtime.
+    /// Starts serving peers, on the current runtime. `on_planning` hears when this agent becomes its domain's planner.
     pub fn start(
         config: RelayConfig,
         listener: Listener,
@@ -111,6 +112,7 @@ impl Relay {
         cache: Cache,
         store: Store,
         view: watch::Receiver<Option<View>>,
+        on_planning: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
             send_throttle: Throttle::new(config.max_send_rate),
@@ -119,6 +121,7 @@ impl Relay {
             cache,
             store,
             view,
+            on_planning: Box::new(on_planning),
             sessions: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             counters: Counters::default(),

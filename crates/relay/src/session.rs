@@ -9,7 +9,8 @@ use std::{
 
 use chainload_cache::{Fill, SlotError};
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Level, Node, Note, Outcome, Source, Status,
+    Stock, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
@@ -251,7 +252,12 @@ impl Session {
                 Failure::BadManifest(why) => RelayError::BadManifest(why),
                 Failure::BadSource(_, why) => RelayError::BadSource(why),
             })),
-            Action::Note(note) => shared.counters.note(version, note),
+            Action::Note(note) => {
+                if note == (Note::Following { level: Level::Domain, planner: shared.config.advertise }) {
+                    (shared.on_planning)();
+                }
+                shared.counters.note(version, note);
+            }
         }
     }
 

@@ -18,7 +18,7 @@ use super::{
     messages::*,
 };
 use crate::{
-    Peer, SEAT_WATCHERS, SEATS_FOR_JUNIORS, View,
+    Peer, SEATS_FOR_JUNIORS, View,
     publisher::{Reporter, Term},
 };
 
@@ -27,7 +27,7 @@ const LEASE_SECONDS: i64 = 10;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// Changes come in bursts, and each new view costs time in proportion to its size.
 const GATHER: Duration = Duration::from_millis(50);
-/// Juniors look at the seats again once a mass start has settled, and then rarely.
+/// Juniors look at the seats rarely, but soon if a mass start may not have filled their list yet.
 const FIRST_SEAT_POLL: Duration = Duration::from_secs(3);
 const LAST_SEAT_POLL: Duration = Duration::from_secs(60);
 
@@ -96,6 +96,7 @@ impl<'a> Session<'a> {
     }
 
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<Infallible, Status> {
+        let mut seats_wanted = reporter.seats_wanted().subscribe();
         if self.seat_is_due() {
             self.take_seat().await?;
             self.list_seats(None).await?;
@@ -106,13 +107,14 @@ impl<'a> Session<'a> {
         ask(&watches, Watch::under(&keys::domain_prefix(&self.me.domain), revision));
         ask(&watches, Watch::under(ROLLOUTS, revision));
         let mut changes: Streaming<Watched> = self.client.stream(WATCH, requests).await?;
-        let mut watching_seats = false;
-        let (mut poll_gap, mut poll_at) = (FIRST_SEAT_POLL, Instant::now() + FIRST_SEAT_POLL);
+        let (mut wants_seats, mut watching_seats) = (false, false);
+        let mut poll_gap = if self.all_seats_at.is_some() { FIRST_SEAT_POLL } else { LAST_SEAT_POLL };
+        let mut poll_at = about(poll_gap);
         loop {
             if self.own_entry().is_none() {
                 return Err(Status::not_found("our entry is gone"));
             }
-            if !watching_seats && self.rank() < SEAT_WATCHERS {
+            if !watching_seats && (wants_seats || self.rank() == 0) {
                 if self.all_seats_at.is_none() {
                     self.list_seats(None).await?;
                 }
@@ -131,10 +133,11 @@ impl<'a> Session<'a> {
                         self.apply(change?)?;
                     }
                 }
+                Ok(()) = seats_wanted.changed(), if !watching_seats => wants_seats = true,
                 () = sleep_until(poll_at), if !watching_seats => {
                     self.list_seats(Some(SEATS_FOR_JUNIORS)).await?;
                     poll_gap = (poll_gap * 5).min(LAST_SEAT_POLL);
-                    poll_at = Instant::now() + poll_gap.mul_f64(0.75 + 0.5 * fastrand::f64());
+                    poll_at = about(poll_gap);
                 }
             }
             // An old listing is no place to start a watch: its revision may have been compacted.
@@ -236,6 +239,11 @@ async fn renew(client: &Client, id: i64) -> Result<Infallible, Status> {
         }
         ask(&renewals, LeaseId { id });
     }
+}
+
+/// Agents that started together must not poll together.
+fn about(gap: Duration) -> Instant {
+    Instant::now() + gap.mul_f64(0.75 + 0.5 * fastrand::f64())
 }
 
 /// If the stream has ended, its answers say so.

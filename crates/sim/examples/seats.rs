@@ -1,0 +1,34 @@
+//! What knowing the seats is worth: copies read from storage when a fleet of 30 racks loses its seniors.
+//!
+//!     cargo run --release -p chainload-sim --example seats
+
+use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Who, run};
+
+const RACK: usize = 4;
+
+fn main() {
+    let racks = |range: std::ops::Range<usize>| Who::Hosts((range.start * RACK..range.end * RACK).collect());
+    let no_etcd = || (0.0, Who::All, Fault::NoEtcd);
+    let cut = |count| (1.0, racks(0..count), Fault::Cut(Cut::Both));
+    let planners = |count| (0..count).map(|rack| (1.5, Who::DomainPlanner(rack), Fault::Crash));
+    let cases = [
+        ("fleet planner dead, no etcd", vec![no_etcd(), (1.0, Who::FleetPlanner, Fault::Crash)]),
+        ("10 domain planners dead", planners(10).collect()),
+        ("10 domain planners dead, no etcd", planners(10).chain([no_etcd()]).collect()),
+        ("25 domain planners dead", planners(25).collect()),
+        ("25 domain planners dead, no etcd", planners(25).chain([no_etcd()]).collect()),
+        ("4 racks cut off, no etcd", vec![no_etcd(), cut(4)]),
+        ("the same, and 2 of their planners dead", planners(2).chain([no_etcd(), cut(4)]).collect()),
+    ];
+    for (name, faults) in cases {
+        let model = Model { bytes: 50_000_000, files: 10, chunk_bytes: 125_000 };
+        let fleet = Scenario::new(Fleet::larkspur(vec![RACK; 30], 1000.0), model);
+        let strike = |scenario: Scenario, (at, who, fault)| scenario.at(at, Step::Strike(who, fault, None));
+        let scenario = faults.into_iter().fold(fleet.at(0.1, Step::Load(Who::All, 0)), strike);
+        let copies = (0..20).map(|seed| run(&Scenario { seed, ..scenario.clone() }, false));
+        let copies: Vec<_> = copies.filter_map(Result::ok).map(|report| report.storage_copies).collect();
+        let (mean, most) =
+            (copies.iter().sum::<f64>() / copies.len() as f64, copies.iter().fold(0.0, |a, b| b.max(a)));
+        println!("{name}: mean {mean:.2}, most {most:.2}, {} of 20 seeds passed", copies.len());
+    }
+}
