@@ -253,7 +253,7 @@ impl Session {
                 Failure::BadSource(_, why) => RelayError::BadSource(why),
             })),
             Action::Note(note) => {
-                if note == (Note::Following { level: Level::Domain, planner: shared.config.advertise }) {
+                if note == (Note::Following { level: Level::Fleet, planner: shared.config.advertise }) {
                     (shared.on_planning)();
                 }
                 shared.counters.note(version, note);

@@ -49,7 +49,7 @@ impl Registry {
     /// The host has begun to plan its domain.
     pub fn follow_all_seats(&mut self, host: HostId) {
         let Some(entry) = self.entries.get_mut(&host) else { return };
-        let is_new = !std::mem::replace(&mut entry.has_planned, true) && !self.seats.contains(&host);
+        let is_new = !std::mem::replace(&mut entry.has_planned, true);
         self.revision += u64::from(is_new && self.seats.len() > SEATS_FOR_JUNIORS);
     }
 
@@ -75,7 +75,7 @@ impl Registry {
 
     pub fn view(&self, host: HostId, rack_of: impl Fn(Addr) -> usize) -> Directory {
         let rack = rack_of(addr_of(host));
-        let is_watcher = self.members[rack].first() == Some(&host)
+        let is_watcher = self.seats.iter().take(SEATS_FOR_JUNIORS).any(|&seat| seat == host)
             || self.entries.get(&host).is_some_and(|entry| entry.has_planned);
         let seats = self.seats.iter().take(if is_watcher { usize::MAX } else { SEATS_FOR_JUNIORS });
         let mut view = Directory {

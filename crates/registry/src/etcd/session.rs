@@ -78,7 +78,13 @@ impl<'a> Session<'a> {
         let seat = keys::put_seat(self.me, self.lease).into();
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
-            then: vec![join(), seat, list(&domain, None), list(SEATS, None), list(ROLLOUTS, None)],
+            then: vec![
+                join(),
+                seat,
+                list(&domain, None),
+                list(SEATS, Some(SEATS_FOR_JUNIORS)),
+                list(ROLLOUTS, None),
+            ],
             otherwise: vec![
                 join(),
                 list(&domain, None),
@@ -99,7 +105,7 @@ impl<'a> Session<'a> {
         let mut seats_wanted = reporter.seats_wanted().subscribe();
         if self.seat_is_due() {
             self.take_seat().await?;
-            self.list_seats(None).await?;
+            self.list_seats(Some(SEATS_FOR_JUNIORS)).await?;
         }
         self.report(reporter);
 
@@ -114,7 +120,7 @@ impl<'a> Session<'a> {
             if self.own_entry().is_none() {
                 return Err(Status::not_found("our entry is gone"));
             }
-            if !watching_seats && (wants_seats || self.rank() == 0) {
+            if !watching_seats && (wants_seats || self.has_senior_seat()) {
                 if self.all_seats_at.is_none() {
                     self.list_seats(None).await?;
                 }
@@ -197,9 +203,13 @@ impl<'a> Session<'a> {
     async fn list_seats(&mut self, limit: Option<usize>) -> Result<(), Status> {
         let seats: Ranged = self.client.call(RANGE, Range::under(SEATS, limit)).await?;
         self.all_seats_at = (!seats.more).then_some(seats.header.unwrap_or_default().revision);
-        self.mirror.retain(|key, _| !key.starts_with(SEATS.as_bytes()));
+        self.mirror.retain(|key, entry| !key.starts_with(SEATS.as_bytes()) || entry.lease == self.lease);
         self.mirror.extend(seats.kvs.into_iter().map(|entry| (entry.key.clone(), entry)));
         Ok(())
+    }
+
+    fn has_senior_seat(&self) -> bool {
+        self.by_seniority(keys::seat).iter().take(SEATS_FOR_JUNIORS).any(|seat| seat == self.me)
     }
 
     fn own_entry(&self) -> Option<&KeyValue> {

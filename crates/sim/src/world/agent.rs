@@ -256,7 +256,7 @@ impl World<'_> {
                     self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
                 }
                 Action::Note(note) => {
-                    if note == (Note::Following { level: Level::Domain, planner: addr_of(host) }) {
+                    if note == (Note::Following { level: Level::Fleet, planner: addr_of(host) }) {
                         self.registry.follow_all_seats(host);
                     }
                     self.note(kind_of(&note));
