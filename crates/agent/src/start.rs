@@ -105,12 +105,9 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
         stealing: config.stealing,
         cross_domain: config.cross_domain,
     };
-    let (view, seats) = (registry.view(), registry.clone());
     Ok(Arc::new(Agent {
         me: Member { node, domain, addr },
-        relay: Relay::start(relay_config, listener, dialer, cache.clone(), store, view, move || {
-            seats.follow_all_seats()
-        }),
+        relay: Relay::start(relay_config, listener, dialer, cache.clone(), store, registry.view()),
         cache,
         registry,
         access,

@@ -72,7 +72,7 @@ impl Rig {
             };
             // Without a view it makes no plans, so it never calls an address that the bytes name.
             let (views, view) = watch::channel(None);
-            Relay::start(config, listener, dialer.clone(), cache, store, view, || ());
+            Relay::start(config, listener, dialer.clone(), cache, store, view);
             (guarded, TcpListener::bind(anywhere).await.expect("a port"), relay, views)
         });
         Self { guarded, impostor, relay, dialer, _views: views, runtime, _root: root }

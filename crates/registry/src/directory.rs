@@ -19,7 +19,7 @@ use std::{
 };
 
 use crate::{
-    Peer, RegistryError, Rollouts, SEATS_FOR_JUNIORS, View, escape,
+    Peer, RegistryError, Rollouts, SEAT_WATCHERS, SEATS_FOR_JUNIORS, View, escape,
     publisher::{Reporter, Term},
     unescape,
 };
@@ -40,7 +40,6 @@ struct Places {
     member: Option<Entry>,
     seat: Option<Entry>,
     term: Term,
-    wants_seats: bool,
 }
 
 impl Directory {
@@ -52,9 +51,7 @@ impl Directory {
 
     pub async fn stay_registered(self: Arc<Self>, me: Peer, reporter: Reporter) {
         let (mut places, mut warned) = (Places::default(), false);
-        let seats_wanted = reporter.seats_wanted().subscribe();
         loop {
-            places.wants_seats = seats_wanted.has_changed().is_ok_and(|wanted| wanted);
             let entries = self.poll(&me, &mut places, &reporter).unwrap_or_else(|error| {
                 if !std::mem::replace(&mut warned, true) {
                     tracing::warn!(%error, "the registry directory failed; keeping the last view");
@@ -89,8 +86,7 @@ impl Directory {
         } else if !places.seat.as_ref().is_some_and(Entry::exists) {
             places.seat = Some(Entry::add(&seats, me)?);
         }
-        let seats =
-            living(&seats, if rank == 0 || places.wants_seats { usize::MAX } else { SEATS_FOR_JUNIORS })?;
+        let seats = living(&seats, if rank < SEAT_WATCHERS { usize::MAX } else { SEATS_FOR_JUNIORS })?;
         Ok(View { members, seats })
     }
 

@@ -21,9 +21,10 @@ use crate::{
     publisher::{Reporter, Term},
 };
 
-/// A seat's holder knows every seat. The others know only this many of the most senior: enough to find
-/// the fleet's planner if they must stand in for it while the registry is down.
-const SEATS_FOR_JUNIORS: usize = 10;
+/// This many of a domain's most senior members know every seat: its planner, and two to succeed it.
+const SEAT_WATCHERS: usize = 3;
+/// The others know only this many of the most senior seats: enough to find the fleet's planner.
+const SEATS_FOR_JUNIORS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
@@ -120,12 +121,6 @@ impl Registry {
     /// `None` only at the start, for at most 15 s.
     pub fn view(&self) -> watch::Receiver<Option<View>> {
         self.0.view.clone()
-    }
-
-    /// Call on starting to plan a domain, which without its seat is standing in for the holder. The view then has
-    /// every seat, as the holder's does, until the registry is next lost.
-    pub fn follow_all_seats(&self) {
-        self.0.reporter.seats_wanted().send_replace(());
     }
 
     /// Whether the view is being kept up to date.

@@ -32,7 +32,6 @@ pub struct Reporter {
     reports: mpsc::UnboundedSender<Report>,
     rollouts: watch::Sender<Option<Rollouts>>,
     current: Arc<AtomicBool>,
-    seats_wanted: watch::Sender<()>,
 }
 
 enum Report {
@@ -56,8 +55,7 @@ pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver
         tokio::spawn(memory::keep(dir, view.clone()));
     }
     tokio::spawn(run(Publisher::new(me, remembered, Instant::now()), inbox, views));
-    let (rollouts, seats_wanted) = Default::default();
-    (Reporter { reports, rollouts, current: Arc::default(), seats_wanted }, view)
+    (Reporter { reports, rollouts: watch::Sender::new(None), current: Arc::default() }, view)
 }
 
 async fn run(
@@ -106,11 +104,6 @@ impl Reporter {
 
     pub fn rollouts(&self) -> &watch::Sender<Option<Rollouts>> {
         &self.rollouts
-    }
-
-    /// Changes whenever the agent asks for every seat.
-    pub fn seats_wanted(&self) -> &watch::Sender<()> {
-        &self.seats_wanted
     }
 
     pub fn set_rollouts(&self, rollouts: Rollouts) {

@@ -95,7 +95,6 @@ struct Shared {
     cache: Cache,
     store: Store,
     view: watch::Receiver<Option<View>>,
-    on_planning: Box<dyn Fn() + Send + Sync>,
     sessions: Mutex<HashMap<Digest, Handle>>,
     send_throttle: Throttle,
     lending_bytes: Semaphore,
@@ -104,7 +103,7 @@ struct Shared {
 }
 
 impl Relay {
-    /// Starts serving peers, on the current runtime. `on_planning` hears when this agent becomes its domain's planner.
+    /// Starts serving peers, on the current runtime.
     pub fn start(
         config: RelayConfig,
         listener: Listener,
@@ -112,7 +111,6 @@ impl Relay {
         cache: Cache,
         store: Store,
         view: watch::Receiver<Option<View>>,
-        on_planning: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
             send_throttle: Throttle::new(config.max_send_rate),
@@ -121,7 +119,6 @@ impl Relay {
             cache,
             store,
             view,
-            on_planning: Box::new(on_planning),
             sessions: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             counters: Counters::default(),

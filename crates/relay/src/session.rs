@@ -9,8 +9,7 @@ use std::{
 
 use chainload_cache::{Fill, SlotError};
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Level, Node, Note, Outcome, Source, Status,
-    Stock, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
@@ -252,12 +251,7 @@ impl Session {
                 Failure::BadManifest(why) => RelayError::BadManifest(why),
                 Failure::BadSource(_, why) => RelayError::BadSource(why),
             })),
-            Action::Note(note) => {
-                if note == (Note::Following { level: Level::Fleet, planner: shared.config.advertise }) {
-                    (shared.on_planning)();
-                }
-                shared.counters.note(version, note);
-            }
+            Action::Note(note) => shared.counters.note(version, note),
         }
     }
 

@@ -9,7 +9,8 @@ use crate::{HostId, Time, ms, world::addr_of};
 const LEASE: Time = ms(10_000);
 /// Peers known before registering anew are remembered this long.
 const LINGER: Time = ms(30_000);
-const SEATS_FOR_JUNIORS: usize = 10;
+const SEAT_WATCHERS: usize = 3;
+const SEATS_FOR_JUNIORS: usize = 8;
 
 pub struct Registry {
     /// By rack, most senior first.
@@ -22,7 +23,6 @@ pub struct Registry {
 
 struct Entry {
     renewed: Time,
-    has_planned: bool,
     lingering: Option<(Arc<Directory>, Time)>,
 }
 
@@ -36,21 +36,10 @@ impl Registry {
         let entry = self.entries.entry(host).or_insert_with(|| {
             self.members[rack].push(host);
             self.revision += 1;
-            Entry {
-                renewed: now,
-                has_planned: false,
-                lingering: known.map(|known| (known.clone(), now + LINGER)),
-            }
+            Entry { renewed: now, lingering: known.map(|known| (known.clone(), now + LINGER)) }
         });
         entry.renewed = now;
         self.revision += u64::from(entry.lingering.take_if(|(_, until)| *until < now).is_some());
-    }
-
-    /// The host has begun to plan its domain.
-    pub fn follow_all_seats(&mut self, host: HostId) {
-        let Some(entry) = self.entries.get_mut(&host) else { return };
-        let is_new = !std::mem::replace(&mut entry.has_planned, true);
-        self.revision += u64::from(is_new && self.seats.len() > SEATS_FOR_JUNIORS);
     }
 
     pub fn forget(&mut self, host: HostId) {
@@ -75,8 +64,7 @@ impl Registry {
 
     pub fn view(&self, host: HostId, rack_of: impl Fn(Addr) -> usize) -> Directory {
         let rack = rack_of(addr_of(host));
-        let is_watcher = self.seats.iter().take(SEATS_FOR_JUNIORS).any(|&seat| seat == host)
-            || self.entries.get(&host).is_some_and(|entry| entry.has_planned);
+        let is_watcher = self.members[rack].iter().take(SEAT_WATCHERS).any(|&senior| senior == host);
         let seats = self.seats.iter().take(if is_watcher { usize::MAX } else { SEATS_FOR_JUNIORS });
         let mut view = Directory {
             members: self.members[rack].iter().copied().map(addr_of).collect(),

@@ -18,7 +18,7 @@ use super::{
     messages::*,
 };
 use crate::{
-    Peer, SEATS_FOR_JUNIORS, View,
+    Peer, SEAT_WATCHERS, SEATS_FOR_JUNIORS, View,
     publisher::{Reporter, Term},
 };
 
@@ -27,7 +27,7 @@ const LEASE_SECONDS: i64 = 10;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// Changes come in bursts, and each new view costs time in proportion to its size.
 const GATHER: Duration = Duration::from_millis(50);
-/// Juniors look at the seats rarely, but soon if a mass start may not have filled their list yet.
+/// Juniors look at the seats again once a mass start has settled, and then rarely.
 const FIRST_SEAT_POLL: Duration = Duration::from_secs(3);
 const LAST_SEAT_POLL: Duration = Duration::from_secs(60);
 
@@ -78,13 +78,7 @@ impl<'a> Session<'a> {
         let seat = keys::put_seat(self.me, self.lease).into();
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
-            then: vec![
-                join(),
-                seat,
-                list(&domain, None),
-                list(SEATS, Some(SEATS_FOR_JUNIORS)),
-                list(ROLLOUTS, None),
-            ],
+            then: vec![join(), seat, list(&domain, None), list(SEATS, None), list(ROLLOUTS, None)],
             otherwise: vec![
                 join(),
                 list(&domain, None),
@@ -102,10 +96,9 @@ impl<'a> Session<'a> {
     }
 
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<Infallible, Status> {
-        let mut seats_wanted = reporter.seats_wanted().subscribe();
         if self.seat_is_due() {
             self.take_seat().await?;
-            self.list_seats(Some(SEATS_FOR_JUNIORS)).await?;
+            self.list_seats(None).await?;
         }
         self.report(reporter);
 
@@ -113,14 +106,13 @@ impl<'a> Session<'a> {
         ask(&watches, Watch::under(&keys::domain_prefix(&self.me.domain), revision));
         ask(&watches, Watch::under(ROLLOUTS, revision));
         let mut changes: Streaming<Watched> = self.client.stream(WATCH, requests).await?;
-        let (mut wants_seats, mut watching_seats) = (false, false);
-        let mut poll_gap = if self.all_seats_at.is_some() { FIRST_SEAT_POLL } else { LAST_SEAT_POLL };
-        let mut poll_at = about(poll_gap);
+        let mut watching_seats = false;
+        let (mut poll_gap, mut poll_at) = (FIRST_SEAT_POLL, Instant::now() + FIRST_SEAT_POLL);
         loop {
             if self.own_entry().is_none() {
                 return Err(Status::not_found("our entry is gone"));
             }
-            if !watching_seats && (wants_seats || self.has_senior_seat()) {
+            if !watching_seats && self.rank() < SEAT_WATCHERS {
                 if self.all_seats_at.is_none() {
                     self.list_seats(None).await?;
                 }
@@ -139,11 +131,10 @@ impl<'a> Session<'a> {
                         self.apply(change?)?;
                     }
                 }
-                Ok(()) = seats_wanted.changed(), if !watching_seats => wants_seats = true,
                 () = sleep_until(poll_at), if !watching_seats => {
                     self.list_seats(Some(SEATS_FOR_JUNIORS)).await?;
                     poll_gap = (poll_gap * 5).min(LAST_SEAT_POLL);
-                    poll_at = about(poll_gap);
+                    poll_at = Instant::now() + poll_gap.mul_f64(0.75 + 0.5 * fastrand::f64());
                 }
             }
             // An old listing is no place to start a watch: its revision may have been compacted.
@@ -203,13 +194,9 @@ impl<'a> Session<'a> {
     async fn list_seats(&mut self, limit: Option<usize>) -> Result<(), Status> {
         let seats: Ranged = self.client.call(RANGE, Range::under(SEATS, limit)).await?;
         self.all_seats_at = (!seats.more).then_some(seats.header.unwrap_or_default().revision);
-        self.mirror.retain(|key, entry| !key.starts_with(SEATS.as_bytes()) || entry.lease == self.lease);
+        self.mirror.retain(|key, _| !key.starts_with(SEATS.as_bytes()));
         self.mirror.extend(seats.kvs.into_iter().map(|entry| (entry.key.clone(), entry)));
         Ok(())
-    }
-
-    fn has_senior_seat(&self) -> bool {
-        self.by_seniority(keys::seat).iter().take(SEATS_FOR_JUNIORS).any(|seat| seat == self.me)
     }
 
     fn own_entry(&self) -> Option<&KeyValue> {
@@ -249,11 +236,6 @@ async fn renew(client: &Client, id: i64) -> Result<Infallible, Status> {
         }
         ask(&renewals, LeaseId { id });
     }
-}
-
-/// Agents that started together must not poll together.
-fn about(gap: Duration) -> Instant {
-    Instant::now() + gap.mul_f64(0.75 + 0.5 * fastrand::f64())
 }
 
 /// If the stream has ended, its answers say so.

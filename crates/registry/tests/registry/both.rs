@@ -25,7 +25,7 @@ macro_rules! on_both_backends {
 on_both_backends!(
     the_first_view_is_complete_and_in_order_of_arrival,
     the_seat_passes_on_when_its_holder_leaves_or_dies,
-    juniors_know_ten_seats_until_they_plan_or_are_promoted,
+    juniors_know_eight_seats_until_they_are_promoted,
     agents_that_start_together_agree,
     rollouts_reach_members_present_and_future,
 );
@@ -56,24 +56,17 @@ async fn the_seat_passes_on_when_its_holder_leaves_or_dies(backend: &Backend) {
     sees(&a3, &["a3", "a1"], &["b1", "a3"]).await;
 }
 
-async fn juniors_know_ten_seats_until_they_plan_or_are_promoted(backend: &Backend) {
-    let seats = ["a1", "b1", "c1", "d1", "e1", "f1", "g1", "h1", "i1", "j1", "k1", "l1"];
+async fn juniors_know_eight_seats_until_they_are_promoted(backend: &Backend) {
+    let seats = ["a1", "b1", "c1", "d1", "e1", "f1", "g1", "h1", "i1", "j1"];
     let mut agents = Vec::new();
-    for node in ["a1", "a2", "a3"].iter().chain(&seats[1..]) {
+    for node in ["a1", "a2", "a3", "a4"].iter().chain(&seats[1..]) {
         agents.push(join(backend, node).await);
     }
-    let members = ["a1", "a2", "a3"];
-    sees(&agents[0], &members, &seats).await;
-    sees(&agents[1], &members, &seats[..10]).await;
-    sees(&agents[2], &members, &seats[..10]).await;
-    assert_eq!(first_view(&join(backend, "l2").await).await, view(&["l1", "l2"], &seats[..10]));
-
-    agents[2].follow_all_seats();
-    sees(&agents[2], &members, &seats).await;
-    agents[0].leave().await;
-    let seats = [&seats[1..], &["a2"]].concat();
-    sees(&agents[1], &members[1..], &seats).await;
-    sees(&agents[2], &members[1..], &seats).await;
+    sees(&agents[2], &["a1", "a2", "a3", "a4"], &seats).await;
+    sees(&agents[3], &["a1", "a2", "a3", "a4"], &seats[..8]).await;
+    sees(&join(backend, "j2").await, &["j1", "j2"], &seats).await;
+    agents[1].leave().await;
+    sees(&agents[3], &["a1", "a3", "a4"], &seats).await;
 }
 
 async fn agents_that_start_together_agree(backend: &Backend) {

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Level, Node, Note, Source, Stock, Want,
-};
+use chainload_chain::{Action, Budget, Config, ConnId, Directory, Event, Node, Note, Source, Stock, Want};
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
 
@@ -255,12 +253,7 @@ impl World<'_> {
                     self.end_loads(host, model, |process| matches!(process.stage, Stage::Fetching(_)));
                     self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
                 }
-                Action::Note(note) => {
-                    if note == (Note::Following { level: Level::Fleet, planner: addr_of(host) }) {
-                        self.registry.follow_all_seats(host);
-                    }
-                    self.note(kind_of(&note));
-                }
+                Action::Note(note) => self.note(kind_of(&note)),
             }
         }
     }

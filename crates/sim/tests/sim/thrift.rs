@@ -1,6 +1,6 @@
 //! What is read and moved stays near one copy for each group of nodes that can reach each other.
 
-use chainload_sim::{Cut, Fault, Step, Who};
+use chainload_sim::{Cut, Fault, Scenario, Step, Who};
 
 use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
 
@@ -34,6 +34,13 @@ fn losing_planners_with_etcd_down_starts_no_stampede() {
         let no_etcd = racks(&[8, 8, 8]).at(0.0, for_good(Who::All, Fault::NoEtcd)).at(0.1, LOAD_ALL);
         assert_copies_at_most(1.2, no_etcd.at(2.0, for_good(who, fault)));
     }
+}
+
+#[test]
+fn deputies_find_each_other_when_etcd_and_all_the_senior_seats_are_gone() {
+    let no_etcd = racks(&[3; 16]).at(0.0, for_good(Who::All, Fault::NoEtcd)).at(0.1, LOAD_ALL);
+    let crash = |scenario: Scenario, rack| scenario.at(1.5, for_good(Who::DomainPlanner(rack), Fault::Crash));
+    assert_copies_at_most(1.3, (0..12).fold(no_etcd, crash));
 }
 
 #[test]
