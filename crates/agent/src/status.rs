@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    io,
     net::SocketAddr,
     sync::Arc,
     time::Duration,
@@ -15,9 +16,17 @@ use chainload_client::{
 };
 use chainload_registry::Peer;
 use chainload_relay::TransferStatus;
-use futures::{FutureExt, StreamExt, future::join, stream};
+use futures::{
+    FutureExt, StreamExt, TryFutureExt,
+    future::{join, join_all, select_ok},
+    stream,
+};
+use miniz_oxide::{
+    deflate::{CompressionLevel, compress_to_vec},
+    inflate::decompress_to_vec_with_limit,
+};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Agent, load::LoadState, manage::client_tier};
 
@@ -26,13 +35,18 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for a spokesman to give up on a silent node.
 const DOMAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A spokesman that has not picked up by now is raced against the next.
+const HEAD_START: Duration = Duration::from_millis(500);
 /// After this many silent ones, the domain is probably cut off.
 const MAX_SPOKESMEN: usize = 3;
 /// Larger domains are asked in parts, which bounds an answer and the connections behind it.
 const MAX_NODES_PER_SPOKESMAN: usize = 64;
-const MAX_QUESTIONS_AT_ONCE: usize = 128;
+/// Each is a descriptor. A second round would queue behind the answers to the first.
+const MAX_QUESTIONS_AT_ONCE: usize = 1024;
+/// Unpacked. A node with one load takes about 240 bytes.
+const MAX_ANSWER_BYTES: usize = 16 << 20;
 
-/// Answered with a `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
+/// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
 #[derive(Serialize, Deserialize)]
 struct Question {
     others: Vec<SocketAddr>,
@@ -44,7 +58,7 @@ pub fn answer_peers(agent: &Arc<Agent>) {
         let agent = answerer.clone();
         async move {
             let others = postcard::from_bytes(&question).map_or(Vec::new(), |it: Question| it.others);
-            postcard::to_stdvec(&agent.speak_for(others).await).expect("a Vec takes any length")
+            pack(&agent.speak_for(others).await)
         }
         .boxed()
     });
@@ -116,29 +130,55 @@ impl Agent {
     }
 
     async fn ask_group(&self, group: &[SocketAddr]) -> Vec<NodeStatus> {
-        for (place, &spokesman) in group.iter().enumerate().take(MAX_SPOKESMEN) {
-            let others = group[place + 1..].to_vec();
-            if spokesman == self.me.addr {
-                return self.speak_for(others).await;
-            }
-            if let Some(nodes) = self.ask(spokesman, Question { others }, DOMAIN_TIMEOUT).await {
+        let question =
+            |spokesman| Question { others: group.iter().copied().filter(|&it| it != spokesman).collect() };
+        if group.contains(&self.me.addr) {
+            return self.speak_for(question(self.me.addr).others).await;
+        }
+        let mut spokesmen = &group[..group.len().min(MAX_SPOKESMEN)];
+        while !spokesmen.is_empty() {
+            let calls = spokesmen.iter().enumerate().map(|(turn, &addr)| {
+                Box::pin(async move {
+                    sleep(HEAD_START * turn as u32).await;
+                    self.ask(addr, question(addr)).await.map(|answer| (turn, answer))
+                })
+            });
+            let first = select_ok(calls).map_ok(|(first, _others)| first);
+            let Ok(Ok((turn, answer))) = timeout(DOMAIN_TIMEOUT, first).await else { break };
+            if let Ok(Some(nodes)) = timeout(DOMAIN_TIMEOUT, answer).await {
                 return nodes;
             }
+            spokesmen = &spokesmen[turn + 1..];
         }
         Vec::new()
     }
 
     async fn speak_for(&self, others: Vec<SocketAddr>) -> Vec<NodeStatus> {
+        let ask = async |addr| self.ask(addr, Question { others: Vec::new() }).await.ok()?.await;
         let others = others.into_iter().take(MAX_NODES_PER_SPOKESMAN);
-        let answers = others.map(|addr| self.ask(addr, Question { others: Vec::new() }, NODE_TIMEOUT));
-        let answers = futures::future::join_all(answers).await;
-        answers.into_iter().flatten().flatten().chain([self.node_status()]).collect()
+        let answers = join_all(others.map(|addr| timeout(NODE_TIMEOUT, ask(addr)))).await;
+        answers.into_iter().flatten().flatten().flatten().chain([self.node_status()]).collect()
     }
 
-    async fn ask(&self, addr: SocketAddr, question: Question, patience: Duration) -> Option<Vec<NodeStatus>> {
+    /// Returns once the peer has picked up, with its answer still to come.
+    async fn ask(
+        &self,
+        addr: SocketAddr,
+        question: Question,
+    ) -> io::Result<impl Future<Output = Option<Vec<NodeStatus>>> + use<>> {
         let question = postcard::to_stdvec(&question).expect("a Vec takes any length");
-        postcard::from_bytes(&timeout(patience, self.relay.ask(addr, question)).await.ok()?.ok()?).ok()
+        Ok(self.relay.ask(addr, question).await?.map(|answer| unpack(&answer.ok()?)))
     }
+}
+
+/// Every answer crosses the asker's one link, which a load may be filling, and a domain's nodes are much alike.
+fn pack(nodes: &[NodeStatus]) -> Vec<u8> {
+    let plain = postcard::to_stdvec(nodes).expect("a Vec takes any length");
+    compress_to_vec(&plain, CompressionLevel::DefaultLevel as u8)
+}
+
+fn unpack(answer: &[u8]) -> Option<Vec<NodeStatus>> {
+    postcard::from_bytes(&decompress_to_vec_with_limit(answer, MAX_ANSWER_BYTES).ok()?).ok()
 }
 
 /// Loads of one version appear as one, with the progress of the furthest.

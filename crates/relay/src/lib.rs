@@ -158,9 +158,14 @@ impl Relay {
         _ = self.0.answerer.set(Box::new(answer));
     }
 
-    /// Puts a question to another agent. It has no timeout of its own.
-    pub async fn ask(&self, peer: SocketAddr, question: Vec<u8>) -> io::Result<Vec<u8>> {
+    /// Puts a question to another agent. Returns once that has picked up, with its answer still to come.
+    /// Neither step has a timeout of its own.
+    pub async fn ask(
+        &self,
+        peer: SocketAddr,
+        question: Vec<u8>,
+    ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
         let mut connection = self.0.call(peer, &Hello::Ask(question)).await?;
-        frame::read(&mut connection, MAX_MESSAGE_BYTES).await
+        Ok(async move { frame::read(&mut connection, MAX_MESSAGE_BYTES).await })
     }
 }
