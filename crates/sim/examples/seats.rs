@@ -1,24 +1,26 @@
 //! What knowing the seats is worth: copies read from storage when a fleet of 30 racks loses its seniors.
+//! Racks are senior in the order of their numbers.
 //!
 //!     cargo run --release -p chainload-sim --example seats
+
+use std::ops::Range;
 
 use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Who, run};
 
 const RACK: usize = 4;
 
 fn main() {
-    let racks = |range: std::ops::Range<usize>| Who::Hosts((range.start * RACK..range.end * RACK).collect());
     let no_etcd = || (0.0, Who::All, Fault::NoEtcd);
-    let cut = |count| (1.0, racks(0..count), Fault::Cut(Cut::Both));
-    let planners = |count| (0..count).map(|rack| (1.5, Who::DomainPlanner(rack), Fault::Crash));
+    let cut = || (1.0, Who::Hosts((26 * RACK..30 * RACK).collect()), Fault::Cut(Cut::Both));
+    let planners = |racks: Range<usize>| racks.map(|rack| (1.5, Who::DomainPlanner(rack), Fault::Crash));
     let cases = [
         ("fleet planner dead, no etcd", vec![no_etcd(), (1.0, Who::FleetPlanner, Fault::Crash)]),
-        ("10 domain planners dead", planners(10).collect()),
-        ("10 domain planners dead, no etcd", planners(10).chain([no_etcd()]).collect()),
-        ("25 domain planners dead", planners(25).collect()),
-        ("25 domain planners dead, no etcd", planners(25).chain([no_etcd()]).collect()),
-        ("4 racks cut off, no etcd", vec![no_etcd(), cut(4)]),
-        ("the same, and 2 of their planners dead", planners(2).chain([no_etcd(), cut(4)]).collect()),
+        ("10 senior seats dead", planners(0..10).collect()),
+        ("10 senior seats dead, no etcd", planners(0..10).chain([no_etcd()]).collect()),
+        ("25 senior seats dead", planners(0..25).collect()),
+        ("25 senior seats dead, no etcd", planners(0..25).chain([no_etcd()]).collect()),
+        ("4 junior racks cut off, no etcd", vec![no_etcd(), cut()]),
+        ("the same, and 2 of their planners dead", planners(28..30).chain([no_etcd(), cut()]).collect()),
     ];
     for (name, faults) in cases {
         let model = Model { bytes: 50_000_000, files: 10, chunk_bytes: 125_000 };
