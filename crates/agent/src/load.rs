@@ -8,6 +8,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, Sealed};
@@ -17,6 +18,10 @@ use chainload_relay::{RelayError, TransferStatus};
 use tokio::sync::watch;
 
 use crate::{Agent, shared::SharedWork};
+
+/// A fetch that lands nothing for this long may be unable to. It doubles, so that a flapping disk cannot
+/// keep interrupting a slow one.
+const STALLED: Duration = Duration::from_secs(1);
 
 /// Every load on this node.
 #[derive(Default)]
@@ -181,13 +186,33 @@ impl LoadState {
 }
 
 async fn transfer(agent: Arc<Agent>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
-    let restored_bytes = fill.restore().await.map_err(|error| from_tier(&agent, &model, &error))?;
-    if !fill.is_complete() {
+    let mut patience = STALLED;
+    loop {
+        let restored_bytes = fill.restore().await.map_err(|error| from_tier(&agent, &model, &error))?;
+        if fill.is_complete() {
+            return Ok(());
+        }
         let missing_chunks = fill.missing().len();
         tracing::info!(model = %model.short(), restored_bytes, missing_chunks, "fetching");
-        agent.relay.fill(&model, fill).await.map_err(|error| from_relay(&agent, &model, error))?;
+        tokio::select! {
+            fetched = agent.relay.fill(&model, fill.clone()) => {
+                return fetched.map_err(|error| from_relay(&agent, &model, error));
+            }
+            () = stalled_beside_a_copy(&fill, patience) => patience *= 2,
+        }
+        fill.writers_gone().await;
     }
-    Ok(())
+}
+
+/// A disk that hung may come back, and be the only source that this node can reach.
+async fn stalled_beside_a_copy(fill: &Fill, patience: Duration) {
+    loop {
+        let held_bytes = fill.held_bytes();
+        tokio::time::sleep(patience).await;
+        if fill.held_bytes() == held_bytes && fill.can_restore_more() {
+            return;
+        }
+    }
 }
 
 fn restoring(fill: &Fill) -> Progress {

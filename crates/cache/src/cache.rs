@@ -1,6 +1,6 @@
 //! The cache's handle: opening it, serving chunks to peers, and what an operator can see and do.
 
-use std::{os::unix::fs::FileExt, sync::Arc, time::SystemTime};
+use std::{io::Write, sync::Arc, time::SystemTime};
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, VerifiedChunk};
 use parking_lot::{Mutex, MutexGuard};
@@ -12,13 +12,18 @@ use crate::{
     admission::POLL_INTERVAL,
     ledger::Ledger,
     policy::{Policy, ReuseGap},
+    recovery::rehearse,
     replica::Replica,
     tier::{Space, Tiers},
-    version::{Entry, Version},
+    version::{Entry, Version, held_by},
+    watchdog::Watchdog,
 };
 
 #[derive(Clone)]
-pub struct Cache(Arc<Mutex<Ledger>>);
+pub struct Cache {
+    ledger: Arc<Mutex<Ledger>>,
+    pub(crate) watchdog: Arc<Watchdog>,
+}
 
 /// The parts that can be swapped.
 pub struct Parts {
@@ -38,13 +43,19 @@ impl Cache {
         Self::open_with(config, Parts::default())
     }
 
-    pub fn open_with(config: Config, parts: Parts) -> Result<Self, OpenError> {
+    pub fn open_with(mut config: Config, parts: Parts) -> Result<Self, OpenError> {
+        let watchdog = Arc::default();
+        if let Some(disk) =
+            config.disk.take_if(|disk| disk.cap_bytes > 0 && rehearse(&disk.dir, &watchdog).is_err())
+        {
+            tracing::warn!(dir = %disk.dir.display(), "the disk tier hangs, and is off until the agent restarts");
+        }
         // From the clock, so that a path given out by an earlier agent never names a new replica.
         let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let mut ledger = Ledger::new(Tiers::open(config, parts.accel)?, parts.policy, first_id);
         ledger.recover();
         let digests: Vec<_> = ledger.versions.keys().copied().collect();
-        let cache = Self(Arc::new(Mutex::new(ledger)));
+        let cache = Self { ledger: Arc::new(Mutex::new(ledger)), watchdog };
         digests.into_iter().for_each(|digest| cache.back_up(&mut cache.ledger(), digest));
         Ok(cache)
     }
@@ -53,8 +64,11 @@ impl Cache {
         self.ledger().versions.get(&version).map(|version| version.manifest.clone())
     }
 
-    /// Its chunks in any tier, partial loads included.
+    /// Its chunks in any tier, partial loads included, but not those on a disk that hangs.
     pub fn held(&self, version: Digest) -> ChunkSet {
+        if self.watchdog.is_hanging() {
+            return held_by(self.ledger().versions.get(&version).into_iter().flat_map(Version::in_memory));
+        }
         self.ledger().held(version).unwrap_or_default()
     }
 
@@ -62,13 +76,13 @@ impl Cache {
         self.holder_of(version, id, false)?.extent(id).ok()
     }
 
-    /// Blocks. A rotten chunk is forgotten.
+    /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten.
     pub fn chunk_from_disk(&self, version: Digest, id: ChunkId) -> Option<VerifiedChunk> {
         let replica = self.holder_of(version, id, true)?;
         let chunk = replica.manifest.chunk(id);
-        let mut bytes = vec![0; chunk.len as usize];
-        let read = replica.extent(id).and_then(|extent| extent.file.read_exact_at(&mut bytes, extent.offset));
-        let verified = read.ok().and_then(|()| VerifiedChunk::check(bytes, chunk.hash).ok());
+        let mut bytes = Vec::with_capacity(chunk.len as usize);
+        self.read_disk(&replica, id, &mut Vec::new(), |piece| bytes.write_all(piece)).ok()?.then_some(())?;
+        let verified = VerifiedChunk::check(bytes, chunk.hash).ok();
         if verified.is_none() {
             self.report_rot(&replica, id);
         }
@@ -140,7 +154,7 @@ impl Cache {
     }
 
     pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.0.lock()
+        self.ledger.lock()
     }
 
     fn holder_of(&self, version: Digest, id: ChunkId, on_disk: bool) -> Option<Arc<Replica>> {

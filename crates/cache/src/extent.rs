@@ -65,8 +65,10 @@ impl OpenFiles {
         self.evicted.send_replace(true);
     }
 
-    pub fn space(&self) -> Space {
-        self.files.lock().values().filter(|open| open.file.strong_count() > 0).map(|open| open.space).sum()
+    /// `None` while a file is being opened, which on a hanging disk may be for ever.
+    pub fn space(&self) -> Option<Space> {
+        let files = self.files.try_lock()?;
+        Some(files.values().filter(|open| open.file.strong_count() > 0).map(|open| open.space).sum())
     }
 
     fn open(&self, path: PathBuf, tier: Tier) -> io::Result<Arc<File>> {

@@ -115,11 +115,11 @@ impl Fill {
     /// # Panics
     /// If the version has no such chunk.
     pub fn slot(&self, id: ChunkId) -> Result<Slot, SlotError> {
-        Slot::open(&self.claim, id)
+        Ok(Slot::open(&self.claim, id)?.watched_by(&self.cache))
     }
 
     /// Copies in every missing chunk that the node has in another tier or another version, and returns
-    /// the bytes copied. Drop the future to stop.
+    /// the bytes copied. A disk that hangs is left out. Drop the future to stop.
     pub async fn restore(&self) -> io::Result<u64> {
         if self.is_complete() || self.cache.ledger().entries().count() == 1 {
             return Ok(0);
@@ -130,6 +130,18 @@ impl Fill {
             tokio::task::spawn_blocking(move || cache.restore(&claim, Pace::Urgent, &cancelled)).await??;
         self.cache.ledger().counters.restored_bytes += copied;
         Ok(copied)
+    }
+
+    /// Whether [`Self::restore`] has left out chunks of this version, and could now copy them.
+    pub fn can_restore_more(&self) -> bool {
+        !self.cache.held(self.manifest().digest()).is_subset(&self.replica().held())
+    }
+
+    /// Ends once no slot is open, so that [`Self::restore`] will skip no chunk as busy.
+    pub async fn writers_gone(&self) {
+        while !self.replica().chunks.lock().claimed.is_empty() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Ends when a reader needs this prefetch's space: drop the fill, and ask to be admitted again.

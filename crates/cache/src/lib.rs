@@ -32,6 +32,7 @@ mod status;
 mod tests;
 mod tier;
 mod version;
+mod watchdog;
 
 /// Accounting, admission and eviction without their I/O. [`Cache`] runs them on files, and the simulator
 /// on a model.

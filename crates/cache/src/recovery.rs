@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,7 +17,8 @@ use crate::{
     record::{BOOT, Record},
     removal::{Removal, measure},
     replica::{MARKS, RECORD, Replica},
-    tier::Space,
+    tier::{Space, make_dirs, open_own, probe_granule},
+    watchdog::{Unheard, Watchdog},
 };
 
 impl Ledger {
@@ -87,6 +88,21 @@ impl Ledger {
             replica.home() == dir && (home == Tier::Disk || (0..manifest.files().len()).all(is_in_place));
         is_whole.then_some((replica, held))
     }
+}
+
+/// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
+/// Mere errors are left for the real thing to report.
+pub(crate) fn rehearse(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
+    let root = Tier::Disk.root_in(dir);
+    let folders = watchdog.attempt(move || -> io::Result<Vec<_>> {
+        make_dirs(&root).and_then(|()| open_own(&root))?;
+        let _ = probe_granule(&root);
+        fs::read_dir(root)?.collect()
+    })?;
+    for folder in folders.into_iter().flatten() {
+        watchdog.attempt(move || drop([RECORD, MARKS].map(|name| fs::read(folder.path().join(name)))))?;
+    }
+    Ok(())
 }
 
 /// A folder with any other name is not ours to remove.

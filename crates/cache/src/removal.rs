@@ -79,7 +79,7 @@ impl Remains for Removal {
             stage => stage,
         };
         if let Stage::Lingering { .. } = self.stage {
-            self.space = self.open_files.space();
+            self.space = self.open_files.space().unwrap_or(self.space);
             return self.space != Space::default();
         }
         true

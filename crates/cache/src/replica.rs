@@ -285,7 +285,10 @@ impl Stored for Replica {
     }
 
     fn close(&self) {
-        *self.marks.lock() = None;
+        // A write to a hanging disk may never let go of them.
+        if let Some(mut marks) = self.marks.try_lock() {
+            *marks = None;
+        }
         let regions = std::mem::take(&mut *self.regions.lock());
         drop(regions);
     }

@@ -40,7 +40,8 @@ struct Pair {
 }
 
 impl Cache {
-    /// Blocks. Returns the bytes copied. Only the target's errors are errors; a bad source is skipped.
+    /// Blocks. Returns the bytes copied. Only the target's errors are errors; a bad source is skipped,
+    /// and so is a disk that hangs.
     pub(crate) fn restore(&self, claim: &Arc<Claim>, pace: Pace, cancelled: &AtomicBool) -> io::Result<u64> {
         let target = &claim.0;
         let _copying = target.copying.lock();
@@ -70,9 +71,10 @@ impl Cache {
     }
 
     /// A chunk of `source` could not be read, or failed its checksum.
-    pub(crate) fn report_rot(&self, source: &Replica, id: ChunkId) {
+    pub(crate) fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
+        let forget = |source: Arc<Replica>| self.ask_disk(move || source.forget(id)) == Some(true);
         // Unless it was only evicted under our feet.
-        if self.ledger().find(source.id).is_none() || source.is_on_disk() && !source.forget(id) {
+        if self.ledger().find(source.id).is_none() || source.is_on_disk() && !forget(source.clone()) {
             return;
         }
         tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
@@ -89,7 +91,7 @@ impl Cache {
 
     fn copy_all(
         &self,
-        source: &Replica,
+        source: &Arc<Replica>,
         claim: &Arc<Claim>,
         pairs: &[Pair],
         threads: usize,
@@ -97,10 +99,12 @@ impl Cache {
     ) -> io::Result<u64> {
         let (next, copied) = (AtomicUsize::new(0), AtomicU64::new(0));
         let work = || -> io::Result<()> {
+            let mut buffer = Vec::new();
             while let Some(pair) = pairs.get(next.fetch_add(1, Relaxed)).filter(|_| !cancelled.load(Relaxed))
             {
-                let bytes =
-                    self.copy(source, claim, pair).inspect_err(|_| next.store(pairs.len(), Relaxed))?;
+                let bytes = self
+                    .copy(source, claim, pair, &mut buffer)
+                    .inspect_err(|_| next.store(pairs.len(), Relaxed))?;
                 copied.fetch_add(bytes, Relaxed);
             }
             Ok(())
@@ -115,32 +119,50 @@ impl Cache {
         Ok(copied.into_inner())
     }
 
-    fn copy(&self, source: &Replica, claim: &Arc<Claim>, pair: &Pair) -> io::Result<u64> {
-        let extent = match source.extent(pair.from) {
-            Ok(extent) => extent,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.report_rot(source, pair.from);
-                return Ok(0);
-            }
-            Err(_) => return Ok(0),
-        };
+    fn copy(
+        &self,
+        source: &Arc<Replica>,
+        claim: &Arc<Claim>,
+        pair: &Pair,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<u64> {
         let mut slot = match Slot::open(claim, pair.to) {
             Ok(slot) => slot,
             Err(SlotError::Present | SlotError::Busy) => return Ok(0),
+        };
+        let was_read = match source.is_on_disk() {
+            true => self.read_disk(source, pair.from, buffer, |piece| slot.write(piece))?,
+            false => self.read_memory(source, pair.from, &mut slot)?,
+        };
+        match was_read.then(|| slot.commit()) {
+            None => Ok(0),
+            Some(Ok(())) => Ok(source.manifest.chunk(pair.from).len.into()),
+            Some(Err(CommitError::Io(error))) => Err(error),
+            Some(Err(CommitError::Mismatch)) => {
+                self.report_rot(source, pair.from);
+                Ok(0)
+            }
+        }
+    }
+
+    /// Returns whether the chunk's file could be opened.
+    fn read_memory(&self, source: &Arc<Replica>, id: ChunkId, slot: &mut Slot) -> io::Result<bool> {
+        // First, or a target on a hanging disk would keep the source's file open, and its memory in use.
+        slot.spare()?;
+        let extent = match source.extent(id) {
+            Ok(extent) => extent,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.report_rot(source, id);
+                return Ok(false);
+            }
+            Err(_) => return Ok(false),
         };
         let mut offset = extent.offset;
         while let Ok(count @ 1..) = extent.file.read_at(slot.spare()?, offset) {
             slot.advance(count)?;
             offset += count as u64;
         }
-        match slot.commit() {
-            Ok(()) => Ok(extent.len.into()),
-            Err(CommitError::Io(error)) => Err(error),
-            Err(CommitError::Mismatch) => {
-                self.report_rot(source, pair.from);
-                Ok(0)
-            }
-        }
+        Ok(true)
     }
 }
 

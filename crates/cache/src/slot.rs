@@ -9,7 +9,7 @@ use std::{
 use chainload_model::{ChunkId, Digest};
 
 use crate::{
-    Window, crash,
+    Cache, Window, crash,
     device::{StagedWindow, open_for_writing},
     version::Claim,
 };
@@ -46,6 +46,8 @@ pub enum CommitError {
 struct Turn {
     claim: Arc<Claim>,
     id: ChunkId,
+    /// Set if the chunk is for the disk, and its writer must not hang with that.
+    watched_by: Option<Cache>,
 }
 
 impl Slot {
@@ -60,10 +62,15 @@ impl Slot {
         drop(chunks);
         Ok(Self {
             window: None,
-            turn: Turn { claim: claim.clone(), id },
+            turn: Turn { claim: claim.clone(), id, watched_by: None },
             hasher: blake3::Hasher::new(),
             filled: 0,
         })
+    }
+
+    pub(crate) fn watched_by(mut self, cache: &Cache) -> Self {
+        self.turn.watched_by = self.turn.claim.0.is_on_disk().then(|| cache.clone());
+        self
     }
 
     /// Where the next bytes go. Empty when the chunk is all there. Fails if the tier is full.
@@ -105,25 +112,40 @@ impl Slot {
         Ok(())
     }
 
-    /// For a load into the disk tier, this writes to the disk's page cache.
+    /// For a load into the disk tier, this writes to the disk's page cache, and fails if that hangs.
     pub fn commit(self) -> Result<(), CommitError> {
         let chunk = self.turn.claim.0.manifest.chunk(self.turn.id);
         let is_right =
             self.filled == chunk.len as usize && Digest::from(self.hasher.finalize()) == chunk.hash;
-        self.window.filter(|_| is_right).ok_or(CommitError::Mismatch)?.flush()?;
-        crash::point("chunk written");
-        Ok(self.turn.claim.0.mark(self.turn.id)?)
+        let mut window = self.window.filter(|_| is_right).ok_or(CommitError::Mismatch)?;
+        let (replica, id) = (self.turn.claim.0.clone(), self.turn.id);
+        // If this is left behind and ends late, it only repeats what the chunk's next writer does.
+        Ok(self.turn.watch(move || {
+            window.flush()?;
+            drop(window);
+            crash::point("chunk written");
+            replica.mark(id)
+        })?)
     }
 }
 
 impl Turn {
+    fn watch<T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let Some(cache) = &self.watched_by else { return call() };
+        cache.ask_disk(call).ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, "the disk hangs"))?
+    }
+
     fn open_window(&self) -> io::Result<Box<dyn Window>> {
         let replica = &self.claim.0;
         let chunk = replica.manifest.chunk(self.id);
         // A failing disk under a mapping would be a SIGBUS.
         let window = if replica.is_on_disk() {
             let (path, start) = replica.locate(chunk.file);
-            StagedWindow::open(open_for_writing(&path)?.into(), start + chunk.offset, chunk.len)
+            let file = self.watch(move || open_for_writing(&path))?;
+            StagedWindow::open(file.into(), start + chunk.offset, chunk.len)
         } else {
             replica.region(chunk.file)?.window(chunk.offset, chunk.len)?
         };

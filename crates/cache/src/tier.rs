@@ -53,6 +53,10 @@ impl Tier {
     pub fn name(self) -> &'static str {
         ["accel", "ram", "disk"][self as usize]
     }
+
+    pub(crate) fn root_in(self, dir: &Path) -> PathBuf {
+        dir.join(format!("chainload-{self}"))
+    }
 }
 
 impl fmt::Display for Tier {
@@ -138,7 +142,7 @@ impl Tiers {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
                 continue;
             };
-            match tiers.open_one(tier, &dir.join(format!("chainload-{tier}"))) {
+            match tiers.open_one(tier, &tier.root_in(&dir)) {
                 Ok(()) => tiers.caps[tier] = cap_bytes,
                 Err(TryLockError::WouldBlock) => return Err(OpenError::InUse { tier, dir }),
                 Err(TryLockError::Error(cause)) if tier == Tier::Disk && is_bad_disk(&cause) => {
@@ -196,7 +200,7 @@ pub(crate) fn occupied(metadata: &fs::Metadata) -> u64 {
 
 /// Under a shared directory such as `/dev/shm`, someone else may have made the folder first, with
 /// chunks marked as verified that are not.
-fn open_own(root: &Path) -> io::Result<File> {
+pub(crate) fn open_own(root: &Path) -> io::Result<File> {
     let found = fs::symlink_metadata(root)?;
     if !found.is_dir() || found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o002 != 0 {
         let cause = format!("{} must be a plain folder that only this user can change", root.display());
@@ -205,7 +209,7 @@ fn open_own(root: &Path) -> io::Result<File> {
     File::open(root)
 }
 
-fn probe_granule(root: &Path) -> io::Result<u64> {
+pub(crate) fn probe_granule(root: &Path) -> io::Result<u64> {
     let probe = root.join("probe");
     let granule = fs::write(&probe, [1]).and_then(|()| fs::metadata(&probe)).map(|found| occupied(&found));
     let removed = fs::remove_file(&probe);

@@ -106,3 +106,55 @@ async fn a_full_disk_tier_keeps_the_version_that_has_readers() {
     node.check_books(&cache);
     assert_eq!([a, b, c].map(|model| model.check_served(&cache)), [16, 0, 16]);
 }
+
+/// Puts a named pipe in a file's place, so that opening it blocks in the kernel as on a hanging disk.
+fn hang(path: &std::path::Path) {
+    fs::remove_file(path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+}
+
+#[tokio::test]
+async fn a_hanging_disk_is_not_offered_and_holds_up_no_load_or_eviction() {
+    let (node, [a, b]) = (Node::new([ONE, 0, 2 * ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    a.load(&cache).await;
+    b.load(&cache).await;
+    let cache = node.reboot(cache);
+    let files = files_under(&node.root(Tier::Disk));
+    files.iter().filter(|path| path.ends_with("data")).for_each(|path| hang(path));
+
+    let mut losses = cache.losses();
+    assert!(cache.chunk_from_disk(a.digest(), 0).is_none());
+    assert!(losses.try_recv().is_ok() && cache.held(a.digest()).is_empty());
+    cache.evict(a.digest()).unwrap();
+    wait_until(|| fs::read_dir(node.root(Tier::Disk)).unwrap().count() == 1);
+    assert_eq!(b.load(&cache).await.fetched_chunks, 16);
+    assert_eq!(a.load(&cache).await.fetched_chunks, 16);
+    assert_eq!(cache.counters().rotten_chunks, 0);
+}
+
+#[tokio::test]
+async fn a_disk_that_hangs_at_the_start_is_left_out() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    hang(&disk_file(&node, "marks"));
+    let cache = node.reboot(cache);
+    assert_eq!(Vec::from_iter(cache.usage().iter().map(|usage| usage.tier)), [Tier::Accel]);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 16);
+}
+
+#[tokio::test]
+async fn a_prefetch_to_a_hanging_disk_fails_instead_of_stopping_its_thread() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
+    let fill = cache.admit(request, |_| {}).await.unwrap();
+    hang(&disk_file(&node, "marks"));
+    let mut slot = fill.slot(0).unwrap();
+    slot.write(model.chunk(0)).unwrap();
+    assert!(matches!(slot.commit(), Err(CommitError::Io(_))));
+    drop(fill);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 16);
+}

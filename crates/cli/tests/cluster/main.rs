@@ -7,6 +7,7 @@ mod backends;
 mod bad_input;
 mod catalog;
 mod cli;
+mod hanging_disk;
 mod lab_commands;
 mod monitoring;
 mod node_faults;

@@ -10,7 +10,7 @@ use crate::{BINARY, MODEL_BYTES, spec};
 
 const ROOM_FOR_ONE: u64 = MODEL_BYTES + 500_000;
 
-fn bytes_in(cluster: &Cluster, model: &Model, tier: Tier) -> u64 {
+pub fn bytes_in(cluster: &Cluster, model: &Model, tier: Tier) -> u64 {
     let versions = Client::new(&cluster.nodes[0].socket).list().expect("the agent is up");
     let version = versions.iter().find(|version| version.model.to_string() == model.reference);
     version.and_then(|version| version.tiers.get(&tier).copied()).unwrap_or(0)

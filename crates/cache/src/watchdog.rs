@@ -1,0 +1,116 @@
+//! A disk can hang as well as fail, and a call that is stuck in the kernel cannot be cancelled. So whatever a
+//! load or a peer needs of the disk is done on a thread of its own, which holds no slot and no claim, and
+//! can be left behind. Until every such thread has come back, the disk's chunks count as absent.
+
+use std::{
+    io,
+    os::unix::fs::FileExt,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use chainload_model::ChunkId;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use crate::{Cache, replica::Replica};
+
+/// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PIECE_BYTES: usize = 4 << 20;
+
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    /// A call's thread is back once it has dropped its sender.
+    overdue: Mutex<Vec<mpsc::Receiver<()>>>,
+}
+
+/// Why the disk was not heard. It says nothing about the chunk.
+pub(crate) enum Unheard {
+    /// This call is the one that showed it.
+    BeganToHang,
+    Unavailable,
+}
+
+impl Watchdog {
+    pub fn is_hanging(&self) -> bool {
+        let mut overdue = self.overdue.lock();
+        overdue.retain(|call| call.try_recv() == Err(mpsc::TryRecvError::Empty));
+        !overdue.is_empty()
+    }
+
+    /// Blocks, but not for long.
+    pub fn attempt<T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unheard> {
+        if self.is_hanging() {
+            return Err(Unheard::Unavailable);
+        }
+        let (running, ended) = mpsc::channel();
+        let work = move || {
+            let _running = running;
+            call()
+        };
+        let thread = thread::Builder::new().name("cache-disk".into()).spawn(work);
+        let thread = thread.map_err(|_| Unheard::Unavailable)?;
+        if ended.recv_timeout(PATIENCE) == Err(mpsc::RecvTimeoutError::Disconnected) {
+            return Ok(thread.join().expect("a call to the disk does not panic"));
+        }
+        let mut overdue = self.overdue.lock();
+        overdue.push(ended);
+        Err(if overdue.len() == 1 { Unheard::BeganToHang } else { Unheard::Unavailable })
+    }
+}
+
+impl Cache {
+    /// Blocks, and must not be called under the ledger's lock. `None` if the disk did not answer.
+    pub(crate) fn ask_disk<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        let answer = self.watchdog.attempt(call);
+        if let Err(Unheard::BeganToHang) = answer {
+            tracing::warn!("the disk tier hangs; carrying on without it until it answers");
+            let mut ledger = self.ledger();
+            ledger.counters.disk_errors += 1;
+            for version in ledger.versions.values().filter(|version| version.on_disk().is_some()) {
+                let _ = ledger.losses.send(version.model.digest);
+            }
+        }
+        answer.ok()
+    }
+
+    /// Hands `take` the unverified bytes of a disk replica's chunk, and returns whether it had them all.
+    /// Only `take`'s errors are errors.
+    pub(crate) fn read_disk(
+        &self,
+        replica: &Arc<Replica>,
+        id: ChunkId,
+        buffer: &mut Vec<u8>,
+        mut take: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let len = replica.manifest.chunk(id).len as usize;
+        for start in (0..len).step_by(PIECE_BYTES) {
+            let (source, mut piece) = (replica.clone(), std::mem::take(buffer));
+            piece.resize(PIECE_BYTES.min(len - start), 0);
+            let read = move || {
+                let extent = source.extent(id)?;
+                extent.file.read_exact_at(&mut piece, extent.offset + start as u64).map(|()| piece)
+            };
+            match self.ask_disk(read) {
+                Some(Ok(piece)) => *buffer = piece,
+                Some(Err(error)) if !is_out_of_descriptors(&error) => {
+                    self.report_rot(replica, id);
+                    return Ok(false);
+                }
+                Some(Err(_)) | None => return Ok(false),
+            }
+            take(buffer)?;
+        }
+        Ok(true)
+    }
+}
+
+/// That is not the chunk's fault.
+fn is_out_of_descriptors(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}

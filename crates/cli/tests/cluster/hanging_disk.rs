@@ -1,0 +1,70 @@
+//! A disk that hangs costs time, and no load. A named pipe in a file's place blocks in the kernel as one does.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use chainload_client::Tier;
+use chainload_lab::{Cluster, Fault, Model, Shape, Spec, Tiers, wait_until};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use walkdir::WalkDir;
+
+use crate::{BINARY, tiers::bytes_in};
+
+const BYTES: u64 = 2_000_000;
+
+/// The first node has a model on its disk alone, and reading it there hangs.
+struct Hung {
+    cluster: Cluster,
+    model: Model,
+    data: PathBuf,
+}
+
+impl Hung {
+    fn among(nodes: usize) -> Result<Self> {
+        let tiers = Tiers { accel: 0, ram: 2 * BYTES, disk: 2 * BYTES };
+        let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[nodes]) })?;
+        let model = cluster.publish("m", Shape::of(BYTES))?;
+        cluster.load(0, &model)?.served()?;
+        wait_until("the disk has it all", || bytes_in(&cluster, &model, Tier::Disk) == model.bytes)?;
+        cluster.strike(Fault::Reboot, &[0])?.heal()?;
+
+        let mut files = WalkDir::new(&cluster.nodes[0].disk_dir).into_iter().flatten();
+        let data = files.find(|file| file.file_name() == "data").context("no data on disk")?.into_path();
+        fs::rename(&data, cluster.nodes[0].disk_dir.join("sound"))?;
+        mkfifoat(CWD, &data, Mode::RWXU)?;
+        Ok(Self { cluster, model, data })
+    }
+
+    /// The stuck calls fail, and later ones find the file.
+    fn mend(&self) -> Result<()> {
+        let disk = &self.cluster.nodes[0].disk_dir;
+        fs::hard_link(&self.data, disk.join("pipe"))?;
+        fs::rename(disk.join("sound"), &self.data)?;
+        fs::File::options().read(true).write(true).open(disk.join("pipe"))?;
+        Ok(())
+    }
+}
+
+#[test]
+fn a_load_goes_on_without_its_hanging_disk() -> Result<()> {
+    let Hung { cluster, model, .. } = Hung::among(1)?;
+    cluster.load(0, &model)?.served().map(drop)
+}
+
+#[test]
+fn peers_stop_counting_on_a_holder_whose_disk_hangs() -> Result<()> {
+    let Hung { cluster, model, .. } = Hung::among(2)?;
+    cluster.load(1, &model)?.served()?;
+    wait_until("the holder has noticed", || cluster.nodes[0].log().contains("the disk tier hangs"))
+}
+
+#[test]
+fn with_no_network_a_load_finishes_when_its_disk_comes_back() -> Result<()> {
+    let hung = Hung::among(1)?;
+    let _unplugged = hung.cluster.strike(Fault::Unplug, &[0])?;
+    let load = hung.cluster.load(0, &hung.model)?;
+    let fetches = || hung.cluster.nodes[0].log().matches("missing_chunks").count();
+    wait_until("it has given up on the disk, and fetches as its first load did", || fetches() == 2)?;
+    hung.mend()?;
+    load.served().map(drop)
+}
