@@ -9,6 +9,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import urllib.request
 
 import faults
@@ -22,6 +23,7 @@ def run(cluster, rng):
         for case in (changing_files, odd_files, moving_and_withdrawing, tags, exit_codes, protocol, refusals_to_start):
             case(node, cluster.models.fresh(case.__name__))
     settings(cluster)
+    socket_at_start(cluster)
     health(cluster, rng)
 
 
@@ -182,6 +184,27 @@ def settings(cluster):
 
 def starts(line):
     return "{" if line.startswith("{") and json.loads(line) else line.split()[0]
+
+
+def socket_at_start(cluster):
+    """A waiting `run` gives up if it is denied, so the socket must never be there with other permissions."""
+    modes = set()
+    with cluster.guest(etcd=None) as node:
+        for _ in range(30):
+            node.stop()
+            node.socket.unlink()
+            node.start()
+            deadline = time.monotonic() + 60
+            while (mode := mode_of(node.socket)) is None and time.monotonic() < deadline:
+                pass
+            modes.add(mode)
+            node.wait_until_up()
+    expect(node, "the socket appears with its permissions already set", ["0o666"], sorted(map(str, modes)))
+
+
+def mode_of(path):
+    with contextlib.suppress(FileNotFoundError):
+        return oct(os.stat(path).st_mode & 0o777)
 
 
 def health(cluster, rng):
