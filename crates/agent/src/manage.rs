@@ -1,7 +1,7 @@
 //! `ls`, `pin`, `unpin` and `evict`.
 
-use chainload_cache::{self as cache, Cache, ManageError, VersionStatus};
-use chainload_client::{CachedVersion, Holder, ModelRef, Refusal, RefusalKind, Tier};
+use chainload_cache::{Cache, ManageError, VersionStatus};
+use chainload_client::{CachedVersion, Holder, ModelRef, Refusal, RefusalKind};
 use chainload_model::Digest;
 
 use crate::{Agent, blocking};
@@ -47,27 +47,10 @@ fn describe(version: VersionStatus) -> CachedVersion {
     CachedVersion {
         model: version.model,
         total_bytes: version.total_bytes,
-        tiers: version.tiers.into_iter().map(|(tier, bytes)| (client_tier(tier), bytes)).collect(),
+        tiers: version.tiers.into_iter().collect(),
         ready: version.ready,
         pinned: version.pinned,
         leased: version.leased,
         holders: version.holders.into_iter().map(|it| Holder { pid: it.pid, command: it.command }).collect(),
-    }
-}
-
-/// The protocol has its own type, so that clients need not link the cache.
-pub fn client_tier(tier: cache::Tier) -> Tier {
-    match tier {
-        cache::Tier::Accel => Tier::Accel,
-        cache::Tier::Ram => Tier::Ram,
-        cache::Tier::Disk => Tier::Disk,
-    }
-}
-
-pub fn cache_tier(tier: Tier) -> cache::Tier {
-    match tier {
-        Tier::Accel => cache::Tier::Accel,
-        Tier::Ram => cache::Tier::Ram,
-        Tier::Disk => cache::Tier::Disk,
     }
 }

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-use crate::{Agent, load::Load, manage::cache_tier};
+use crate::{Agent, load::Load};
 
 /// Well inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -56,7 +56,7 @@ pub async fn follow(agent: &Arc<Agent>) {
 }
 
 async fn stage(agent: Arc<Agent>, rollout: Rollout) {
-    let placement = rollout.tier.map_or(Placement::Memory, |tier| Placement::Only(cache_tier(tier)));
+    let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
     let left = Duration::from_secs(rollout.expires_unix_seconds.saturating_sub(unix_seconds()));
     let load = Load::begin(&agent, rollout.model.clone(), Priority::Prefetch);
     let expired = |_| Err(agent.refusal(RefusalKind::Failed, &rollout.model, "the rollout expired"));

@@ -83,7 +83,7 @@ impl Session<'_> {
 
     async fn load(&mut self, model: ModelRef, tier: Option<Tier>, no_wait: bool) -> anyhow::Result<()> {
         let placement = match tier {
-            Some(Tier::Accel) => Placement::Only(chainload_cache::Tier::Accel),
+            Some(Tier::Accel) => Placement::Only(Tier::Accel),
             Some(Tier::Ram) | None => Placement::Memory,
             Some(Tier::Disk) => return Err(bad_request("readers are served only from memory").into()),
         };

@@ -28,7 +28,7 @@ use miniz_oxide::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{Agent, load::LoadState, manage::client_tier};
+use crate::{Agent, load::LoadState};
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -112,11 +112,7 @@ impl Agent {
         NodeStatus {
             member: self.me.clone(),
             tiers: tiers
-                .map(|it| TierUsage {
-                    tier: client_tier(it.tier),
-                    used_bytes: it.used_bytes,
-                    cap_bytes: it.cap_bytes,
-                })
+                .map(|it| TierUsage { tier: it.tier, used_bytes: it.used_bytes, cap_bytes: it.cap_bytes })
                 .collect(),
             loads: by_version(self.loads.states(), &self.relay.transfers()),
             received: Sources {

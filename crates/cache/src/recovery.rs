@@ -17,7 +17,7 @@ use crate::{
     record::{BOOT, Record},
     removal::{Removal, measure},
     replica::{MARKS, RECORD, Replica},
-    tier::{Space, make_dirs, open_own, probe_granule},
+    tier::{Space, make_dirs, open_own, probe_granule, root_in},
     watchdog::{Unheard, Watchdog},
 };
 
@@ -93,7 +93,7 @@ impl Ledger {
 /// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
 /// Mere errors are left for the real thing to report.
 pub(crate) fn rehearse(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
-    let root = Tier::Disk.root_in(dir);
+    let root = root_in(dir, Tier::Disk);
     let folders = watchdog.attempt(move || -> io::Result<Vec<_>> {
         make_dirs(&root).and_then(|()| open_own(&root))?;
         let _ = probe_granule(&root);

@@ -1,28 +1,17 @@
-//! The three tiers, and the directory that an agent owns in each.
+//! Space in the three tiers, and the directory that an agent owns in each.
 
 use std::{
-    fmt,
     fs::{self, DirBuilder, File, TryLockError},
     io,
     ops::{Add, Index, IndexMut, Sub},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
-    str::FromStr,
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
+pub use chainload_model::Tier;
 
 use crate::{contents::Contents, device::Device, medium::Medium, replica::Replica};
-
-/// Best first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Tier {
-    Accel,
-    Ram,
-    Disk,
-}
 
 /// A tier that is `None`, or whose cap is 0, is off.
 #[derive(Clone, Debug, Default)]
@@ -45,32 +34,6 @@ pub enum OpenError {
     InUse { tier: Tier, dir: PathBuf },
     #[error("cannot write to the {tier} tier in {dir}: {cause}; fix that, or choose another --{tier}-dir")]
     Unwritable { tier: Tier, dir: PathBuf, cause: io::Error },
-}
-
-impl Tier {
-    pub const ALL: [Self; 3] = [Self::Accel, Self::Ram, Self::Disk];
-
-    pub fn name(self) -> &'static str {
-        ["accel", "ram", "disk"][self as usize]
-    }
-
-    pub(crate) fn root_in(self, dir: &Path) -> PathBuf {
-        dir.join(format!("chainload-{self}"))
-    }
-}
-
-impl fmt::Display for Tier {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.name())
-    }
-}
-
-impl FromStr for Tier {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Self::ALL.into_iter().find(|tier| tier.name() == text).ok_or("the tiers are accel, ram and disk")
-    }
 }
 
 /// A number of bytes in each tier. Subtraction stops at zero.
@@ -142,7 +105,7 @@ impl Tiers {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
                 continue;
             };
-            match tiers.open_one(tier, &tier.root_in(&dir)) {
+            match tiers.open_one(tier, &root_in(&dir, tier)) {
                 Ok(()) => tiers.caps[tier] = cap_bytes,
                 Err(TryLockError::WouldBlock) => return Err(OpenError::InUse { tier, dir }),
                 Err(TryLockError::Error(cause)) if tier == Tier::Disk && is_bad_disk(&cause) => {
@@ -186,6 +149,10 @@ impl Medium for Tiers {
     fn place(&self, contents: Contents, pinned: bool) -> Replica {
         Replica::new(contents, pinned, self)
     }
+}
+
+pub(crate) fn root_in(dir: &Path, tier: Tier) -> PathBuf {
+    dir.join(format!("chainload-{tier}"))
 }
 
 /// Others may look, and only the agent's user may change anything.

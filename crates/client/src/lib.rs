@@ -17,10 +17,10 @@ mod lease;
 pub mod protocol;
 pub mod status;
 
-pub use chainload_model::ModelRef;
+pub use chainload_model::{ModelRef, Tier};
 pub use client::{Client, LoadOptions};
 pub use error::Error;
 pub use lease::Lease;
-pub use protocol::{CachedVersion, Holder, Progress, Refusal, RefusalKind, Stage, Tier};
+pub use protocol::{CachedVersion, Holder, Progress, Refusal, RefusalKind, Stage};
 
 pub const DEFAULT_SOCKET: &str = "/run/chainload/agent.sock";

@@ -1,9 +1,9 @@
 //! What travels over the agent's Unix socket: one JSON object a line. `docs/socket-protocol.md` tells
 //! it for other languages.
 
-use std::{collections::BTreeMap, fmt, path::PathBuf, str::FromStr};
+use std::{collections::BTreeMap, fmt, path::PathBuf};
 
-use chainload_model::ModelRef;
+use chainload_model::{ModelRef, Tier};
 use serde::{Deserialize, Serialize};
 
 use crate::status::{FleetStatus, Rollout, Targets};
@@ -79,14 +79,6 @@ pub enum Reply {
     Error(Refusal),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Tier {
-    Accel,
-    Ram,
-    Disk,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub stage: Stage,
@@ -160,29 +152,6 @@ pub enum RefusalKind {
 impl Refusal {
     pub fn new(kind: RefusalKind, message: impl fmt::Display) -> Self {
         Self { kind, message: message.to_string() }
-    }
-}
-
-impl FromStr for Tier {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "accel" => Ok(Self::Accel),
-            "ram" => Ok(Self::Ram),
-            "disk" => Ok(Self::Disk),
-            _ => Err("a tier is accel, ram or disk"),
-        }
-    }
-}
-
-impl fmt::Display for Tier {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Accel => "accel",
-            Self::Ram => "ram",
-            Self::Disk => "disk",
-        })
     }
 }
 

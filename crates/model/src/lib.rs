@@ -1,15 +1,17 @@
-//! Versions, manifests and chunks: the vocabulary that every other crate shares. No I/O.
+//! Versions, manifests, chunks and tiers: the vocabulary that every other crate shares. No I/O.
 
 mod chunk_set;
 mod digest;
 mod manifest;
 mod reference;
+mod tier;
 mod verified;
 
 pub use chunk_set::ChunkSet;
 pub use digest::{BadDigest, Digest};
 pub use manifest::{Chunk, FileEntry, Manifest, ManifestError};
 pub use reference::{BadReference, ModelRef, check_name};
+pub use tier::Tier;
 pub use verified::{Mismatch, VerifiedChunk};
 
 /// A chunk's place in its version, counting through the files in manifest order.

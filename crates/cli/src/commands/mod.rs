@@ -6,10 +6,8 @@ mod chaos;
 mod cluster;
 mod completions;
 mod demo;
-mod evict;
 mod lab_flags;
 mod ls;
-mod pin;
 mod prefetch;
 mod publish;
 mod resolve;
@@ -20,7 +18,7 @@ mod versions;
 
 use std::path::PathBuf;
 
-use chainload_client::{Client, DEFAULT_SOCKET, status::Targets};
+use chainload_client::{Client, DEFAULT_SOCKET, ModelRef, status::Targets};
 use chainload_store::{Store, StoreError};
 
 #[derive(clap::Subcommand)]
@@ -44,11 +42,13 @@ pub enum Command {
     /// List the versions that this node holds
     Ls(ls::Args),
     /// Keep a cached version in memory, even while nobody reads it
-    Pin(pin::Args),
+    Pin(VersionOnNode),
     /// Let a pinned version be evicted again
-    Unpin(pin::Args),
+    Unpin(VersionOnNode),
     /// Drop a version from every tier of this node
-    Evict(evict::Args),
+    ///
+    /// It must be neither leased nor pinned.
+    Evict(VersionOnNode),
     /// Watch a few racks of agents load a model on this machine
     Demo(demo::Args),
     /// Start a cluster on this machine, and leave it running to try commands on
@@ -73,9 +73,9 @@ impl Command {
             Self::Prefetch(args) => prefetch::run(args),
             Self::Status(args) => status::run(args),
             Self::Ls(args) => ls::run(args),
-            Self::Pin(args) => pin::pin(args),
-            Self::Unpin(args) => pin::unpin(args),
-            Self::Evict(args) => evict::run(args),
+            Self::Pin(it) => Ok(it.socket.client().pin(&it.model)?),
+            Self::Unpin(it) => Ok(it.socket.client().unpin(&it.model)?),
+            Self::Evict(it) => Ok(it.socket.client().evict(&it.model)?),
             Self::Demo(args) => demo::run(args),
             Self::Cluster(args) => cluster::run(args),
             Self::Bench(args) => bench::run(args),
@@ -96,6 +96,15 @@ impl Socket {
     fn client(&self) -> Client {
         Client::new(&self.socket)
     }
+}
+
+#[derive(clap::Args)]
+pub struct VersionOnNode {
+    /// The exact version
+    #[arg(value_name = "NAME@DIGEST")]
+    model: ModelRef,
+    #[command(flatten)]
+    socket: Socket,
 }
 
 #[derive(clap::Args)]

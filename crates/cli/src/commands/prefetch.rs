@@ -7,21 +7,18 @@ use std::{
 
 use anyhow::{Context, ensure};
 use chainload_client::{
-    Client, Error, ModelRef, Progress, Stage, Tier,
+    Client, Error, Progress, Stage, Tier,
     status::{FleetStatus, Rollout, Targets},
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
-use super::{Socket, TargetFlags, status};
+use super::{TargetFlags, VersionOnNode, status};
 use crate::{output, progress::Meter, units::parse_duration};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The exact version
-    #[arg(value_name = "NAME@DIGEST")]
-    model: ModelRef,
     #[command(flatten)]
-    socket: Socket,
+    version: VersionOnNode,
     #[command(flatten)]
     targets: TargetFlags,
     /// Where to stage it [default: the best memory tier with room]
@@ -43,12 +40,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (client, label) = (args.socket.client(), args.model.short());
+    let (client, label) = (args.version.socket.client(), args.version.model.short());
     if args.cancel {
-        client.cancel_prefetch(&args.model)?;
+        client.cancel_prefetch(&args.version.model)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
     }
-    let rollout = client.prefetch(&args.model, args.tier, &args.targets.into(), args.lifetime)?;
+    let rollout = client.prefetch(&args.version.model, args.tier, &args.targets.into(), args.lifetime)?;
     if args.detach {
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }

@@ -9,19 +9,16 @@ use std::{
     time::Duration,
 };
 
-use chainload_client::{Error, LoadOptions, ModelRef, Progress, Stage, Tier};
+use chainload_client::{Error, LoadOptions, Progress, Stage, Tier};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
-use super::Socket;
+use super::VersionOnNode;
 use crate::{progress::Meter, units};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The exact version
-    #[arg(value_name = "NAME@DIGEST")]
-    model: ModelRef,
     #[command(flatten)]
-    socket: Socket,
+    version: VersionOnNode,
     /// The slowest memory tier that will do
     #[arg(long, env = "CHAINLOAD_TIER", default_value = "ram")]
     #[arg(value_parser = PossibleValuesParser::new(["accel", "ram"]).try_map(|tier| tier.parse::<Tier>()))]
@@ -51,10 +48,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         timeout: args.timeout,
         whole_process: true,
     };
-    let label = args.model.short();
+    let label = args.version.model.short();
     let mut meter = Meter::new(&label);
     let show = |progress: &Progress| meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
-    let lease = args.socket.client().load(&args.model, &options, show);
+    let lease = args.version.socket.client().load(&args.version.model, &options, show);
     let lease = lease.map_err(|error| match error {
         Error::Refused(_) => anyhow::Error::new(error),
         _ => anyhow::Error::new(error).context(format!("cannot load {label}")),
