@@ -5,6 +5,7 @@ use std::{
 
 use anyhow::Context;
 use chainload_registry::Backend;
+use chainload_relay::RelayConfig;
 use chainload_wire::Security;
 
 pub struct Config {
@@ -24,11 +25,7 @@ pub struct Config {
     pub registry: Backend,
     pub state_dir: PathBuf,
     pub tiers: chainload_cache::Config,
-    pub max_send_rate: Option<u64>,
-    pub max_storage_rate: Option<u64>,
-    pub storage_readers: u32,
-    pub stealing: bool,
-    pub cross_domain: bool,
+    pub relay: RelayConfig,
 }
 
 impl Config {

@@ -23,6 +23,7 @@ use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 use chainload_registry::Registry;
 use chainload_relay::Relay;
+pub use chainload_relay::RelayConfig;
 pub use config::Config;
 pub use start::run;
 

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use chainload_cache::Cache;
 use chainload_client::status::Member;
 use chainload_registry::{Peer, Registry, RegistryConfig};
-use chainload_relay::{Relay, RelayConfig};
+use chainload_relay::Relay;
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener};
 use rustix::{
@@ -97,17 +97,17 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
         backend: config.registry.clone(),
         state_dir: Some(config.state_dir.clone()),
     })?;
-    let relay_config = RelayConfig {
-        advertise: addr,
-        max_send_rate: config.max_send_rate,
-        max_storage_rate: config.max_storage_rate,
-        storage_readers: config.storage_readers,
-        stealing: config.stealing,
-        cross_domain: config.cross_domain,
-    };
     Ok(Arc::new(Agent {
         me: Member { node, domain, addr },
-        relay: Relay::start(relay_config, listener, dialer, cache.clone(), store, registry.view()),
+        relay: Relay::start(
+            addr,
+            config.relay.clone(),
+            listener,
+            dialer,
+            cache.clone(),
+            store,
+            registry.view(),
+        ),
         cache,
         registry,
         access,

@@ -63,7 +63,6 @@ impl Rig {
             let listener = bind();
             let relay = listener.local_addr();
             let config = RelayConfig {
-                advertise: relay,
                 max_send_rate: None,
                 max_storage_rate: None,
                 storage_readers: 32,
@@ -72,7 +71,7 @@ impl Rig {
             };
             // Without a view it makes no plans, so it never calls an address that the bytes name.
             let (views, view) = watch::channel(None);
-            Relay::start(config, listener, dialer.clone(), cache, store, view);
+            Relay::start(relay, config, listener, dialer.clone(), cache, store, view);
             (guarded, TcpListener::bind(anywhere).await.expect("a port"), relay, views)
         });
         Self { guarded, impostor, relay, dialer, _views: views, runtime, _root: root }

@@ -47,7 +47,6 @@ use crate::{
 
 #[derive(Clone, Debug)]
 pub struct RelayConfig {
-    pub advertise: SocketAddr,
     /// Bytes a second that this agent may send to peers.
     pub max_send_rate: Option<u64>,
     /// Bytes a second that the whole fleet may read from storage.
@@ -90,6 +89,8 @@ pub struct Relay(Arc<Shared>);
 type Answerer = Box<dyn Fn(Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
 
 struct Shared {
+    /// Where peers reach us.
+    me: SocketAddr,
     config: RelayConfig,
     dialer: Dialer,
     cache: Cache,
@@ -105,6 +106,7 @@ struct Shared {
 impl Relay {
     /// Starts serving peers, on the current runtime.
     pub fn start(
+        me: SocketAddr,
         config: RelayConfig,
         listener: Listener,
         dialer: Dialer,
@@ -114,6 +116,7 @@ impl Relay {
     ) -> Self {
         let shared = Arc::new(Shared {
             send_throttle: Throttle::new(config.max_send_rate),
+            me,
             config,
             dialer,
             cache,

@@ -84,8 +84,7 @@ impl Session {
         let config = &shared.config;
         let budget =
             Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate };
-        let node =
-            Node::new(Config { me: config.advertise, stealing: config.stealing, budget }, Default::default());
+        let node = Node::new(Config { me: shared.me, stealing: config.stealing, budget }, Default::default());
         let status = TransferStatus {
             version,
             loading: false,

@@ -1,7 +1,7 @@
 use std::{fs, io, net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use chainload_agent::Config;
+use chainload_agent::{Config, RelayConfig};
 use chainload_cache::TierConfig;
 use chainload_client::DEFAULT_SOCKET;
 use chainload_registry::{Backend, EtcdConfig, EtcdLogin};
@@ -192,11 +192,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         registry: args.membership.backend()?,
         state_dir,
         tiers: tiers.config()?,
-        max_send_rate: transfers.max_send_rate,
-        max_storage_rate: transfers.max_storage_rate,
-        storage_readers: transfers.storage_readers,
-        stealing: transfers.stealing,
-        cross_domain: transfers.cross_domain,
+        relay: RelayConfig {
+            max_send_rate: transfers.max_send_rate,
+            max_storage_rate: transfers.max_storage_rate,
+            storage_readers: transfers.storage_readers,
+            stealing: transfers.stealing,
+            cross_domain: transfers.cross_domain,
+        },
     })
 }
 
