@@ -2,6 +2,7 @@
 //! is kept in flight, streams with threads of their own are added.
 
 use std::{
+    collections::VecDeque,
     io,
     net::SocketAddr,
     sync::{
@@ -37,6 +38,8 @@ pub struct Pipe {
     peer: SocketAddr,
     version: Digest,
     streams: Vec<Stream>,
+    /// For whichever stream first has room.
+    waiting: VecDeque<Job>,
 }
 
 struct Stream {
@@ -48,7 +51,7 @@ struct Stream {
 
 impl Pipe {
     pub fn new(peer: SocketAddr, version: Digest) -> Self {
-        Self { peer, version, streams: Vec::new() }
+        Self { peer, version, streams: Vec::new(), waiting: VecDeque::new() }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -56,26 +59,46 @@ impl Pipe {
     }
 
     pub fn fetch(&mut self, job: Job, shared: &Arc<Shared>) {
+        self.waiting.push_back(job);
+        self.deal(shared);
+    }
+
+    /// What waits behind a fetch that failed would fail too.
+    pub fn handle_fetched(&mut self, outcome: &Outcome, shared: &Arc<Shared>) {
+        if *outcome == Outcome::Failed {
+            self.waiting.clear();
+        }
+        self.deal(shared);
+    }
+
+    fn deal(&mut self, shared: &Arc<Shared>) {
         self.streams.retain(|stream| !stream.jobs.is_closed());
+        while let Some(len) = self.waiting.front().map(|job| u64::from(job.chunk.len))
+            && let Some(place) = self.place(len, shared)
+            && let Some(job) = self.waiting.pop_front()
+        {
+            self.streams[place].queued_bytes.fetch_add(len, Relaxed);
+            _ = self.streams[place].jobs.send(job);
+        }
+    }
+
+    fn place(&mut self, len: u64, shared: &Arc<Shared>) -> Option<usize> {
         let queued = |stream: &Stream| stream.queued_bytes.load(Relaxed);
         // Once there are bulk streams, the agent's own thread is left to plan.
-        let has_bulk = self.streams.iter().any(|stream| stream.is_bulk);
-        let full = if has_bulk { (switch!("Q", 8) as u64) << 20 } else { STREAM_BYTES };
-        let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == has_bulk);
-        let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
-            Some((place, stream))
-                if queued(stream) < full || self.streams.len() > switch!("N", MAX_STREAMS) =>
-            {
-                place
+        let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
+        let full = if bulk >= 2 { (switch!("Q", 8) as u64) << 20 } else { STREAM_BYTES };
+        let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0));
+        match in_use.min_by_key(|(_, stream)| queued(stream)) {
+            Some((place, stream)) if queued(stream) < full => Some(place),
+            Some((place, stream)) if bulk >= switch!("N", MAX_STREAMS) => {
+                (queued(stream) < ((switch!("CAP", 1 << 20) as u64) << 20).max(2 * len)).then_some(place)
             }
             least_busy => {
                 let stream = self.open(least_busy.is_some(), shared.clone());
                 self.streams.push(stream);
-                self.streams.len() - 1
+                Some(self.streams.len() - 1)
             }
-        };
-        self.streams[place].queued_bytes.fetch_add(job.chunk.len.into(), Relaxed);
-        _ = self.streams[place].jobs.send(job);
+        }
     }
 
     fn open(&self, is_bulk: bool, shared: Arc<Shared>) -> Stream {

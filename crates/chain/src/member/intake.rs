@@ -156,11 +156,16 @@ impl Intake {
         self.links.retain(|link| !link.is_retired || !link.window.is_empty());
         self.links.iter_mut().for_each(|link| link.tick(needs, lines));
         self.judge_hunger(lines);
-        let well_fed = self.pace.best * WELL_FED.as_secs_f64() / self.pace.scale.chunk;
         for link in self.links.iter_mut().filter(|link| !link.is_retired) {
             if link.conn.is_none() && link.feed.rank <= self.hunger.reach {
                 link.subscribe(needs, lines);
             }
+            // Until our pace is known, a few chunks would pass for plenty, and a fast link would run dry.
+            let rate = self.pace.best.max(
+                link.window.quick_rate(lines.now, self.pace.scale)
+                    * chainload_model::switch!("EAGER", 0) as f64,
+            );
+            let well_fed = rate * WELL_FED.as_secs_f64() / self.pace.scale.chunk;
             match backlog(link, &self.urgency) as f64 {
                 _ if link.is_standby() => link.set_eager(self.hunger.since.is_some(), lines),
                 backlog if backlog > well_fed + 4.0 => link.set_eager(false, lines),
