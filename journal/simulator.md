@@ -1,10 +1,11 @@
 # The simulator
 
-`crates/sim` runs the shipped `chain::Node`s, one for each agent and version, on a virtual clock. Every figure here is
-simulated unless its column says "real".
+`crates/sim` runs the shipped `chain::Node`s, one for each agent and version, and the cache's shipped ledger and queue,
+on a virtual clock. Every figure here is simulated unless its column says "real".
 
     cargo run --release -p chainload-sim -- seeds 10000          # random fleets and faults
     cargo run --release -p chainload-sim -- replay 283 --trace   # one of them, message by message
+    cargo run --release -p chainload-sim -- replay 283 --family crowded
     cargo run --release -p chainload-sim -- restart --nodes 400 --chunk-kib 8192
 
 ## What is modelled, and what is not
@@ -15,14 +16,24 @@ There is latency, hashing time and 1.2% of headers. Control messages are ordered
 TCP's backoff, and reset by the dead. The registry has leases, seniority, seats and late views. Agents take no CPU time,
 except that a fault can pause them by turns.
 
-A seed draws up to 40 hosts, three models, holders, cancels, evictions and up to six faults, aimed at
-planners, heads and the last chunks as often as at random. It costs about 20 ms.
+A seed draws two scenarios. The **roomy** one has up to 40 hosts with room for everything, three models, holders,
+cancels, evictions and up to six faults, aimed at planners, heads and the last chunks as often as at random. It costs
+about 20 ms.
+
+The **crowded** one has up to 12 hosts whose accelerator and RAM hold one or two of three to five models, the same
+faults, and more crashes. Readers ask for either tier, refuse to wait, dawdle before taking their lock, hold it, exit or
+are killed, and some relieve each other so that their leases always overlap. There are prefetches, pins and `evict`.
+It costs about 16 ms. Accounting, admission, the eviction policy, demotion, promotion and what a restarted agent keeps
+are decided by the shipped code (`chainload_cache::books`), which reaches the machine through one trait. The simulator
+supplies the other side: folders and locks that outlive the agent, and unlinking that takes time. Not in the loop are
+the real `flock` and files, the disk tier, chunks shared between versions, and caps lowered at a restart; the cache's
+own tests and `chainload chaos` have real files.
 
 | checked | how |
 | --- | --- |
-| promises 1 and 2 | only what the state machines owe: never offer an unverified chunk, never fetch one that is held, coming or not in the version. Bytes are the cache's business |
-| promise 3 | **not checked here.** Leases are kernel locks on real files, so the cache is not in the loop; its own tests and `chainload chaos` cover it |
-| promise 4 | a host that reaches storage gets a chunk at least every 60 s and finishes while others stay broken; then all are mended, and must finish too |
+| promises 1 and 2 | only what the state machines owe: never offer an unverified chunk, never fetch one that is held, coming or not in the version. A crowded reader's folder is whole and in the tier it asked for. Bytes are the cache's business |
+| promise 3 | in crowded scenarios, from the folders and the readers, never from the ledger's figures. No folder goes while it is leased, being filled, being handed to a reader, or a pinned version's only copy. What is there, plus all that admitted loads may yet write, is within each cap. The first in the queue starts within 3 s of having room in one tier, `--no-wait` is answered as soon, and no load that plainly has room is refused |
+| promise 4 | a host that reaches storage gets a chunk at least every 60 s and finishes while others stay broken; then all are mended, and must finish too. A queued load must finish although the leases in its way go on overlapping until it does |
 | promise 5 | at every read, when nothing failed. CPU starvation is not a failure. A lender's read counts against its own rack |
 | no stampede | at most one copy is read of chunks that a well host held (not judged behind cuts or corrupt senders). `tests/sim/thrift.rs` has tighter bounds |
 | crossing once | with no faults or evictions, no uplink takes in over 1.5 copies. At size it is 1.00 to 1.02 |
@@ -58,6 +69,27 @@ Planted bugs, each tried on seeds 0 to 299 at about 4b8d7a1:
 | keep a dead head's grant | 12 | promise 4 |
 | do not queue a failed fetch again | 46 | promise 4 |
 | the fleet planner never dismisses | 300 | going idle |
+
+Planted in the cache, each tried on crowded seeds 0 to 299 at 1d4b5e0:
+
+| bug | seeds that fail | what was seen |
+| --- | --: | --- |
+| neither the plan nor the last check before removal looks at leases | 218 | a leased folder went |
+| only the last check does not | 8 | the same |
+| only the plan does not | 9 | nothing is lost, but a load neither starts nor is refused |
+| a restarted agent drops what is leased or unfinished | 50 | a leased (44) or pinned (6) folder went |
+| a finished load no longer holds its version for the reader to lock | 172 | it went during the handover |
+| pins are ignored | 63 | a pinned folder went |
+| space counts as free while it is being unlinked | 169 | over a cap |
+| a partial replica is resumed without room | 14 | over a cap |
+| a resumed replica is not charged again | 27 | over a cap |
+| a reader never takes a prefetch's space | 8 | kept waiting (4) or refused (4), with room |
+| [no drains](tiers-and-leases.md#overlapping-leases-and-a-queued-load), as before fb688e4 | 32 | promise 4 |
+| drains that never grow | 10 | promise 4 |
+
+Drains that never end, or that hold back a pinned version's readers, fail no seed; `tests/sim/leases.rs` catches both.
+One of the new rules was wrong at first (seeds 453 and 4315): it counted a killed reader's space as free while chunks
+were still on their way into it, if a prefetch had joined the same load.
 
 ## What it found
 

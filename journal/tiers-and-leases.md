@@ -15,6 +15,39 @@ tiers then measured 4.25, 5.51 and 5.68 GB/s, which extrapolates to about two mi
 fetch, and paid even by a warm restart. A plain `run` now accepts at most 1 GiB of copying, and is otherwise served from RAM.
 `--tier accel` and prefetches move any amount. Overlapping the demotion with the fetch would be better, and is not built.
 
+## Decisions apart from files
+The ledger used to call `flock` and walk folders itself, and a waiting load was an async loop with its own clock, so the
+simulator could not check promise 3. Now the ledger reaches the machine through the `Medium` trait, and a load's place in
+the queue is a `Ticket` that is polled with the time. A lease stays a question put to the medium rather than an event,
+because the kernel announces neither its start nor its end, and "end the leases if there are none" must be one act.
+[The simulator](simulator.md) found one bug in this code, which was already suspected:
+
+## Overlapping leases and a queued load
+A cached version needs no space, so its readers never queued, and if their leases always overlapped, a load that needed
+that space waited for ever: 102 of the first 1,000 crowded seeds. Making them queue is the usual cure, and worse. A
+server's restarting worker would wait for a load that waits for the server, which may be waiting for that worker. The
+agent cannot tell the two cases apart: `flock` says that there is a lease, and not since when.
+
+So it tries, and gives up. After 30 s at the head of the queue, the next reader to pass starts a **drain**: readers of
+the versions in the way are held back for 1 s. If that is not enough they go on, and after at least 30 s, and no sooner
+than the drain was long, the next gets twice as long. Simulated on one host, where a fetch takes 25 s:
+
+| seconds waited by | readers never wait | readers queue | **drains** |
+| --- | --: | --: | --: |
+| a load behind overlapping leases of 1 s | for ever | 26 | 56 |
+| of 10 s | for ever | 35 | 166 |
+| of 100 s | for ever | 125 | 497 |
+| of 1,000 s | for ever | 1,025 | over the hour that a run may take |
+| a worker that restarts three times, while a load is stuck behind its server | 0 | until the server has exited | 0, 1, 2 |
+
+The middle column is a drain that never ends. A drain with a fixed length starves the load again as soon as leases are
+longer than that. With real processes, one run, and a new 3 s reader every second, the load got in after 63 s and no
+reader waited over 2.1 s.
+
+The price: beside a load that can never get in, each restart that is over 30 s after the last waits twice as long as
+that one, so the eleventh waits 17 minutes. It says which load it waits for. A pinned version's readers never wait, since
+it would not be evicted anyway, and a queued prefetch holds back nobody.
+
 ## The disk is one file a version
 With a file for each model file, damage that touches every file would cost up to 1,200 chunks. With one data file
 it costs one. The record is stored twice and the marks are only hints, so a flipped byte in each costs nothing; a test
@@ -62,4 +95,4 @@ could have planted the tier's folder, with false marks or as a link; the agent n
 ## Known gaps
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
 - A disk that hangs, as opposed to failing, stalls a load that is being promoted from it.
-- A queued load can wait for ever behind a version whose leases keep overlapping, since cached loads never queue.
+- A queued prefetch, unlike a reader, can wait for ever behind leases that keep overlapping.

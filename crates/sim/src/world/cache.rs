@@ -73,10 +73,6 @@ impl Cache {
             claim.0.write(chunk);
         }
     }
-
-    fn ledger(&mut self) -> &mut Ledger<Tmpfs> {
-        self.ledger.get_or_insert_with(|| self.tmpfs.open())
-    }
 }
 
 impl World<'_> {
@@ -141,25 +137,22 @@ impl World<'_> {
         }
     }
 
+    /// Opens the ledger if the agent has just started, ends demotions, and obeys the operator.
     fn do_chores(&mut self, host: HostId) {
         let (now, cache) = (self.agenda.now, self.hosts[host].cache.as_mut().expect("it is polled"));
-        cache.ledger();
-        if cache
-            .demotions
-            .extract_if(.., |(end, _)| *end <= now)
-            .map(|(_, ended)| ended.claim.0.restore())
-            .count()
-            > 0
-        {
-            cache.ledger().refresh();
+        let ledger = cache.ledger.get_or_insert_with(|| cache.tmpfs.open());
+        for (_, demotion) in cache.demotions.extract_if(.., |(end, _)| *end <= now) {
+            demotion.claim.0.restore();
+            drop(demotion);
+            ledger.refresh();
         }
         while let Some(&(model, order)) = cache.orders.front() {
             let digest = self.manifests[model].digest();
             match order {
-                Order::Evict if cache.ledger().evict_version(digest) == Ok(false) => break,
+                Order::Evict if ledger.evict_version(digest) == Ok(false) => break,
                 Order::Evict => {}
                 Order::Pin(pinned) => {
-                    let replicas = cache.ledger().set_pinned(digest, pinned).unwrap_or_default();
+                    let replicas = ledger.set_pinned(digest, pinned).unwrap_or_default();
                     replicas.iter().for_each(|replica| replica.folder().is_pinned = pinned);
                 }
             }
@@ -255,7 +248,7 @@ impl World<'_> {
             if let Stage::Fetching(fill) = stage { Some(fill.claim.clone()) } else { None }
         });
         let is_asking = stages().any(|stage| matches!(stage, Stage::Asking));
-        let held = cache.ledger().held(self.manifests[model].digest());
+        let held = cache.ledger.as_ref().and_then(|ledger| ledger.held(self.manifests[model].digest()));
 
         let before = (copy.has_manifest, copy.asked.is_some(), copy.is_admitted);
         copy.has_manifest = held.is_some() || copy.has_manifest && copy.transfer.is_some();
