@@ -91,6 +91,11 @@ Drains that never end, or that hold back a pinned version's readers, fail no see
 One of the new rules was wrong at first (seeds 453 and 4315): it counted a killed reader's space as free while chunks
 were still on their way into it, if a prefetch had joined the same load.
 
+Crowded seeds 0 to 99,999 were played once, at 1d4b5e0. None broke promise 3, and **43 failed** while fetching. In 37792
+and 86514 a node that plans for itself spins for ever, granting and returning the same chunks. 64031 reads a chunk twice
+under CPU starvation. In 37 a host goes 60 s without a chunk, mostly with a link or an uplink at 5%, and in three the
+verdict on a bad source comes late.
+
 ## What it found
 
 Those marked * have a scenario in `tests/sim/found.rs` that was seen to fail with the fix taken out.
