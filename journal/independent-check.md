@@ -12,7 +12,12 @@ Its README lists the promises, what checks each, and what nothing checks.
 | deca074 | 5-10 | 60 s | 447 | 3,012 | seed 6: one chunk read twice by one rack |
 | 39a9c77 | 6, 11-23 | none | 0 | 1,451 | no breach |
 | 45fb160 | 24-27, and 25 again | 80 s | 518 | 2,970 | seed 25: the checker's own mistake, below |
-| 5aca661 | 101-148 | 60 s | 3,425 | 23,168 | seeds 127 and 144 fail: see the last round, below |
+| 5aca661 | 101-148 | 60 s | 3,425 | 23,168 | seeds 127 and 144 fail, below |
+| 6dd7ce0 | 149-172 | 60 s | 1,758 | 12,240 | no breach |
+| 6fc1b0e | 200-204 | none, `crawl` | 100 | 715 | all fail: 70 healthy loads waited for a crawler |
+| 6fc1b0e | 210-224 | 60 s | 1,099 | 7,617 | seed 217: `run` exits with 77 as its agent restarts |
+| 1d62e1b | 226-241, no `crawl` or `commands` | 60 s | 1,211 | 8,551 | seed 239: the same; 229 and 237: a rollout does not pause |
+| 1e800c4 | 242-247, no `crawl` | 60 s | 468 | 3,293 | all fail the new case on the socket's permissions, and nothing else |
 
 In the first four rows, no reader saw a wrong byte or a mix, no lease was broken, no load stuck or failed without cause,
 and no agent died unasked. Every planted lie was caught.
@@ -48,27 +53,73 @@ It reported 33.5 MB on a disk capped at 31.5 MB. The sample was taken while the 
 had put back an old copy of the disk, and its way of copying filled the holes of sparse files. The copy now keeps holes;
 the check is unchanged. Seed 25 then passed, with two old disks put back, though on other nodes: timing differs between runs.
 
-## The last round (5aca661)
+## Forty-eight seeds (5aca661)
 
 The unchanged checker ran 48 new seeds, once each, up to 14 at a time on 12 shared cores; 46 passed. No reader saw a
 wrong byte or a mix, no lease was broken, and in calm 106,096 chunks took 106,096 reads.
 
-**Seed 144 breaks the checker's limit for promise 4, and is not fixed.** Healthy r1n0 still waited after 123 s for a
+**Seed 144 breaks the checker's limit for promise 4.** Healthy r1n0 still waited after 123 s for a
 load that takes about one. etcd was down, its rack-mate r1n1 was crawling and loading the same version, r1n4 was
 partitioned and r0n2 was off. The load was not stuck: it had 4.3 of 5.7 MB and was advancing, "waiting for upstream
 nodes to have more". A node in the other rack had finished some 90 s before. It looks like seed 8 above, a healthy
-node paced by a crawling one, but that is not confirmed.
+node paced by a crawling one; the crawl stretch, below, sets that up on purpose.
 
 **Seed 127 shows a tier one page over its cap** (8,392,704 bytes against 8,388,608), very likely by the checker's hand.
 The sample came 0.19 s after `bad_memory` wrote into that node's files, and such a write fills holes in a sparse file.
-The agent had logged no load for 14 s. The record cannot prove it, so the seed counts as failed.
-
-Besides those that the checker's README lists, it leaves these promises of the documents unchecked:
-
-- A rollout reaches nodes that join later, replaces an older one, can be cancelled, and yields to a reader.
-- Chunks are copied from other versions instead of fetched, and a crash costs only the chunks in flight.
-- `publish` refuses files that change while it hashes, and gives a moved checkpoint the same version.
-- Exit codes 2, 69, 126 and 127; `/healthz` and `/readyz`; config files; `--registry-dir`; an etcd of several members.
+The agent had logged no load for 14 s. The record cannot prove it, so the seed counts as failed;
+the experiment is below.
 
 The README's commands, except `scripts/test`, were also run by a new user without root on a clean checkout (built
 without LTO). The first, `cargo run --release -- demo`, failed because the workspace has two binaries; 6fdb714 corrects it.
+
+## Seed 127: the fault took the page
+
+On seed 127's cluster and node, at 6fc1b0e, a load was cancelled halfway, and a second version sized to fill the rest of
+the 8 MiB tier. The agent was then frozen, so that only the checker could write, and `bad_memory` struck.
+
+| injection | trials | over the cap before it | trials in which it took pages | over the cap after it |
+| --- | --: | --: | --: | --: |
+| a bit anywhere in a file | 20 | 0 | 13 | 8, three times at exactly seed 127's 8,392,704 bytes |
+| a bit in a page that the file has | 20 | 0 | 0 | 0 |
+
+So the old injection alone gives seed 127's symptom, with an agent that is within its cap. That node had been at exactly
+its cap earlier in the run; what it held at the instant of the fault was not recorded.
+The new injection makes the same draws, and moves a flip that would land in a hole onto real data. `caps_hold` is
+unchanged. Noise in holes, which the old one tested by accident, now has its own case, on tiers with room for it.
+
+## A healthy loader beside a crawling node
+
+Random storms found this twice in about 100 seeds. [`crawl.py`](../checker/crawl.py) finds it every time. One node's link
+drops to 1 Mbit/s, at which a version takes 47 s, and one healthy node asks for a version that storage delivers in 1 s.
+The README gives a bad node under a second, so 2 s is what the documents promise; the limit is 10 s, for a busy machine.
+The link recovers after 20 s, so a longer wait means that the healthy node waited for that.
+
+| the crawling node is | cases | over 10 s at 6fc1b0e | least and most, s |
+| --- | --: | --: | --- |
+| the only fellow loader | 30 | 25 | 2.4, 25.3 |
+| a fellow loader in its rack, while another rack has a whole copy (as in seed 144) | 20 | 17 | 4.1, 34.4 |
+| the only holder | 20 | 20 | 15.8, 32.2 |
+| the rack's or the fleet's senior agent, loading another version | 20 | 8 | 2.7, 23.0 |
+| the fleet's senior agent, idle | 10 | 0 | 1.2, 3.2 |
+
+Half of the cases had etcd down; it fails either way.
+
+## The promises that were left unchecked
+
+The documents were read afresh, and most of what can be seen from outside now has a scripted case. These come after the
+storms and have their own generators, so old seeds draw what they drew. The checker's README lists what is still left.
+
+Three breaches came of the new cases and seeds:
+
+- **A waiting `run` can die when its agent restarts** (seeds 217 and 239, 2 of 37 with storms). It exits with 77, "this
+  user may not open" the socket, within milliseconds of the agent's start. The socket appears with mode 755 and is given
+  `--socket-mode` afterwards. `commands` now watches 30 starts for that, and saw it in 7 of 7 runs.
+- **A rollout pauses too late for a reader** (seeds 229 and 237, 2 of 24). By the log it yields only once the reader has
+  its manifest, which took 1.5 and 2.1 s behind the rollout's own traffic. The rollout got all its chunks first, and the
+  reader waited 6.8 and 7.5 s on a link that needs 4.1 s.
+- **Only the head of the queue said which version it waited for** (seeds 206 and 209). 1d4b5e0 fixes it. The case first
+  wanted the leased version's name, and now takes that of any version ahead, as the documents allow; both forms failed.
+
+`evict` may no longer answer "not cached" for a version that `ls` has just shown in memory on a node with no load. That
+would not have caught the bug that 6dd7ce0 fixed: on its parent, about 2,000 evictions straight after loads and
+cancellations, with the disk tier on tmpfs and on a real disk, all gave the right answer.
