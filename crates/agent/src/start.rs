@@ -1,6 +1,6 @@
 //! An agent's start and end. Nothing here waits for the network.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{fs, io, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use chainload_cache::Cache;
@@ -11,6 +11,7 @@ use chainload_store::Store;
 use chainload_wire::{Dialer, Listener};
 use rustix::{
     fs::Mode,
+    io::fcntl_dupfd_cloexec,
     process::{Resource, Rlimit, getrlimit, setrlimit, umask},
 };
 use tokio::{
@@ -24,6 +25,8 @@ use crate::{Agent, Config, access::Access, http, rollout, socket::Socket, status
 /// A thousand agents on one test machine share 32,768 process ids.
 const MAX_BLOCKING_THREADS: usize = 8;
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
+/// A bulk stream takes about 6 at each end, and a relay may have 60 of them. The table costs 8 bytes each.
+const READY_DESCRIPTORS: i32 = 1024;
 
 /// Serves until SIGTERM or SIGINT.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -32,9 +35,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         warn!(%error, "cannot raise the limit on open files");
     }
-    if chainload_model::switch!("FD", 0) == 1 {
-        _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 1023);
-    }
+    // Once there are threads, each doubling of the descriptor table stalls all who open one for an RCU
+    // grace period. So it is grown now, and never shrinks.
+    _ = fcntl_dupfd_cloexec(io::stderr(), READY_DESCRIPTORS - 1);
     // Readers may be other users: they must be able to read the tiers, and never to write them.
     umask(Mode::WGRP | Mode::WOTH);
     let runtime = tokio::runtime::Builder::new_current_thread()

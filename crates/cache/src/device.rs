@@ -126,6 +126,22 @@ impl SharedFile {
     }
 }
 
+impl MappedWindow {
+    /// Has a huge page zeroed by a plain fault. Populating does it under the lock of the whole address
+    /// space, where one thread that starts or unmaps a file would wait for every writer, and they for it.
+    #[allow(unsafe_code, reason = "no call faults a page in without that lock")]
+    fn touch_next_page(&mut self) {
+        assert!(self.ready_to < self.range.end);
+        // If this fails, populating says why.
+        if rustix::fs::fallocate(&self.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)
+            .is_ok()
+        {
+            // SAFETY: the byte is in this window, so as in `bytes`, and its page has just been allocated.
+            unsafe { self.map.as_mut_ptr().add(self.ready_to).write_volatile(0) };
+        }
+    }
+}
+
 impl Window for MappedWindow {
     #[allow(unsafe_code, reason = "chunks are received straight into the file that readers will map")]
     fn bytes(&mut self) -> &mut [u8] {
@@ -143,9 +159,7 @@ impl Window for MappedWindow {
     fn grow(&mut self) -> io::Result<()> {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
-            if chainload_model::switch!("TOUCH", 0) == 1 {
-                self.touch()?;
-            }
+            self.touch_next_page();
             self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;
         }
@@ -153,17 +167,6 @@ impl Window for MappedWindow {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl MappedWindow {
-    /// Faults in the first page that is not ready, without the lock on the whole address space.
-    #[allow(unsafe_code, reason = "a page fault takes only its own mapping's lock")]
-    fn touch(&mut self) -> io::Result<()> {
-        rustix::fs::fallocate(&self.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)?;
-        // SAFETY: the byte is in this window, which nobody else reads or writes, and its page exists.
-        unsafe { self.map.as_mut_ptr().add(self.ready_to).write_volatile(0) };
         Ok(())
     }
 }

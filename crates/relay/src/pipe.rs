@@ -2,7 +2,6 @@
 //! is kept in flight, streams with threads of their own are added.
 
 use std::{
-    collections::VecDeque,
     io,
     net::SocketAddr,
     sync::{
@@ -13,7 +12,7 @@ use std::{
 };
 
 use chainload_chain::Outcome;
-use chainload_model::{Digest, switch};
+use chainload_model::Digest;
 use tokio::{
     io::AsyncWriteExt,
     sync::{mpsc, oneshot},
@@ -29,8 +28,11 @@ use crate::{
 
 /// With this much queued on every stream, the link is fast enough to need another core.
 const STREAM_BYTES: u64 = 8 << 20;
-/// A stream receives and verifies 1 to 2 GB/s, so these fill a 100 Gb/s link.
-const MAX_STREAMS: usize = 12;
+/// Once it has needed this many, half as much will do. A window is 30 ms of whatever the streams deliver,
+/// so streams that are slow, on memory that is slow to come by, would otherwise never earn any help.
+const PROVEN_STREAMS: usize = 2;
+/// A stream receives and verifies about 1 GB/s on a shared core, so these fill a 100 Gb/s link.
+const MAX_STREAMS: usize = 14;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.
@@ -38,8 +40,6 @@ pub struct Pipe {
     peer: SocketAddr,
     version: Digest,
     streams: Vec<Stream>,
-    /// For whichever stream first has room.
-    waiting: VecDeque<Job>,
 }
 
 struct Stream {
@@ -51,7 +51,7 @@ struct Stream {
 
 impl Pipe {
     pub fn new(peer: SocketAddr, version: Digest) -> Self {
-        Self { peer, version, streams: Vec::new(), waiting: VecDeque::new() }
+        Self { peer, version, streams: Vec::new() }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -59,46 +59,22 @@ impl Pipe {
     }
 
     pub fn fetch(&mut self, job: Job, shared: &Arc<Shared>) {
-        self.waiting.push_back(job);
-        self.deal(shared);
-    }
-
-    /// What waits behind a fetch that failed would fail too.
-    pub fn handle_fetched(&mut self, outcome: &Outcome, shared: &Arc<Shared>) {
-        if *outcome == Outcome::Failed {
-            self.waiting.clear();
-        }
-        self.deal(shared);
-    }
-
-    fn deal(&mut self, shared: &Arc<Shared>) {
         self.streams.retain(|stream| !stream.jobs.is_closed());
-        while let Some(len) = self.waiting.front().map(|job| u64::from(job.chunk.len))
-            && let Some(place) = self.place(len, shared)
-            && let Some(job) = self.waiting.pop_front()
-        {
-            self.streams[place].queued_bytes.fetch_add(len, Relaxed);
-            _ = self.streams[place].jobs.send(job);
-        }
-    }
-
-    fn place(&mut self, len: u64, shared: &Arc<Shared>) -> Option<usize> {
         let queued = |stream: &Stream| stream.queued_bytes.load(Relaxed);
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
-        let full = if bulk >= 2 { (switch!("Q", 8) as u64) << 20 } else { STREAM_BYTES };
         let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0));
-        match in_use.min_by_key(|(_, stream)| queued(stream)) {
-            Some((place, stream)) if queued(stream) < full => Some(place),
-            Some((place, stream)) if bulk >= switch!("N", MAX_STREAMS) => {
-                (queued(stream) < ((switch!("CAP", 1 << 20) as u64) << 20).max(2 * len)).then_some(place)
-            }
+        let full_bytes = if bulk < PROVEN_STREAMS { STREAM_BYTES } else { STREAM_BYTES / 2 };
+        let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
+            Some((place, stream)) if queued(stream) < full_bytes || bulk == MAX_STREAMS => place,
             least_busy => {
                 let stream = self.open(least_busy.is_some(), shared.clone());
                 self.streams.push(stream);
-                Some(self.streams.len() - 1)
+                self.streams.len() - 1
             }
-        }
+        };
+        self.streams[place].queued_bytes.fetch_add(job.chunk.len.into(), Relaxed);
+        _ = self.streams[place].jobs.send(job);
     }
 
     fn open(&self, is_bulk: bool, shared: Arc<Shared>) -> Stream {

@@ -154,11 +154,6 @@ impl Session {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::Event(event) => {
-                if let Event::Fetched(Source::Peer(peer), _, outcome) = &event
-                    && let Some(pipe) = self.pipes.get_mut(peer)
-                {
-                    pipe.handle_fetched(outcome, &self.shared);
-                }
                 match event {
                     Event::Fetched(source, chunk, Outcome::Landed) => self.count(source, chunk),
                     Event::Closed(conn) if !self.controls.contains_key(&conn) => return,

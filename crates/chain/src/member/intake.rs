@@ -161,10 +161,7 @@ impl Intake {
                 link.subscribe(needs, lines);
             }
             // Until our pace is known, a few chunks would pass for plenty, and a fast link would run dry.
-            let rate = self.pace.best.max(
-                link.window.quick_rate(lines.now, self.pace.scale)
-                    * chainload_model::switch!("EAGER", 0) as f64,
-            );
+            let rate = self.pace.best.max(link.window.quick_rate(lines.now, self.pace.scale));
             let well_fed = rate * WELL_FED.as_secs_f64() / self.pace.scale.chunk;
             match backlog(link, &self.urgency) as f64 {
                 _ if link.is_standby() => link.set_eager(self.hunger.since.is_some(), lines),

@@ -76,7 +76,7 @@ impl Window {
         rate / (1.0 - (-age.div_duration_f64(self.memory(scale))).exp())
     }
 
-    /// The rate of a source that is starting quickly, and otherwise zero.
+    /// The rate of a source that is fast enough for a quick start, and otherwise zero.
     pub fn quick_rate(&self, now: Time, scale: Scale) -> f64 {
         Some(self.early_rate(now, scale)).filter(|&rate| rate >= QUICK_START_RATE).unwrap_or(0.0)
     }

@@ -131,3 +131,13 @@ fn sigterm_hands_leases_and_a_half_done_load_to_the_next_agent() -> Result<()> {
     assert_fails(&cluster.cli(0, &["evict", &old.reference])?, 76, "leased");
     reader.served().map(drop)
 }
+
+#[test]
+fn its_descriptor_table_has_room_for_every_bulk_stream_before_any_load() -> Result<()> {
+    let home = tempfile::tempdir()?;
+    let agent = serving(&mut lone_agent(home.path()), home.path())?;
+    let status = fs::read_to_string(format!("/proc/{}/status", agent.0.id()))?;
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).expect("Linux reports it");
+    assert!(size.trim().parse::<u32>()? >= 1024, "{size}");
+    Ok(())
+}

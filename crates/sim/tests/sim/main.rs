@@ -3,6 +3,7 @@
 
 mod found;
 mod leases;
+mod line_rate;
 mod seeds;
 mod thrift;
 
