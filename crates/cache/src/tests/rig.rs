@@ -195,7 +195,12 @@ impl Node {
     /// Evicts everything, after which nothing may be left.
     pub fn check_nothing_leaked(&self, cache: &Cache) {
         for status in cache.list() {
-            cache.unpin(status.model.digest).unwrap();
+            let is_only_on_disk = status.tiers.iter().all(|&(tier, _)| tier == Tier::Disk);
+            match cache.unpin(status.model.digest) {
+                // Since the listing, another version's backup may have taken its place, or found it empty.
+                Err(ManageError::NotCached) if is_only_on_disk && !status.pinned => continue,
+                outcome => outcome.unwrap(),
+            }
             cache.evict(status.model.digest).unwrap();
         }
         wait_until(|| cache.usage().iter().all(|usage| usage.used_bytes == 0));
