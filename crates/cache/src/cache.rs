@@ -16,7 +16,7 @@ use crate::{
     replica::Replica,
     tier::{Space, Tiers},
     version::{Entry, Version, held_by},
-    watchdog::Watchdog,
+    watchdog::{Helper, Watchdog},
 };
 
 #[derive(Clone)]
@@ -81,7 +81,9 @@ impl Cache {
         let replica = self.holder_of(version, id, true)?;
         let chunk = replica.manifest.chunk(id);
         let mut bytes = Vec::with_capacity(chunk.len as usize);
-        self.read_disk(&replica, id, &mut Vec::new(), |piece| bytes.write_all(piece)).ok()?.then_some(())?;
+        self.read_disk(&replica, id, &mut Helper::default(), |piece| bytes.write_all(piece))
+            .ok()?
+            .then_some(())?;
         let verified = VerifiedChunk::check(bytes, chunk.hash).ok();
         if verified.is_none() {
             self.report_rot(&replica, id);

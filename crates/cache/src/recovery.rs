@@ -18,7 +18,7 @@ use crate::{
     removal::{Removal, measure},
     replica::{MARKS, RECORD, Replica},
     tier::{Space, make_dirs, open_own, probe_granule, root_in},
-    watchdog::{Unheard, Watchdog},
+    watchdog::{Helper, Unheard, Watchdog},
 };
 
 impl Ledger {
@@ -93,14 +93,16 @@ impl Ledger {
 /// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
 /// Mere errors are left for the real thing to report.
 pub(crate) fn rehearse(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
-    let root = root_in(dir, Tier::Disk);
-    let folders = watchdog.attempt(move || -> io::Result<Vec<_>> {
+    let (root, mut helper) = (root_in(dir, Tier::Disk), Helper::default());
+    let folders = watchdog.attempt(&mut helper, move || -> io::Result<Vec<_>> {
         make_dirs(&root).and_then(|()| open_own(&root))?;
         let _ = probe_granule(&root);
         fs::read_dir(root)?.collect()
     })?;
     for folder in folders.into_iter().flatten() {
-        watchdog.attempt(move || drop([RECORD, MARKS].map(|name| fs::read(folder.path().join(name)))))?;
+        watchdog.attempt(&mut helper, move || {
+            drop([RECORD, MARKS].map(|name| fs::read(folder.path().join(name))))
+        })?;
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ use crate::{
     Cache, CommitError, Slot, SlotError,
     replica::{RECORD, Replica},
     version::Claim,
+    watchdog::Helper,
 };
 
 /// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.
@@ -99,11 +100,11 @@ impl Cache {
     ) -> io::Result<u64> {
         let (next, copied) = (AtomicUsize::new(0), AtomicU64::new(0));
         let work = || -> io::Result<()> {
-            let mut buffer = Vec::new();
+            let mut helper = Helper::default();
             while let Some(pair) = pairs.get(next.fetch_add(1, Relaxed)).filter(|_| !cancelled.load(Relaxed))
             {
                 let bytes = self
-                    .copy(source, claim, pair, &mut buffer)
+                    .copy(source, claim, pair, &mut helper)
                     .inspect_err(|_| next.store(pairs.len(), Relaxed))?;
                 copied.fetch_add(bytes, Relaxed);
             }
@@ -124,14 +125,14 @@ impl Cache {
         source: &Arc<Replica>,
         claim: &Arc<Claim>,
         pair: &Pair,
-        buffer: &mut Vec<u8>,
+        helper: &mut Helper,
     ) -> io::Result<u64> {
         let mut slot = match Slot::open(claim, pair.to) {
             Ok(slot) => slot,
             Err(SlotError::Present | SlotError::Busy) => return Ok(0),
         };
         let was_read = match source.is_on_disk() {
-            true => self.read_disk(source, pair.from, buffer, |piece| slot.write(piece))?,
+            true => self.read_disk(source, pair.from, helper, |piece| slot.write(piece))?,
             false => self.read_memory(source, pair.from, &mut slot)?,
         };
         match was_read.then(|| slot.commit()) {

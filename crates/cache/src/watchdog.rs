@@ -22,9 +22,18 @@ const PIECE_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
-    /// A call's thread is back once it has dropped its sender.
+    /// A call is back once it has dropped its sender.
     overdue: Mutex<Vec<mpsc::Receiver<()>>>,
 }
+
+/// A thread for one caller's calls, which ends when this is dropped.
+#[derive(Default)]
+pub(crate) struct Helper {
+    jobs: Option<mpsc::Sender<Job>>,
+    buffer: Vec<u8>,
+}
+
+type Job = Box<dyn FnOnce() + Send>;
 
 /// Why the disk was not heard. It says nothing about the chunk.
 pub(crate) enum Unheard {
@@ -43,31 +52,52 @@ impl Watchdog {
     /// Blocks, but not for long.
     pub fn attempt<T: Send + 'static>(
         &self,
+        helper: &mut Helper,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unheard> {
         if self.is_hanging() {
             return Err(Unheard::Unavailable);
         }
-        let (running, ended) = mpsc::channel();
-        let work = move || {
+        let ((running, ended), (answer, answered)) = (mpsc::channel(), mpsc::channel());
+        let job = move || {
             let _running = running;
-            call()
+            let _ = answer.send(call());
         };
-        let thread = thread::Builder::new().name("cache-disk".into()).spawn(work);
-        let thread = thread.map_err(|_| Unheard::Unavailable)?;
-        if ended.recv_timeout(PATIENCE) == Err(mpsc::RecvTimeoutError::Disconnected) {
-            return Ok(thread.join().expect("a call to the disk does not panic"));
+        helper.start(Box::new(job)).ok_or(Unheard::Unavailable)?;
+        if let Ok(answer) = answered.recv_timeout(PATIENCE) {
+            return Ok(answer);
         }
+        helper.jobs = None;
         let mut overdue = self.overdue.lock();
         overdue.push(ended);
         Err(if overdue.len() == 1 { Unheard::BeganToHang } else { Unheard::Unavailable })
     }
 }
 
+impl Helper {
+    fn start(&mut self, job: Job) -> Option<()> {
+        if self.jobs.is_none() {
+            let (jobs, queued) = mpsc::channel::<Job>();
+            let work = move || queued.into_iter().for_each(|job| job());
+            thread::Builder::new().name("cache-disk".into()).spawn(work).ok()?;
+            self.jobs = Some(jobs);
+        }
+        self.jobs.as_ref()?.send(job).ok()
+    }
+}
+
 impl Cache {
     /// Blocks, and must not be called under the ledger's lock. `None` if the disk did not answer.
     pub(crate) fn ask_disk<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        let answer = self.watchdog.attempt(call);
+        self.ask_disk_through(&mut Helper::default(), call)
+    }
+
+    fn ask_disk_through<T: Send + 'static>(
+        &self,
+        helper: &mut Helper,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let answer = self.watchdog.attempt(helper, call);
         if let Err(Unheard::BeganToHang) = answer {
             tracing::warn!("the disk tier hangs; carrying on without it until it answers");
             let mut ledger = self.ledger();
@@ -85,26 +115,26 @@ impl Cache {
         &self,
         replica: &Arc<Replica>,
         id: ChunkId,
-        buffer: &mut Vec<u8>,
+        helper: &mut Helper,
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<bool> {
         let len = replica.manifest.chunk(id).len as usize;
         for start in (0..len).step_by(PIECE_BYTES) {
-            let (source, mut piece) = (replica.clone(), std::mem::take(buffer));
+            let (source, mut piece) = (replica.clone(), std::mem::take(&mut helper.buffer));
             piece.resize(PIECE_BYTES.min(len - start), 0);
             let read = move || {
                 let extent = source.extent(id)?;
                 extent.file.read_exact_at(&mut piece, extent.offset + start as u64).map(|()| piece)
             };
-            match self.ask_disk(read) {
-                Some(Ok(piece)) => *buffer = piece,
+            match self.ask_disk_through(helper, read) {
+                Some(Ok(piece)) => helper.buffer = piece,
                 Some(Err(error)) if !is_out_of_descriptors(&error) => {
                     self.report_rot(replica, id);
                     return Ok(false);
                 }
                 Some(Err(_)) | None => return Ok(false),
             }
-            take(buffer)?;
+            take(&helper.buffer)?;
         }
         Ok(true)
     }
