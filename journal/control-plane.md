@@ -86,4 +86,64 @@ slow (at most 12.5 MB/s), and threads were not counted on fast ones.
 - **etcd's total** is linear in nodes, since each holds a lease and a connection.
 
 The first two are exceptions to "no worse than its own domain". A third level of planner would
-remove them, and nothing measured here calls for one.
+remove the first, and nothing measured here calls for one. The second is kept on purpose.
+
+## Sending the seats to fewer agents
+We built two ways, and removed both in 98e3935. In each, everyone else knows the ten most senior seats.
+
+- **Holders** (6f6cdf5): only a seat's holder follows the whole list, and a deputy asks for it when it begins to plan.
+- **Seniors** (b474646): only the ten senior seats do, and any other agent when it begins to plan for the fleet.
+
+Kilobytes that an agent received from etcd in its first 25 s, median / mean, by the kernel's count for each
+connection. All joined at once (`--example stampede`), with no load. The machine was busy, and runs that it starved
+until agents gave up on etcd were dropped, which left two to four for each figure. Each is the worst of its runs.
+
+| agents, domains | three in each domain (kept) | holders | seniors |
+| --- | --: | --: | --: |
+| 64, 4 | 3.4 / 3.3 | 3.4 / 3.3 | 3.5 / 3.4 |
+| 400, 25 | 4.4 / 4.5 | 3.3 / 3.3 | 3.4 / 3.5 |
+| 1,008, 63 | 4.5 / 5.1 | 4.1 / 4.2 | 3.3 / 3.5 |
+| 400, 150 | 12.6 / 13.3 | 2.2 / 7.3 | 2.1 / 3.2 |
+
+etcd's CPU time varied more between runs than between designs. And this is the price, in copies read from storage.
+It is **simulated**: the mean of 20 seeds on 30 racks of 4 (`--example seats`), with faults 1 to 1.5 s into a 4 s load.
+
+| fault | three in each domain | holders | seniors |
+| --- | --: | --: | --: |
+| the fleet planner dies, no etcd | 1.01 | 1.01 | 1.01 |
+| the 10 senior seats die | 1.07 | 2.50 | 2.67 |
+| the same, no etcd | 1.06 | 7.27 | 19.26 |
+| the 25 senior seats die | 1.18 | 2.81 | 2.91 |
+| the same, no etcd | 1.18 | 16.94 | 19.54 |
+| 4 junior racks are cut off, no etcd | 1.70 | 1.70 | 4.04 |
+| the same, and 2 of their seats die | 1.71 | 3.23 | 4.03 |
+
+We had expected "holders" to be nearly free. But the senior seats are the oldest agents, which an upgrade may well
+take together. Even with etcd up, a deputy then elects itself and reads before the longer list arrives.
+
+No list of a fixed length can do better without etcd. If any two domains that are cut off together are to share one
+copy, one of them must already know the other, and that takes half of domains² entries in all. So we pay up to 10 kB
+an agent, once, and not for each load. In whole racks, 13 agents of 16 pay nothing: the median is the same at 25 and 63 domains.
+Deputies could get the list from their seat's holder, which would spare etcd and not them; that was not built.
+
+## Asking everyone for status
+`status` took 9 to 16 s on [real machines](real-machines.md) while 2,400 agents loaded, 16 to a core. We found two causes.
+
+**Every answer crosses the asker's link, which the load is filling.** A loading node's answer was 240 bytes, so 576 kB
+for the fleet, on a link of 1.25 MB/s. To see that here, we ran 900 agents in 150 domains on 0.5 MB/s links under the external
+judge, and asked through a different agent every few seconds. Of 2.3 s, listing the members took 0.2 s, and a spokesman
+typically had its domain in 0.2 s. The rest was queueing, and the last 22 domains were not asked until others had answered.
+Since e3ed3c3, answers are compressed and all domains are asked at once. Ranges are over every question put while all
+900 were loading, in three runs each (two for the crowded core):
+
+| | before | after |
+| --- | --: | --: |
+| the asker has a core to run on | 2.0 to 2.8 s | 0.8 to 1.6 s |
+| it shares one with 15 busy processes | 3.0 to 3.5 s | 1.7 to 2.1 s |
+
+**A crowded core.** With 2,400 loading agents on this one machine, we got one answer from each commit: 4.5 s before and
+5.6 s after. The asked agent ran for 0.2 s of that, and spent 3.1 and 3.7 s waiting for a core. The change does nothing for
+that. We have not repeated the run on real machines, so we cannot say what is left of the 9 to 16 s.
+
+Spokesmen are also raced now, where each used to get 5 s in turn. By the timeouts, a frozen one costs 2.5 s where it cost 5,
+and a domain that is cut off 5 s where it cost 15.

@@ -91,7 +91,8 @@ A planner's CPU includes its own relaying. etcd's is over 66 to 68 s, and its bu
 When all restart, 16 loading agents and the tunnel share one core, and the slowest waits are on the machines that
 ran short of it. Those under 80% busy, 113 to 121 of the 150, finished within 62.5, 60.4 and 58.5 s. We did not
 repeat it with more cores. `status` heard from all 2,400 every time and fitted one screen, but took 9 to 16 s
-when all were loading, and we did not find out how much of that is the crowded core.
+when all were loading, and we did not find out then how much of that is the crowded core.
+[We looked into it later](control-plane.md#asking-everyone-for-status).
 
 ## A few machines
 12 agents in 3 domains with the links above, on 240 MB, so the floor is 19.2 s. The commit is 0b03131.

@@ -92,7 +92,35 @@ Reading the code found two faults that no test had. A send to a frozen peer coul
 space, for the relay's five-minute timeout; it is now given up a second after the eviction. And under `/dev/shm` another user
 could have planted the tier's folder, with false marks or as a link; the agent now refuses a folder that is not its own.
 
+## A disk that hangs
+A read that is stuck in the kernel cannot be cancelled. It used to hold its chunk's slot, so the load waited for ever. A holder
+kept offering chunks that it could not read, so its peers waited too. A prefetch to disk wrote on the agent's only thread, and an
+agent could not start. Now these calls go to a helper thread that holds nothing, and are given 5 s for 4 MiB. While one is overdue, the
+disk's chunks count as absent. Tests put a named pipe in a file's place; with the time limit taken away, five of them hang.
+
+By hand, on an ext4 loop device frozen with `fsfreeze`, which stops writes only (one run each, 100 MB models):
+
+| | before | after |
+| --- | --: | --: |
+| a load that must evict a version on its way to disk | 5 to 6 s | 5 to 6 s |
+| a load of a version that was being prefetched to disk | killed at 20 s | under 1 s |
+| starting the agent, and a load | killed at 20 s | 6 s |
+
+A load that has given up on the disk goes back to it if the disk returns and nothing else delivers. Our first try restored beside
+the stalled fetch, and never finished: reads of unreachable storage held the slots. Now the fetch is stopped first.
+
+It costs promotion a copy. With a new thread for each piece (811730f), nine promotions of 4.3 GB ran at 1.27 to 1.50 GB/s, against 1.65 to
+1.86 before. Smaller pieces and more threads were slower, and asking the kernel to read ahead did little. With one helper for each reader, six ran at 1.34 to 1.82 GB/s
+(median 1.63), alternating with 1.61 to 1.98 (median 1.77). Reading straight into the slot would be quicker, but a read that woke
+late would then write into a model that readers have mapped.
+
+## The leak check raced
+`check_nothing_leaked` lists the versions and then evicts each. In between, one version's backup can displace another that is only on
+disk. A history made to provoke that failed 18 of 300 runs. The check now passes over such a version if it has gone before its turn, and
+1,000 runs passed. What `evict` itself returns is checked as before.
+
 ## Known gaps
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
-- A disk that hangs, as opposed to failing, stalls a load that is being promoted from it.
+- On a disk that hangs, `pin`, `unpin` and `evict` can hang too, and each then keeps one of the agent's eight threads for
+  blocking work. The ledger also measures an unfinished disk replica's folder under its lock, with no time limit.
 - A queued prefetch, unlike a reader, can wait for ever behind leases that keep overlapping.
