@@ -2,7 +2,13 @@
 
 use std::{
     fs::{self, File, Permissions, TryLockError},
-    os::unix::fs::{FileTypeExt, OpenOptionsExt, PermissionsExt, chown},
+    os::{
+        fd::AsRawFd,
+        unix::{
+            fs::{FileTypeExt, OpenOptionsExt, PermissionsExt, chown},
+            net::SocketAddr,
+        },
+    },
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -19,12 +25,15 @@ const BACKLOG: u32 = 4096;
 /// The sole right to a socket's path. Dropping it removes the socket.
 pub struct Socket {
     path: PathBuf,
+    /// Where the socket is until it is ready.
+    draft: PathBuf,
     _lock: File,
 }
 
 impl Socket {
     pub fn claim(path: &Path) -> anyhow::Result<Self> {
         let unusable = || format!("cannot create the socket {}; choose another --socket", path.display());
+        SocketAddr::from_pathname(path).with_context(unusable)?;
         fs::create_dir_all(path.parent().with_context(unusable)?).with_context(unusable)?;
         let lock =
             File::options().create(true).append(true).mode(0o600).open(path.with_added_extension("lock"));
@@ -35,23 +44,29 @@ impl Socket {
             }
             locked => locked.with_context(unusable)?,
         }
-        if let Ok(stale) = fs::symlink_metadata(path) {
+        let draft = path.with_added_extension("new");
+        for path in [path, &draft] {
+            let Ok(stale) = fs::symlink_metadata(path) else { continue };
             let is_disposable = stale.file_type().is_socket() || (stale.is_file() && stale.len() == 0);
             ensure!(is_disposable, "{} exists and is not a socket; choose another --socket", path.display());
             fs::remove_file(path).with_context(unusable)?;
         }
-        Ok(Self { path: path.into(), _lock: lock })
+        Ok(Self { path: path.into(), draft, _lock: lock })
     }
 
-    /// Nobody can connect before the permissions are in place.
+    /// The socket reaches its path with its permissions in place, since a client that is denied gives up.
     pub fn listen(&self, mode: u32, group: Option<&str>) -> anyhow::Result<UnixListener> {
         let group = group.map(find_group).transpose()?.map(|gid| gid.as_raw());
         let open = || {
+            // An address holds 107 bytes, which the draft's path may exceed. Its directory's descriptor is short.
+            let dir = File::open(self.draft.with_file_name("."))?;
+            let name = self.draft.file_name().unwrap_or_default();
             let socket = UnixSocket::new_stream()?;
-            socket.bind(&self.path)?;
-            chown(&self.path, None, group)?;
-            fs::set_permissions(&self.path, Permissions::from_mode(mode))?;
-            socket.listen(BACKLOG)
+            socket.bind(Path::new(&format!("/proc/self/fd/{}", dir.as_raw_fd())).join(name))?;
+            chown(&self.draft, None, group)?;
+            fs::set_permissions(&self.draft, Permissions::from_mode(mode))?;
+            let listener = socket.listen(BACKLOG)?;
+            fs::rename(&self.draft, &self.path).map(|()| listener)
         };
         open().with_context(|| format!("cannot listen on {}", self.path.display()))
     }
@@ -72,5 +87,6 @@ impl Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.path);
+        let _ = fs::remove_file(&self.draft);
     }
 }

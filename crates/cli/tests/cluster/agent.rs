@@ -1,10 +1,22 @@
 //! An agent's start, settings and end.
 
-use std::{fs, os::unix::net::UnixStream, path::Path, process::Command};
+use std::{
+    fs,
+    mem::MaybeUninit,
+    os::unix::{
+        fs::PermissionsExt,
+        net::{UnixListener, UnixStream},
+    },
+    path::Path,
+    process::Command,
+};
 
 use anyhow::Result;
 use chainload_lab::{Cluster, Fault, Registry, Shape, Spec, wait_until};
-use rustix::process::Signal;
+use rustix::{
+    fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags},
+    process::Signal,
+};
 
 use crate::{
     BINARY, MODEL_BYTES,
@@ -41,6 +53,39 @@ fn it_serves_its_cache_over_a_stale_socket_with_everything_unreachable() -> Resu
     assert!(cluster.nodes[0].socket.exists());
     crash.heal()?;
     cluster.load(0, &model)?.served().map(drop)
+}
+
+/// A waiting `run` gives up when it is denied, so even a moment with other permissions would end it.
+#[test]
+fn the_socket_appears_with_its_permissions_already_set() -> Result<()> {
+    let (home, watch) = (tempfile::tempdir()?, inotify::init(CreateFlags::NONBLOCK)?);
+    let socket = home.path().join("agent.sock");
+    inotify::add_watch(&watch, home.path(), WatchFlags::CREATE | WatchFlags::MOVED_TO | WatchFlags::ATTRIB)?;
+    let _agent = Background::start(lone_agent(home.path()).args(["--socket-mode", "666"]))?;
+    wait_until("it listens", || UnixStream::connect(&socket).is_ok())?;
+    assert_eq!(fs::metadata(&socket)?.permissions().mode() & 0o777, 0o666);
+
+    let mut buffer = [MaybeUninit::uninit(); 4096];
+    let (mut events, mut seen) = (inotify::Reader::new(&watch, &mut buffer), Vec::new());
+    while let Ok(event) = events.next() {
+        seen.extend((event.file_name() == Some(c"agent.sock")).then(|| event.events()));
+    }
+    assert!(matches!(seen[..], [ReadFlags::CREATE | ReadFlags::MOVED_TO]), "the socket saw {seen:?}");
+    Ok(())
+}
+
+#[test]
+fn it_listens_on_the_longest_path_that_clients_can_use_despite_a_crash_while_starting() -> Result<()> {
+    let home = tempfile::tempdir()?;
+    let dir = home.path().join("d".repeat(107 - home.path().as_os_str().len() - "//agent.sock".len()));
+    fs::create_dir(&dir)?;
+    drop(UnixListener::bind(home.path().join("left"))?);
+    fs::rename(home.path().join("left"), dir.join("agent.sock.new"))?;
+
+    let too_long = lone_agent(home.path()).arg("--socket").arg(dir.join("agent.socks")).output()?;
+    assert_fails(&too_long, 1, "choose another --socket");
+    let _agent = Background::start(lone_agent(home.path()).arg("--socket").arg(dir.join("agent.sock")))?;
+    wait_until("it listens", || UnixStream::connect(dir.join("agent.sock")).is_ok())
 }
 
 #[test]
