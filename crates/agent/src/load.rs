@@ -41,8 +41,13 @@ pub struct LoadState {
 
 #[derive(Clone)]
 enum Step {
+    /// Nothing says yet that it needs the network.
+    Asked,
     Manifest,
-    Queued { total_bytes: u64, waiting_for: String },
+    Queued {
+        total_bytes: u64,
+        waiting_for: String,
+    },
     Filling(Weak<Fill>),
 }
 
@@ -58,7 +63,7 @@ impl<'a> Load<'a> {
     pub fn begin(agent: &'a Arc<Agent>, model: ModelRef, priority: Priority) -> Self {
         let id = agent.loads.next_id.fetch_add(1, Ordering::Relaxed);
         let load = Self { agent, id, model, priority };
-        load.enter(Step::Manifest);
+        load.enter(Step::Asked);
         load
     }
 
@@ -78,8 +83,8 @@ impl<'a> Load<'a> {
         let manifest = self.manifest().await?;
         let mut states = self.agent.loads.states.subscribe();
         let is_rival = |other: &LoadState| {
-            let is_filling = matches!(&other.step, Step::Filling(_));
-            is_filling && other.priority == Priority::Reader && other.model.digest != self.model.digest
+            let needs_link = matches!(&other.step, Step::Manifest | Step::Filling(_));
+            needs_link && other.priority == Priority::Reader && other.model.digest != self.model.digest
         };
         loop {
             let waiting_for = "the loads that readers wait for".into();
@@ -88,9 +93,11 @@ impl<'a> Load<'a> {
             let fill = self.admit(manifest.clone(), placement, false).await?;
             let rival_appears = async { drop(states.wait_for(|all| all.values().any(is_rival)).await) };
             tokio::select! {
-                outcome = self.complete(&fill) => return outcome.map(drop),
-                () = fill.preempted() => {}
+                // A reader may have come during admission, and fetches cannot be called back.
+                biased;
                 () = rival_appears => {}
+                () = fill.preempted() => {}
+                outcome = self.complete(&fill) => return outcome.map(drop),
             }
             tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
         }
@@ -104,6 +111,7 @@ impl<'a> Load<'a> {
         if let Some(manifest) = self.agent.cache.manifest(self.model.digest) {
             return Ok(manifest);
         }
+        self.enter(Step::Manifest);
         let (agent, model) = (self.agent.clone(), self.model.clone());
         let fetch =
             async move { agent.relay.manifest(&model).await.map_err(|e| from_relay(&agent, &model, e)) };
@@ -166,7 +174,7 @@ impl LoadState {
         let transfer = transfers.iter().find(|transfer| transfer.version == self.model.digest);
         let waiting_for = transfer.and_then(|transfer| transfer.chain.waiting_for.clone());
         match (&self.step, transfer.filter(|transfer| transfer.loading)) {
-            (Step::Manifest, _) => Progress { waiting_for, ..Progress::default() },
+            (Step::Asked | Step::Manifest, _) => Progress { waiting_for, ..Progress::default() },
             (Step::Queued { total_bytes, waiting_for }, _) => Progress {
                 stage: Stage::Queued,
                 total_bytes: *total_bytes,

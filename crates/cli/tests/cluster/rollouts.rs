@@ -103,6 +103,29 @@ fn a_prefetch_stands_aside_for_a_reader_and_then_carries_on() -> Result<()> {
 }
 
 #[test]
+fn a_prefetch_stands_aside_before_a_reader_has_its_manifest_but_not_for_a_cached_version() -> Result<()> {
+    let cluster = start_joined(spec(&[1]))?;
+    let (old, now) =
+        (cluster.publish("old", Shape::of(100_000))?, cluster.publish("now", Shape::of(100_000))?);
+    let later = cluster.publish("later", Shape::of(MODEL_BYTES))?;
+    cluster.load(0, &old)?.served()?;
+    printed(&cluster, 0, &["prefetch", &later.reference, "--detach"])?;
+    wait_until("storage is read", || cluster.reads(&later).bytes() > 0)?;
+    let outage = cluster.strike(Fault::StorageDown, &[])?;
+    for _ in 0..10 {
+        cluster.load(0, &old)?.served()?;
+    }
+    assert!(!cluster.nodes[0].log().contains("yields to a reader"));
+
+    let reader = cluster.load(0, &now)?;
+    wait_until("it stands aside", || waits_for(&cluster, &later, "readers"))?;
+    assert_eq!(load_of(&cluster, &now)["progress"]["stage"], "manifest");
+    outage.heal()?;
+    reader.served()?;
+    wait_until("it carries on", || is_ready(&cluster, 0, &later))
+}
+
+#[test]
 fn a_reader_of_a_version_on_its_way_to_disk_is_served_from_one_read() -> Result<()> {
     let tiers = Tiers { accel: 0, ram: 2 * MODEL_BYTES, disk: 2 * MODEL_BYTES };
     let cluster = start_joined(Spec { tiers, ..spec(&[1]) })?;
