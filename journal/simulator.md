@@ -59,6 +59,21 @@ tens of seconds of data, and a manifest waited behind it all, where a real buffe
 never run counted as a reachable holder. A host frozen while the source was bad was not allowed to hear that verdict
 when it thawed. The 60 s limit has not moved.
 
+Four more were wrong in ways that show once a chunk takes seconds on a link at 5%. No limit and no seed's draw changed
+with them. Each has a test in `network.rs` or `tests/sim/model.rs`; the latter were seen to fail on the old model.
+
+| what was wrong | seeds | now |
+| --- | --- | --- |
+| A chunk's arrival was fixed at its launch. It went on crawling after its link recovered, and went on at full speed after its link was slowed | crowded 20344 | It keeps a place in each queue, and its time follows the link's rate, both ways. A far-off one is looked at every 50 ms |
+| Bytes that nobody would send held their links: all of a crashed or idle node's, storage reads, manifests, and an aborted stream's first chunk even if it had not begun. No refund moved up those already queued | crowded 16617, 17683, 32934 | A dropped chunk costs what was sent and, if it had begun, 512 KiB more. Those behind move up, and the byte counts match. Promise 5 and "no stampede" still count the whole read |
+| A manifest from storage waited behind every queued chunk, though one from a peer did not | roomy 65689 | Both wait for a buffer's worth |
+| "Failed though the source is good" counted its 15 s from the launch of the last bad read, and so rejected true verdicts while the source was still bad | crowded 14522, 23191, 66979 | It counts from when that chunk stopped being bad. It also asks, as it did not, that the very chunk named was read wrong |
+
+Two of those seeds still failed with these corrections alone. In 16617 a rack shares an uplink on which one chunk takes
+15 s. In 66979 a bad read begun 2 s before the source was mended lands 19 s after. Fault-free runs hardly moved: 64 nodes
+took 19.88, 19.91 and 19.97 s before and 19.90, 19.89 and 19.93 s after, for 4 to 8% more CPU. Still simplified: a control
+message's arrival is fixed when it is sent, and chunks queued by a sender that then dies may still land.
+
 Planted bugs, each tried on seeds 0 to 299 at about 4b8d7a1:
 
 | bug | seeds that fail | rule |

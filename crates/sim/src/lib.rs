@@ -8,6 +8,7 @@ mod agenda;
 mod crowded;
 mod draw;
 mod family;
+mod link;
 mod network;
 mod promises;
 mod registry;

@@ -4,83 +4,110 @@
 //! arrive when the last has passed them on. Senders keep only a few chunks queued, as TCP does,
 //! which is what shares a link between them.
 
-use crate::{Cut, Fleet, HostId, Time};
+use crate::{
+    Cut, Fleet, HostId, Time,
+    link::{BUFFER_BYTES, Link, Turn},
+};
 
-/// Headers and acknowledgements, for each byte of a chunk, with 9,000-byte packets.
-const OVERHEAD: f64 = 1.012;
 /// Headers of a control packet and of its acknowledgement.
 const PACKET_BYTES: usize = 132;
 /// Control messages up to this size do not wait behind chunks.
 const SMALL_BYTES: usize = 190;
-/// A link's buffer holds this much, or this long, whichever is more.
-const BUFFER_BYTES: usize = 512 << 10;
-const BUFFER: Time = Time::from_millis(100);
-/// Flows among which a jammed link is taken to be shared.
-const SHARERS: u32 = 64;
 
 pub struct Network {
     pub rack_of: Vec<usize>,
-    pub nodes: Vec<Duplex>,
-    pub uplinks: Vec<Duplex>,
-    storage: Link,
-    storage_per_node: Vec<Link>,
+    links: Vec<Link>,
+    nodes: Vec<Duplex>,
+    uplinks: Vec<Duplex>,
+    storage: LinkId,
+    storage_per_node: Vec<LinkId>,
     /// Each with the number of its strike, and which hosts are inside it.
     pub cuts: Vec<(usize, Cut, Vec<bool>)>,
 }
 
-#[derive(Clone)]
-pub struct Duplex {
-    out: Link,
-    inward: Link,
+type LinkId = usize;
+
+#[derive(Clone, Copy)]
+struct Duplex {
+    out: LinkId,
+    inward: LinkId,
 }
 
-#[derive(Clone)]
-struct Link {
-    rate: f64,
-    share: f64,
-    free_at: Time,
+#[derive(Clone, Copy)]
+pub enum Payload {
+    Chunk(usize),
+    /// A control message or a manifest, which waits only for what a buffer holds.
+    Message(usize),
+}
+
+/// A payload's place on each link of its path.
+pub struct Passage {
+    payload: Payload,
+    start: Time,
+    turns: [Option<(LinkId, Turn)>; 4],
 }
 
 impl Network {
     pub fn new(fleet: &Fleet) -> Self {
-        let link = |rate| Link { rate, share: 1.0, free_at: Time::ZERO };
-        let duplex = |rate| Duplex { out: link(rate), inward: link(rate) };
+        let mut links = Vec::new();
+        let mut link = |rate| {
+            links.push(Link::new(rate));
+            links.len() - 1
+        };
+        let mut duplex = |rate| Duplex { out: link(rate), inward: link(rate) };
         Self {
             rack_of: fleet.racks.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]).collect(),
-            nodes: vec![duplex(fleet.link); fleet.hosts()],
-            uplinks: vec![duplex(fleet.uplink); fleet.racks.len()],
+            nodes: (0..fleet.hosts()).map(|_| duplex(fleet.link)).collect(),
+            uplinks: fleet.racks.iter().map(|_| duplex(fleet.uplink)).collect(),
             storage: link(fleet.storage),
-            storage_per_node: vec![link(fleet.storage_per_node); fleet.hosts()],
+            storage_per_node: (0..fleet.hosts()).map(|_| link(fleet.storage_per_node)).collect(),
+            links,
             cuts: Vec::new(),
         }
     }
 
-    /// Returns when the last byte is through.
-    pub fn carry(&mut self, from: HostId, to: HostId, bytes: usize, start: Time) -> Time {
-        let mut end = start;
-        self.for_path(from, to, |link| end = end.max(link.queue(bytes, start)));
-        end
+    pub fn carry(&mut self, from: HostId, to: HostId, payload: Payload, now: Time) -> Passage {
+        let (from_rack, to_rack) = (self.rack_of[from], self.rack_of[to]);
+        let uplink = |link| (from_rack != to_rack).then_some(link);
+        let (up, down) = (uplink(self.uplinks[from_rack].out), uplink(self.uplinks[to_rack].inward));
+        self.queue([Some(self.nodes[from].out), up, down, Some(self.nodes[to].inward)], payload, now)
     }
 
-    /// Takes back bytes that were never sent, because their connection was closed.
-    pub fn refund(&mut self, from: HostId, to: HostId, bytes: usize) {
-        self.for_path(from, to, |link| link.free_at = link.free_at.saturating_sub(link.time_for(bytes)));
+    pub fn carry_from_storage(&mut self, to: HostId, payload: Payload, now: Time) -> Passage {
+        let (uplink, node) = (self.uplinks[self.rack_of[to]].inward, self.nodes[to].inward);
+        self.queue([self.storage, self.storage_per_node[to], uplink, node].map(Some), payload, now)
     }
 
-    /// A message or a manifest waits only for what a buffer holds, not for all that others have yet to send.
-    pub fn carry_message(&mut self, from: HostId, to: HostId, bytes: usize, start: Time) -> Time {
-        let mut end = start;
-        self.for_path(from, to, |link| {
-            let most = link.time_for(BUFFER_BYTES).max(BUFFER) + link.time_for(bytes) * SHARERS;
-            end = end.max(link.queue(bytes + PACKET_BYTES, start).min(start + most));
-        });
-        if bytes <= SMALL_BYTES { start } else { end }
+    /// When the last byte is through, as the links stand. New shares and refunds move it.
+    pub fn due(&self, passage: &Passage) -> Time {
+        if matches!(passage.payload, Payload::Message(..=SMALL_BYTES)) {
+            return passage.start;
+        }
+        let turns = passage.turns.iter().flatten();
+        turns.map(|(link, turn)| self.links[*link].due(turn)).fold(passage.start, Time::max)
     }
 
-    pub fn carry_from_storage(&mut self, to: HostId, bytes: usize, start: Time) -> Time {
-        let (node, uplink) = (&mut self.nodes[to].inward, &mut self.uplinks[self.rack_of[to]].inward);
-        let path = [&mut self.storage, &mut self.storage_per_node[to], uplink, node];
-        path.into_iter().fold(start, |end, link| end.max(link.queue(bytes, start)))
+    /// Takes back the bytes that will never be sent, because their connection was closed, and counts them.
+    /// A payload that has begun to arrive has a buffer's worth more on its way.
+    pub fn refund(&mut self, passage: Passage, now: Time) -> usize {
+        if self.due(&passage) <= now {
+            return 0;
+        }
+        let (Payload::Chunk(bytes) | Payload::Message(bytes)) = passage.payload;
+        let turns = passage.turns.iter().flatten();
+        let unsent = turns.clone().map(|(link, turn)| self.links[*link].unsent_bytes(turn, now)).max();
+        let unsent = unsent.unwrap_or(0);
+        let saved = if unsent < bytes { unsent.saturating_sub(BUFFER_BYTES) } else { bytes };
+        turns.for_each(|(link, turn)| self.links[*link].refund(turn, saved, now));
+        saved
+    }
+
+    /// Sets the shares of their rates that the host's link and its rack's uplink have, for what is queued too.
+    pub fn set_shares(&mut self, host: HostId, node: f64, uplink: f64, now: Time) {
+        for (duplex, share) in [(self.nodes[host], node), (self.uplinks[self.rack_of[host]], uplink)] {
+            self.links[duplex.out].set_share(share, now);
+            self.links[duplex.inward].set_share(share, now);
+        }
     }
 
     /// Whether a packet gets through, on a connection that `dialler` opened.
@@ -101,33 +128,76 @@ impl Network {
         self.passes(dialler, to, dialler) && self.passes(to, dialler, dialler)
     }
 
-    fn for_path(&mut self, from: HostId, to: HostId, mut each: impl FnMut(&mut Link)) {
-        each(&mut self.nodes[from].out);
-        each(&mut self.nodes[to].inward);
-        if self.rack_of[from] != self.rack_of[to] {
-            each(&mut self.uplinks[self.rack_of[from]].out);
-            each(&mut self.uplinks[self.rack_of[to]].inward);
-        }
+    fn queue(&mut self, path: [Option<LinkId>; 4], payload: Payload, now: Time) -> Passage {
+        let mut queue = |link: LinkId| match payload {
+            Payload::Chunk(bytes) => (link, self.links[link].queue(bytes, now)),
+            Payload::Message(bytes) => (link, self.links[link].cut_in(bytes, PACKET_BYTES, now)),
+        };
+        Passage { payload, start: now, turns: path.map(|link| link.map(&mut queue)) }
     }
 }
 
-impl Duplex {
-    /// What is queued already speeds up or slows down too, for those who come after it.
-    pub fn set_share(&mut self, share: f64, now: Time) {
-        for link in [&mut self.out, &mut self.inward] {
-            link.free_at = now + link.free_at.saturating_sub(now).mul_f64(link.share / share);
-            link.share = share;
-        }
-    }
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
 
-impl Link {
-    fn queue(&mut self, bytes: usize, start: Time) -> Time {
-        self.free_at = self.free_at.max(start) + self.time_for(bytes);
-        self.free_at
+    /// Takes any link one second.
+    const BYTES: usize = 10_000_000;
+    const CHUNK: Payload = Payload::Chunk(BYTES);
+
+    fn network() -> Network {
+        let rate = BYTES as f64 * 1.012;
+        let fleet = Fleet::larkspur(vec![2, 2], 1.0);
+        Network::new(&Fleet { link: rate, uplink: rate, storage: rate, storage_per_node: rate, ..fleet })
     }
 
-    fn time_for(&self, bytes: usize) -> Time {
-        Time::from_nanos((bytes as f64 * OVERHEAD * 1e9 / (self.rate * self.share)) as u64)
+    fn due_ms(network: &Network, passage: &Passage) -> f64 {
+        (network.due(passage).as_secs_f64() * 1e3).round()
+    }
+
+    #[test]
+    fn queued_chunks_speed_up_when_their_link_recovers() {
+        let mut network = network();
+        network.set_shares(0, 1.0, 0.05, ms(0));
+        let reads = [0, 1].map(|host| network.carry_from_storage(host, CHUNK, ms(0)));
+        assert_eq!(reads.each_ref().map(|read| due_ms(&network, read)), [20_000.0, 40_000.0]);
+        network.set_shares(0, 1.0, 1.0, ms(10_000));
+        assert_eq!(reads.each_ref().map(|read| due_ms(&network, read)), [10_500.0, 11_500.0]);
+    }
+
+    #[test]
+    fn queued_chunks_slow_down_with_their_link() {
+        let mut network = network();
+        let first = network.carry(0, 2, CHUNK, ms(0));
+        network.set_shares(2, 0.05, 1.0, ms(500));
+        let second = network.carry(3, 2, CHUNK, ms(500));
+        assert_eq!([due_ms(&network, &first), due_ms(&network, &second)], [10_500.0, 30_500.0]);
+    }
+
+    #[test]
+    fn a_chunk_that_had_not_begun_costs_nothing_and_only_those_behind_move_up() {
+        let mut network = network();
+        let [first, second, third, fourth] = [0; 4].map(|to| network.carry_from_storage(to, CHUNK, ms(0)));
+        assert_eq!([second, third].map(|read| network.refund(read, ms(500))), [BYTES; 2]);
+        let next = network.carry(1, 0, CHUNK, ms(500));
+        assert_eq!([first, fourth, next].map(|it| due_ms(&network, &it)), [1000.0, 2000.0, 3000.0]);
+    }
+
+    #[test]
+    fn a_chunk_that_had_begun_costs_what_was_sent_and_a_buffer() {
+        let mut network = network();
+        let [first, second, third] = [0; 3].map(|from| network.carry(from, 2, CHUNK, ms(0)));
+        assert_eq!(network.refund(first, ms(1500)), 0);
+        assert!(network.refund(second, ms(1500)).abs_diff(BYTES / 2 - BUFFER_BYTES) <= 1);
+        assert_eq!(due_ms(&network, &third), 2552.0);
+    }
+
+    #[test]
+    fn a_manifest_from_storage_waits_for_a_buffer_but_not_for_every_chunk() {
+        let mut network = network();
+        network.carry_from_storage(0, Payload::Chunk(60 * BYTES), ms(0));
+        let manifest = network.carry_from_storage(1, Payload::Message(10_000), ms(0));
+        assert_eq!(due_ms(&network, &manifest), 164.0);
     }
 }

@@ -64,7 +64,8 @@ impl World<'_> {
     }
 
     pub fn check_failure(&mut self, host: HostId, failure: &Failure) {
-        if !self.is_verdict_fresh(host, self.agenda.now) {
+        let now = self.agenda.now;
+        if !matches!(*failure, Failure::BadSource(chunk, _) if self.is_verdict_fresh(host, chunk, now)) {
             self.violate(
                 "promise 4",
                 format!("host {host} failed with {failure:?}, though the source is good"),
@@ -72,10 +73,12 @@ impl World<'_> {
         }
     }
 
-    /// Whether word of a bad source could still be on its way to the host, which hears nothing while frozen.
-    pub fn is_verdict_fresh(&self, host: HostId, at: Time) -> bool {
-        self.source_was_bad_at
-            .is_some_and(|bad| at <= bad.max(self.hosts[host].woke_to_verdict) + STARVED / 4)
+    /// Whether the chunk was read wrong, and either is still wrong at the source or word of it could still
+    /// be on its way to the host, which hears nothing while frozen.
+    pub fn is_verdict_fresh(&self, host: HostId, chunk: ChunkId, at: Time) -> bool {
+        self.bad_reads.get(&chunk).is_some_and(|&bad| {
+            self.is_rotten(chunk) || at <= bad.max(self.hosts[host].woke_to_verdict) + STARVED / 4
+        })
     }
 
     /// `reader` is `host`, or a lender who reads for it.

@@ -11,7 +11,7 @@ pub struct Report {
     pub failed_loads: usize,
     /// Bytes read from storage, over the bytes of the models.
     pub storage_copies: f64,
-    /// The part of that which a well and reachable host had held for some seconds.
+    /// The same for reads of what a well and reachable host had held for some seconds, whole even if cut short.
     pub needless_copies: f64,
     /// Bytes that the busiest uplink took in for its own rack, over the bytes of the models.
     pub uplink_copies: f64,

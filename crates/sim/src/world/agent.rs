@@ -218,7 +218,7 @@ impl World<'_> {
         copy.has_manifest &= !copy.have.is_empty();
         copy.is_admitted = false;
         for number in transfer.streams.into_values().chain(transfer.manifest_stream) {
-            self.streams.remove(&number);
+            self.drop_stream(number);
         }
         for (number, side) in transfer.connections.into_values() {
             self.close(number, side, with_notice);

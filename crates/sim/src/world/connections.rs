@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use chainload_chain::{ConnId, Event, Message};
 
 use super::{Due, Task, World};
-use crate::{HostId, ModelId, Time, ms};
+use crate::{HostId, ModelId, Time, ms, network::Payload};
 
 const FIRST_RETRY: Time = ms(200);
 const FIRST_SYN_RETRY: Time = ms(1000);
@@ -53,8 +53,8 @@ impl World<'_> {
             self.report.traffic[host].messages += 1;
             self.report.traffic[host].bytes += bytes as u64;
         }
-        let sent = self.network.carry_message(host, to, bytes, self.agenda.now);
-        self.post(number, 1 - side, sent, Some(message));
+        let passage = self.network.carry(host, to, Payload::Message(bytes), self.agenda.now);
+        self.post(number, 1 - side, self.network.due(&passage), Some(message));
     }
 
     /// Without notice, the other end finds out only by being reset when it next speaks.

@@ -70,12 +70,18 @@ impl World<'_> {
         let Some((_, hosts)) = self.strikes.extract_if(.., |(other, _)| *other == step).next() else {
             return;
         };
+        for (&chunk, bad_at) in &mut self.bad_reads {
+            if rots(&self.scenario.script[step].1, chunk) {
+                *bad_at = self.agenda.now;
+            }
+        }
         for id in hosts {
             let was_down = self.is_down(id);
             self.hosts[id].faults.retain(|(other, _)| *other != step);
             self.hosts[id].well_since = self.agenda.now;
             self.reshape(id);
-            if self.hosts[id].pauses > 0 && self.is_verdict_fresh(id, self.hosts[id].paused_at) {
+            let is_fresh = |&chunk| self.is_verdict_fresh(id, chunk, self.hosts[id].paused_at);
+            if self.hosts[id].pauses > 0 && self.bad_reads.keys().any(is_fresh) {
                 self.hosts[id].woke_to_verdict = self.agenda.now;
             }
             self.end_pause(step, id);
@@ -122,14 +128,8 @@ impl World<'_> {
         !self.has_fault(host, |fault| fault == Fault::NoStorage)
     }
 
-    pub(super) fn is_rotten(&mut self, chunk: ChunkId) -> bool {
-        let is_rotten = self.strikes.iter().any(|(step, _)| {
-            matches!(self.scenario.script[*step].1, Step::Strike(_, Fault::BadSource(n), _) if chunk % n == n / 2)
-        });
-        if is_rotten {
-            self.source_was_bad_at = Some(self.agenda.now);
-        }
-        is_rotten
+    pub fn is_rotten(&self, chunk: ChunkId) -> bool {
+        self.strikes.iter().any(|(step, _)| rots(&self.scenario.script[*step].1, chunk))
     }
 
     pub(super) fn has_fault(&self, host: HostId, is_it: impl Fn(Fault) -> bool) -> bool {
@@ -151,11 +151,10 @@ impl World<'_> {
 
     fn reshape(&mut self, host: HostId) {
         let (now, rack) = (self.agenda.now, self.network.rack_of[host]);
-        let lost = self.share_of(host, |fault| if let Fault::Slow(to) = fault { 1.0 - to } else { 0.0 });
-        self.network.nodes[host].set_share(1.0 - lost, now);
+        let node = self.share_of(host, |fault| if let Fault::Slow(to) = fault { 1.0 - to } else { 0.0 });
         let lost = |host| self.share_of(host, |f| if let Fault::SlowUplink(to) = f { 1.0 - to } else { 0.0 });
-        let lost = self.find(&Who::Rack(rack)).into_iter().map(lost).fold(0.0, f64::max);
-        self.network.uplinks[rack].set_share(1.0 - lost, now);
+        let uplink = self.find(&Who::Rack(rack)).into_iter().map(lost).fold(0.0, f64::max);
+        self.network.set_shares(host, 1.0 - node, 1.0 - uplink, now);
     }
 
     fn kill(&mut self, id: HostId, how: Fault) {
@@ -179,4 +178,8 @@ impl World<'_> {
             self.note_loss(model);
         }
     }
+}
+
+fn rots(step: &Step, chunk: ChunkId) -> bool {
+    matches!(*step, Step::Strike(_, Fault::BadSource(n), _) if chunk % n == n / 2)
 }

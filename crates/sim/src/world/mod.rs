@@ -11,7 +11,7 @@ mod streams;
 use std::{mem, net::IpAddr, sync::Arc};
 
 use chainload_chain::Addr;
-use chainload_model::Manifest;
+use chainload_model::{ChunkId, Manifest};
 use rustc_hash::FxHashMap;
 
 use self::{agent::Host, cache::Order, connections::Connection, readers::Act, streams::Stream};
@@ -52,7 +52,8 @@ pub struct World<'a> {
     pub has_failures: bool,
     /// Some host's ledger has dropped chunks.
     pub has_evicted: bool,
-    pub source_was_bad_at: Option<Time>,
+    /// Chunks that storage has served wrong, and when it last did so or stopped doing so.
+    pub bad_reads: FxHashMap<ChunkId, Time>,
     pub accounts: Vec<Account>,
     pub uplink_bytes: Vec<u64>,
     pub received_bytes: u64,
@@ -144,7 +145,7 @@ impl<'a> World<'a> {
             last_waited: Time::ZERO,
             has_failures: scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
             has_evicted: false,
-            source_was_bad_at: None,
+            bad_reads: FxHashMap::default(),
             uplink_bytes: vec![0; racks],
             received_bytes: 0,
             kept_bytes: 0,

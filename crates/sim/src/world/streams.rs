@@ -6,7 +6,10 @@ use chainload_chain::{Event, Node, Outcome, Source};
 use chainload_model::ChunkId;
 
 use super::{Due, Task, World, agent::key_of};
-use crate::{Fault, HostId, ModelId, Time, ms, network::Network};
+use crate::{
+    Fault, HostId, ModelId, Time, ms,
+    network::{Passage, Payload},
+};
 
 /// Chunks that one stream keeps queued on its links, unless they already wait longer than a buffer holds.
 const QUEUED: usize = 4;
@@ -14,6 +17,8 @@ const BUFFER: Time = ms(200);
 /// Bytes a second that are hashed and stored after they arrive and before they can be sent on.
 const HASHING: f64 = 20e9;
 const RETRY: Time = ms(20);
+/// What is far off is looked at this often, since its links may recover or those ahead of it leave.
+const RECHECK: Time = ms(50);
 
 pub struct Stream {
     to: HostId,
@@ -24,7 +29,7 @@ pub struct Stream {
     reads_storage: bool,
     source: Source,
     waiting: VecDeque<Cargo>,
-    flying: VecDeque<(Time, Cargo, Outcome)>,
+    flying: VecDeque<Flight>,
     stalled_since: Option<Time>,
     is_scheduled: bool,
 }
@@ -33,6 +38,23 @@ pub struct Stream {
 enum Cargo {
     Manifest,
     Chunk(ChunkId),
+}
+
+struct Flight {
+    cargo: Cargo,
+    outcome: Outcome,
+    /// From storage to whoever reads it.
+    read: Option<Passage>,
+    /// From a peer or a lender.
+    hop: Option<Passage>,
+    bytes: usize,
+    earliest: Time,
+}
+
+impl Flight {
+    fn failed(cargo: Cargo, at: Time) -> Self {
+        Self { cargo, outcome: Outcome::Failed, read: None, hop: None, bytes: 0, earliest: at }
+    }
 }
 
 impl World<'_> {
@@ -48,7 +70,7 @@ impl World<'_> {
     pub(super) fn fetch_manifest(&mut self, host: HostId, model: ModelId, source: Source) {
         let number = self.add_stream(host, model, source);
         if let Some(old) = self.transfer(host, model).manifest_stream.replace(number) {
-            self.streams.remove(&old);
+            self.drop_stream(old);
         }
         self.stream(number).waiting.push_back(Cargo::Manifest);
         self.launch(number);
@@ -63,12 +85,13 @@ impl World<'_> {
     pub(super) fn poll_stream(&mut self, number: u64) {
         let Some(stream) = self.streams.get(&number) else { return };
         let (now, is_open) = (self.agenda.now, self.is_path_open(stream));
+        let is_early = stream.flying.front().is_some_and(|flight| self.due(flight) > now);
         let stream = self.stream(number);
         stream.is_scheduled = false;
-        let has_arrived = |(due, _, outcome): &mut (Time, Cargo, Outcome)| {
-            *due <= now && (is_open || *outcome == Outcome::Failed)
-        };
-        let arrived = stream.flying.pop_front_if(has_arrived);
+        if is_early {
+            return self.schedule_poll(number);
+        }
+        let arrived = stream.flying.pop_front_if(|flight| is_open || flight.outcome == Outcome::Failed);
         let (to, model, source) = (stream.to, stream.model, stream.source);
         if arrived.is_some() || stream.flying.len() + stream.waiting.len() == 0 {
             stream.stalled_since = None;
@@ -76,8 +99,8 @@ impl World<'_> {
             return self.break_stream(number);
         }
         self.launch(number);
-        match arrived {
-            Some((_, Cargo::Chunk(chunk), outcome)) => {
+        match arrived.map(|flight| (flight.cargo, flight.outcome)) {
+            Some((Cargo::Chunk(chunk), outcome)) => {
                 self.hosts[to].copies[model].coming.remove(chunk);
                 if let Some(cache) = &mut self.hosts[to].cache {
                     cache.close_slot(model, chunk, outcome == Outcome::Landed);
@@ -87,11 +110,11 @@ impl World<'_> {
                 }
                 self.tell(to, model, Event::Fetched(source, chunk, outcome));
             }
-            Some((_, Cargo::Manifest, Outcome::Landed)) => {
+            Some((Cargo::Manifest, Outcome::Landed)) => {
                 self.hosts[to].copies[model].has_manifest = true;
                 self.restock(to, model);
             }
-            Some((_, Cargo::Manifest, _)) => self.tell(to, model, Event::ManifestFailed(None)),
+            Some((Cargo::Manifest, _)) => self.tell(to, model, Event::ManifestFailed(None)),
             None => {}
         }
     }
@@ -114,22 +137,33 @@ impl World<'_> {
         number
     }
 
-    /// Fails all that it carries, at once. The next fetch gets a new stream.
-    fn break_stream(&mut self, number: u64) {
-        let Some(old) = self.streams.remove(&number) else { return };
-        let (now, new) = (self.agenda.now, self.add_stream(old.to, old.model, old.source));
-        // The first has had its turn on the links. The others were still in the sender's buffer.
-        for (_, cargo, outcome) in old.flying.iter().skip(1).filter(|(due, ..)| *due > now) {
-            if let (Some(from), Cargo::Chunk(chunk), Outcome::Landed) = (old.from, cargo, outcome) {
-                let bytes = self.manifests[old.model].chunk(*chunk).len;
-                self.network.refund(from, old.to, bytes as usize);
-                self.received_bytes -= u64::from(bytes);
-                let (from, to) = (self.network.rack_of[from], self.network.rack_of[old.to]);
-                self.uplink_bytes[to] -= u64::from(bytes) * u64::from(from != to);
+    /// Gives back what it had yet to send, to the links and to the accounts. All that it carried has failed.
+    pub(super) fn drop_stream(&mut self, number: u64) -> Option<Stream> {
+        let (now, mut stream) = (self.agenda.now, self.streams.remove(&number)?);
+        let rack = self.network.rack_of[stream.to];
+        let is_remote = stream.from.is_some_and(|from| self.network.rack_of[from] != rack);
+        for flight in &mut stream.flying {
+            let Flight { cargo, read, hop, .. } =
+                std::mem::replace(flight, Flight::failed(flight.cargo, now));
+            let [unread, unsent] =
+                [read, hop].map(|it| it.map_or(0, |it| self.network.refund(it, now) as u64));
+            // A lender cannot have passed on what it had not read.
+            let unreceived = unread.max(unsent);
+            self.received_bytes -= unreceived;
+            if let Cargo::Chunk(_) = cargo {
+                self.accounts[stream.model].read_bytes -= unread;
+                self.uplink_bytes[rack] -= if is_remote { unreceived } else { unread };
             }
         }
-        let cargo = old.flying.into_iter().map(|(_, cargo, _)| cargo).chain(old.waiting);
-        self.stream(new).flying = cargo.map(|cargo| (now, cargo, Outcome::Failed)).collect();
+        stream.flying.extend(stream.waiting.drain(..).map(|cargo| Flight::failed(cargo, now)));
+        Some(stream)
+    }
+
+    /// Fails all that it carries, at once. The next fetch gets a new stream.
+    fn break_stream(&mut self, number: u64) {
+        let Some(old) = self.drop_stream(number) else { return };
+        let new = self.add_stream(old.to, old.model, old.source);
+        self.stream(new).flying = old.flying;
         let transfer = self.transfer(old.to, old.model);
         let names = transfer.streams.values_mut().chain(&mut transfer.manifest_stream);
         names.filter(|name| **name == number).for_each(|name| *name = new);
@@ -140,10 +174,10 @@ impl World<'_> {
     fn launch(&mut self, number: u64) {
         loop {
             let stream = &self.streams[&number];
-            let is_full = stream.flying.len() >= QUEUED
-                || stream.flying.back().is_some_and(|(due, ..)| *due > self.agenda.now + BUFFER);
+            let is_far_off = |flight| self.due(flight) > self.agenda.now + BUFFER;
+            let is_full = || stream.flying.len() >= QUEUED || stream.flying.back().is_some_and(is_far_off);
             let is_awake = stream.from.is_none_or(|from| self.hosts[from].pauses == 0);
-            if stream.waiting.is_empty() || is_full || !is_awake || !self.is_path_open(stream) {
+            if stream.waiting.is_empty() || is_full() || !is_awake || !self.is_path_open(stream) {
                 break;
             }
             let life = stream.from.map_or(0, |from| self.hosts[from].life);
@@ -154,20 +188,36 @@ impl World<'_> {
                 return self.break_stream(number);
             }
             let Some(cargo) = stream.waiting.pop_front() else { break };
-            let (due, outcome) = self.serve(number, cargo);
-            self.stream(number).flying.push_back((due, cargo, outcome));
+            let flight = self.serve(number, cargo);
+            self.stream(number).flying.push_back(flight);
         }
-        let (now, stream) = (self.agenda.now, self.stream(number));
+        self.schedule_poll(number);
+    }
+
+    fn schedule_poll(&mut self, number: u64) {
+        let (now, stream) = (self.agenda.now, &self.streams[&number]);
         if !stream.is_scheduled && stream.flying.len() + stream.waiting.len() > 0 {
-            stream.is_scheduled = true;
-            let due = stream.flying.front().map(|(due, ..)| *due);
+            let due = stream.flying.front().map(|flight| self.due(flight));
             let due = due.filter(|&due| due > now || stream.stalled_since.is_none()).unwrap_or(now + RETRY);
-            let to = stream.to;
-            self.agenda.at(due, Due::Agent(to, Task::Stream(number)));
+            self.agenda.at(due.min(now + RECHECK), Due::Agent(stream.to, Task::Stream(number)));
+            self.stream(number).is_scheduled = true;
         }
     }
 
-    fn serve(&mut self, number: u64, cargo: Cargo) -> (Time, Outcome) {
+    /// When it will have landed, as its links stand.
+    fn due(&self, flight: &Flight) -> Time {
+        let (fleet, mut due) = (&self.scenario.fleet, flight.earliest);
+        if let Some(read) = &flight.read {
+            due = self.network.due(read) + fleet.storage_latency;
+        }
+        if let Some(hop) = &flight.hop {
+            let relay = f64::from(flight.read.is_some()) * flight.bytes as f64 / fleet.link;
+            due = self.network.due(hop).max(due + Time::from_secs_f64(relay)) + fleet.latency * 2;
+        }
+        due + Time::from_secs_f64(flight.bytes as f64 / HASHING)
+    }
+
+    fn serve(&mut self, number: u64, cargo: Cargo) -> Flight {
         let Stream { to, model, from, reads_storage, .. } = self.streams[&number];
         let (fleet, now, manifest) = (&self.scenario.fleet, self.agenda.now, &self.manifests[model]);
         let (bytes, chunk) = match cargo {
@@ -179,26 +229,26 @@ impl World<'_> {
         let is_there = reads_storage || chunk.map_or(copy.has_manifest, |chunk| copy.have.contains(chunk));
         let errors = self.share_of(reader, |f| if let Fault::StorageErrors(share) = f { share } else { 0.0 });
         if !is_there || !self.hosts[reader].is_running || (reads_storage && self.rng.f64() < errors) {
-            return (now + fleet.latency * 2, Outcome::Failed);
+            return Flight::failed(cargo, now + fleet.latency * 2);
         }
 
-        let (mut due, mut outcome) = (now, Outcome::Landed);
+        let payload = if chunk.is_some() { Payload::Chunk(bytes) } else { Payload::Message(bytes) };
+        let (mut read, mut hop, mut outcome) = (None, None, Outcome::Landed);
         if reads_storage {
-            due = self.network.carry_from_storage(reader, bytes, now) + fleet.storage_latency;
+            read = Some(self.network.carry_from_storage(reader, payload, now));
             if let Some(chunk) = chunk {
                 self.check_read(to, reader, model, chunk);
                 self.hosts[reader].read_storage_at = Some(now);
                 let rack = self.network.rack_of[to];
                 self.uplink_bytes[rack] += bytes as u64 * u64::from(self.network.rack_of[reader] == rack);
                 if self.is_rotten(chunk) {
+                    self.bad_reads.insert(chunk, now);
                     outcome = Outcome::BadSource("wrong checksum".into());
                 }
             }
         }
         if let Some(from) = from {
-            let relayed = due + Time::from_secs_f64(f64::from(reads_storage) * bytes as f64 / fleet.link);
-            let carry = if chunk.is_some() { Network::carry } else { Network::carry_message };
-            due = carry(&mut self.network, from, to, bytes, now).max(relayed) + fleet.latency * 2;
+            hop = Some(self.network.carry(from, to, payload, now));
             self.hosts[from].sent_bytes += bytes as u64;
             if self.network.rack_of[from] != self.network.rack_of[to] && chunk.is_some() {
                 self.uplink_bytes[self.network.rack_of[to]] += bytes as u64;
@@ -210,7 +260,7 @@ impl World<'_> {
             }
         }
         self.received_bytes += bytes as u64;
-        (due + Time::from_secs_f64(bytes as f64 / HASHING), outcome)
+        Flight { cargo, outcome, read, hop, bytes, earliest: now }
     }
 
     fn is_path_open(&self, stream: &Stream) -> bool {

@@ -4,6 +4,7 @@
 mod found;
 mod leases;
 mod line_rate;
+mod model;
 mod seeds;
 mod thrift;
 
