@@ -96,7 +96,7 @@ We built two ways, and removed both in 98e3935. In each, everyone else knows the
 
 Kilobytes that an agent received from etcd in its first 25 s, median / mean, by the kernel's count for each
 connection. All joined at once (`--example stampede`), with no load. The machine was busy, and runs that it starved
-until agents gave up on etcd were dropped, which left two to four for each figure. Each is the worst of its runs.
+until agents gave up on etcd were dropped, which left three to five for each figure. Each is the worst of its runs.
 
 | agents, domains | three in each domain (kept) | holders | seniors |
 | --- | --: | --: | --: |
@@ -134,14 +134,14 @@ for the fleet, on a link of 1.25 MB/s. To see that here, we ran 900 agents in 15
 judge, and asked through a different agent every few seconds. Of 2.3 s, listing the members took 0.2 s, and a spokesman
 typically had its domain in 0.2 s. The rest was queueing, and the last 22 domains were not asked until others had answered.
 Since e3ed3c3, answers are compressed and all domains are asked at once. Ranges are over every question put while all
-900 were loading, in three runs each (two for the crowded core):
+900 were loading, in three or four runs each (two for the crowded core):
 
 | | before | after |
 | --- | --: | --: |
 | the asker has a core to run on | 2.0 to 2.8 s | 0.8 to 1.6 s |
 | it shares one with 15 busy processes | 3.0 to 3.5 s | 1.7 to 2.1 s |
 
-**A crowded core.** With 2,400 loading agents on this one machine, we got one answer from each commit: 4.5 s before and
+**A crowded core.** With 2,400 agents on this one machine, near the end of their load, we got one answer from each commit: 4.5 s before and
 5.6 s after. The asked agent ran for 0.2 s of that, and spent 3.1 and 3.7 s waiting for a core. The change does nothing for
 that. We have not repeated the run on real machines, so we cannot say what is left of the 9 to 16 s.
 
