@@ -28,6 +28,8 @@ pub enum Event {
     Tick,
     Directory(Arc<Directory>),
     Budget(Budget),
+    /// Due a few times a second.
+    Traffic(Traffic),
     /// The local cache or its readers changed, other than by a fetch.
     Stock(Stock),
     Message(ConnId, Message),
@@ -37,6 +39,17 @@ pub enum Event {
     Fetched(Source, ChunkId, Outcome),
     /// A permanent failure ends the load. Success arrives as [`Event::Stock`].
     ManifestFailed(Option<Failure>),
+}
+
+/// The whole agent's, for all versions together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Bytes of chunks, since any fixed moment.
+    pub sent: u64,
+    pub received: u64,
+    /// The highest [`Node::record`](crate::Node::record) of any of its nodes.
+    pub record: u64,
+    pub send_cap: Option<u64>,
 }
 
 /// Who is registered, most senior first. It may be stale, and nodes may disagree.

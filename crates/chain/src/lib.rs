@@ -12,7 +12,9 @@ mod plan;
 mod status;
 mod talk;
 
-pub use event::{Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Source, Stock, Want};
+pub use event::{
+    Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Source, Stock, Traffic, Want,
+};
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};
 pub use talk::{ConnId, Level, Message};

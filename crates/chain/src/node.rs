@@ -89,6 +89,11 @@ impl Node {
         self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
     }
 
+    /// Bytes a second, over the quickest whole load that this agent has made.
+    pub fn record(&self) -> u64 {
+        self.member.meter.record
+    }
+
     pub fn status(&self) -> Status {
         let rosters = self.domain.iter().map(|p| &p.roster).chain(self.fleet.iter().map(|p| &p.roster));
         Status {
@@ -190,6 +195,7 @@ impl Node {
                 self.config.budget = budget;
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
+            Event::Traffic(traffic) => return self.member.meter.handle_traffic(traffic, lines.now),
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
             Event::Fetched(source, chunk, outcome) => {
                 self.member.handle_fetched(source, chunk, outcome, lines)

@@ -22,6 +22,11 @@ impl Counters {
         *self.0.lock().entry((name, label)).and_modify(|value| *value += amount).or_insert(amount)
     }
 
+    /// Over all labels.
+    pub fn total(&self, name: &str) -> u64 {
+        self.0.lock().iter().filter(|((other, _), _)| *other == name).map(|(_, value)| value).sum()
+    }
+
     pub fn list(&self) -> Vec<Counter> {
         self.0.lock().iter().map(|(&(name, label), &value)| Counter { name, label, value }).collect()
     }

@@ -22,7 +22,7 @@ use std::{
     collections::HashMap,
     io,
     net::SocketAddr,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
 };
 
 use chainload_cache::{Cache, Fill};
@@ -100,6 +100,8 @@ struct Shared {
     send_throttle: Throttle,
     lending_bytes: Semaphore,
     counters: Counters,
+    /// The quickest load since this agent started, in bytes a second.
+    record: AtomicU64,
     answerer: OnceLock<Answerer>,
 }
 
@@ -125,6 +127,7 @@ impl Relay {
             sessions: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             counters: Counters::default(),
+            record: AtomicU64::new(0),
             answerer: OnceLock::new(),
         });
         tokio::spawn(server::serve(listener, shared.clone()));

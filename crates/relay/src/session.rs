@@ -3,13 +3,14 @@
 use std::{
     collections::HashMap,
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Instant, SystemTime},
 };
 
 use chainload_cache::{Fill, SlotError};
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Traffic,
+    Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
@@ -305,6 +306,12 @@ impl Session {
             self.restock();
         }
         self.publish_status();
+        self.tell(Event::Traffic(Traffic {
+            sent: shared.counters.total("sent_bytes"),
+            received: shared.counters.total("received_bytes"),
+            record: shared.record.fetch_max(self.node.record(), Relaxed),
+            send_cap: shared.config.max_send_rate,
+        }));
         if self.status.loading {
             tracing::debug!(?version, held = self.status.held_bytes, "{:?}", self.node.status());
         }

@@ -1,7 +1,8 @@
 //! The slowest healthy wait over the floor, for many shapes of fleet and fault. All simulated.
 //! Run it before and after changing how chunks are scheduled: `cargo run --release --example shapes`.
+//! Given a shape's name, it traces one run of that.
 
-use std::thread;
+use std::{env, thread};
 
 use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Time, Who, run};
 
@@ -84,6 +85,10 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
 }
 
 fn main() {
+    if let Some(name) = env::args().nth(1) {
+        let (_, scenario) = shapes(0).into_iter().find(|(other, _)| *other == name).expect("no such shape");
+        return println!("{:?}", run(&scenario, true).map(|report| report.slowest(false)));
+    }
     let measure = |shape: usize| {
         let mut line = format!("{:24}", shapes(0)[shape].0);
         for seed in 0..SEEDS {

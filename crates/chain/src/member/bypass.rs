@@ -103,7 +103,10 @@ impl Intake {
         let slow = (usual * 3).max(standby.latency(now) * 2);
         let around =
             primaries().find(|(_, link)| link.latency(now) > slow).map(|(place, _)| (place, "slow to send"));
-        Allowance { bytes_per_second: around.map_or(0.0, |_| shortfall * share.max(0.1) / 3.0), around }
+        // One that only holds chunks is not slow because of any bypass, so it can be given up altogether.
+        let part =
+            |place: usize| if self.links[place].progress.is_none() { 1.0 } else { share.max(0.1) / 3.0 };
+        Allowance { bytes_per_second: around.map_or(0.0, |(place, _)| shortfall * part(place)), around }
     }
 
     /// The part of a version that comes to us around the ring, or the part that we import.

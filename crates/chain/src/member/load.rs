@@ -44,6 +44,9 @@ impl Load {
         let in_flight = self.intake.in_flight().map(|(chunk, _)| chunk).chain(self.head.in_flight());
         needs.wanted.remove_all(&in_flight.collect());
         self.progressed = lines.now;
+        if !self.is_running {
+            self.intake.pace.begin_load(lines.now);
+        }
         self.stop(lines);
         self.is_running = should_run && !self.needs.is_complete();
     }

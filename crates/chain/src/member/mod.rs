@@ -6,6 +6,7 @@ mod hunger;
 mod intake;
 mod link;
 mod load;
+mod meter;
 mod needs;
 mod outlet;
 mod pace;
@@ -18,7 +19,7 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use self::{load::Load, outlet::Outlet, seeker::Seeker};
+use self::{load::Load, meter::Meter, outlet::Outlet, seeker::Seeker};
 use crate::{
     Action, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
     talk::{ConnId, Follower, Level, Lines, Message, Order, Plan, Standing},
@@ -33,6 +34,7 @@ pub struct Member {
     pub is_enlisted: bool,
     want: Want,
     since: Option<u64>,
+    pub meter: Meter,
     load: Option<Load>,
     outlet: Outlet,
     plan: Plan,
@@ -47,6 +49,7 @@ impl Member {
             is_enlisted: false,
             want: Want::Nothing,
             since: None,
+            meter: Meter::default(),
             load: None,
             outlet: Outlet::default(),
             plan: Plan::default(),
@@ -102,6 +105,7 @@ impl Member {
         let failure = load.handle_fetched(source, chunk, &outcome, lines);
         if !load.is_running {
             self.want = Want::Nothing;
+            self.meter.record = self.meter.record.max(load.intake.pace.mean(lines.now));
         }
         if outcome == Outcome::Landed {
             self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
@@ -165,6 +169,7 @@ impl Member {
             self.seeker.tick(lines);
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
+        self.follower.set_gauge(self.meter.read(self.load.as_ref().filter(|load| load.is_running), lines));
         let Some(load) = &mut self.load else { return };
 
         self.follower.news.speed = load.tick(lines).or(self.follower.news.speed);

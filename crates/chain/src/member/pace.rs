@@ -11,7 +11,10 @@ pub struct Pace {
     pub scale: Scale,
     /// Bytes a second: the best that we have kept up for a while.
     pub best: f64,
-    proven: f64,
+    /// The same, but zero until there have been enough samples to be sure.
+    pub proven: f64,
+    /// When the load began, and the bytes that have landed since.
+    total: (Time, u64),
     recent: [Option<f64>; 3],
     sample: Sample,
     previous: Speed,
@@ -30,7 +33,15 @@ impl Pace {
     pub fn new(mean_chunk: f64, now: Time) -> Self {
         let (scale, sample) =
             (Scale { chunk: mean_chunk, memory: MIN_MEMORY }, Sample { began: now, ..Sample::default() });
-        Self { scale, best: 0.0, proven: 0.0, recent: [None; 3], sample, previous: Speed::default() }
+        Self {
+            scale,
+            best: 0.0,
+            proven: 0.0,
+            total: (now, 0),
+            recent: [None; 3],
+            sample,
+            previous: Speed::default(),
+        }
     }
 
     /// Bytes a second, over the last whole sample.
@@ -40,6 +51,16 @@ impl Pace {
 
     pub fn record(&mut self, bytes: u32) {
         self.sample.bytes += u64::from(bytes);
+        self.total.1 += u64::from(bytes);
+    }
+
+    pub fn begin_load(&mut self, now: Time) {
+        self.total = (now, 0);
+    }
+
+    /// Bytes a second over the whole load, which no bunch of chunks can flatter.
+    pub fn mean(&self, now: Time) -> u64 {
+        (self.total.1 as f64 / (now - self.total.0).max(MIN_MEMORY * 3).as_secs_f64()) as u64
     }
 
     /// `is_backlogged`: our own domain has more for us than we are fetching. Returns our speed

@@ -97,6 +97,7 @@ impl DomainPlanner {
         if is_tick {
             self.roster.tick(lines);
             self.follower.news.speed = self.speed().or(self.follower.news.speed);
+            self.follower.set_gauge(self.gauge());
             self.border.watch(&self.route, lines);
         }
         // A summons that crossed a dismissal would start it all again.

@@ -4,7 +4,7 @@ use chainload_model::ChunkSet;
 
 use crate::{
     Addr, Time, Want,
-    talk::{ConnId, Speed, Standing},
+    talk::{ConnId, Gauge, Speed, Standing},
 };
 
 pub struct Entry {
@@ -14,6 +14,7 @@ pub struct Entry {
     pub standing: Standing,
     pub have: ChunkSet,
     pub speed: Speed,
+    pub gauge: Gauge,
     /// The speed that it was found slow against, which others may no longer show for want of its chunks.
     pub yardstick: f64,
     pub crawling_since: Option<Time>,
@@ -41,7 +42,7 @@ pub enum Health {
     Halved,
     /// Stays in the ring, with no other duty.
     Slow,
-    /// Others cannot fetch from it. It is fed, and feeds nobody.
+    /// Others cannot fetch from it, or not usefully. It is fed, and feeds nobody.
     Outcast,
     Silent,
 }
@@ -52,7 +53,7 @@ impl Health {
             Self::Good => "healthy",
             Self::Halved => "at half speed",
             Self::Slow => "slow",
-            Self::Outcast => "unreachable or corrupt",
+            Self::Outcast => "cast out",
             Self::Silent => "silent",
         }
     }

@@ -2,6 +2,7 @@
 //! successor cannot rebuild from a roll call, and chains keep running while there is none.
 
 mod border;
+mod boycott;
 mod domain;
 mod entry;
 mod fleet;

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, mem};
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{
+    boycott::Boycott,
     entry::{Counted, Entry, Health},
     herald::Herald,
     ledger::Ledger,
@@ -12,7 +13,7 @@ use super::{
 };
 use crate::{
     Addr, Note, Source, Want,
-    talk::{ConnId, Level, Lines, Message, Order, Report, Role, Speed, Standing},
+    talk::{ConnId, Gauge, Level, Lines, Message, Order, Report, Role, Speed, Standing},
 };
 
 /// A plan costs as much as there are followers, and in a mass start each of them has news. So a
@@ -30,6 +31,7 @@ pub struct Roster {
     pub ledger: Ledger,
     pub roll_call: RollCall,
     herald: Herald,
+    pub(super) boycott: Boycott,
     /// Something that plans depend on has changed.
     pub is_dirty: bool,
     pub(super) plans_this_tick: usize,
@@ -47,6 +49,7 @@ impl Roster {
             ledger: Ledger::default(),
             roll_call: RollCall::new(level),
             herald: Herald::default(),
+            boycott: Boycott::default(),
             is_dirty: true,
             plans_this_tick: 0,
             must_recount: false,
@@ -88,6 +91,7 @@ impl Roster {
                     standing,
                     have,
                     speed,
+                    gauge: Gauge::default(),
                     yardstick: 0.0,
                     crawling_since: None,
                     is_seed: false,
@@ -198,6 +202,7 @@ impl Roster {
         entry.have.remove_all(&report.lost);
         entry.unanswered_censuses = entry.unanswered_censuses.saturating_sub(report.answers);
         entry.speed = report.speed.unwrap_or(entry.speed);
+        entry.gauge = report.gauge.unwrap_or(entry.gauge);
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);
         let was_loading = entry.is_loading();

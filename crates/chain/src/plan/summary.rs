@@ -3,7 +3,7 @@
 use super::domain::DomainPlanner;
 use crate::{
     Addr, Want,
-    talk::{Lines, Speed, Standing},
+    talk::{Gauge, Lines, Speed, Standing},
 };
 
 /// Enough to fill a link, when each lends a sixteenth of one.
@@ -24,6 +24,17 @@ impl DomainPlanner {
         let has_moved =
             speed.bytes_per_second.abs_diff(self.speed.bytes_per_second) > self.speed.bytes_per_second / 4;
         (has_moved || is_limit != self.speed.is_limit).then(|| self.speed = speed).map(|()| speed)
+    }
+
+    /// It waits on a domain that feeds it, if any member waits on one of that domain's exits.
+    pub(super) fn gauge(&self) -> Gauge {
+        let is_awaited = |addr| self.roster.present().any(|e| e.gauge.waiting_on == Some(addr));
+        let has_awaited_exit =
+            |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
+        Gauge {
+            waiting_on: self.route.primaries.iter().copied().find(has_awaited_exit),
+            ..self.roster.gauge()
+        }
     }
 
     pub(super) fn storage_failures(&self) -> u32 {

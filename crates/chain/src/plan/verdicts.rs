@@ -30,7 +30,8 @@ impl Roster {
     /// Judges everyone afresh, and writes off those long gone.
     pub fn tick(&mut self, lines: &mut Lines) {
         self.plans_this_tick = 0;
-        self.cast_out(lines.now);
+        self.cast_out(lines);
+        self.poll_boycott(lines);
         let loaders = self.present().filter(|entry| entry.is_loading());
         let fastest = loaders.map(|entry| entry.speed.bytes_per_second).max().unwrap_or(0).max(1) as f64;
         let beat = BEAT.max(BEAT_PER_FOLLOWER * (self.entries.len() as u32).next_multiple_of(25));
@@ -88,7 +89,8 @@ impl Roster {
     }
 
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
-    fn cast_out(&mut self, now: Time) {
+    fn cast_out(&mut self, lines: &mut Lines) {
+        let now = lines.now;
         let mut accusers = BTreeMap::<Addr, usize>::new();
         let trusted = || self.present().filter(|entry| entry.is_loading() && entry.is_able());
         for addr in trusted().flat_map(|entry| &entry.standing.accused) {
@@ -102,6 +104,11 @@ impl Roster {
             let is_accused = accusers.get(&entry.addr).is_some_and(|&count| others > 0 && count >= 2);
             if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
                 (entry.outcast_until, loaders) = (Some(now + OUTCAST), others);
+                lines.note(Note::Judged {
+                    level: self.level,
+                    peer: entry.addr,
+                    verdict: "unreachable or corrupt",
+                });
             }
         }
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
-use super::{ConnId, Level, Lines, Message, Report, Standing, election::Election};
+use super::{ConnId, Gauge, Level, Lines, Message, Report, Standing, election::Election};
 use crate::{Addr, Directory, Note, Time, ms};
 
 /// Chains keep running without a planner, so there is no hurry to replace one.
@@ -30,6 +30,7 @@ pub struct Follower {
     stranger: Option<Addr>,
     alone_until: Option<Time>,
     told: Standing,
+    gauged: Gauge,
     reported: Time,
     /// Builds up until the next report.
     pub news: Report,
@@ -49,6 +50,7 @@ impl Follower {
             stranger: None,
             alone_until: None,
             told: Standing::default(),
+            gauged: Gauge::default(),
             reported: Time::ZERO,
             news: Report::default(),
             has_asked: false,
@@ -125,6 +127,7 @@ impl Follower {
 
     pub fn join(&mut self, standing: Standing, have: ChunkSet, permit: ChunkSet, lines: &mut Lines) {
         (self.news, self.has_asked, self.told) = (Report::default(), false, standing.clone());
+        self.gauged = Gauge::default();
         let (level, follower, standing) = (self.level, lines.me, standing.into());
         self.send(Message::Join { level, follower, standing, have, permit }, lines);
     }
@@ -139,6 +142,20 @@ impl Follower {
         if standing != self.told {
             self.news.standing = Some(standing.clone());
             self.told = standing;
+        }
+    }
+
+    /// Only a change of a quarter is news.
+    pub fn set_gauge(&mut self, new: Gauge) {
+        let old = self.gauged;
+        let rates = [
+            (old.sending, new.sending),
+            (old.receiving, new.receiving),
+            (old.known, new.known),
+            (old.transit, new.transit),
+        ];
+        if old.waiting_on != new.waiting_on || rates.iter().any(|&(old, new)| old.abs_diff(new) > old / 4) {
+            (self.gauged, self.news.gauge) = (new, Some(new));
         }
     }
 

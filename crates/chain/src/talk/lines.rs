@@ -75,6 +75,10 @@ impl Lines {
         self.now.saturating_sub(then).saturating_sub(self.lag * 4)
     }
 
+    pub fn lag(&self) -> Time {
+        self.lag
+    }
+
     /// How late the other end's next word is.
     pub fn overdue(&self, id: ConnId) -> Time {
         self.conns.get(&id).map_or(Time::MAX, |conn| self.waited(conn.heard + conn.their_beat))

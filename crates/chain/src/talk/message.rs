@@ -111,6 +111,7 @@ pub struct Standing {
 pub struct Report {
     pub standing: Option<Standing>,
     pub speed: Option<Speed>,
+    pub gauge: Option<Gauge>,
     pub gained: ChunkSet,
     /// Applies after `gained`: a chunk that came and went is in both, which settles its grant.
     pub lost: ChunkSet,
@@ -129,6 +130,20 @@ pub struct Speed {
     pub is_limit: bool,
     /// It spent most of the time waiting on another domain.
     pub is_importing: bool,
+}
+
+/// How far a follower's link is from full, in bytes a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gauge {
+    /// For all versions together. `u64::MAX` if a cap or a lack of CPU allows no more.
+    pub sending: u64,
+    pub receiving: u64,
+    /// What it has received, for long enough to be sure.
+    pub known: u64,
+    /// What the flight of a single chunk suggests that it could receive.
+    pub transit: u64,
+    /// An upstream that has more for it than is arriving.
+    pub waiting_on: Option<Addr>,
 }
 
 /// From a planner.

@@ -8,5 +8,5 @@ mod message;
 pub use follower::Follower;
 pub use lines::{ConnId, Lines, Role};
 pub use message::{
-    Exit, Feed, Lack, Level, Message, Order, Permit, Plan, Progress, Report, Route, Speed, Standing,
+    Exit, Feed, Gauge, Lack, Level, Message, Order, Permit, Plan, Progress, Report, Route, Speed, Standing,
 };

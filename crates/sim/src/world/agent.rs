@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use chainload_chain::{Action, Budget, Config, ConnId, Directory, Event, Node, Note, Source, Stock, Want};
+use chainload_chain::{
+    Action, Budget, Config, ConnId, Directory, Event, Node, Note, Source, Stock, Traffic, Want,
+};
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
 
@@ -34,6 +36,9 @@ pub struct Host {
     /// If memory is limited. The copies then only show what it holds and wants.
     pub cache: Option<Cache>,
     pub sent_bytes: u64,
+    pub landed_bytes: u64,
+    /// Its quickest load, in bytes a second.
+    pub record: u64,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
     pub read_storage_at: Option<Time>,
@@ -105,6 +110,7 @@ impl World<'_> {
     pub(super) fn hold(&mut self, host: HostId, model: ModelId, share: f64) {
         let count = self.manifests[model].chunk_count();
         let first = self.rng.u32(..count);
+        self.hosts[host].record = self.scenario.fleet.link as u64;
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
         for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {
@@ -161,6 +167,7 @@ impl World<'_> {
 
     pub(super) fn land(&mut self, host: HostId, model: ModelId, chunk: ChunkId) {
         let (now, manifest) = (self.agenda.now, &self.manifests[model]);
+        self.hosts[host].landed_bytes += u64::from(manifest.chunk(chunk).len);
         let copy = &mut self.hosts[host].copies[model];
         copy.have.insert(chunk);
         copy.progressed = now;
@@ -206,6 +213,16 @@ impl World<'_> {
             assert!(copy.coming.is_empty(), "an idle node has no fetches");
             return self.drop_transfer(host, model, true);
         }
+        let record = transfer.node.record();
+        let agent = &mut self.hosts[host];
+        agent.record = agent.record.max(record);
+        let traffic = Traffic {
+            sent: agent.sent_bytes,
+            received: agent.landed_bytes,
+            record: agent.record,
+            send_cap: None,
+        };
+        self.tell(host, model, Event::Traffic(traffic));
         self.tell(host, model, Event::Tick);
         let delay = Node::TICK + self.up_to(Time::from_micros(500));
         self.agenda.after(delay, Due::Agent(host, Task::Tick { model, transfer: number }));
@@ -227,7 +244,7 @@ impl World<'_> {
 
     /// Gives the node an event, and carries out what it decides.
     pub(super) fn tell(&mut self, host: HostId, model: ModelId, event: Event) {
-        if !matches!(event, Event::Tick | Event::Stock(_)) {
+        if !matches!(event, Event::Tick | Event::Traffic(_) | Event::Stock(_)) {
             self.trace(|| format!("h{host} m{model} <- {event:?}"));
         }
         let now = self.agenda.now;

@@ -1,0 +1,54 @@
+//! How much of its link the whole agent is using, and how much it has ever used.
+
+use super::load::Load;
+use crate::{
+    Time, Traffic, ms,
+    talk::{Gauge, Lines},
+};
+
+const SAMPLE: Time = ms(600);
+/// An agent that wakes this late is short of CPU, and an idle link says nothing about its peers.
+const STARVED: Time = ms(40);
+
+#[derive(Default)]
+pub struct Meter {
+    /// When the current sample began, with the bytes sent and received by then.
+    began: Option<(Time, u64, u64)>,
+    /// Bytes a second over the last sample.
+    sending: u64,
+    receiving: u64,
+    pub record: u64,
+}
+
+impl Meter {
+    pub fn handle_traffic(&mut self, traffic: Traffic, now: Time) {
+        self.record = self.record.max(traffic.record);
+        let (at, sent, received) = *self.began.get_or_insert((now, traffic.sent, traffic.received));
+        if now >= at + SAMPLE {
+            let rate = |bytes: u64| (bytes as f64 / (now - at).as_secs_f64()) as u64;
+            let sending = rate(traffic.sent.saturating_sub(sent));
+            self.sending =
+                if traffic.send_cap.is_some_and(|cap| sending > cap / 2) { u64::MAX } else { sending };
+            self.receiving = rate(traffic.received.saturating_sub(received));
+            self.began = Some((now, traffic.sent, traffic.received));
+        }
+    }
+
+    pub fn read(&self, running: Option<&Load>, lines: &Lines) -> Gauge {
+        let (sending, receiving) =
+            if lines.lag() > STARVED { (u64::MAX, u64::MAX) } else { (self.sending, self.receiving) };
+        let mut gauge = Gauge { sending, receiving, known: self.record, ..Gauge::default() };
+        let Some(Load { intake, needs, .. }) = running else { return gauge };
+        let transit = |latency: Time| (intake.pace.scale.chunk / latency.max(ms(1)).as_secs_f64()) as u64;
+        gauge.known = gauge.known.max(intake.pace.proven as u64);
+        gauge.transit = intake.links.iter().filter_map(|link| Some(transit(link.took?.0))).max().unwrap_or(0);
+        let waits = intake.links.iter().filter(|link| link.is_primary() && !link.window.is_empty());
+        if let Some(link) = waits.filter(|link| link.ready.len() > 2).max_by_key(|link| link.ready.len()) {
+            // A sample can fall between two chunks, if they are large.
+            gauge.receiving = gauge.receiving.max(transit(link.latency(lines.now)));
+            let is_long = f64::from(needs.left()) * intake.pace.scale.chunk > 3.0 * gauge.receiving as f64;
+            gauge.waiting_on = is_long.then_some(link.feed.from);
+        }
+        gauge
+    }
+}
