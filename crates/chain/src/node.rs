@@ -89,7 +89,7 @@ impl Node {
         self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
     }
 
-    /// Bytes a second, over the quickest whole load that this agent has made.
+    /// Bytes a second: the best mean rate of any load, from its start.
     pub fn record(&self) -> u64 {
         self.member.meter.record
     }

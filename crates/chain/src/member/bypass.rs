@@ -31,8 +31,8 @@ impl Intake {
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
         let Some(shortfall) = self.shortfall(false, lines) else { return };
         // If several peers crawl, the hold-up is at our end, and more fetches would only thin out the rest.
-        let crawls = |link: &&Link| link.window.chunks().any(|(_, asked)| lines.now - asked > Node::STALL);
-        if self.links.iter().filter(crawls).count() > 1 {
+        let crawling = self.links.iter().filter(|link| link.latency(lines.now) > Node::STALL);
+        if crawling.clone().count() > 1 && crawling.clone().any(|link| !link.window.is_empty()) {
             return;
         }
 

@@ -28,8 +28,8 @@ pub struct Intake {
     pub hunger: Hunger,
     /// Smoothed times from asking for a chunk to having it: from other domains, and from our own.
     pub(super) latency: [Option<Time>; 2],
-    /// Since a chunk last came. Patience grows steeply with them, in case it is our own link that is slow.
-    pub(super) futile_aborts: u32,
+    /// Since a chunk last came promptly, likewise. Patience grows steeply with them, in case the hold-up is at our end.
+    pub(super) futile_aborts: [u32; 2],
     /// What this node gets as a head, which its links need not supply.
     pub storage_rate: f64,
     hurried: Time,
@@ -38,7 +38,7 @@ pub struct Intake {
 impl Intake {
     pub fn new(pace: Pace) -> Self {
         let (links, urgency, hunger, latency, hurried) = Default::default();
-        Self { links, pace, urgency, hunger, latency, futile_aborts: 0, storage_rate: 0.0, hurried }
+        Self { links, pace, urgency, hunger, latency, futile_aborts: [0; 2], storage_rate: 0.0, hurried }
     }
 
     pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
@@ -92,7 +92,10 @@ impl Intake {
             Outcome::Landed => {
                 let latency = &mut self.latency[usize::from(link.feed.in_domain)];
                 let latency = *latency.insert(latency.map_or(took, |latency| (latency * 7 + took) / 8));
-                (link.fault, self.futile_aborts) = (None, 0);
+                link.fault = None;
+                if took < Node::STALL {
+                    self.futile_aborts[usize::from(link.feed.in_domain)] = 0;
+                }
                 link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(latency * 2));
             }
             Outcome::Corrupt => link.strike("corrupt", now),

@@ -6,7 +6,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::{head::Head, intake::Intake, needs::Needs, pace::Pace};
 use crate::{
-    Failure, Outcome, Source, Time, ms,
+    Failure, Node, Outcome, Source, Time, ms,
     talk::{Lines, Plan, Progress, Speed},
 };
 
@@ -22,6 +22,8 @@ pub struct Load {
     pub head: Head,
     pub is_running: bool,
     progressed: Time,
+    /// Time spent since then on primaries that never answered. Links that come and go never get to be accused.
+    unanswered: Time,
 }
 
 impl Load {
@@ -34,6 +36,7 @@ impl Load {
             head: Head::default(),
             is_running: false,
             progressed: now,
+            unanswered: Time::ZERO,
         }
     }
 
@@ -104,7 +107,7 @@ impl Load {
         if *outcome == Outcome::Landed {
             self.needs.have.insert(chunk);
             self.intake.record(self.needs.manifest.chunk(chunk).len);
-            self.progressed = lines.now;
+            (self.progressed, self.unanswered) = (lines.now, Time::ZERO);
         } else if !self.needs.have.contains(chunk) {
             self.needs.wanted.insert(chunk);
             self.intake.retry(chunk, &self.needs);
@@ -143,10 +146,14 @@ impl Load {
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.
     pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
-        let primaries = self.intake.accused(lines.now).filter(|feed| feed.rank == 0);
-        let in_domain =
-            primaries.map(|feed| feed.in_domain).max().filter(|_| lines.waited(self.progressed) > STUCK)?;
-        self.progressed = lines.now;
+        let mute = self.intake.links.iter().filter(|link| link.is_primary() && !link.has_answered);
+        let mute = mute.map(|link| link.feed.in_domain).max().filter(|_| !self.is_fetching());
+        self.unanswered += Node::TICK * u32::from(mute.is_some());
+        let accused = self.intake.accused(lines.now).filter(|feed| feed.rank == 0);
+        let accused =
+            accused.map(|feed| feed.in_domain).max().filter(|_| lines.waited(self.progressed) > STUCK);
+        let in_domain = accused.or(mute.filter(|_| self.unanswered > STUCK * 2))?;
+        (self.progressed, self.unanswered) = (lines.now, Time::ZERO);
         Some(in_domain)
     }
 

@@ -37,15 +37,16 @@ impl Meter {
     pub fn read(&self, running: Option<&Load>, lines: &Lines) -> Gauge {
         let (sending, receiving) =
             if lines.lag() > STARVED { (u64::MAX, u64::MAX) } else { (self.sending, self.receiving) };
-        let mut gauge = Gauge { sending, receiving, known: self.record, ..Gauge::default() };
+        let mut gauge = Gauge { sending, receiving, record: self.record, ..Gauge::default() };
         let Some(Load { intake, needs, .. }) = running else { return gauge };
-        let transit = |latency: Time| (intake.pace.scale.chunk / latency.max(ms(1)).as_secs_f64()) as u64;
-        gauge.known = gauge.known.max(intake.pace.proven as u64);
-        gauge.transit = intake.links.iter().filter_map(|link| Some(transit(link.took?.0))).max().unwrap_or(0);
+
+        gauge.mean = intake.pace.mean(lines.now);
+        gauge.transit = intake.links.iter().map(|link| link.window.transit as u64).max().unwrap_or(0);
         let waits = intake.links.iter().filter(|link| link.is_primary() && !link.window.is_empty());
         if let Some(link) = waits.filter(|link| link.ready.len() > 2).max_by_key(|link| link.ready.len()) {
             // A sample can fall between two chunks, if they are large.
-            gauge.receiving = gauge.receiving.max(transit(link.latency(lines.now)));
+            let latency = link.latency(lines.now).max(ms(1));
+            gauge.receiving = gauge.receiving.max((intake.pace.scale.chunk / latency.as_secs_f64()) as u64);
             let is_long = f64::from(needs.left()) * intake.pace.scale.chunk > 3.0 * gauge.receiving as f64;
             gauge.waiting_on = is_long.then_some(link.feed.from);
         }

@@ -105,9 +105,9 @@ impl Member {
         let failure = load.handle_fetched(source, chunk, &outcome, lines);
         if !load.is_running {
             self.want = Want::Nothing;
-            self.meter.record = self.meter.record.max(load.intake.pace.mean(lines.now));
         }
         if outcome == Outcome::Landed {
+            self.meter.record = self.meter.record.max(load.intake.pace.mean(lines.now));
             self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
             self.follower.news.gained.insert(chunk);
             self.follower.news.lost.remove(chunk);

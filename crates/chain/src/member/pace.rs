@@ -11,8 +11,7 @@ pub struct Pace {
     pub scale: Scale,
     /// Bytes a second: the best that we have kept up for a while.
     pub best: f64,
-    /// The same, but zero until there have been enough samples to be sure.
-    pub proven: f64,
+    proven: f64,
     /// When the load began, and the bytes that have landed since.
     total: (Time, u64),
     recent: [Option<f64>; 3],

@@ -3,7 +3,10 @@
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::{intake::Intake, link::Link, needs::Needs};
-use crate::{Action, Time, ms, talk::Lines};
+use crate::{
+    Action, Time, ms,
+    talk::{Feed, Lines},
+};
 
 /// The least we wait before taking a fetch away from one peer and giving it to another.
 pub const PATIENCE: Time = ms(400);
@@ -14,12 +17,14 @@ impl Intake {
         // Until the end is near, a late chunk keeps nobody waiting.
         let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
         for place in 0..self.links.len() {
-            let peer = self.links[place].feed.from;
+            let Feed { from: peer, in_domain, .. } = self.links[place].feed;
+            // Imports share an uplink, so one that was no quicker elsewhere is stronger evidence.
+            let futile = self.futile_aborts[usize::from(in_domain)] * if in_domain { 1 } else { 2 };
             // If the other has been just as slow, the trouble may be ours, so wait longer each time.
             let patience = |other: &Link| {
                 let usual =
                     other.took.map(|(took, _)| took).or(self.latency[usize::from(other.feed.in_domain)]);
-                let doublings = (self.futile_aborts.pow(2) + other.strikes).min(10);
+                let doublings = (futile.pow(2) + other.strikes).min(10);
                 PATIENCE.max(usual.unwrap_or(PATIENCE) * 4) * (1 << doublings) * if is_urgent { 1 } else { 3 }
             };
             let is_better_elsewhere = |(chunk, asked): (ChunkId, Time)| {
@@ -34,7 +39,8 @@ impl Intake {
                 let link = &mut self.links[place];
                 link.rest(lines.now);
                 link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
-                self.futile_aborts = (self.futile_aborts + 1).min(10);
+                let futile = &mut self.futile_aborts[usize::from(in_domain)];
+                *futile = (*futile + 1).min(10);
                 lines.act(Action::Abort(peer));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chainload_model::ChunkId;
 
-use crate::{Time, ms};
+use crate::{Node, Time, ms};
 
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
 pub const SLACK: Time = ms(30);
@@ -35,6 +35,10 @@ pub struct Window {
     began: Option<Time>,
     /// The quickest that a whole chunk has come.
     pub fastest: Option<Time>,
+    /// The last chunk spent seconds in some queue, which a second fetch would only lengthen.
+    is_jammed: bool,
+    /// Bytes a second: the last chunk over the time that it took.
+    pub transit: f64,
 }
 
 impl Window {
@@ -54,15 +58,18 @@ impl Window {
     }
 
     pub fn has_room(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
-        self.bytes() + scale.chunk / 2.0
-            < spare_chunks * scale.chunk + self.bytes_for(self.early_rate(now, scale))
+        self.has_room_at(self.early_rate(now, scale), spare_chunks, scale)
     }
 
     /// Fetches that run side by side land together, which looks like a leap in `rate`. Believed, it would
     /// widen the window on every round, and what is in flight cannot be stolen.
     pub fn has_room_abreast(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
-        let rate = self.rate(now, scale).min(self.delivery_rate);
-        self.bytes() + scale.chunk / 2.0 < spare_chunks * scale.chunk + self.bytes_for(rate)
+        self.has_room_at(self.rate(now, scale).min(self.delivery_rate), spare_chunks, scale)
+    }
+
+    fn has_room_at(&self, rate: f64, spare_chunks: f64, scale: Scale) -> bool {
+        let is_full = self.bytes() + scale.chunk / 2.0 >= spare_chunks * scale.chunk + self.bytes_for(rate);
+        !is_full && (self.is_empty() || !self.is_jammed)
     }
 
     /// `rate` takes a young source to have been silent before we asked; this does not. At first it lets
@@ -112,6 +119,8 @@ impl Window {
         if has_landed {
             self.rate = self.rate(now, scale) + f64::from(len) / self.memory(scale).as_secs_f64();
             self.measured = now;
+            self.transit = f64::from(len) / took.max(ms(1)).as_secs_f64();
+            self.is_jammed = took > Node::STALL.max(self.fastest.unwrap_or_default() * 3 / 2);
             self.landed_bytes += u64::from(len);
             self.delivery_rate = (self.landed_bytes - landed_before) as f64 / took.max(ms(1)).as_secs_f64();
             if f64::from(len) >= scale.chunk {

@@ -2,7 +2,7 @@
 //!
 //! Verdicts compare followers with each other, which shows nothing when all are paced by one. Here
 //! they are compared with what they are known to manage. That cannot tell a slow sender from a slow
-//! receiver, so it is settled by trial: the sender is cast out, and stays out while that helps.
+//! receiver, so it is settled by trial: the likelier is cast out, and stays out while that helps.
 
 use std::collections::BTreeMap;
 
@@ -15,99 +15,117 @@ use crate::{
 /// Under this share of their links, something has failed, and promise 5 no longer binds.
 const TRICKLE: f64 = 0.15;
 const SUSPICION: Time = ms(1000);
-/// Time for storage to show that it is quicker. It doubles with each acquittal, as does the respite.
+/// Time for storage to show that it is quicker, by at least `GAIN`. Each acquittal doubles it.
 const TRIAL: Time = ms(3000);
-const RESPITE: Time = ms(20_000);
 const GAIN: f64 = 1.5;
+/// Each acquittal makes it four times as long.
+const RESPITE: Time = ms(20_000);
 
 #[derive(Default)]
 pub struct Boycott {
-    case: Option<Case>,
+    /// Since when everyone has had a trickle, and the most that it was, in bytes a second.
+    trickle: Option<(Time, u64)>,
+    trial: Option<Trial>,
     /// How often each was acquitted, and until when it is left alone.
     acquitted: BTreeMap<Addr, (u32, Time)>,
 }
 
-struct Case {
-    suspect: Addr,
-    /// The most that anyone moved while waiting for it, in bytes a second.
-    trickle: u64,
-    is_cast_out: bool,
-    /// When the suspicion began, or the boycott last did any good.
-    since: Time,
+struct Trial {
+    target: Addr,
+    began: Time,
+    /// What the others received, summed over this many ticks.
+    sum: f64,
+    ticks: f64,
+}
+
+impl Trial {
+    fn new(target: Addr, began: Time) -> Self {
+        Self { target, began, sum: 0.0, ticks: 0.0 }
+    }
 }
 
 impl Roster {
-    /// Everyone's gauges as one: the busiest link, and what the loaders could receive.
+    /// Everyone's gauges as one: the busiest links, and what the loaders could receive.
     pub fn gauge(&self) -> Gauge {
         let most = |of: fn(&Gauge) -> u64, loaders_only: bool| {
-            let entries = self.present().filter(|entry| entry.is_loading() || !loaders_only);
+            let entries = self.entries.values().filter(|entry| entry.is_loading() || !loaders_only);
             entries.map(|entry| of(&entry.gauge)).max().unwrap_or(0)
         };
-        let is_loading = self.present().any(Entry::is_loading);
-        // A shaped link passes one chunk in a flash, and a holder's link may be wider than ours.
+        // Neither is proof alone: a shaped link passes one chunk in a flash, and a holder's may be wider than ours.
         let transit = most(|gauge| gauge.transit, true);
-        let inferred = transit.min(most(|gauge| gauge.known, false));
-        let known = most(|gauge| gauge.known, is_loading).max(inferred);
-        let (sending, receiving) = (most(|gauge| gauge.sending, false), most(|gauge| gauge.receiving, false));
-        Gauge { sending, receiving, known, transit, waiting_on: None }
-    }
-
-    pub(super) fn poll_boycott(&mut self, lines: &mut Lines) {
-        let involved = |suspect| {
-            let receiving =
-                self.present().filter(|entry| entry.is_loading()).map(|entry| entry.gauge.receiving);
-            receiving.fold(self.entries[&suspect].gauge.sending, u64::max)
-        };
-        let (now, known) = (lines.now, self.gauge().known);
-        self.boycott.case = match &self.boycott.case {
-            Some(case) if case.is_cast_out => {
-                let others = self.present().filter(|entry| entry.is_loading() && entry.addr != case.suspect);
-                let traffic = others.map(|entry| entry.gauge.receiving).max();
-                let has_helped = traffic.is_some_and(|rate| rate as f64 > case.trickle as f64 * GAIN);
-                let (times, until) = self.boycott.acquitted.entry(case.suspect).or_default();
-                let doubling = 1 << (*times).min(8);
-                let has_failed = !has_helped && lines.waited(case.since) > TRIAL * doubling;
-                if has_failed {
-                    (*times, *until) = (*times + 1, now + RESPITE * doubling);
-                }
-                let since = if has_helped { now } else { case.since };
-                (traffic.is_some() && !has_failed).then_some(Case { since, ..*case })
-            }
-            old => self
-                .suspect(now)
-                .filter(|&suspect| (involved(suspect) as f64) < known as f64 * TRICKLE)
-                .map(|suspect| {
-                    let old = old.as_ref().filter(|case| case.suspect == suspect);
-                    let (trickle, since) = old.map_or((0, now), |case| (case.trickle, case.since));
-                    let is_cast_out = lines.waited(since) > SUSPICION;
-                    if is_cast_out {
-                        lines.note(Note::Judged {
-                            level: self.level,
-                            peer: suspect,
-                            verdict: "too slow to wait for",
-                        });
-                    }
-                    let since = if is_cast_out { now } else { since };
-                    Case { suspect, trickle: trickle.max(involved(suspect)), is_cast_out, since }
-                }),
-        };
-        if let Some(case) = self.boycott.case.as_ref().filter(|case| case.is_cast_out)
-            && let Some(entry) = self.entries.get_mut(&case.suspect)
-        {
-            entry.outcast_until = entry.outcast_until.max(Some(now));
+        let inferred = transit.min(most(|gauge| gauge.record, false));
+        Gauge {
+            sending: most(|gauge| gauge.sending, false),
+            receiving: most(|gauge| gauge.receiving, false),
+            mean: most(|gauge| gauge.mean, true),
+            record: most(|gauge| gauge.record, self.entries.values().any(Entry::is_loading)).max(inferred),
+            transit,
+            waiting_on: None,
         }
     }
 
-    /// Of those that loaders are waiting for, the one that has shown the least.
-    fn suspect(&self, now: Time) -> Option<Addr> {
-        let waiters = self.present().filter(|entry| entry.outcast_until.is_none());
-        let named = waiters.filter_map(|entry| self.entries.get(&entry.gauge.waiting_on?));
+    pub(super) fn poll_boycott(&mut self, lines: &mut Lines) {
+        match self.boycott.trial.take() {
+            Some(trial) => self.boycott.trial = self.review(trial, lines),
+            None => self.watch_for_trickle(lines),
+        }
+        if let Some(entry) = self.boycott.trial.as_ref().and_then(|trial| self.entries.get_mut(&trial.target))
+        {
+            entry.outcast_until = entry.outcast_until.max(Some(lines.now));
+        }
+    }
+
+    fn watch_for_trickle(&mut self, lines: &mut Lines) {
+        let suspect = self.suspect(lines.now);
+        let rate = self.fastest_but(None).unwrap_or(u64::MAX).max(suspect.map_or(0, |e| e.gauge.sending));
+        let (suspect, is_trickle) =
+            (suspect.map(|e| e.addr), (rate as f64) < self.gauge().record as f64 * TRICKLE);
+        // A choked suspect seems silent now and then, so only the trickle has to be unbroken.
+        let began = self.boycott.trickle.or(suspect.map(|_| (lines.now, 0))).filter(|_| is_trickle);
+        self.boycott.trickle = began.map(|(since, most)| (since, most.max(rate)));
+        if let Some(peer) =
+            suspect.filter(|_| began.is_some_and(|(since, _)| lines.waited(since) > SUSPICION))
+        {
+            lines.note(Note::Judged { level: self.level, peer, verdict: "too slow to wait for" });
+            self.boycott.trial = Some(Trial::new(peer, lines.now));
+        }
+    }
+
+    /// A trial that has helped is followed by another.
+    fn review(&mut self, mut trial: Trial, lines: &Lines) -> Option<Trial> {
+        let (trickle, rate) = (self.boycott.trickle.take()?, self.fastest_but(Some(trial.target))?);
+        (trial.sum, trial.ticks) = (trial.sum + rate as f64, trial.ticks + 1.0);
+        let (times, until) = self.boycott.acquitted.entry(trial.target).or_default();
+        let doubling = 1 << (*times).min(6);
+        let is_over = lines.waited(trial.began) > TRIAL * doubling;
+        if is_over && trial.sum / trial.ticks <= trickle.1 as f64 * GAIN {
+            (*times, *until) = (*times + 1, lines.now + RESPITE * doubling * doubling);
+            return None;
+        }
+        self.boycott.trickle = Some(trickle);
+        Some(if is_over { Trial::new(trial.target, lines.now) } else { trial })
+    }
+
+    /// The most that any loader is receiving, if there is one.
+    fn fastest_but(&self, except: Option<Addr>) -> Option<u64> {
+        let loaders = self.entries.values().filter(|entry| entry.is_loading() && Some(entry.addr) != except);
+        loaders.map(|entry| entry.gauge.receiving).max()
+    }
+
+    /// Of both ends of every link that is backed up, the one that has loaded the most slowly.
+    fn suspect(&self, now: Time) -> Option<&Entry> {
+        let far_behind = self.gauge().mean / 4;
+        let waiters = self.entries.values().filter(|entry| entry.outcast_until.is_none());
+        let links = waiters.filter_map(|entry| Some((entry, self.entries.get(&entry.gauge.waiting_on?)?)));
+        let ends = links.flat_map(|(waiter, sender)| {
+            // Between loading domains, a trickle may be all that the uplinks were built for.
+            let may_be_sender = self.level == Level::Domain || !sender.is_loading();
+            [(waiter, false), (sender, may_be_sender)]
+        });
         let is_spared = |addr| self.boycott.acquitted.get(&addr).is_some_and(|&(_, until)| now < until);
-        // Between loading domains a trickle may be all that the uplinks were built for.
-        let suspects = named.filter(|entry| self.level == Level::Domain || !entry.is_loading());
-        suspects
+        ends.filter(|(entry, is_likely)| *is_likely || entry.gauge.mean < far_behind)
+            .map(|(entry, _)| entry)
             .filter(|entry| entry.outcast_until.is_none() && !is_spared(entry.addr))
-            .min_by_key(|entry| (entry.gauge.transit, entry.addr))
-            .map(|entry| entry.addr)
+            .min_by_key(|entry| (entry.gauge.mean, entry.addr))
     }
 }

@@ -244,7 +244,9 @@ impl DomainPlanner {
         if !self.layout.plans.keys().any(|&addr| is_head(addr)) {
             ledger.pool.clear();
         } else if self.roster.roll_call.is_over() && !awaits_census {
-            let orders = ledger.poll_orders(is_head, self.stealing, lines.now);
+            let held_by =
+                |addr| self.roster.entries.get(&addr).filter(|_| is_head(addr)).map(|entry| &entry.have);
+            let orders = ledger.poll_orders(held_by, self.stealing, lines.now);
             self.follower.ask(ledger.demand(is_head).saturating_mul(2));
             orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));
         }
@@ -282,10 +284,13 @@ impl DomainPlanner {
 
     fn secede_if_stuck(&mut self, accused: &[Addr], lines: &mut Lines) {
         let is_walled_in = accused.iter().any(|domain| self.route.primaries.contains(domain));
+        // Its members have each waited already, before they gave up importing.
         let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
         if self.layout.plans.is_empty() {
             self.grew = lines.now;
-        } else if (is_walled_in || has_no_importer) && lines.waited(self.grew) > STUCK {
+        } else if (is_walled_in && lines.waited(self.grew) > STUCK)
+            || (has_no_importer && lines.waited(self.grew) > STUCK / 8)
+        {
             self.follower.secede(lines);
             (self.route, self.roster.is_dirty, self.grew) = (Route::default(), true, lines.now);
         }

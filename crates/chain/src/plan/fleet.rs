@@ -81,7 +81,9 @@ impl FleetPlanner {
             self.refill_pool();
         }
         let may_read = |addr| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0);
-        for (domain, order) in self.roster.ledger.poll_orders(may_read, self.stealing, lines.now) {
+        let held_by =
+            |addr| self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| &entry.have);
+        for (domain, order) in self.roster.ledger.poll_orders(held_by, self.stealing, lines.now) {
             self.roster.order(domain, order, lines);
         }
         if self.lends_across_domains {

@@ -105,9 +105,10 @@ impl Ledger {
         asks.fold(0, |sum, (_, reader)| sum.saturating_add(reader.asked))
     }
 
-    pub fn poll_orders(
+    /// `held_by` gives what a reader holds, which it would only return, or `None` if it may not read.
+    pub fn poll_orders<'a>(
         &mut self,
-        may_read: impl Fn(Addr) -> bool,
+        held_by: impl Fn(Addr) -> Option<&'a ChunkSet>,
         may_steal: bool,
         now: Time,
     ) -> Vec<(Addr, Order)> {
@@ -120,13 +121,17 @@ impl Ledger {
             if !reader.granted.is_empty() {
                 (reader.landed, reader.busy) = (reader.landed * fade, reader.busy * fade + elapsed);
             }
-            if reader.asked > 0 && may_read(addr) {
-                askers.push((addr, reader));
+            if reader.asked > 0
+                && let Some(held) = held_by(addr)
+            {
+                askers.push((addr, reader, held));
             }
         }
-        askers.sort_by_key(|(_, reader)| reader.returned);
-        for (addr, reader) in askers {
-            let chunks = self.pool.take_first(reader.asked as usize);
+        askers.sort_by_key(|(_, reader, _)| reader.returned);
+        for (addr, reader, held) in askers {
+            let chunks: ChunkSet =
+                self.pool.iter().filter(|&chunk| !held.contains(chunk)).take(reader.asked as usize).collect();
+            self.pool.remove_all(&chunks);
             if chunks.is_empty() {
                 thieves.push((reader.left(), reader.rate()));
             } else {
@@ -170,16 +175,16 @@ mod tests {
         let (mut ledger, none) = (Ledger::default(), ChunkSet::default());
         ledger.adopt(fast, (0..100).collect());
         ledger.adopt(slow, (100..200).collect());
-        assert!(ledger.poll_orders(|_| true, true, ms(1000)).is_empty());
+        assert!(ledger.poll_orders(|_| Some(&none), true, ms(1000)).is_empty());
         ledger.update(slow, &(100..105).collect(), &none, 0);
         ledger.update(fast, &(0..100).collect(), &none, 100);
 
-        let orders = ledger.poll_orders(|_| true, true, ms(1000));
+        let orders = ledger.poll_orders(|_| Some(&none), true, ms(1000));
         assert!(matches!(orders[..], [(victim, Order::Revoke(88..=92))] if victim == slow), "{orders:?}");
-        assert!(ledger.poll_orders(|_| true, true, ms(1001)).is_empty());
+        assert!(ledger.poll_orders(|_| Some(&none), true, ms(1001)).is_empty());
 
         assert_eq!(ledger.update(slow, &none, &(120..200).collect(), 0), 80);
-        let orders = ledger.poll_orders(|_| true, true, ms(1002));
+        let orders = ledger.poll_orders(|_| Some(&none), true, ms(1002));
         assert!(matches!(&orders[..], [(to, Order::Grant(chunks))] if *to == fast && chunks.len() == 80));
     }
 

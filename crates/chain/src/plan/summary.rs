@@ -28,7 +28,7 @@ impl DomainPlanner {
 
     /// It waits on a domain that feeds it, if any member waits on one of that domain's exits.
     pub(super) fn gauge(&self) -> Gauge {
-        let is_awaited = |addr| self.roster.present().any(|e| e.gauge.waiting_on == Some(addr));
+        let is_awaited = |addr| self.roster.entries.values().any(|e| e.gauge.waiting_on == Some(addr));
         let has_awaited_exit =
             |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
         Gauge {

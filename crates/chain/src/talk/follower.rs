@@ -151,7 +151,8 @@ impl Follower {
         let rates = [
             (old.sending, new.sending),
             (old.receiving, new.receiving),
-            (old.known, new.known),
+            (old.mean, new.mean),
+            (old.record, new.record),
             (old.transit, new.transit),
         ];
         if old.waiting_on != new.waiting_on || rates.iter().any(|&(old, new)| old.abs_diff(new) > old / 4) {

@@ -138,8 +138,10 @@ pub struct Gauge {
     /// For all versions together. `u64::MAX` if a cap or a lack of CPU allows no more.
     pub sending: u64,
     pub receiving: u64,
-    /// What it has received, for long enough to be sure.
-    pub known: u64,
+    /// Over this load so far.
+    pub mean: u64,
+    /// The best that its mean has been, in any load.
+    pub record: u64,
     /// What the flight of a single chunk suggests that it could receive.
     pub transit: u64,
     /// An upstream that has more for it than is arriving.
