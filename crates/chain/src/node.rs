@@ -7,7 +7,7 @@ use crate::{
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner},
-    talk::{Follower, Lines, Role},
+    talk::{Echo, Follower, Lines, Role},
 };
 
 /// How long a choked node leaves planning to others.
@@ -23,6 +23,7 @@ pub struct Node {
     fleet: Option<FleetPlanner>,
     /// A node whose link is choked hears its followers late and misjudges them, so it stands aside.
     aside_until: Option<Time>,
+    echo: Echo,
     due: Due,
 }
 
@@ -50,6 +51,7 @@ impl Node {
             domain: None,
             fleet: None,
             aside_until: None,
+            echo: Echo::default(),
             due: Due::default(),
         }
     }
@@ -160,7 +162,10 @@ impl Node {
     }
 
     fn act(&mut self) {
-        if self.due.tick && self.member.is_choked(&self.lines) {
+        if self.due.tick
+            && (self.member.is_choked(&self.lines)
+                || self.echo.is_jammed(self.member.meter.is_trickling(&self.lines), &mut self.lines))
+        {
             self.aside_until = Some(self.lines.now + ASIDE);
         }
         self.aside_until.take_if(|until| *until < self.lines.now);
@@ -215,6 +220,11 @@ impl Node {
         match &message {
             Some(message) => lines.handle_message(conn, message),
             None => lines.close(conn),
+        }
+        match message {
+            Some(Message::Ping(round)) => return lines.send(conn, Message::Pong(round)),
+            Some(Message::Pong(round)) => return self.echo.handle_pong(round),
+            _ => {}
         }
         match role {
             Role::Intake | Role::Outlet | Role::Follower(Level::Domain) => self.due.member = true,

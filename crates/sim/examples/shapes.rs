@@ -1,12 +1,12 @@
 //! The slowest healthy wait over the floor, for many shapes of fleet and fault. All simulated.
 //! Run it before and after changing how chunks are scheduled: `cargo run --release --example shapes`.
-//! Given a shape's name, it traces one run of that.
+//! Given the name of a shape, and perhaps a seed, it traces that run.
 
 use std::{env, thread};
 
 use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Time, Who, run};
 
-const SEEDS: u64 = 3;
+const SEEDS: u64 = 8;
 const MODEL: Model = Model { bytes: 240_000_000, files: 120, chunk_bytes: 128 << 10 };
 
 fn fleet(racks: &[usize]) -> Scenario {
@@ -86,25 +86,26 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
 
 fn main() {
     if let Some(name) = env::args().nth(1) {
-        let (_, scenario) = shapes(0).into_iter().find(|(other, _)| *other == name).expect("no such shape");
+        let (_, scenario) =
+            shapes(env::args().nth(2).map_or(0, |seed| seed.parse().expect("a seed is a number")))
+                .into_iter()
+                .find(|(other, _)| *other == name)
+                .expect("no such shape");
         return println!("{:?}", run(&scenario, true).map(|report| report.slowest(false)));
     }
     let measure = |shape: usize| {
-        let mut line = format!("{:24}", shapes(0)[shape].0);
-        for seed in 0..SEEDS {
+        let play = |seed| {
             let (_, scenario) = &shapes(seed)[shape];
-            line += &match run(scenario, false) {
-                Ok(report) => {
-                    let ratio = report.slowest(false) / scenario.floor();
-                    format!(
-                        "  {ratio:.3} (storage {:.2}, uplink {:.2})",
-                        report.storage_copies, report.uplink_copies
-                    )
-                }
-                Err(violation) => format!("  {violation}"),
-            };
-        }
-        line
+            let report = run(scenario, false).map_err(|violation| format!("seed {seed}: {violation}"))?;
+            Ok([report.slowest(false) / scenario.floor(), report.storage_copies, report.uplink_copies])
+        };
+        let figures = (0..SEEDS).map(play).collect::<Result<Vec<_>, String>>().map(|runs| {
+            let mean = runs.iter().map(|run| run[0]).sum::<f64>() / SEEDS as f64;
+            let [wait, storage, uplink] =
+                [0, 1, 2].map(|n| runs.iter().map(|run| run[n]).fold(0.0, f64::max));
+            format!("mean {mean:.3}, worst {wait:.3} (storage {storage:.2}, uplink {uplink:.2})")
+        });
+        format!("{:24}{}", shapes(0)[shape].0, figures.unwrap_or_else(|violation| violation))
     };
     thread::scope(|scope| {
         let runs: Vec<_> = (0..shapes(0).len()).map(|shape| scope.spawn(move || measure(shape))).collect();

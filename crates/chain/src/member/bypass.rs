@@ -18,6 +18,8 @@ use crate::{Node, Note, Time, talk::Lines};
 /// We leave a node this much more than it is using. If it was slow only because of us, or has
 /// recovered, it speeds up, and we give way further.
 const HEADROOM: f64 = 1.05;
+/// Fetches in flight from standbys that have not lately delivered, in our domain and outside it.
+const TRIALS: usize = 2;
 
 /// What we may take from one standby.
 struct Allowance {
@@ -30,9 +32,11 @@ impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
         let Some(shortfall) = self.shortfall(false, lines) else { return };
-        // If several peers crawl, the hold-up is at our end, and more fetches would only thin out the rest.
+        // If a standby crawls as well, the hold-up is at our end, and more fetches would only thin out the rest.
         let crawling = self.links.iter().filter(|link| link.latency(lines.now) > Node::STALL);
-        if crawling.clone().count() > 1 && crawling.clone().any(|link| !link.window.is_empty()) {
+        if crawling.clone().any(Link::is_primary)
+            && crawling.clone().any(|link| link.is_standby() && !link.window.is_empty())
+        {
             return;
         }
 
@@ -52,6 +56,7 @@ impl Intake {
                 && allowance.bytes_per_second > self.pace.best * link.feed.lane.share() / 20.0
                 && self.hunger.paid_until[kind] <= lines.now
                 && link.window.has_room(if link.strikes == 0 { 2.0 } else { 1.0 }, lines.now, self.pace.scale)
+                && self.may_try(link, lines.now)
                 && let Some(chunk) = self.pick(link)
             {
                 // TCP shares a link equally whatever the windows, so holding back means spacing fetches out.
@@ -66,6 +71,18 @@ impl Intake {
                 }
             }
         }
+    }
+
+    /// Behind a jammed uplink every standby looks better than the chain, until it is tried.
+    fn may_try(&self, standby: &Link, now: Time) -> bool {
+        let is_on_trial = |link: &&Link| {
+            link.is_standby()
+                && link.feed.in_domain == standby.feed.in_domain
+                && !link.window.is_empty()
+                && !link.is_prompt(now)
+        };
+        standby.is_prompt(now)
+            || (standby.window.is_empty() && self.links.iter().filter(is_on_trial).count() < TRIALS)
     }
 
     /// A standby's upload belongs first to the nodes between it and us, and the rest to us.

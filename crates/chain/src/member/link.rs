@@ -116,6 +116,11 @@ impl Link {
         if now < ended + took * 16 { oldest.max(took) } else { oldest }
     }
 
+    /// Whether it has just delivered a chunk, in good time.
+    pub fn is_prompt(&self, now: Time) -> bool {
+        self.took.is_some_and(|(took, ended)| took < Node::STALL && now < ended + took + SILENT)
+    }
+
     /// Connects if need be, and says what we lack.
     pub fn subscribe(&mut self, needs: &Needs, lines: &mut Lines) {
         let subscribe = Message::Subscribe { lane: self.feed.lane, have: self.feed.lane.select(&needs.have) };

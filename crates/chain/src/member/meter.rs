@@ -3,7 +3,7 @@
 use super::load::Load;
 use crate::{
     Time, Traffic, ms,
-    talk::{Gauge, Lines},
+    talk::{Gauge, Lines, TRICKLE},
 };
 
 const SAMPLE: Time = ms(600);
@@ -32,6 +32,12 @@ impl Meter {
             self.receiving = rate(traffic.received.saturating_sub(received));
             self.began = Some((now, traffic.sent, traffic.received));
         }
+    }
+
+    /// Whether the link is in use, at a sliver of what it has carried.
+    pub fn is_trickling(&self, lines: &Lines) -> bool {
+        let rate = self.sending.max(self.receiving);
+        rate > 0 && (rate as f64) < self.record as f64 * TRICKLE && lines.lag() <= STARVED
     }
 
     pub fn read(&self, running: Option<&Load>, lines: &Lines) -> Gauge {

@@ -9,11 +9,9 @@ use std::collections::BTreeMap;
 use super::{entry::Entry, roster::Roster};
 use crate::{
     Addr, Note, Time, ms,
-    talk::{Gauge, Level, Lines},
+    talk::{Gauge, Level, Lines, TRICKLE},
 };
 
-/// Under this share of their links, something has failed, and promise 5 no longer binds.
-const TRICKLE: f64 = 0.15;
 const SUSPICION: Time = ms(1000);
 /// Time for storage to show that it is quicker, by at least `GAIN`. Each acquittal doubles it.
 const TRIAL: Time = ms(3000);
@@ -78,10 +76,12 @@ impl Roster {
     fn watch_for_trickle(&mut self, lines: &mut Lines) {
         let suspect = self.suspect(lines.now);
         let rate = self.fastest_but(None).unwrap_or(u64::MAX).max(suspect.map_or(0, |e| e.gauge.sending));
-        let (suspect, is_trickle) =
-            (suspect.map(|e| e.addr), (rate as f64) < self.gauge().record as f64 * TRICKLE);
+        let (suspect, Gauge { mean, record, .. }) = (suspect.map(|entry| entry.addr), self.gauge());
+        let limit = (record as f64 * TRICKLE) as u64;
+        // Chunks that land in bunches can leave a whole second empty.
+        let usual = mean.min(limit / 2);
         // A choked suspect seems silent now and then, so only the trickle has to be unbroken.
-        let began = self.boycott.trickle.or(suspect.map(|_| (lines.now, 0))).filter(|_| is_trickle);
+        let began = self.boycott.trickle.or(suspect.map(|_| (lines.now, usual))).filter(|_| rate < limit);
         self.boycott.trickle = began.map(|(since, most)| (since, most.max(rate)));
         if let Some(peer) =
             suspect.filter(|_| began.is_some_and(|(since, _)| lines.waited(since) > SUSPICION))

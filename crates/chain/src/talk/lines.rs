@@ -128,6 +128,15 @@ impl Lines {
         ids.into_iter().for_each(|id| self.close(id));
     }
 
+    /// The connections to other nodes that have such a role.
+    pub fn remote(&self, is_it: impl Fn(Role) -> bool) -> Vec<ConnId> {
+        self.conns
+            .iter()
+            .filter(|(_, conn)| conn.twin.is_none() && is_it(conn.role))
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
     pub fn set_role(&mut self, id: ConnId, role: Role) {
         self.conns.entry(id).and_modify(|conn| conn.role = role);
     }

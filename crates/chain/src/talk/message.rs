@@ -20,6 +20,10 @@ pub enum Message {
         every_ms: u16,
     },
 
+    /// Answered at once, with the same number.
+    Ping(u8),
+    Pong(u8),
+
     /// To a candidate for planner. One that we do not know is asked only if it follows itself.
     Knock {
         level: Level,
@@ -131,6 +135,9 @@ pub struct Speed {
     /// It spent most of the time waiting on another domain.
     pub is_importing: bool,
 }
+
+/// Under this share of what a link has carried, something has failed, and promise 5 no longer binds.
+pub const TRICKLE: f64 = 0.15;
 
 /// How far a follower's link is from full, in bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,36 @@
+//! Whether our own link is jammed. If it is, even the quickest follower is slow to answer.
+
+use super::{Lines, Message, Role};
+use crate::{Time, ms};
+
+const EVERY: Time = ms(500);
+const JAMMED: Time = ms(350);
+
+#[derive(Default)]
+pub struct Echo {
+    round: u8,
+    sent: Time,
+    is_awaited: bool,
+}
+
+impl Echo {
+    pub fn handle_pong(&mut self, round: u8) {
+        self.is_awaited &= round != self.round;
+    }
+
+    /// Asks only while there is reason to.
+    pub fn is_jammed(&mut self, is_suspected: bool, lines: &mut Lines) -> bool {
+        if self.is_awaited {
+            self.is_awaited = lines.waited(self.sent) <= JAMMED;
+            return !self.is_awaited;
+        }
+        if is_suspected && self.sent + EVERY <= lines.now {
+            let followers = lines.remote(|role| matches!(role, Role::Planner(_)));
+            // A single one may be the jammed one itself.
+            *self =
+                Self { round: self.round.wrapping_add(1), sent: lines.now, is_awaited: followers.len() > 1 };
+            followers.into_iter().for_each(|conn| lines.send(conn, Message::Ping(self.round)));
+        }
+        false
+    }
+}
