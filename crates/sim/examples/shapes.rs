@@ -108,7 +108,13 @@ fn main() {
         format!("{:24}{}", shapes(0)[shape].0, figures.unwrap_or_else(|violation| violation))
     };
     thread::scope(|scope| {
-        let runs: Vec<_> = (0..shapes(0).len()).map(|shape| scope.spawn(move || measure(shape))).collect();
+        let runs: Vec<_> =
+            (0..shapes(0).len()) /*TMP*/
+                .filter(|&s| {
+                    env::var("ONLY").map_or(true, |o| o.split("|").any(|o| shapes(0)[s].0.contains(o)))
+                }) /*TMP*/
+                .map(|shape| scope.spawn(move || measure(shape)))
+                .collect();
         runs.into_iter().for_each(|run| println!("{}", run.join().expect("a run does not panic")));
     });
 }

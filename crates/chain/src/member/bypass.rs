@@ -31,11 +31,11 @@ struct Allowance {
 impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        let Some(shortfall) = self.shortfall(false, lines) else { return };
+        if self.shortfall(1, lines).is_none() { return; }
         // If a standby crawls as well, the hold-up is at our end, and more fetches would only thin out the rest.
         let crawling = self.links.iter().filter(|link| link.latency(lines.now) > Node::STALL);
         if crawling.clone().any(Link::is_primary)
-            && crawling.clone().any(|link| link.is_standby() && !link.window.is_empty())
+            && crawling.clone().any(|link| link.feed.rank == 1 && !link.window.is_empty())
         {
             return;
         }
@@ -50,7 +50,8 @@ impl Intake {
             {
                 continue;
             }
-            let (allowance, kind) =
+            let Some(shortfall) = self.shortfall(link.feed.rank, lines) else { break };
+let (allowance, kind) =
                 (self.allowance(link, shortfall, lines), usize::from(link.feed.in_domain));
             while let link = &self.links[place]
                 && allowance.bytes_per_second > self.pace.best * link.feed.lane.share() / 20.0
@@ -76,7 +77,7 @@ impl Intake {
     /// Behind a jammed uplink every standby looks better than the chain, until it is tried.
     fn may_try(&self, standby: &Link, now: Time) -> bool {
         let is_on_trial = |link: &&Link| {
-            link.is_standby()
+            (1..=standby.feed.rank).contains(&link.feed.rank)
                 && link.feed.in_domain == standby.feed.in_domain
                 && !link.window.is_empty()
                 && !link.is_prompt(now)

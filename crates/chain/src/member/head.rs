@@ -71,18 +71,11 @@ impl Head {
 
     /// All that a planner must not grant to another.
     pub fn outstanding(&self) -> ChunkSet {
-        self.granted.iter().chain(self.in_flight()).collect()
+        self.granted.iter().chain(self.in_flight().map(|(chunk, _)| chunk)).collect()
     }
 
-    pub fn in_flight(&self) -> impl Iterator<Item = ChunkId> {
-        self.channels.values().flat_map(|channel| channel.window.chunks()).map(|(chunk, _)| chunk)
-    }
-
-    pub fn has_read_older_than(&self, age: Time, lines: &Lines) -> bool {
-        self.channels
-            .values()
-            .flat_map(|channel| channel.window.chunks())
-            .any(|(_, at)| lines.waited(at) > age)
+    pub fn in_flight(&self) -> impl Iterator<Item = (ChunkId, Time)> {
+        self.channels.values().flat_map(|channel| channel.window.chunks())
     }
 
     pub fn rate(&self, now: Time, scale: Scale) -> f64 {

@@ -47,7 +47,7 @@ impl Hunger {
 impl Intake {
     pub(super) fn judge_hunger(&mut self, lines: &Lines) {
         let (is_hungry, is_deprived) =
-            (self.shortfall(false, lines).is_some(), self.shortfall(true, lines).is_some());
+            (self.shortfall(1, lines).is_some(), self.shortfall(u8::MAX, lines).is_some());
         self.claim_if_squeezed(is_hungry, lines);
         let (hunger, now) = (&mut self.hunger, lines.now);
         hunger.since = is_hungry.then(|| hunger.since.unwrap_or(now));
@@ -76,9 +76,9 @@ impl Intake {
         }
     }
 
-    /// By how many bytes a second we fall short of what we could receive.
-    pub(super) fn shortfall(&self, with_standbys: bool, lines: &Lines) -> Option<f64> {
-        let links = self.links.iter().filter(|link| with_standbys || !link.is_standby());
+    /// By how many bytes a second storage and the links ranked before `rank` fall short of what we could receive.
+    pub(super) fn shortfall(&self, rank: u8, lines: &Lines) -> Option<f64> {
+        let links = self.links.iter().filter(|link| link.feed.rank < rank);
         let rate =
             self.storage_rate + links.map(|link| link.window.rate(lines.now, self.pace.scale)).sum::<f64>();
         let pace = self.hope(lines);

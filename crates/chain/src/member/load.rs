@@ -44,7 +44,7 @@ impl Load {
         let needs = &mut self.needs;
         needs.have = have;
         needs.wanted = ChunkSet::all(needs.manifest.chunk_count()).without(&needs.have);
-        let in_flight = self.intake.in_flight().map(|(chunk, _)| chunk).chain(self.head.in_flight());
+        let in_flight = self.intake.in_flight().chain(self.head.in_flight()).map(|(chunk, _)| chunk);
         needs.wanted.remove_all(&in_flight.collect());
         self.progressed = lines.now;
         if !self.is_running {
@@ -131,7 +131,7 @@ impl Load {
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
         if backlog <= read_ahead.max(4.0) {
             ask = self.head.pump(backlog <= 1.0, scale, &mut self.needs, lines);
-            self.head.in_flight().for_each(|chunk| self.intake.withdraw(chunk));
+            self.head.in_flight().for_each(|(chunk, _)| self.intake.withdraw(chunk));
         }
         self.intake.pump(&mut self.needs, lines);
         ask

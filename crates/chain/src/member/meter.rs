@@ -44,15 +44,15 @@ impl Meter {
         let (sending, receiving) =
             if lines.lag() > STARVED { (u64::MAX, u64::MAX) } else { (self.sending, self.receiving) };
         let mut gauge = Gauge { sending, receiving, record: self.record, ..Gauge::default() };
-        let Some(Load { intake, needs, .. }) = running else { return gauge };
-
+        let Some(Load { intake, head, needs, .. }) = running else { return gauge };
         gauge.mean = intake.pace.mean(lines.now);
         gauge.transit = intake.links.iter().map(|link| link.window.transit as u64).max().unwrap_or(0);
+        // Large chunks can be on their way for a whole sample, and at most this much is arriving unseen.
+        let ages = intake.in_flight().chain(head.in_flight()).map(|(_, asked)| lines.now - asked);
+        let unseen = ages.filter(|&age| age > SAMPLE).map(|age| intake.pace.scale.chunk / age.as_secs_f64());
+        gauge.receiving = gauge.receiving.max(unseen.sum::<f64>() as u64);
         let waits = intake.links.iter().filter(|link| link.is_primary() && !link.window.is_empty());
         if let Some(link) = waits.filter(|link| link.ready.len() > 2).max_by_key(|link| link.ready.len()) {
-            // A sample can fall between two chunks, if they are large.
-            let latency = link.latency(lines.now).max(ms(1));
-            gauge.receiving = gauge.receiving.max((intake.pace.scale.chunk / latency.as_secs_f64()) as u64);
             let is_long = f64::from(needs.left()) * intake.pace.scale.chunk > 3.0 * gauge.receiving as f64;
             gauge.waiting_on = is_long.then_some(link.feed.from);
         }

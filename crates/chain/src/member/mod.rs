@@ -66,7 +66,7 @@ impl Member {
         self.load.as_ref().is_some_and(|load| {
             load.is_running
                 && load.intake.is_choked(
-                    load.head.has_read_older_than(intake::AGES, lines),
+                    load.head.in_flight().any(|(_, asked)| lines.waited(asked) > intake::AGES),
                     &load.needs,
                     lines,
                 )

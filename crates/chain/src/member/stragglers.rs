@@ -1,12 +1,9 @@
 //! Taking a late fetch away from one peer, so that another can be asked.
 
-use chainload_model::{ChunkId, ChunkSet};
+use chainload_model::ChunkSet;
 
 use super::{intake::Intake, link::Link, needs::Needs};
-use crate::{
-    Action, Time, ms,
-    talk::{Feed, Lines},
-};
+use crate::{Action, Time, ms, talk::Lines};
 
 /// The least we wait before taking a fetch away from one peer and giving it to another.
 pub const PATIENCE: Time = ms(400);
@@ -14,35 +11,42 @@ pub const PATIENCE: Time = ms(400);
 impl Intake {
     /// Takes back fetches that are long overdue, if another peer or storage could serve them.
     pub(super) fn abort_stragglers(&mut self, granted: &ChunkSet, needs: &Needs, lines: &mut Lines) {
-        // Until the end is near, a late chunk keeps nobody waiting.
-        let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
         for place in 0..self.links.len() {
-            let Feed { from: peer, in_domain, .. } = self.links[place].feed;
-            // Imports share an uplink, so one that was no quicker elsewhere is stronger evidence.
-            let futile = self.futile_aborts[usize::from(in_domain)] * if in_domain { 1 } else { 2 };
-            // If the other has been just as slow, the trouble may be ours, so wait longer each time.
-            let patience = |other: &Link| {
-                let usual =
-                    other.took.map(|(took, _)| took).or(self.latency[usize::from(other.feed.in_domain)]);
-                let doublings = (futile.pow(2) + other.strikes).min(10);
-                PATIENCE.max(usual.unwrap_or(PATIENCE) * 4) * (1 << doublings) * if is_urgent { 1 } else { 3 }
+            let link = &self.links[place];
+            let late = link
+                .window
+                .chunks()
+                .map(|(chunk, asked)| (chunk, lines.waited(asked)))
+                .filter(|&(_, waited)| waited > PATIENCE);
+            let late: Vec<_> = late.collect();
+            let others =
+                self.links.iter().filter(|other| other.feed.from != link.feed.from && other.is_usable(lines));
+            let is_better = |other: &&Link| {
+                late.iter().any(|&(chunk, waited)| {
+                    waited > self.patience(other, needs) && other.can_serve(chunk, needs)
+                })
             };
-            let is_better_elsewhere = |(chunk, asked): (ChunkId, Time)| {
-                let mut others =
-                    self.links.iter().filter(|other| other.feed.from != peer && other.is_usable(lines));
-                let waited = lines.waited(asked);
-                waited > PATIENCE
-                    && (granted.contains(chunk)
-                        || others.any(|other| waited > patience(other) && other.can_serve(chunk, needs)))
-            };
-            if self.links[place].window.chunks().any(is_better_elsewhere) {
+            let better = others.filter(is_better).map(|other| usize::from(other.feed.in_domain)).max();
+            if better.is_some() || late.iter().any(|&(chunk, _)| granted.contains(chunk)) {
+                better.into_iter().for_each(|kind| self.futile_aborts[kind] += 1);
                 let link = &mut self.links[place];
                 link.rest(lines.now);
                 link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
-                let futile = &mut self.futile_aborts[usize::from(in_domain)];
-                *futile = (*futile + 1).min(10);
-                lines.act(Action::Abort(peer));
+                lines.act(Action::Abort(link.feed.from));
             }
         }
+    }
+
+    /// How late a fetch must be before `other` is asked instead.
+    fn patience(&self, other: &Link, needs: &Needs) -> Time {
+        let kind = usize::from(other.feed.in_domain);
+        let usual = other.took.map(|(took, _)| took).or(self.latency[kind]).unwrap_or(PATIENCE);
+        // If others were no quicker, the trouble may be ours. Imports share an uplink, so there it is likelier.
+        let futile = self.futile_aborts[kind].min(4) * if other.feed.in_domain { 1 } else { 2 };
+        // Until the end is near, a late chunk keeps nobody waiting.
+        let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
+        PATIENCE.max(usual * 4)
+            * (1 << (futile.pow(2) + other.strikes).min(10))
+            * if is_urgent { 1 } else { 3 }
     }
 }

@@ -38,10 +38,19 @@ impl Herald {
                 |source| self.errands.values().filter(|e| e.source == source && e.deadline > now).count();
             let free =
                 holders.iter().map(|&holder| Source::Peer(holder)).filter(|&source| users(source) == 0);
-            let untried = free.min_by_key(|&source| last.is_some_and(|errand| errand.source == source));
+            let has_failed = |source| last.is_some_and(|errand| errand.source == source);
+            let holder = free.min_by_key(|&source| has_failed(source));
             // Once anyone has it, chunks are flowing, and the way outside is the more crowded.
-            let may_go_outside = (holders.is_empty() || last.is_some()) && users(outside) < from_outside;
-            let Some(source) = untried.or(may_go_outside.then_some(outside)) else { break };
+            let places = if last.is_some() {
+                from_outside.max(1)
+            } else {
+                from_outside * usize::from(holders.is_empty())
+            };
+            let outside = Some(outside).filter(|&source| users(source) < places);
+            let Some(source) = holder.into_iter().chain(outside).min_by_key(|&source| has_failed(source))
+            else {
+                break;
+            };
             let tries = last.map_or(1, |errand| errand.tries + 1);
             self.errands.insert(seeker, Errand { source, deadline: now + DEADLINE * tries, tries });
             sent.push((seeker, source));

@@ -1,6 +1,6 @@
-//! Whether our own link is jammed. If it is, even the quickest follower is slow to answer.
+//! Whether our own link is jammed. If it is, even the quickest peer is slow to answer.
 
-use super::{Lines, Message, Role};
+use super::{Level, Lines, Message, Role};
 use crate::{Time, ms};
 
 const EVERY: Time = ms(500);
@@ -25,11 +25,10 @@ impl Echo {
             return !self.is_awaited;
         }
         if is_suspected && self.sent + EVERY <= lines.now {
-            let followers = lines.remote(|role| matches!(role, Role::Planner(_)));
+            let peers = lines.remote(|role| matches!(role, Role::Planner(_) | Role::Follower(Level::Fleet)));
             // A single one may be the jammed one itself.
-            *self =
-                Self { round: self.round.wrapping_add(1), sent: lines.now, is_awaited: followers.len() > 1 };
-            followers.into_iter().for_each(|conn| lines.send(conn, Message::Ping(self.round)));
+            *self = Self { round: self.round.wrapping_add(1), sent: lines.now, is_awaited: peers.len() > 1 };
+            peers.into_iter().for_each(|conn| lines.send(conn, Message::Ping(self.round)));
         }
         false
     }
