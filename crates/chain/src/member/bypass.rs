@@ -31,7 +31,9 @@ struct Allowance {
 impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        if self.shortfall(1, lines).is_none() { return; }
+        if self.shortfall(1, lines).is_none() {
+            return;
+        }
         // If a standby crawls as well, the hold-up is at our end, and more fetches would only thin out the rest.
         let crawling = self.links.iter().filter(|link| link.latency(lines.now) > Node::STALL);
         if crawling.clone().any(Link::is_primary)
@@ -51,18 +53,18 @@ impl Intake {
                 continue;
             }
             let Some(shortfall) = self.shortfall(link.feed.rank, lines) else { break };
-let (allowance, kind) =
-                (self.allowance(link, shortfall, lines), usize::from(link.feed.in_domain));
+            let allowance = self.allowance(link, shortfall, lines);
+            let (rank, kind) = (usize::from(link.feed.rank), usize::from(link.feed.in_domain));
             while let link = &self.links[place]
                 && allowance.bytes_per_second > self.pace.best * link.feed.lane.share() / 20.0
-                && self.hunger.paid_until[kind] <= lines.now
+                && self.hunger.paid_until[rank][kind] <= lines.now
                 && link.window.has_room(if link.strikes == 0 { 2.0 } else { 1.0 }, lines.now, self.pace.scale)
                 && self.may_try(link, lines.now)
                 && let Some(chunk) = self.pick(link)
             {
                 // TCP shares a link equally whatever the windows, so holding back means spacing fetches out.
                 let cost = f64::from(self.fetch(place, chunk, needs, lines)) / allowance.bytes_per_second;
-                let paid_until = &mut self.hunger.paid_until[kind];
+                let paid_until = &mut self.hunger.paid_until[rank][kind];
                 *paid_until = lines.now.saturating_sub(Node::TICK).max(*paid_until)
                     + Time::from_secs_f64(cost.min(5.0));
                 if let Some((primary, reason)) = allowance.around

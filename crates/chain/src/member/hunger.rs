@@ -21,8 +21,8 @@ pub struct Hunger {
     /// Since when we have been slow with plenty on offer, and how often we have claimed since.
     squeezed: Option<(Time, u32)>,
     claim_until: Time,
-    /// When standbys may next be asked: in other domains, and in our own.
-    pub paid_until: [Time; 2],
+    /// When the standbys of each rank may next be asked: in other domains, and in our own.
+    pub paid_until: [[Time; 2]; MAX_RANK as usize + 1],
 }
 
 impl Default for Hunger {
@@ -33,7 +33,7 @@ impl Default for Hunger {
             squeezed: None,
             claim_until: Time::ZERO,
             unmet_since: None,
-            paid_until: [Time::ZERO; 2],
+            paid_until: Default::default(),
         }
     }
 }
