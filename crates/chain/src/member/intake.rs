@@ -5,7 +5,14 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{hunger::Hunger, link::Link, needs::Needs, pace::Pace, stragglers::PATIENCE, urgency::Urgency};
+use super::{
+    hunger::Hunger,
+    link::Link,
+    needs::Needs,
+    pace::Pace,
+    stragglers::{Aborts, PATIENCE},
+    urgency::Urgency,
+};
 use crate::{
     Addr, Node, Outcome, Source, Time, UpstreamStatus, ms,
     talk::{ConnId, Feed, Lines, Message, Speed},
@@ -28,8 +35,7 @@ pub struct Intake {
     pub hunger: Hunger,
     /// Smoothed times from asking for a chunk to having it: from other domains, and from our own.
     pub(super) latency: [Option<Time>; 2],
-    /// Since a chunk last came promptly, likewise. Patience grows steeply with them, in case the hold-up is at our end.
-    pub(super) futile_aborts: [u32; 2],
+    pub(super) aborts: Aborts,
     /// What this node gets as a head, which its links need not supply.
     pub storage_rate: f64,
     hurried: Time,
@@ -37,8 +43,8 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(pace: Pace) -> Self {
-        let (links, urgency, hunger, latency, hurried) = Default::default();
-        Self { links, pace, urgency, hunger, latency, futile_aborts: [0; 2], storage_rate: 0.0, hurried }
+        let (links, urgency, hunger, latency, aborts, hurried) = Default::default();
+        Self { links, pace, urgency, hunger, latency, aborts, storage_rate: 0.0, hurried }
     }
 
     pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
@@ -93,9 +99,7 @@ impl Intake {
                 let latency = &mut self.latency[usize::from(link.feed.in_domain)];
                 let latency = *latency.insert(latency.map_or(took, |latency| (latency * 7 + took) / 8));
                 link.fault = None;
-                if took < Node::STALL {
-                    self.futile_aborts[usize::from(link.feed.in_domain)] = 0;
-                }
+                self.aborts.handle_landed(chunk, link.feed, took);
                 link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(latency * 2));
             }
             Outcome::Corrupt => link.strike("corrupt", now),

@@ -1,52 +1,79 @@
 //! Taking a late fetch away from one peer, so that another can be asked.
 
-use chainload_model::ChunkSet;
+use std::collections::BTreeMap;
+
+use chainload_model::{ChunkId, ChunkSet};
 
 use super::{intake::Intake, link::Link, needs::Needs};
-use crate::{Action, Time, ms, talk::Lines};
+use crate::{
+    Action, Addr, Node, Time, ms,
+    talk::{Feed, Lines},
+};
 
 /// The least we wait before taking a fetch away from one peer and giving it to another.
 pub const PATIENCE: Time = ms(400);
+
+/// If a chunk is no quicker elsewhere, the hold-up may be at our end, and aborting only adds to it.
+#[derive(Default)]
+pub struct Aborts {
+    /// Chunks that we have taken away, and from whom.
+    taken: BTreeMap<ChunkId, Addr>,
+    /// How often it has not helped, since a chunk last came promptly: from other domains, and from our own.
+    futile: [u32; 2],
+}
+
+impl Aborts {
+    pub fn handle_landed(&mut self, chunk: ChunkId, feed: Feed, took: Time) {
+        let futile = self.futile(chunk, feed);
+        self.futile[usize::from(feed.in_domain)] = if took < Node::STALL { 0 } else { futile };
+        self.taken.remove(&chunk);
+    }
+
+    /// Counts this fetch too, if it is late.
+    fn futile(&self, chunk: ChunkId, feed: Feed) -> u32 {
+        let has_moved = self.taken.get(&chunk).is_some_and(|&first| first != feed.from);
+        (self.futile[usize::from(feed.in_domain)] + u32::from(has_moved)).min(4)
+    }
+}
 
 impl Intake {
     /// Takes back fetches that are long overdue, if another peer or storage could serve them.
     pub(super) fn abort_stragglers(&mut self, granted: &ChunkSet, needs: &Needs, lines: &mut Lines) {
         for place in 0..self.links.len() {
             let link = &self.links[place];
-            let late = link
-                .window
-                .chunks()
-                .map(|(chunk, asked)| (chunk, lines.waited(asked)))
-                .filter(|&(_, waited)| waited > PATIENCE);
-            let late: Vec<_> = late.collect();
-            let others =
-                self.links.iter().filter(|other| other.feed.from != link.feed.from && other.is_usable(lines));
-            let is_better = |other: &&Link| {
-                late.iter().any(|&(chunk, waited)| {
-                    waited > self.patience(other, needs) && other.can_serve(chunk, needs)
-                })
+            let feed = link.feed;
+            let is_better_elsewhere = |&(chunk, asked): &(ChunkId, Time)| {
+                let mut others =
+                    self.links.iter().filter(|other| other.feed.from != feed.from && other.is_usable(lines));
+                // Imports share an uplink, so among them a futile abort is the stronger evidence.
+                let futile = |other: &Link| {
+                    self.aborts.futile(chunk, feed)
+                        * if feed.in_domain || other.feed.in_domain { 1 } else { 2 }
+                };
+                let waited = lines.waited(asked);
+                waited > PATIENCE
+                    && (granted.contains(chunk)
+                        || others.any(|other| {
+                            waited > self.patience(other, futile(other), needs)
+                                && other.can_serve(chunk, needs)
+                        }))
             };
-            let better = others.filter(is_better).map(|other| usize::from(other.feed.in_domain)).max();
-            if better.is_some() || late.iter().any(|&(chunk, _)| granted.contains(chunk)) {
-                better.into_iter().for_each(|kind| self.futile_aborts[kind] += 1);
-                let link = &mut self.links[place];
-                link.rest(lines.now);
-                link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
-                lines.act(Action::Abort(link.feed.from));
-            }
+            let Some((chunk, _)) = link.window.chunks().find(is_better_elsewhere) else { continue };
+            self.aborts.futile[usize::from(feed.in_domain)] = self.aborts.futile(chunk, feed);
+            let link = &mut self.links[place];
+            link.rest(lines.now);
+            link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
+            self.aborts.taken.extend(link.aborted.iter().map(|chunk| (chunk, feed.from)));
+            lines.act(Action::Abort(feed.from));
         }
     }
 
     /// How late a fetch must be before `other` is asked instead.
-    fn patience(&self, other: &Link, needs: &Needs) -> Time {
-        let kind = usize::from(other.feed.in_domain);
-        let usual = other.took.map(|(took, _)| took).or(self.latency[kind]).unwrap_or(PATIENCE);
-        // If others were no quicker, the trouble may be ours. Imports share an uplink, so there it is likelier.
-        let futile = self.futile_aborts[kind].min(4) * if other.feed.in_domain { 1 } else { 2 };
+    fn patience(&self, other: &Link, futile: u32, needs: &Needs) -> Time {
+        let usual = other.took.map(|(took, _)| took).or(self.latency[usize::from(other.feed.in_domain)]);
+        let doublings = (futile.pow(2) + other.strikes).min(10);
         // Until the end is near, a late chunk keeps nobody waiting.
         let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
-        PATIENCE.max(usual * 4)
-            * (1 << (futile.pow(2) + other.strikes).min(10))
-            * if is_urgent { 1 } else { 3 }
+        PATIENCE.max(usual.unwrap_or(PATIENCE) * 4) * (1 << doublings) * if is_urgent { 1 } else { 3 }
     }
 }
