@@ -50,6 +50,8 @@ pub struct Traffic {
     /// The highest [`Node::record`](crate::Node::record) of any of its nodes.
     pub record: u64,
     pub send_cap: Option<u64>,
+    /// The largest chunk that it has begun to fetch or send, since it was last idle.
+    pub largest_chunk: u32,
 }
 
 /// Who is registered, most senior first. It may be stale, and nodes may disagree.

@@ -12,6 +12,10 @@ use crate::{
 
 /// How long a choked node leaves planning to others.
 const ASIDE: Time = ms(20_000);
+/// After a step this long, others may have found us silent.
+const STOP: Time = ms(500);
+/// After a step this long, they may have written us off.
+const PAUSE: Time = ms(1500);
 
 pub struct Node {
     config: Config,
@@ -106,7 +110,11 @@ impl Node {
     }
 
     fn advance(&mut self, now: Time) {
-        if self.lines.advance(now) {
+        let step = self.lines.advance(now);
+        if step > STOP {
+            self.member.handle_stop();
+        }
+        if step > PAUSE {
             self.member.handle_pause();
             // Our followers have moved on, and what we knew of them is stale. Start afresh.
             self.resign_if(|_, _| true);
@@ -169,6 +177,13 @@ impl Node {
             self.aside_until = Some(self.lines.now + ASIDE);
         }
         self.aside_until.take_if(|until| *until < self.lines.now);
+        if self.member.is_flapping(&self.lines) {
+            let followers =
+                self.domain.iter_mut().map(|domain| &mut domain.follower).chain([&mut self.member.follower]);
+            followers
+                .filter(|follower| !follower.is_alone())
+                .for_each(|follower| follower.secede(&mut self.lines));
+        }
         self.resign_if(Self::refuses);
         let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));
         let without_us = self.aside_until.and(self.directory.as_ref()).map(|all| all.without(self.config.me));

@@ -81,6 +81,7 @@ pub async fn lend(connection: &mut Connection, shared: &Shared) -> io::Result<()
     if len > Manifest::MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
     }
+    shared.peaks.begin_chunk(len);
     let mut read = std::pin::pin!(async {
         let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
         let bytes = shared.store.read(&path, offset, len).await.map_err(|error| outcome_of(&error))?;

@@ -16,13 +16,14 @@ mod server;
 mod session;
 mod storage;
 mod threads;
+mod traffic;
 mod waiters;
 
 use std::{
     collections::HashMap,
     io,
     net::SocketAddr,
-    sync::{Arc, OnceLock, atomic::AtomicU64},
+    sync::{Arc, OnceLock},
 };
 
 use chainload_cache::{Cache, Fill};
@@ -43,6 +44,7 @@ use crate::{
     counters::Counters,
     protocol::MAX_MESSAGE_BYTES,
     session::{Handle, Input},
+    traffic::Peaks,
 };
 
 #[derive(Clone, Debug)]
@@ -100,8 +102,7 @@ struct Shared {
     send_throttle: Throttle,
     lending_bytes: Semaphore,
     counters: Counters,
-    /// The quickest load since this agent started, in bytes a second.
-    record: AtomicU64,
+    peaks: Peaks,
     answerer: OnceLock<Answerer>,
 }
 
@@ -127,7 +128,7 @@ impl Relay {
             sessions: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             counters: Counters::default(),
-            record: AtomicU64::new(0),
+            peaks: Peaks::default(),
             answerer: OnceLock::new(),
         });
         tokio::spawn(server::serve(listener, shared.clone()));

@@ -108,10 +108,13 @@ async fn send_from_disk(
 ) -> io::Result<()> {
     let cache = shared.cache.clone();
     let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, chunk)).await?;
-    shared.send_bytes(connection, chunk.ok_or(io::ErrorKind::NotFound)?.bytes()).await
+    let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
+    shared.peaks.begin_chunk(chunk.bytes().len() as u32);
+    shared.send_bytes(connection, chunk.bytes()).await
 }
 
 async fn send_extent(connection: &mut Connection, extent: &Extent, shared: &Shared) -> io::Result<()> {
+    shared.peaks.begin_chunk(extent.len);
     let len = extent.len as usize;
     for start in (0..len).step_by(shared.piece_bytes()) {
         let piece = shared.piece_bytes().min(len - start);

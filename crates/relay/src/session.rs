@@ -3,14 +3,13 @@
 use std::{
     collections::HashMap,
     net::SocketAddr,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Instant, SystemTime},
 };
 
 use chainload_cache::{Fill, SlotError};
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Traffic,
-    Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
@@ -267,6 +266,7 @@ impl Session {
         };
         let chunk = fill.manifest().chunk(id);
         tracing::trace!(chunk = id, ?source, "asked");
+        self.shared.peaks.begin_chunk(chunk.len);
         let job = Job::new(source, id, chunk, slot, self.inbox.clone());
         if let Source::Peer(peer) = source {
             self.pipes
@@ -306,18 +306,16 @@ impl Session {
             self.restock();
         }
         self.publish_status();
-        self.tell(Event::Traffic(Traffic {
-            sent: shared.counters.total("sent_bytes"),
-            received: shared.counters.total("received_bytes"),
-            record: shared.record.fetch_max(self.node.record(), Relaxed),
-            send_cap: shared.config.max_send_rate,
-        }));
+        self.tell(Event::Traffic(shared.traffic(self.node.record())));
         if self.status.loading {
             tracing::debug!(?version, held = self.status.held_bytes, "{:?}", self.node.status());
         }
         let mut sessions = shared.sessions.lock();
         if self.node.is_idle() && !self.status.loading && inputs.is_empty() {
             sessions.remove(&version);
+            if sessions.is_empty() {
+                shared.peaks.fall_idle();
+            }
             return false;
         }
         let sharers = sessions.values().filter(|handle| handle.is_granting).count().max(1) as u32;

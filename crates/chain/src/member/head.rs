@@ -144,7 +144,8 @@ impl Head {
                 lines.now + ms((100 << channel.failures.min(3)) + u64::from(chunk * 37 % 100));
             channel.failures += 1;
         }
-        if self.failures() > 0 {
+        // Lenders are no help with a doubted chunk.
+        if self.failures() > 0 || self.doubted.contains(chunk) {
             self.give_back(usize::MAX);
         }
         None

@@ -24,7 +24,7 @@ pub struct Link {
     /// Dropped from the plan, and kept only until its fetches end.
     pub is_retired: bool,
     pub conn: Option<ConnId>,
-    pub has_answered: bool,
+
     pub window: Window,
     offered: ChunkSet,
     /// Offers that it has just read from storage. They go first, so that no chunk has one copy for long.
@@ -62,7 +62,7 @@ impl Link {
             feed,
             is_retired: false,
             conn: None,
-            has_answered: false,
+
             window: Window::default(),
             offered: ChunkSet::default(),
             sole: ChunkSet::default(),
@@ -138,7 +138,7 @@ impl Link {
         if let Some(conn) = self.conn.take() {
             lines.close(conn);
         }
-        self.has_answered = false;
+
         self.offered.clear();
         self.ready.clear();
         self.fresh.clear();
@@ -166,7 +166,7 @@ impl Link {
 
     pub fn handle_offer(&mut self, chunks: ChunkSet, needs: &Needs, now: Time) {
         self.offered.add_all(&chunks);
-        (self.offered_at, self.has_answered) = (now, true);
+        self.offered_at = now;
         if self.is_standby() {
             self.fresh.push_back((now, chunks));
             return;

@@ -6,7 +6,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::{head::Head, intake::Intake, needs::Needs, pace::Pace};
 use crate::{
-    Failure, Node, Outcome, Source, Time, ms,
+    Failure, Outcome, Source, Time, ms,
     talk::{Lines, Plan, Progress, Speed},
 };
 
@@ -15,6 +15,7 @@ use crate::{
 const READ_AHEAD: Time = ms(400);
 /// No chunk for this long, from upstreams that are at fault, and the plan is no use to us.
 const STUCK: Time = ms(6000);
+const FLAPS: u32 = 3;
 
 pub struct Load {
     pub needs: Needs,
@@ -22,8 +23,8 @@ pub struct Load {
     pub head: Head,
     pub is_running: bool,
     progressed: Time,
-    /// Time spent since then on primaries that never answered. Links that come and go never get to be accused.
-    unanswered: Time,
+    /// How often we have been stopped since then.
+    pub stops: u32,
 }
 
 impl Load {
@@ -36,7 +37,7 @@ impl Load {
             head: Head::default(),
             is_running: false,
             progressed: now,
-            unanswered: Time::ZERO,
+            stops: 0,
         }
     }
 
@@ -107,7 +108,7 @@ impl Load {
         if *outcome == Outcome::Landed {
             self.needs.have.insert(chunk);
             self.intake.record(self.needs.manifest.chunk(chunk).len);
-            (self.progressed, self.unanswered) = (lines.now, Time::ZERO);
+            (self.progressed, self.stops) = (lines.now, 0);
         } else if !self.needs.have.contains(chunk) {
             self.needs.wanted.insert(chunk);
             self.intake.retry(chunk, &self.needs);
@@ -146,15 +147,16 @@ impl Load {
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.
     pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
-        let mute = self.intake.links.iter().filter(|link| link.is_primary() && !link.has_answered);
-        let mute = mute.map(|link| link.feed.in_domain).max().filter(|_| !self.is_fetching());
-        self.unanswered += Node::TICK * u32::from(mute.is_some());
-        let accused = self.intake.accused(lines.now).filter(|feed| feed.rank == 0);
-        let accused =
-            accused.map(|feed| feed.in_domain).max().filter(|_| lines.waited(self.progressed) > STUCK);
-        let in_domain = accused.or(mute.filter(|_| self.unanswered > STUCK * 2))?;
-        (self.progressed, self.unanswered) = (lines.now, Time::ZERO);
+        let primaries = self.intake.accused(lines.now).filter(|feed| feed.rank == 0);
+        let in_domain =
+            primaries.map(|feed| feed.in_domain).max().filter(|_| lines.waited(self.progressed) > STUCK)?;
+        self.progressed = lines.now;
         Some(in_domain)
+    }
+
+    /// Each time we stop, planners drop us and their own clocks start again, so they may never get anywhere.
+    pub fn is_flapping(&self, lines: &Lines) -> bool {
+        self.is_running && self.stops >= FLAPS && lines.now - self.progressed > STUCK * 2
     }
 
     pub fn rate(&self, now: Time) -> f64 {

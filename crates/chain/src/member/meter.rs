@@ -9,6 +9,8 @@ use crate::{
 const SAMPLE: Time = ms(600);
 /// An agent that wakes this late is short of CPU, and an idle link says nothing about its peers.
 const STARVED: Time = ms(40);
+/// A few chunks that each take this long can outlast a sample.
+const LUMP: Time = ms(40);
 
 #[derive(Default)]
 pub struct Meter {
@@ -17,12 +19,14 @@ pub struct Meter {
     /// Bytes a second over the last sample.
     sending: u64,
     receiving: u64,
+    largest_chunk: u32,
     pub record: u64,
 }
 
 impl Meter {
     pub fn handle_traffic(&mut self, traffic: Traffic, now: Time) {
         self.record = self.record.max(traffic.record);
+        self.largest_chunk = traffic.largest_chunk;
         let (at, sent, received) = *self.began.get_or_insert((now, traffic.sent, traffic.received));
         if now >= at + SAMPLE {
             let rate = |bytes: u64| (bytes as f64 / (now - at).as_secs_f64()) as u64;
@@ -40,11 +44,20 @@ impl Meter {
         rate > 0 && (rate as f64) < self.record as f64 * TRICKLE && lines.lag() <= STARVED
     }
 
-    pub fn read(&self, running: Option<&Load>, lines: &Lines) -> Gauge {
-        let (sending, receiving) =
-            if lines.lag() > STARVED { (u64::MAX, u64::MAX) } else { (self.sending, self.receiving) };
+    pub fn read(&self, load: Option<&Load>, lines: &Lines) -> Gauge {
+        // Another version's chunks can fill the link unseen, if they are large.
+        let ours = load.map_or(0, |load| load.needs.manifest.chunk_bytes());
+        let is_blind = self.largest_chunk > ours
+            && f64::from(self.largest_chunk) > self.record as f64 * LUMP.as_secs_f64();
+        let (sending, receiving) = if is_blind || lines.lag() > STARVED {
+            (u64::MAX, u64::MAX)
+        } else {
+            (self.sending, self.receiving)
+        };
         let mut gauge = Gauge { sending, receiving, record: self.record, ..Gauge::default() };
-        let Some(Load { intake, head, needs, .. }) = running else { return gauge };
+        let Some(Load { intake, head, needs, .. }) = load.filter(|load| load.is_running) else {
+            return gauge;
+        };
         gauge.mean = intake.pace.mean(lines.now);
         gauge.transit = intake.links.iter().map(|link| link.window.transit as u64).max().unwrap_or(0);
         // Large chunks can be on their way for a whole sample, and at most this much is arriving unseen.

@@ -124,6 +124,14 @@ impl Member {
         }
     }
 
+    pub fn handle_stop(&mut self) {
+        self.load.iter_mut().for_each(|load| load.stops += 1);
+    }
+
+    pub fn is_flapping(&self, lines: &Lines) -> bool {
+        self.load.as_ref().is_some_and(|load| load.is_flapping(lines))
+    }
+
     /// After a pause our grant may be someone else's.
     pub fn handle_pause(&mut self) {
         if let Some(load) = &mut self.load {
@@ -169,7 +177,7 @@ impl Member {
             self.seeker.tick(lines);
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
-        self.follower.set_gauge(self.meter.read(self.load.as_ref().filter(|load| load.is_running), lines));
+        self.follower.set_gauge(self.meter.read(self.load.as_ref(), lines));
         let Some(load) = &mut self.load else { return };
 
         self.follower.news.speed = load.tick(lines).or(self.follower.news.speed);

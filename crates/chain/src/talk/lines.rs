@@ -10,8 +10,7 @@ use crate::{Action, Addr, Event, Node, Note, Time, ms};
 
 /// The most that one step adds to the clock.
 const LONGEST_STEP: Time = ms(250);
-/// A step this long was a pause, during which others may have written us off.
-const PAUSE: Time = ms(1500);
+
 const DEFAULT_BEAT: Time = ms(1000);
 /// After a partition, a new connection is quicker than waiting out TCP's backoff.
 const HANG_UP: Time = ms(4000);
@@ -60,14 +59,14 @@ impl Lines {
         Self { me, now: Time::ZERO, outer_now, lag: Time::ZERO, next_id: 0, conns, actions, inbox }
     }
 
-    /// Moves the clock, and says whether we were paused.
-    pub fn advance(&mut self, outer_now: Time) -> bool {
+    /// Moves the clock, and returns the time since it last moved.
+    pub fn advance(&mut self, outer_now: Time) -> Time {
         let step = outer_now.saturating_sub(self.outer_now);
         self.outer_now += step;
         self.now += step.min(LONGEST_STEP);
         let faded = self.lag.saturating_sub(step.min(LONGEST_STEP) / 8);
         self.lag = faded.max(step.saturating_sub(Node::TICK).min(ms(500)));
-        step > PAUSE
+        step
     }
 
     /// How long someone has kept us waiting since `then`, less the allowance.

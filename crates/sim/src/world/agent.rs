@@ -37,6 +37,7 @@ pub struct Host {
     pub cache: Option<Cache>,
     pub sent_bytes: u64,
     pub landed_bytes: u64,
+    pub largest_chunk: u32,
     /// Its quickest load, in bytes a second.
     pub record: u64,
     /// Messages sent since a recent time.
@@ -221,6 +222,7 @@ impl World<'_> {
             received: agent.landed_bytes,
             record: agent.record,
             send_cap: None,
+            largest_chunk: agent.largest_chunk,
         };
         self.tell(host, model, Event::Traffic(traffic));
         self.tell(host, model, Event::Tick);
@@ -234,6 +236,10 @@ impl World<'_> {
         copy.coming.clear();
         copy.has_manifest &= !copy.have.is_empty();
         copy.is_admitted = false;
+        let agent = &mut self.hosts[host];
+        if agent.copies.iter().all(|copy| copy.transfer.is_none()) {
+            agent.largest_chunk = 0;
+        }
         for number in transfer.streams.into_values().chain(transfer.manifest_stream) {
             self.drop_stream(number);
         }

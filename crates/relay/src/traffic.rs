@@ -1,0 +1,36 @@
+//! What each session is told of the whole agent's traffic, to tell an idle link from a shared one.
+
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use chainload_chain::Traffic;
+
+use crate::Shared;
+
+#[derive(Default)]
+pub struct Peaks {
+    record: AtomicU64,
+    largest_chunk: AtomicU32,
+}
+
+impl Peaks {
+    pub fn begin_chunk(&self, len: u32) {
+        self.largest_chunk.fetch_max(len, Relaxed);
+    }
+
+    pub fn fall_idle(&self) {
+        self.largest_chunk.store(0, Relaxed);
+    }
+}
+
+impl Shared {
+    /// `record` is the asking session's.
+    pub(crate) fn traffic(&self, record: u64) -> Traffic {
+        Traffic {
+            sent: self.counters.total("sent_bytes"),
+            received: self.counters.total("received_bytes"),
+            record: self.peaks.record.fetch_max(record, Relaxed),
+            send_cap: self.config.max_send_rate,
+            largest_chunk: self.peaks.largest_chunk.load(Relaxed),
+        }
+    }
+}
