@@ -257,8 +257,10 @@ impl DomainPlanner {
         let held = &self.roster.held;
         let lost = self.fleet_credit.without(held);
         let is_complete = self.roster.chunk_count().is_some_and(|count| held.len() >= count.into());
-        let gained =
-            if is_complete { held.without(&self.fleet_credit) } else { self.fleet_grant.common(held) };
+        let mut gained = self.fleet_grant.common(held);
+        if is_complete {
+            gained.add_all(&held.without(&self.fleet_credit));
+        }
         self.fleet_grant.remove_all(held);
         self.fleet_credit.remove_all(&lost);
         self.follower.news.lost.add_all(&lost);
