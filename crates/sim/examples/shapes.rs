@@ -1,6 +1,6 @@
 //! The slowest healthy wait over the floor, for many shapes of fleet and fault. All simulated.
 //! Run it before and after changing how chunks are scheduled: `cargo run --release --example shapes`.
-//! Given the name of a shape, and perhaps a seed, it traces that run.
+//! Part of a name chooses shapes. A whole name and a seed trace that run.
 
 use std::{env, thread};
 
@@ -85,12 +85,10 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
 }
 
 fn main() {
-    if let Some(name) = env::args().nth(1) {
-        let (_, scenario) =
-            shapes(env::args().nth(2).map_or(0, |seed| seed.parse().expect("a seed is a number")))
-                .into_iter()
-                .find(|(other, _)| *other == name)
-                .expect("no such shape");
+    let part = env::args().nth(1).unwrap_or_default();
+    if let Some(seed) = env::args().nth(2) {
+        let mut shapes = shapes(seed.parse().expect("a seed is a number")).into_iter();
+        let (_, scenario) = shapes.find(|(name, _)| *name == part).expect("no such shape");
         return println!("{:?}", run(&scenario, true).map(|report| report.slowest(false)));
     }
     let measure = |shape: usize| {
@@ -108,13 +106,8 @@ fn main() {
         format!("{:24}{}", shapes(0)[shape].0, figures.unwrap_or_else(|violation| violation))
     };
     thread::scope(|scope| {
-        let runs: Vec<_> =
-            (0..shapes(0).len()) /*TMP*/
-                .filter(|&s| {
-                    env::var("ONLY").map_or(true, |o| o.split("|").any(|o| shapes(0)[s].0.contains(o)))
-                }) /*TMP*/
-                .map(|shape| scope.spawn(move || measure(shape)))
-                .collect();
+        let chosen = (0..shapes(0).len()).filter(|&shape| shapes(0)[shape].0.contains(&part));
+        let runs: Vec<_> = chosen.map(|shape| scope.spawn(move || measure(shape))).collect();
         runs.into_iter().for_each(|run| println!("{}", run.join().expect("a run does not panic")));
     });
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::{
+    jam::Jam,
     needs::Needs,
     window::{Scale, Window},
 };
@@ -31,6 +32,8 @@ pub struct Head {
     channels: BTreeMap<Source, Channel>,
     /// Chunks that failed their checksum once. One more, from storage itself, fails the load.
     doubted: ChunkSet,
+    /// How long the last read took.
+    pub latency: Time,
 }
 
 /// Our own link to storage, or a lender's.
@@ -100,11 +103,14 @@ impl Head {
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
         self.returned.add_all(&self.granted.common(&needs.have));
         self.granted.remove_all(&needs.have);
-        while let Some(chunk) = self.granted.iter().find(|&chunk| needs.wanted.contains(chunk)) {
+        while needs.jam.has_room()
+            && let Some(chunk) = self.granted.iter().find(|&chunk| needs.wanted.contains(chunk))
+        {
             let use_lenders = use_lenders && !self.doubted.contains(chunk);
             let Some(source) = self.free_channel(use_lenders, rate, scale, now) else { break };
             let channel = self.channels.entry(source).or_default();
             self.granted.remove(chunk);
+            needs.jam.begin();
             let len = needs.fetch(chunk, source, &mut channel.window, lines);
             if let Some(cap) = self.permit.bytes_per_second {
                 let cost = Time::from_secs_f64(f64::from(len) / cap.max(1) as f64);
@@ -121,12 +127,14 @@ impl Head {
         &mut self,
         (source, chunk, outcome): (Source, ChunkId, &Outcome),
         scale: Scale,
+        jam: &mut Jam,
         lines: &mut Lines,
     ) -> Option<Failure> {
         let channel = self.channels.get_mut(&source)?;
-        channel.window.end(chunk, *outcome == Outcome::Landed, lines.now, scale)?;
+        let took = channel.window.end(chunk, *outcome == Outcome::Landed, lines.now, scale)?;
         if *outcome == Outcome::Landed {
-            channel.failures = 0;
+            (channel.failures, self.latency) = (0, took);
+            jam.handle_landed(took, channel.window.fastest);
             return None;
         }
         self.granted.insert(chunk);

@@ -6,7 +6,9 @@ use std::mem;
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::{
+    head::Head,
     hunger::Hunger,
+    jam::Jam,
     link::Link,
     needs::Needs,
     pace::Pace,
@@ -88,7 +90,14 @@ impl Intake {
         }
     }
 
-    pub fn handle_fetched(&mut self, peer: Addr, chunk: ChunkId, outcome: &Outcome, now: Time) {
+    pub fn handle_fetched(
+        &mut self,
+        peer: Addr,
+        chunk: ChunkId,
+        outcome: &Outcome,
+        jam: &mut Jam,
+        now: Time,
+    ) {
         let Some(link) = self.links.iter_mut().find(|link| link.feed.from == peer) else { return };
         let Some(took) = link.window.end(chunk, *outcome == Outcome::Landed, now, self.pace.scale) else {
             return;
@@ -99,6 +108,9 @@ impl Intake {
                 let latency = &mut self.latency[usize::from(link.feed.in_domain)];
                 let latency = *latency.insert(latency.map_or(took, |latency| (latency * 7 + took) / 8));
                 link.fault = None;
+                if !link.feed.in_domain {
+                    jam.handle_landed(took, link.window.fastest);
+                }
                 self.aborts.handle_landed(chunk, link.feed, took);
                 link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(latency * 2));
             }
@@ -158,8 +170,7 @@ impl Intake {
         }
     }
 
-    /// `granted` are chunks that we may read from storage instead.
-    pub fn tick(&mut self, granted: &ChunkSet, needs: &Needs, lines: &mut Lines) -> Option<Speed> {
+    pub fn tick(&mut self, head: &Head, needs: &Needs, lines: &mut Lines) -> Option<Speed> {
         self.links.retain(|link| !link.is_retired || !link.window.is_empty());
         self.links.iter_mut().for_each(|link| link.tick(needs, lines));
         self.judge_hunger(lines);
@@ -177,7 +188,7 @@ impl Intake {
                 _ => {}
             }
         }
-        self.abort_stragglers(granted, needs, lines);
+        self.abort_stragglers(head, needs, lines);
 
         let has_more = |link: &&Link| !link.ready.is_empty() && !link.window.is_empty();
         // An upstream that is behind us too may well be the slow one.
@@ -274,6 +285,9 @@ impl Intake {
         self.withdraw(chunk);
         let link = &mut self.links[place];
         let len = needs.fetch(chunk, Source::Peer(link.feed.from), &mut link.window, lines);
+        if !link.feed.in_domain {
+            needs.jam.begin();
+        }
         link.credit = (link.credit - f64::from(len)).max(-f64::from(len));
         len
     }
@@ -294,7 +308,7 @@ impl Intake {
                     now,
                     scale,
                 )
-                && (link.feed.in_domain || may_import_freely || link.credit > 0.0)
+                && (link.feed.in_domain || (needs.jam.has_room() && (may_import_freely || link.credit > 0.0)))
                 && let Some(chunk) = self.pick(link)
             {
                 self.fetch(place, chunk, needs, lines);

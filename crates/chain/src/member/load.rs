@@ -102,8 +102,17 @@ impl Load {
     ) -> Option<Failure> {
         let mut failure = None;
         match source {
-            Source::Peer(peer) => self.intake.handle_fetched(peer, chunk, outcome, lines.now),
-            _ => failure = self.head.handle_fetched((source, chunk, outcome), self.intake.pace.scale, lines),
+            Source::Peer(peer) => {
+                self.intake.handle_fetched(peer, chunk, outcome, &mut self.needs.jam, lines.now)
+            }
+            _ => {
+                failure = self.head.handle_fetched(
+                    (source, chunk, outcome),
+                    self.intake.pace.scale,
+                    &mut self.needs.jam,
+                    lines,
+                )
+            }
         }
         if *outcome == Outcome::Landed {
             self.needs.have.insert(chunk);
@@ -126,6 +135,9 @@ impl Load {
         }
         let scale = self.intake.pace.scale;
         self.intake.storage_rate = self.head.rate(lines.now, scale);
+        let imports =
+            self.intake.links.iter().filter(|link| !link.feed.in_domain).map(|link| link.window.len());
+        self.needs.jam.set_in_flight(imports.sum::<usize>() + self.head.in_flight().count());
         let backlog = self.intake.backlog(lines) as f64;
         let read_ahead = self.rate(lines.now) * READ_AHEAD.as_secs_f64() / scale.chunk;
         let mut ask = 0;
@@ -142,7 +154,7 @@ impl Load {
         if self.intake.is_crawling(lines.now) {
             self.progressed = lines.now;
         }
-        self.intake.tick(&self.head.granted, &self.needs, lines).filter(|_| self.is_running)
+        self.intake.tick(&self.head, &self.needs, lines).filter(|_| self.is_running)
     }
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.

@@ -19,6 +19,7 @@ pub struct Meter {
     /// Bytes a second over the last sample.
     sending: u64,
     receiving: u64,
+    is_capped: bool,
     largest_chunk: u32,
     pub record: u64,
 }
@@ -30,9 +31,8 @@ impl Meter {
         let (at, sent, received) = *self.began.get_or_insert((now, traffic.sent, traffic.received));
         if now >= at + SAMPLE {
             let rate = |bytes: u64| (bytes as f64 / (now - at).as_secs_f64()) as u64;
-            let sending = rate(traffic.sent.saturating_sub(sent));
-            self.sending =
-                if traffic.send_cap.is_some_and(|cap| sending > cap / 2) { u64::MAX } else { sending };
+            self.sending = rate(traffic.sent.saturating_sub(sent));
+            self.is_capped = traffic.send_cap.is_some_and(|cap| self.sending > cap / 2);
             self.receiving = rate(traffic.received.saturating_sub(received));
             self.began = Some((now, traffic.sent, traffic.received));
         }
@@ -41,7 +41,7 @@ impl Meter {
     /// Whether the link is in use, at a sliver of what it has carried.
     pub fn is_trickling(&self, lines: &Lines) -> bool {
         let rate = self.sending.max(self.receiving);
-        rate > 0 && (rate as f64) < self.record as f64 * TRICKLE && lines.lag() <= STARVED
+        rate > 0 && (rate as f64) < self.record as f64 * TRICKLE && !self.is_capped && lines.lag() <= STARVED
     }
 
     pub fn read(&self, load: Option<&Load>, lines: &Lines) -> Gauge {
@@ -49,12 +49,14 @@ impl Meter {
         let ours = load.map_or(0, |load| load.needs.manifest.chunk_bytes());
         let is_blind = self.largest_chunk > ours
             && f64::from(self.largest_chunk) > self.record as f64 * LUMP.as_secs_f64();
-        let (sending, receiving) = if is_blind || lines.lag() > STARVED {
-            (u64::MAX, u64::MAX)
-        } else {
-            (self.sending, self.receiving)
+        let unseen = if is_blind || self.is_capped || lines.lag() > STARVED { u64::MAX } else { 0 };
+        let mut gauge = Gauge {
+            sending: self.sending,
+            receiving: self.receiving,
+            unseen,
+            record: self.record,
+            ..Gauge::default()
         };
-        let mut gauge = Gauge { sending, receiving, record: self.record, ..Gauge::default() };
         let Some(Load { intake, head, needs, .. }) = load.filter(|load| load.is_running) else {
             return gauge;
         };
@@ -63,7 +65,7 @@ impl Meter {
         // Large chunks can be on their way for a whole sample, and at most this much is arriving unseen.
         let ages = intake.in_flight().chain(head.in_flight()).map(|(_, asked)| lines.now - asked);
         let unseen = ages.filter(|&age| age > SAMPLE).map(|age| intake.pace.scale.chunk / age.as_secs_f64());
-        gauge.receiving = gauge.receiving.max(unseen.sum::<f64>() as u64);
+        gauge.unseen = gauge.unseen.max(unseen.sum::<f64>() as u64);
         let waits = intake.links.iter().filter(|link| link.is_primary() && !link.window.is_empty());
         if let Some(link) = waits.filter(|link| link.ready.len() > 2).max_by_key(|link| link.ready.len()) {
             let is_long = f64::from(needs.left()) * intake.pace.scale.chunk > 3.0 * gauge.receiving as f64;

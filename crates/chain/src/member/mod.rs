@@ -4,6 +4,7 @@ mod bypass;
 mod head;
 mod hunger;
 mod intake;
+mod jam;
 mod link;
 mod load;
 mod meter;

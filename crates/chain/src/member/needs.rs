@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
-use super::window::Window;
+use super::{jam::Jam, window::Window};
 use crate::{Action, Source, talk::Lines};
 
 pub struct Needs {
@@ -14,12 +14,13 @@ pub struct Needs {
     pub wanted: ChunkSet,
     /// In our domain already, so not to be fetched from another.
     pub covered: ChunkSet,
+    pub jam: Jam,
 }
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (have, wanted, covered) = Default::default();
-        Self { manifest, have, wanted, covered }
+        let (have, wanted, covered, jam) = Default::default();
+        Self { manifest, have, wanted, covered, jam }
     }
 
     pub fn left(&self) -> u32 {

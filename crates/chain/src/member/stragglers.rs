@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use chainload_model::{ChunkId, ChunkSet};
+use chainload_model::ChunkId;
 
-use super::{intake::Intake, link::Link, needs::Needs};
+use super::{head::Head, intake::Intake, link::Link, needs::Needs};
 use crate::{
     Action, Addr, Node, Time, ms,
     talk::{Feed, Lines},
@@ -16,8 +16,8 @@ pub const PATIENCE: Time = ms(400);
 /// If a chunk is no quicker elsewhere, the hold-up may be at our end, and aborting only adds to it.
 #[derive(Default)]
 pub struct Aborts {
-    /// Chunks that we have taken away, and from whom.
-    taken: BTreeMap<ChunkId, Addr>,
+    /// Chunks that we have taken away: from whom last, and how often.
+    taken: BTreeMap<ChunkId, (Addr, u32)>,
     /// How often it has not helped, since a chunk last came promptly: from other domains, and from our own.
     futile: [u32; 2],
 }
@@ -29,19 +29,24 @@ impl Aborts {
         self.taken.remove(&chunk);
     }
 
+    fn times(&self, chunk: ChunkId) -> u32 {
+        self.taken.get(&chunk).map_or(0, |&(_, times)| times)
+    }
+
     /// Counts this fetch too, if it is late.
     fn futile(&self, chunk: ChunkId, feed: Feed) -> u32 {
-        let has_moved = self.taken.get(&chunk).is_some_and(|&first| first != feed.from);
+        let has_moved = self.taken.get(&chunk).is_some_and(|&(last, _)| last != feed.from);
         (self.futile[usize::from(feed.in_domain)] + u32::from(has_moved)).min(4)
     }
 }
 
 impl Intake {
     /// Takes back fetches that are long overdue, if another peer or storage could serve them.
-    pub(super) fn abort_stragglers(&mut self, granted: &ChunkSet, needs: &Needs, lines: &mut Lines) {
+    pub(super) fn abort_stragglers(&mut self, head: &Head, needs: &Needs, lines: &mut Lines) {
         for place in 0..self.links.len() {
             let link = &self.links[place];
             let feed = link.feed;
+
             let is_better_elsewhere = |&(chunk, asked): &(ChunkId, Time)| {
                 let mut others =
                     self.links.iter().filter(|other| other.feed.from != feed.from && other.is_usable(lines));
@@ -50,9 +55,10 @@ impl Intake {
                     self.aborts.futile(chunk, feed)
                         * if feed.in_domain || other.feed.in_domain { 1 } else { 2 }
                 };
-                let waited = lines.waited(asked);
+                // It may go back to the same peer, so each try gets twice as long.
+                let waited = lines.waited(asked) / (1 << self.aborts.times(chunk).min(10));
                 waited > PATIENCE
-                    && (granted.contains(chunk)
+                    && ((head.granted.contains(chunk) && waited > head.latency * 4)
                         || others.any(|other| {
                             waited > self.patience(other, futile(other), needs)
                                 && other.can_serve(chunk, needs)
@@ -63,7 +69,9 @@ impl Intake {
             let link = &mut self.links[place];
             link.rest(lines.now);
             link.aborted = link.window.chunks().map(|(chunk, _)| chunk).collect();
-            self.aborts.taken.extend(link.aborted.iter().map(|chunk| (chunk, feed.from)));
+            for chunk in link.aborted.iter() {
+                self.aborts.taken.insert(chunk, (feed.from, self.aborts.times(chunk) + 1));
+            }
             lines.act(Action::Abort(feed.from));
         }
     }

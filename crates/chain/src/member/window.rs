@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chainload_model::ChunkId;
 
-use crate::{Node, Time, ms};
+use crate::{Time, ms};
 
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
 pub const SLACK: Time = ms(30);
@@ -35,8 +35,7 @@ pub struct Window {
     began: Option<Time>,
     /// The quickest that a whole chunk has come.
     pub fastest: Option<Time>,
-    /// The last chunk spent seconds in some queue, which a second fetch would only lengthen.
-    is_jammed: bool,
+
     /// Bytes a second: the last chunk over the time that it took.
     pub transit: f64,
 }
@@ -68,8 +67,7 @@ impl Window {
     }
 
     fn has_room_at(&self, rate: f64, spare_chunks: f64, scale: Scale) -> bool {
-        let is_full = self.bytes() + scale.chunk / 2.0 >= spare_chunks * scale.chunk + self.bytes_for(rate);
-        !is_full && (self.is_empty() || !self.is_jammed)
+        self.bytes() + scale.chunk / 2.0 < spare_chunks * scale.chunk + self.bytes_for(rate)
     }
 
     /// `rate` takes a young source to have been silent before we asked; this does not. At first it lets
@@ -120,7 +118,7 @@ impl Window {
             self.rate = self.rate(now, scale) + f64::from(len) / self.memory(scale).as_secs_f64();
             self.measured = now;
             self.transit = f64::from(len) / took.max(ms(1)).as_secs_f64();
-            self.is_jammed = took > Node::STALL.max(self.fastest.unwrap_or_default() * 3 / 2);
+
             self.landed_bytes += u64::from(len);
             self.delivery_rate = (self.landed_bytes - landed_before) as f64 / took.max(ms(1)).as_secs_f64();
             if f64::from(len) >= scale.chunk {

@@ -55,6 +55,7 @@ impl Roster {
         Gauge {
             sending: most(|gauge| gauge.sending, false),
             receiving: most(|gauge| gauge.receiving, false),
+            unseen: most(|gauge| gauge.unseen, false),
             mean: most(|gauge| gauge.mean, true),
             record: most(|gauge| gauge.record, self.entries.values().any(Entry::is_loading)).max(inferred),
             transit,
@@ -75,7 +76,12 @@ impl Roster {
 
     fn watch_for_trickle(&mut self, lines: &mut Lines) {
         let suspect = self.suspect(lines.now);
-        let rate = self.fastest_but(None).unwrap_or(u64::MAX).max(suspect.map_or(0, |e| e.gauge.sending));
+        let loaders = self.entries.values().filter(|entry| entry.is_loading()).map(|entry| entry.gauge);
+        let rates = loaders.map(|gauge| gauge.receiving.max(gauge.unseen));
+        let rate = rates
+            .chain(suspect.map(|entry| entry.gauge.sending.max(entry.gauge.unseen)))
+            .max()
+            .unwrap_or(u64::MAX);
         let (suspect, Gauge { mean, record, .. }) = (suspect.map(|entry| entry.addr), self.gauge());
         let limit = (record as f64 * TRICKLE) as u64;
         // Chunks that land in bunches can leave a whole second empty.
@@ -93,7 +99,9 @@ impl Roster {
 
     /// A trial that has helped is followed by another.
     fn review(&mut self, mut trial: Trial, lines: &Lines) -> Option<Trial> {
-        let (trickle, rate) = (self.boycott.trickle.take()?, self.fastest_but(Some(trial.target))?);
+        let others = self.entries.values().filter(|entry| entry.is_loading() && entry.addr != trial.target);
+        let (trickle, rate) =
+            (self.boycott.trickle.take()?, others.map(|entry| entry.gauge.receiving).max()?);
         (trial.sum, trial.ticks) = (trial.sum + rate as f64, trial.ticks + 1.0);
         let (times, until) = self.boycott.acquitted.entry(trial.target).or_default();
         let doubling = 1 << (*times).min(6);
@@ -104,12 +112,6 @@ impl Roster {
         }
         self.boycott.trickle = Some(trickle);
         Some(if is_over { Trial::new(trial.target, lines.now) } else { trial })
-    }
-
-    /// The most that any loader is receiving, if there is one.
-    fn fastest_but(&self, except: Option<Addr>) -> Option<u64> {
-        let loaders = self.entries.values().filter(|entry| entry.is_loading() && Some(entry.addr) != except);
-        loaders.map(|entry| entry.gauge.receiving).max()
     }
 
     /// Of both ends of every link that is backed up, the one that has loaded the most slowly.

@@ -9,7 +9,8 @@ use crate::{
     talk::{ConnId, Level, Lines, Message, Role},
 };
 
-const REPEAT: Time = ms(1500);
+/// The least and the most time between two summons. It grows with the absence.
+const REPEAT: (Time, Time) = (ms(1500), ms(10_000));
 
 pub struct RollCall {
     level: Level,
@@ -53,7 +54,9 @@ impl RollCall {
         });
         for &addr in absent {
             let last = self.absent.get(&addr);
-            if last.is_some_and(|call| lines.now < call.at + REPEAT) {
+            if last.is_some_and(|call| {
+                lines.now < call.at + ((call.at - call.first_at) / 16).clamp(REPEAT.0, REPEAT.1)
+            }) {
                 continue;
             }
             let is_senior =

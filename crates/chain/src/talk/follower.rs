@@ -151,6 +151,7 @@ impl Follower {
         let rates = [
             (old.sending, new.sending),
             (old.receiving, new.receiving),
+            (old.unseen, new.unseen),
             (old.mean, new.mean),
             (old.record, new.record),
             (old.transit, new.transit),

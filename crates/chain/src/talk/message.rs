@@ -142,9 +142,11 @@ pub const TRICKLE: f64 = 0.15;
 /// How far a follower's link is from full, in bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gauge {
-    /// For all versions together. `u64::MAX` if it cannot tell, or if a cap or a lack of CPU allows no more.
+    /// For all versions together, in the last sample.
     pub sending: u64,
     pub receiving: u64,
+    /// The most that it may be moving unseen. `u64::MAX` if it cannot tell, or if a cap or a lack of CPU allows no more.
+    pub unseen: u64,
     /// Over this load so far.
     pub mean: u64,
     /// The best that its mean has been, in any load.
