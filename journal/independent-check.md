@@ -123,3 +123,28 @@ Three breaches came of the new cases and seeds:
 `evict` may no longer answer "not cached" for a version that `ls` has just shown in memory on a node with no load. That
 would not have caught the bug that 6dd7ce0 fixed: on its parent, about 2,000 evictions straight after loads and
 cancellations, with the disk tier on tmpfs and on a real disk, all gave the right answer.
+
+## The socket and the rollout, fixed
+
+Each has a test with real processes that failed first. The checker was not changed.
+
+- **Exit 77** (d0e3a55). Listening came after `chmod`, but the kernel checks a socket's permissions before it checks for a
+  listener. The socket is now made as `SOCKET.new`, under the agent's lock, and renamed into place. It is bound through its
+  directory's descriptor, so that paths of 107 bytes still work. `commands` then passed on 10 of 10 seeds, two of which
+  were 217 and 239 with their storms.
+- **The late pause** (00e5b34). Only a reader that was filling counted as a rollout's rival. Now one that is fetching its
+  manifest does too; a reader of a cached version still does not. `rollouts` then passed 32 of 32 runs, 229 and 237 twice each.
+  Chunks already asked for still arrive, so the reader waited 5.1 s at the median, on a link that needs 4.1 s. Two waited
+  6.9 and 8.1 s although the rollout had stopped at about half; those were not traced.
+
+## The changed checks, reviewed by someone else
+
+| change | experiment | verdict |
+| --- | --- | --- |
+| no flips in holes | old and new on 3,000 files: the same draws, the same bytes in files without holes, and every real page that the old one hit | as strict |
+| the queue's case takes any version ahead | a load behind one other names no version: caught | wider than its draft, and what the documents ask |
+| the cache's test of that wording | the same bug: caught | stricter |
+| the simulator's rule for chunks in flight | four planted bugs on 5,000 crowded seeds fail 133, 119, 3 and 387; the first rule failed at most two more, and it fails two with no bug | as strict |
+| "crossing once" skips runs in which the ledger evicted | uplink bytes counted thrice: caught on 49 of 500 roomy seeds either way, but on 1 of 2,000 crowded seeds against 26 | unchanged for roomy seeds, **looser for crowded ones** |
+
+Without that last exemption, none of crowded seeds 0 to 19,999 breaks the rule.
