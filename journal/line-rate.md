@@ -6,7 +6,9 @@ huge pages, every byte compared. One node reads storage; then two more load from
 1.2 CPU-seconds for each GB delivered. Unless said otherwise, figures are from 32-vCPU AMD EPYC virtual machines
 (AVX2, BBR) that ran nothing else, and all runs are listed.
 
-## Result
+The second pass, which is the current state, comes [last](#second-pass-the-start-of-a-load).
+
+## Result of the first pass
 | | before (`5e182c1`) | after (`50426ec`) |
 | --- | --- | --- |
 | two hops, s | 1.59, 1.56, 1.42 | 0.99, 0.95, 0.80 (8.1 to 10.0 GB/s) |
@@ -16,7 +18,7 @@ huge pages, every byte compared. One node reads storage; then two more load from
 | from storage, CPU-s a GB | 1.09, 1.07, 1.03 | 0.83, 0.84, 0.81 |
 
 So the time is met, and the CPU limit in two runs of three. The chain's scheduler also changed between these commits.
-**12.5 GB/s through two hops was not reached.** The three agents keep about 21 of the 32 vCPUs busy, and a GB costs
+**12.5 GB/s through two hops was not reached** in this pass. The three agents keep about 21 of the 32 vCPUs busy, and a GB costs
 0.85 CPU-s on one stream but 1.2 on twelve, probably because vCPUs share cores and memory. One hop alone took 0.69, 0.61 and 0.86 s
 (9.4 to 13.2 GB/s) in the second round below. Nothing here crossed a real NIC, and TLS was not measured.
 On an Intel machine busy with other work (load average 65), the same build took 1.02, 1.63 and 1.36 s, at 0.76, 1.28 and 0.91 CPU-s a GB.
@@ -76,3 +78,81 @@ file open until the next request or an eviction. With five fleets of 64 agents a
 writing 32.1, 28.5 and 29.2. The saved opens were not timed, and nor was any size between 32 KiB and 4 MiB, so the threshold is a guess.
 File calls are now about a tenth of the profile. A third is sending and receiving packets, and the rest is user code with no hot spot.
 Link-time optimisation with one codegen unit gave 31.7, 26.5 and 27.1.
+
+## Second pass: the start of a load
+The judge unchanged, old and new in turn:
+
+| | before (`6fc1b0e`) | after (`49329f0`) |
+| --- | --- | --- |
+| two hops, s | 0.742, 0.782, 0.775, **0.906** | **0.692**, 0.639, 0.651, 0.665 |
+| GB/s | 8.8 to 10.8 | 11.6 to 12.5 |
+| CPU-s a GB | 0.99, 0.96, 0.96, **1.01** | 1.07, 1.07, 1.06, **1.09** |
+| from storage, s | **1.81**, 1.65, 1.73, 1.73 | 1.68, 1.51, 1.61, **1.69** |
+
+**12.5 GB/s was reached in one run of four**, counting from the launch of `run` to the reader's first line. A GB costs 9% more CPU than before,
+so the margin under that limit is narrower. The three agents now keep about 26 of the 32 vCPUs busy over the whole wait, and a busy vCPU probably slows its neighbour.
+On the Intel machine (AVX-512), shared with other work, a build without link-time optimisation took **1.03**, 0.70 and 0.52 s (7.8 to 15.3 GB/s) at
+0.68, 0.72 and 0.79 CPU-s a GB. The load average after each was 214, 95 and 44. The old build was not run beside those.
+
+### Where the time went
+`--log-level info,chainload_relay=trace` logs each chunk as it is asked for and as it lands. One run, in GB/s for each 40 ms:
+
+```text
+before, first hop    2  8  1  7 10 11 11 12 12 12 13 13 12 11 10 10 11 11 11 12  2
+before, second hop   0  3  4  9  9 11 12 10 11 12 12 10 11 12 11 11 12 11 11 12  6
+after, first hop     3 13 13 14 14 14 14 13 14 14 14 13 14 14 13  9                   (12 streams, a later round)
+after, second hop    1 12 15 13 13 13 14 12 12 13 13 14 13 14 14 14  0
+```
+
+The first guess, elections and the roll call, was wrong: planner, manifest and reservation together took 2 to 5 ms (on the Intel machine; 18 at worst).
+Starting `run` and the reader takes 22 ms, and the tail is short. The loss was the ramp, 150 ms here and up to 0.9 s on the Intel machine, busy with other work and refilling emptied tiers. It had four causes.
+
+- **The address space's lock.** `MADV_POPULATE_WRITE` zeroes pages while holding it for reading. Starting a thread or unmapping a finished file needs it for
+  writing, so that waits for every stream, and every stream for it. It is worst on memory that a virtual machine has not touched lately, where zeroing
+  a chunk took 10 to 20 ms of CPU instead of 1.3, and up to 40 ms on the clock. Now `fallocate` makes sure of a page, and a plain fault zeroes it under its own mapping's lock.
+- **The descriptor table.** Streams take it past 64, 128 and 256 entries, and in a process with threads each doubling waits for an RCU grace period.
+  It is now grown to 1,024 at the start. Both stalls were inferred from how the kernel works and from the switches below, not traced.
+- **Slow streams earned no help.** A window is 30 ms of what the streams deliver, and a stream was added for each 8 MB of it, so under about 270 MB/s a stream
+  the count hardly grew. After two streams, 4 MB now suffices; a slow link never gets that far.
+- **Offers were batched too soon.** Until a node had measured its pace, which takes 450 ms, five chunks in hand passed for plenty. The second hop asked for
+  batches and ran dry until the next tick. Links above 50 MB/s now go by their own rate. The simulator's scaled seeds and shapes print exactly what they did.
+
+### The rivals
+Behind switches in `fdb16bb` and `6717f40`; `49329f0` removed them. The judge was changed to repeat the relayed phase with restarted agents and emptied tiers, on
+repetitive bytes that its reader did not compare, and the build had no link-time optimisation. Six runs each: the median, and the range.
+Each run began with an extra repeat of its table's first row, left out as a warm-up (0.79 to 1.04 s, and 0.67 to 0.74).
+
+| 12 streams unless named; bold rows add up | two hops, s | CPU-s a GB |
+| --- | --- | --- |
+| as before | 0.83 (0.80 to 0.93) | 1.11 (1.08 to 1.16) |
+| **descriptor table grown early** | 0.82 (0.76 to 0.88) | 1.12 (1.07 to 1.17) |
+| **zeroing by a plain fault** | 0.78 (0.75 to 0.85) | 1.09 (1.08 to 1.14) |
+| **a stream for each 4 MB** | 0.76 (0.73 to 1.00) | 1.10 (1.08 to 1.39) |
+| 16 streams | 0.74 (0.70 to 0.87) | 1.17 (1.13 to 1.34) |
+| 16 streams, without the early table | 0.85 (0.80 to 0.91) | 1.18 (1.14 to 1.22) |
+| 16 streams, without the plain fault | 0.83 (0.78 to 0.85) | 1.17 (1.12 to 1.24) |
+| 16 streams, reads of at most 512 KiB | 0.78 (0.73 to 0.88) | 1.26 (1.21 to 1.40) |
+| 20 streams | 0.75 (0.72 to 0.84) | 1.18 (1.13 to 1.22) |
+
+| a second round, from the fourth row | two hops, s | CPU-s a GB |
+| --- | --- | --- |
+| as that row | 0.72 (0.64 to 0.75) | 1.05 (0.95 to 1.09) |
+| **unbatched offers**, as in all below | 0.69 (0.63 to 0.71) | 1.04 (0.97 to 1.09) |
+| chunks dealt late, 8 MB to a stream | 0.69 (0.66 to 0.75) | 1.05 (0.98 to 1.13) |
+| chunks dealt late, 16 MB to a stream | 0.69 (0.62 to 0.76) | 1.03 (0.96 to 1.19) |
+| wake for 2 MiB | 0.70 (0.66 to 0.71) | 1.05 (0.99 to 1.09) |
+| 10 streams | 0.72 (0.69 to 0.80) | 0.96 (0.91 to 1.06) |
+| **14 streams** | 0.66 (0.62 to 0.75) | 1.08 (1.02 to 1.21) |
+| 16 streams | 0.64 (0.63 to 0.68) | 1.11 (1.09 to 1.15) |
+
+Fourteen streams were kept: sixteen were hardly faster and cost more CPU. Even so, one of the six runs with fourteen was over the CPU limit, at 1.21.
+Ten would give the most room under that limit, but at about 1.1 GB/s each they cannot fill a 100 Gb/s link.
+
+### What is left
+The machine is now short of CPU. Of 16.7 CPU-s in one profiled run, BLAKE3 took 33%, the copy out of the socket 17%, zeroing pages 14%, and the
+agents' own threads about 3%. The rest is TCP and the bridge, with no function above 1.1%. Two ways round the zeroing were tried in a throwaway program, not kept:
+
+- **Gather a huge page in a buffer and `pwrite` it**, with every stream in a file of its own so that no lock is shared. The second copy costs what the zeroing did
+  (0.19 s a GB). Receivers used 0.79 to 0.85 CPU-s a GB against 0.86 to 0.92, and moved 22 to 25 GB/s in all against 18 to 19, though that rival still populated under the lock.
+  It would need chunks to be fetched across files instead of in order, so it was not built.
+- **`splice` from the socket to the file**, which would copy once and zero nothing, needs a whole huge page in the pipe. By default a pipe may be only 1 MiB, and that filled up first.
