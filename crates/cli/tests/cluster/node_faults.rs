@@ -63,6 +63,17 @@ fn a_crawling_head_is_bypassed() -> Result<()> {
 }
 
 #[test]
+fn a_crawling_holder_is_not_waited_for() -> Result<()> {
+    const HOLDER: NodeId = 1;
+    let (cluster, model) = start()?;
+    cluster.load(HOLDER, &model)?.served()?;
+    let _strike = cluster.strike(Fault::Slow(0.005), &[HOLDER])?;
+    all_served(&cluster.load_on(HOLDER + 1..cluster.nodes.len(), &model)?)?;
+    assert_no_stampede(&cluster, &model, 2);
+    cluster.check_agents()
+}
+
+#[test]
 fn a_frozen_head_is_bypassed() -> Result<()> {
     survive(Fault::Freeze, head)
 }

@@ -7,6 +7,7 @@ mod line_rate;
 mod model;
 mod seeds;
 mod thrift;
+mod trickles;
 
 use chainload_sim::{Fault, Fleet, Model, Report, Scenario, Step, Time, Who, run};
 

@@ -1,0 +1,55 @@
+//! One slow node must not set everyone's pace, and finding it must not cost a healthy fleet a read.
+
+use chainload_sim::{Fault, Model, Scenario, Step, Who};
+
+use crate::{assert_copies_at_most, for_good, load, play, racks};
+
+const CRAWL: Fault = Fault::Slow(0.05);
+
+/// Host 0 holds the model, and these load it.
+fn held(sizes: &[usize], loaders: &[usize]) -> Scenario {
+    racks(sizes).at(0.0, Step::Hold(Who::Host(0), 0, 1.0)).at(0.1, Step::Load(Who::Hosts(loaders.into()), 0))
+}
+
+#[test]
+fn a_crawling_holder_is_not_waited_for() {
+    for (sizes, at) in [(&[12][..], 0.0), (&[12], 1.0), (&[1, 11], 0.0), (&[1, 11], 1.0)] {
+        // At the holder's pace it would take 80 s.
+        for report in play(held(sizes, &[1, 2, 3]).at(at, for_good(Who::Host(0), CRAWL))) {
+            assert!(report.slowest(false) < 12.0 && report.storage_copies < 1.05, "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_crawling_loader_goes_back_to_its_holder() {
+    assert_copies_at_most(0.25, held(&[4], &[1]).at(1.0, for_good(Who::Host(1), CRAWL)));
+}
+
+#[test]
+fn a_holder_that_is_busy_with_other_models_is_waited_for() {
+    let mut scenario = held(&[16], &[1]);
+    for model in 1..15 {
+        scenario.models.push(scenario.models[0]);
+        scenario = scenario.at(0.0, Step::Hold(Who::Host(0), model, 1.0));
+        scenario = scenario.at(1.0, Step::Load(Who::Host(model + 1), model));
+    }
+    assert_copies_at_most(0.0, scenario);
+}
+
+#[test]
+fn huge_chunks_of_another_model_do_not_look_like_an_idle_link() {
+    let mut scenario = held(&[4], &[1]);
+    scenario.models.push(Model { bytes: 100_000_000, files: 1, chunk_bytes: 25_000_000 });
+    assert_copies_at_most(
+        0.0,
+        scenario.at(0.0, Step::Hold(Who::Host(0), 1, 1.0)).at(1.0, Step::Load(Who::Host(1), 1)),
+    );
+}
+
+#[test]
+fn chunks_that_take_seconds_do_not_look_like_an_idle_link() {
+    let mut scenario = racks(&[2]).at(0.0, Step::Hold(Who::Host(0), 0, 1.0)).at(0.1, load(1));
+    scenario.models[0] = Model { bytes: 400_000_000, files: 1, chunk_bytes: 50_000_000 };
+    assert_copies_at_most(0.0, scenario);
+}
