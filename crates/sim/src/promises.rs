@@ -27,6 +27,8 @@ pub struct Account {
     pub read_by: Vec<ChunkSet>,
     pub read_bytes: u64,
     pub needless_bytes: u64,
+    /// By rack: held there since it came in.
+    pub in_rack: Vec<ChunkSet>,
     /// When each chunk was first held by anyone.
     pub first_held: Vec<Option<Time>>,
 }
@@ -100,6 +102,14 @@ impl World<'_> {
 
     /// A chunk that every agent has dropped may be read again.
     pub fn note_loss(&mut self, model: ModelId) {
+        for rack in 0..self.dropped_bytes.len() {
+            let mut dropped = self.accounts[model].in_rack[rack].clone();
+            let hosts = (0..self.hosts.len()).filter(|&host| self.network.rack_of[host] == rack);
+            hosts.for_each(|host| dropped.remove_all(&self.hosts[host].copies[model].have));
+            self.accounts[model].in_rack[rack].remove_all(&dropped);
+            self.dropped_bytes[rack] +=
+                dropped.iter().map(|chunk| u64::from(self.manifests[model].chunk(chunk).len)).sum::<u64>();
+        }
         let mut gone = ChunkSet::all(self.manifests[model].chunk_count());
         let known = self.hosts.iter().filter(|host| host.view.is_some());
         known.for_each(|host| gone.remove_all(&host.copies[model].have));
@@ -147,14 +157,20 @@ impl World<'_> {
         self.report.received = self.received_bytes as f64 / self.kept_bytes.max(1) as f64;
 
         let in_flight = self.manifests.iter().map(|m| 16.0 * f64::from(m.chunk_bytes())).sum::<f64>() / bytes;
-        let Report { needless_copies, uplink_copies, .. } = self.report;
+        let needless_copies = self.report.needless_copies;
         // Behind a cut or a liar, even a well host may be out of reach.
         let hides_hosts = self.scenario.has_fault(|fault| matches!(fault, Fault::Cut(_) | Fault::Corrupt(_)));
         if needless_copies > 1.0 + in_flight && !hides_hosts {
             self.violate("no stampede", format!("{needless_copies:.2} copies were read that peers held"));
         }
-        let evicts =
-            self.has_evicted || self.scenario.script.iter().any(|(_, step)| matches!(step, Step::Evict(..)));
+        let evicts = self.scenario.script.iter().any(|(_, step)| matches!(step, Step::Evict(..)));
+        // What a whole rack has dropped must come in again.
+        let kept = self
+            .uplink_bytes
+            .iter()
+            .zip(&self.dropped_bytes)
+            .map(|(all, dropped)| all.saturating_sub(*dropped));
+        let uplink_copies = kept.max().unwrap_or(0) as f64 / bytes;
         if uplink_copies > 1.5 + in_flight && !evicts && !self.scenario.has_fault(|_| true) {
             self.violate("crossing once", format!("an uplink took in {uplink_copies:.2} copies"));
         }

@@ -174,6 +174,7 @@ impl World<'_> {
         copy.progressed = now;
         self.kept_bytes += u64::from(manifest.chunk(chunk).len);
         self.accounts[model].first_held[chunk as usize].get_or_insert(now);
+        self.accounts[model].in_rack[self.network.rack_of[host]].insert(chunk);
         let share = copy.have.len() as f64 / f64::from(manifest.chunk_count());
         if share == 1.0 {
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));

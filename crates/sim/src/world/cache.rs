@@ -262,7 +262,6 @@ impl World<'_> {
         let has_changed =
             had != copy.have || before != (copy.has_manifest, copy.asked.is_some(), copy.is_admitted);
         if !had.is_subset(&copy.have) {
-            self.has_evicted = true;
             self.note("cache: eviction");
             self.note_loss(model);
         }

@@ -50,12 +50,13 @@ pub struct World<'a> {
     strikes: Vec<(usize, Vec<HostId>)>,
     last_waited: Time,
     pub has_failures: bool,
-    /// Some host's ledger has dropped chunks.
-    pub has_evicted: bool,
+
     /// Chunks that storage has served wrong, and when it last did so or stopped doing so.
     pub bad_reads: FxHashMap<ChunkId, Time>,
     pub accounts: Vec<Account>,
     pub uplink_bytes: Vec<u64>,
+    /// By rack: of chunks that it had, and lost every copy of.
+    pub dropped_bytes: Vec<u64>,
     pub received_bytes: u64,
     pub kept_bytes: u64,
     pub report: Report,
@@ -123,6 +124,7 @@ impl<'a> World<'a> {
             scenario.models.iter().enumerate().map(|(id, model)| Arc::new(model.manifest(id))).collect();
         let account = |manifest: &Arc<Manifest>| Account {
             read_by: vec![Default::default(); racks],
+            in_rack: vec![Default::default(); racks],
             first_held: vec![None; manifest.chunk_count() as usize],
             ..Account::default()
         };
@@ -144,9 +146,10 @@ impl<'a> World<'a> {
             strikes: Vec::new(),
             last_waited: Time::ZERO,
             has_failures: scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
-            has_evicted: false,
+
             bad_reads: FxHashMap::default(),
             uplink_bytes: vec![0; racks],
+            dropped_bytes: vec![0; racks],
             received_bytes: 0,
             kept_bytes: 0,
             report: Report { traffic: vec![Traffic::default(); fleet.hosts()], ..Report::default() },
