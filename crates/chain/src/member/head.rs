@@ -20,6 +20,7 @@ const GRANT: Time = ms(1000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;
+
 const MAX_READ_BYTES: f64 = (256 << 20) as f64;
 
 #[derive(Default)]

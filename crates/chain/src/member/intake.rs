@@ -160,6 +160,7 @@ impl Intake {
 
     /// Fills every window.
     pub fn pump(&mut self, needs: &mut Needs, lines: &mut Lines) {
+        self.refetch(needs, lines);
         self.fill_primaries(needs, lines);
         self.bypass(needs, lines);
         let gap = if self.urgency.has_news { HURRY.0 } else { HURRY.1 };

@@ -4,18 +4,30 @@ use crate::{Time, ms};
 
 /// No window that fits its link queues for this long.
 const JAMMED: Time = ms(6000);
+/// Until a fetch has landed, nothing shows that the uplink is clear.
+const FIRST_FETCHES: usize = 2;
 
-/// Watches the fetches that cross the uplink: imports, and reads of storage.
-#[derive(Default)]
+/// Limits the fetches that cross the uplink: imports, and reads of storage.
 pub struct Jam {
-    is_on: bool,
+    limit: usize,
     in_flight: usize,
+}
+
+impl Default for Jam {
+    fn default() -> Self {
+        Self { limit: FIRST_FETCHES, in_flight: 0 }
+    }
 }
 
 impl Jam {
     /// `fastest` is the least that a chunk from the same source has taken.
     pub fn handle_landed(&mut self, took: Time, fastest: Option<Time>) {
-        self.is_on = took > JAMMED.max(fastest.unwrap_or_default() * 3 / 2);
+        self.limit = match () {
+            _ if took < JAMMED => usize::MAX,
+            // Perhaps the path is that slow, and more would run side by side.
+            _ if took < fastest.unwrap_or_default() * 3 / 2 => self.limit.min(self.in_flight) + 1,
+            _ => 1,
+        };
     }
 
     /// Counts afresh, before a round of fetches.
@@ -28,6 +40,6 @@ impl Jam {
     }
 
     pub fn has_room(&self) -> bool {
-        !self.is_on || self.in_flight == 0
+        self.in_flight < self.limit
     }
 }

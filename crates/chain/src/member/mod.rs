@@ -197,6 +197,8 @@ impl Member {
                     load.head.returned.clear();
                     (load.needs.have.clone(), load.head.outstanding())
                 });
+                // To leave unbidden would look like a death, and our chunks would be written off.
+                self.is_enlisted = true;
                 self.follower.join(self.standing(lines), have, permit, lines);
             }
         } else {

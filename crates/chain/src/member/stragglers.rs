@@ -26,7 +26,6 @@ impl Aborts {
     pub fn handle_landed(&mut self, chunk: ChunkId, feed: Feed, took: Time) {
         let futile = self.futile(chunk, feed);
         self.futile[usize::from(feed.in_domain)] = if took < Node::STALL { 0 } else { futile };
-        self.taken.remove(&chunk);
     }
 
     fn times(&self, chunk: ChunkId) -> u32 {
@@ -73,6 +72,29 @@ impl Intake {
                 self.aborts.taken.insert(chunk, (feed.from, self.aborts.times(chunk) + 1));
             }
             lines.act(Action::Abort(feed.from));
+        }
+    }
+
+    /// Asks another peer for what was taken away, whatever that peer's allowance.
+    pub(super) fn refetch(&mut self, needs: &mut Needs, lines: &mut Lines) {
+        self.aborts.taken.retain(|&chunk, _| !needs.have.contains(chunk));
+        let taken: Vec<_> = self.aborts.taken.iter().map(|(&chunk, &(last, _))| (chunk, last)).collect();
+        for (chunk, last) in taken {
+            let is_fit = |link: &Link| {
+                link.feed.from != last
+                    && link.is_usable(lines)
+                    && link.can_serve(chunk, needs)
+                    && link.window.has_room(1.0, lines.now, self.pace.scale)
+                    && (link.feed.in_domain || needs.jam.has_room())
+            };
+            let places = (0..self.links.len())
+                .filter(|&place| needs.wanted.contains(chunk) && is_fit(&self.links[place]));
+            if let Some(place) = places.min_by_key(|&place| {
+                let link = &self.links[place];
+                (link.latency(lines.now) > PATIENCE, !link.feed.in_domain, link.feed.rank)
+            }) {
+                self.fetch(place, chunk, needs, lines);
+            }
         }
     }
 

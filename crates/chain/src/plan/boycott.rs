@@ -116,7 +116,7 @@ impl Roster {
 
     /// Of both ends of every link that is backed up, the one that has loaded the most slowly.
     fn suspect(&self, now: Time) -> Option<&Entry> {
-        let far_behind = self.gauge().mean / 4;
+        let Gauge { mean, record, .. } = self.gauge();
         let waiters = self.entries.values().filter(|entry| entry.outcast_until.is_none());
         let links = waiters.filter_map(|entry| Some((entry, self.entries.get(&entry.gauge.waiting_on?)?)));
         let ends = links.flat_map(|(waiter, sender)| {
@@ -125,9 +125,11 @@ impl Roster {
             [(waiter, false), (sender, may_be_sender)]
         });
         let is_spared = |addr| self.boycott.acquitted.get(&addr).is_some_and(|&(_, until)| now < until);
-        ends.filter(|(entry, is_likely)| *is_likely || entry.gauge.mean < far_behind)
+        ends.filter(|(entry, is_likely)| *is_likely || entry.gauge.mean < mean / 4)
             .map(|(entry, _)| entry)
             .filter(|entry| entry.outcast_until.is_none() && !is_spared(entry.addr))
+            // Loaders that have never come near its speed are the slow ones themselves.
+            .filter(|entry| record as f64 > entry.gauge.record as f64 * TRICKLE)
             .min_by_key(|entry| (entry.gauge.mean, entry.addr))
     }
 }

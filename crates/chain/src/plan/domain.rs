@@ -11,8 +11,8 @@ use crate::{
     talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed},
 };
 
-/// We join the fleet planner when our roll call is over, or after this long.
-const JOIN_ANYWAY: Time = ms(250);
+/// We join the fleet planner when our roll call is over, or after this long: for the silent, and for the slow.
+const JOIN_ANYWAY: (Time, Time) = (ms(250), ms(1000));
 /// Nothing new has entered the domain for this long, and the domain before it does not answer or sends garbage.
 const STUCK: Time = ms(8000);
 
@@ -111,7 +111,8 @@ impl DomainPlanner {
             lines.close_all(Role::Border);
             return false;
         }
-        let is_ready = self.roster.roll_call.is_over() || lines.waited(self.born) > JOIN_ANYWAY;
+        let patience = if self.roster.roll_call.expects_more() { JOIN_ANYWAY.1 } else { JOIN_ANYWAY.0 };
+        let is_ready = self.roster.roll_call.is_over() || lines.waited(self.born) > patience;
         if is_ready && self.follower.poll_election(directory, lines) {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
             self.censuses.clear();

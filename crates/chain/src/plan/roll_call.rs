@@ -36,6 +36,11 @@ impl RollCall {
         self.is_over
     }
 
+    /// Whether anyone has answered, and is yet to join.
+    pub fn expects_more(&self) -> bool {
+        self.absent.values().any(|call| call.is_present == Some(true))
+    }
+
     pub fn handle_answer(&mut self, conn: ConnId, is_present: bool, lines: &mut Lines) {
         if let Some(call) = self.absent.values_mut().find(|call| call.conn == conn) {
             call.is_present = Some(is_present);

@@ -91,17 +91,24 @@ impl Roster {
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
     fn cast_out(&mut self, lines: &mut Lines) {
         let now = lines.now;
-        let mut accusers = BTreeMap::<Addr, usize>::new();
-        let trusted = || self.present().filter(|entry| entry.is_loading() && entry.is_able());
-        for addr in trusted().flat_map(|entry| &entry.standing.accused) {
-            *accusers.entry(*addr).or_default() += 1;
+        // How many accuse each, and whether any of them is well enough to be believed.
+        let mut accusers = BTreeMap::<Addr, (usize, bool)>::new();
+        let witnesses =
+            || self.present().filter(|entry| entry.is_loading() && entry.health != Health::Outcast);
+        for witness in witnesses() {
+            for addr in &witness.standing.accused {
+                let (count, is_credible) = accusers.entry(*addr).or_default();
+                (*count, *is_credible) = (*count + 1, *is_credible || witness.is_able());
+            }
         }
-        let mut loaders = trusted().count();
+        let mut loaders = witnesses().filter(|entry| entry.is_able()).count();
         for entry in self.entries.values_mut() {
             let is_needed = loaders == 0 && entry.is_loading();
             entry.outcast_until.take_if(|until| *until < now || is_needed);
             let others = loaders.saturating_sub(entry.is_loading().into());
-            let is_accused = accusers.get(&entry.addr).is_some_and(|&count| others > 0 && count >= 2);
+            let is_accused = accusers
+                .get(&entry.addr)
+                .is_some_and(|&(count, is_credible)| others > 0 && count >= 2 && is_credible);
             if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
                 (entry.outcast_until, loaders) = (Some(now + OUTCAST), others);
                 lines.note(Note::Judged {
