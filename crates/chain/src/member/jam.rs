@@ -4,8 +4,7 @@ use crate::{Time, ms};
 
 /// No window that fits its link queues for this long.
 const JAMMED: Time = ms(6000);
-/// Until a fetch has landed, nothing shows that the uplink is clear.
-const FIRST_FETCHES: usize = 2;
+
 
 /// Limits the fetches that cross the uplink: imports, and reads of storage.
 pub struct Jam {
@@ -15,7 +14,7 @@ pub struct Jam {
 
 impl Default for Jam {
     fn default() -> Self {
-        Self { limit: FIRST_FETCHES, in_flight: 0 }
+        Self { limit: usize::MAX, in_flight: 0 }
     }
 }
 
