@@ -47,11 +47,27 @@ pub struct Traffic {
     /// Bytes of chunks, since any fixed moment.
     pub sent: u64,
     pub received: u64,
-    /// The highest [`Node::record`](crate::Node::record) of any of its nodes.
-    pub record: u64,
+    /// The part of `sent` that came from disk, which may be far slower than the link.
+    pub sent_from_disk: u64,
+    /// The best [`Node::record`](crate::Node::record) of any of its nodes.
+    pub record: Record,
     pub send_cap: Option<u64>,
     /// The largest chunk that it has begun to fetch or send, since it was last idle.
     pub largest_chunk: u32,
+}
+
+/// Bytes a second that an agent has seen sustained. Falling far below them is what marks a failure.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Record {
+    pub link: u64,
+    /// Into its domain. Only a domain planner learns this.
+    pub uplink: u64,
+}
+
+impl Record {
+    pub fn best(self, other: Self) -> Self {
+        Self { link: self.link.max(other.link), uplink: self.uplink.max(other.uplink) }
+    }
 }
 
 /// Who is registered, most senior first. It may be stale, and nodes may disagree.

@@ -13,7 +13,7 @@ mod status;
 mod talk;
 
 pub use event::{
-    Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Source, Stock, Traffic, Want,
+    Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Record, Source, Stock, Traffic, Want,
 };
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};

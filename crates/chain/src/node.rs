@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use crate::{
-    Action, Config, ConnId, Directory, Event, Level, Message, Status, Time,
+    Action, Config, ConnId, Directory, Event, Level, Message, Record, Status, Time,
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner},
@@ -13,7 +13,7 @@ use crate::{
 /// How long a choked node leaves planning to others.
 const ASIDE: Time = ms(20_000);
 /// After a step this long, others may have found us silent.
-const STOP: Time = ms(500);
+const STOP: Time = ms(700);
 /// After a step this long, they may have written us off.
 const PAUSE: Time = ms(1500);
 
@@ -95,9 +95,9 @@ impl Node {
         self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
     }
 
-    /// Bytes a second: the best mean rate of any load, from its start.
-    pub fn record(&self) -> u64 {
-        self.member.meter.record
+    pub fn record(&self) -> Record {
+        let uplink = self.domain.as_ref().map_or(0, |planner| planner.uplink.seen);
+        self.member.meter.record.best(Record { link: 0, uplink })
     }
 
     pub fn status(&self) -> Status {
@@ -215,7 +215,12 @@ impl Node {
                 self.config.budget = budget;
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
-            Event::Traffic(traffic) => return self.member.meter.handle_traffic(traffic, lines.now),
+            Event::Traffic(traffic) => {
+                self.domain
+                    .iter_mut()
+                    .for_each(|planner| _ = planner.uplink.earlier.get_or_insert(traffic.record.uplink));
+                return self.member.meter.handle_traffic(traffic, lines.now);
+            }
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
             Event::Fetched(source, chunk, outcome) => {
                 self.member.handle_fetched(source, chunk, outcome, lines)

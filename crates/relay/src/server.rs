@@ -109,7 +109,7 @@ async fn send_from_disk(
     let cache = shared.cache.clone();
     let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, chunk)).await?;
     let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
-    shared.peaks.begin_chunk(chunk.bytes().len() as u32);
+    shared.peaks.begin_disk_chunk(chunk.bytes().len() as u32);
     shared.send_bytes(connection, chunk.bytes()).await
 }
 

@@ -8,7 +8,7 @@ use chainload_chain::{Failure, Message};
 use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
-    Fault, HostId, ModelId, Report, Step, Time, Violation, ms,
+    Fault, HostId, ModelId, Step, Time, Violation, ms,
     world::{World, addr_of},
 };
 

@@ -5,7 +5,6 @@ use crate::{Time, ms};
 /// No window that fits its link queues for this long.
 const JAMMED: Time = ms(6000);
 
-
 /// Limits the fetches that cross the uplink: imports, and reads of storage.
 pub struct Jam {
     limit: usize,

@@ -168,7 +168,10 @@ impl Load {
 
     /// Each time we stop, planners drop us and their own clocks start again, so they may never get anywhere.
     pub fn is_flapping(&self, lines: &Lines) -> bool {
-        self.is_running && self.stops >= FLAPS && lines.now - self.progressed > STUCK * 2
+        self.is_running
+            && !self.is_fetching()
+            && self.stops >= FLAPS
+            && lines.now - self.progressed > STUCK * 2
     }
 
     pub fn rate(&self, now: Time) -> f64 {

@@ -2,7 +2,7 @@
 
 use super::load::Load;
 use crate::{
-    Time, Traffic, ms,
+    Record, Time, Traffic, ms,
     talk::{Gauge, Lines, TRICKLE},
 };
 
@@ -14,47 +14,58 @@ const LUMP: Time = ms(40);
 
 #[derive(Default)]
 pub struct Meter {
-    /// When the current sample began, with the bytes sent and received by then.
-    began: Option<(Time, u64, u64)>,
+    /// When the current sample began.
+    began: Option<(Time, Traffic)>,
     /// Bytes a second over the last sample.
     sending: u64,
     receiving: u64,
+    /// By an operator, or by its disk.
     is_capped: bool,
     largest_chunk: u32,
-    pub record: u64,
+    pub record: Record,
 }
 
 impl Meter {
     pub fn handle_traffic(&mut self, traffic: Traffic, now: Time) {
-        self.record = self.record.max(traffic.record);
+        self.record = self.record.best(traffic.record);
         self.largest_chunk = traffic.largest_chunk;
-        let (at, sent, received) = *self.began.get_or_insert((now, traffic.sent, traffic.received));
+        let (at, before) = *self.began.get_or_insert((now, traffic));
         if now >= at + SAMPLE {
             let rate = |bytes: u64| (bytes as f64 / (now - at).as_secs_f64()) as u64;
-            self.sending = rate(traffic.sent.saturating_sub(sent));
-            self.is_capped = traffic.send_cap.is_some_and(|cap| self.sending > cap / 2);
-            self.receiving = rate(traffic.received.saturating_sub(received));
-            self.began = Some((now, traffic.sent, traffic.received));
+            let sending = rate(traffic.sent.saturating_sub(before.sent));
+            // One sample may only have filled the sockets' buffers.
+            self.record.link = self.record.link.max(sending.min(self.sending));
+            (self.sending, self.receiving) =
+                (sending, rate(traffic.received.saturating_sub(before.received)));
+            // A sample in which nothing was sent leaves the last opinion standing.
+            if sending > 0 {
+                self.is_capped = traffic.sent_from_disk > before.sent_from_disk
+                    || traffic.send_cap.is_some_and(|cap| sending > cap / 2);
+            }
+            self.began = Some((now, traffic));
         }
     }
 
     /// Whether the link is in use, at a sliver of what it has carried.
     pub fn is_trickling(&self, lines: &Lines) -> bool {
         let rate = self.sending.max(self.receiving);
-        rate > 0 && (rate as f64) < self.record as f64 * TRICKLE && !self.is_capped && lines.lag() <= STARVED
+        rate > 0
+            && (rate as f64) < self.record.link as f64 * TRICKLE
+            && !self.is_capped
+            && lines.lag() <= STARVED
     }
 
     pub fn read(&self, load: Option<&Load>, lines: &Lines) -> Gauge {
         // Another version's chunks can fill the link unseen, if they are large.
         let ours = load.map_or(0, |load| load.needs.manifest.chunk_bytes());
         let is_blind = self.largest_chunk > ours
-            && f64::from(self.largest_chunk) > self.record as f64 * LUMP.as_secs_f64();
+            && f64::from(self.largest_chunk) > self.record.link as f64 * LUMP.as_secs_f64();
         let unseen = if is_blind || self.is_capped || lines.lag() > STARVED { u64::MAX } else { 0 };
         let mut gauge = Gauge {
             sending: self.sending,
             receiving: self.receiving,
             unseen,
-            record: self.record,
+            record: self.record.link,
             ..Gauge::default()
         };
         let Some(Load { intake, head, needs, .. }) = load.filter(|load| load.is_running) else {

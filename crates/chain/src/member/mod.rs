@@ -108,7 +108,7 @@ impl Member {
             self.want = Want::Nothing;
         }
         if outcome == Outcome::Landed {
-            self.meter.record = self.meter.record.max(load.intake.pace.mean(lines.now));
+            self.meter.record.link = self.meter.record.link.max(load.intake.pace.mean(lines.now));
             self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
             self.follower.news.gained.insert(chunk);
             self.follower.news.lost.remove(chunk);

@@ -5,7 +5,7 @@ use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{border::Border, layout::Layout, roster::Roster};
+use super::{border::Border, layout::Layout, roster::Roster, uplink::Uplink};
 use crate::{
     Addr, Directory, Source, Time, Want, ms,
     talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed},
@@ -20,6 +20,7 @@ pub struct DomainPlanner {
     pub roster: Roster,
     pub follower: Follower,
     pub border: Border,
+    pub uplink: Uplink,
     stealing: bool,
     born: Time,
     pub(super) route: Route,
@@ -47,6 +48,7 @@ impl DomainPlanner {
             roster: Roster::new(Level::Domain),
             follower: Follower::new(Level::Fleet),
             border: Border::default(),
+            uplink: Uplink::default(),
             stealing,
             born: now,
             route: Route::default(),
@@ -71,6 +73,7 @@ impl DomainPlanner {
         let is_return = matches!(&message, Message::Report(report) if !report.returned.is_empty());
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
+            self.uplink.handle_join(joined, &self.roster);
         }
         if is_return && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
@@ -97,6 +100,7 @@ impl DomainPlanner {
         if is_tick {
             self.roster.tick(lines);
             self.follower.news.speed = self.speed().or(self.follower.news.speed);
+            self.uplink.tick(&self.roster);
             self.follower.set_gauge(self.gauge());
             self.border.watch(&self.route, lines);
         }
@@ -179,6 +183,7 @@ impl DomainPlanner {
 
     fn replan(&mut self, lines: &mut Lines) {
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
+        self.uplink.find_pioneers(&self.roster);
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
         for import in &self.layout.imports {

@@ -14,6 +14,7 @@ mod ring;
 mod roll_call;
 mod roster;
 mod summary;
+mod uplink;
 mod verdicts;
 
 pub use domain::DomainPlanner;

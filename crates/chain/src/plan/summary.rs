@@ -31,9 +31,13 @@ impl DomainPlanner {
         let is_awaited = |addr| self.roster.entries.values().any(|e| e.gauge.waiting_on == Some(addr));
         let has_awaited_exit =
             |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
+        let (members, earlier) = (self.roster.gauge(), self.uplink.earlier.unwrap_or(0));
         Gauge {
             waiting_on: self.route.primaries.iter().copied().find(has_awaited_exit),
-            ..self.roster.gauge()
+            record: earlier.max(self.uplink.seen),
+            // Only a domain that knows nothing of its uplink may suppose that it is as wide as another's.
+            transit: if earlier == 0 { members.transit } else { 0 },
+            ..members
         }
     }
 

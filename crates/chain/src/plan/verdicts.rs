@@ -59,7 +59,9 @@ impl Roster {
             }
             let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
             lines.set_beat(entry.conn, if is_bystander { beat.max(ms(1000)) } else { beat });
-            let is_crawling = health == Health::Slow && share < CRAWLING;
+            // Its link may be full of other versions.
+            let is_busy = entry.gauge.receiving.max(entry.gauge.unseen) as f64 > entry.yardstick / 4.0;
+            let is_crawling = health == Health::Slow && share < CRAWLING && !is_busy;
             entry.crawling_since = is_crawling.then(|| entry.crawling_since.unwrap_or(lines.now));
             let has_failed = entry.crawling_since.is_some_and(|since| lines.waited(since) > CRAWLING_FOR);
             let counted = match health {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Node, Note, Source, Stock, Traffic, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Node, Note, Record, Source, Stock, Traffic, Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -38,8 +38,7 @@ pub struct Host {
     pub sent_bytes: u64,
     pub landed_bytes: u64,
     pub largest_chunk: u32,
-    /// Its quickest load, in bytes a second.
-    pub record: u64,
+    pub record: Record,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
     pub read_storage_at: Option<Time>,
@@ -111,7 +110,9 @@ impl World<'_> {
     pub(super) fn hold(&mut self, host: HostId, model: ModelId, share: f64) {
         let count = self.manifests[model].chunk_count();
         let first = self.rng.u32(..count);
-        self.hosts[host].record = self.scenario.fleet.link as u64;
+        let fleet = &self.scenario.fleet;
+        self.hosts[host].record =
+            Record { link: fleet.link as u64, uplink: fleet.link.min(fleet.uplink) as u64 };
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
         for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {
@@ -217,11 +218,12 @@ impl World<'_> {
         }
         let record = transfer.node.record();
         let agent = &mut self.hosts[host];
-        agent.record = agent.record.max(record);
+        agent.record = agent.record.best(record);
         let traffic = Traffic {
             sent: agent.sent_bytes,
             received: agent.landed_bytes,
             record: agent.record,
+            sent_from_disk: 0,
             send_cap: None,
             largest_chunk: agent.largest_chunk,
         };

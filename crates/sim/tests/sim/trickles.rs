@@ -1,8 +1,8 @@
 //! One slow node must not set everyone's pace, and finding it must not cost a healthy fleet a read.
 
-use chainload_sim::{Fault, Model, Scenario, Step, Who};
+use chainload_sim::{Fault, Model, Scenario, Step, Who, ms};
 
-use crate::{assert_copies_at_most, for_good, load, play, racks};
+use crate::{LOAD_ALL, assert_copies_at_most, for_good, load, play, racks};
 
 const CRAWL: Fault = Fault::Slow(0.05);
 
@@ -52,4 +52,28 @@ fn chunks_that_take_seconds_do_not_look_like_an_idle_link() {
     let mut scenario = racks(&[2]).at(0.0, Step::Hold(Who::Host(0), 0, 1.0)).at(0.1, load(1));
     scenario.models[0] = Model { bytes: 400_000_000, files: 1, chunk_bytes: 50_000_000 };
     assert_copies_at_most(0.0, scenario);
+}
+
+#[test]
+fn an_uplink_that_was_always_narrow_is_no_failure() {
+    for first in [load(2), Step::Load(Who::Rack(1), 0)] {
+        let mut scenario = racks(&[2, 2]).at(0.0, first).at(100.0, load(3)).at(110.0, LOAD_ALL);
+        scenario.fleet.uplink = scenario.fleet.link * 0.1;
+        assert_copies_at_most(1.0, scenario);
+    }
+}
+
+#[test]
+fn a_link_that_was_always_narrow_is_no_failure() {
+    let mut scenario = racks(&[2]).at(0.0, for_good(Who::Host(0), Fault::Slow(0.1))).at(0.0, load(0));
+    scenario.fleet.storage_per_node = scenario.fleet.link;
+    scenario.models.push(scenario.models[0]);
+    assert_copies_at_most(1.0, scenario.at(50.0, Step::Load(Who::Host(1), 1)).at(60.0, load(1)));
+}
+
+#[test]
+fn a_starved_node_that_waits_for_a_huge_chunk_does_not_go_alone() {
+    let mut scenario = racks(&[3]).at(0.0, for_good(Who::Host(2), Fault::Starve(ms(600)))).at(0.1, LOAD_ALL);
+    scenario.models[0] = Model { bytes: 64_000_000, files: 1, chunk_bytes: 32_000_000 };
+    play(scenario);
 }
