@@ -75,12 +75,12 @@ impl World<'_> {
         }
     }
 
-    /// Whether the chunk was read wrong, and either is still wrong at the source or word of it could still
-    /// be on its way to the host, which hears nothing while frozen.
+    /// Whether the chunk was read wrong, and word of it could still be on its way to the host,
+    /// which hears nothing while frozen.
     pub fn is_verdict_fresh(&self, host: HostId, chunk: ChunkId, at: Time) -> bool {
-        self.bad_reads.get(&chunk).is_some_and(|&bad| {
-            self.is_rotten(chunk) || at <= bad.max(self.hosts[host].woke_to_verdict) + STARVED / 4
-        })
+        self.bad_reads
+            .get(&chunk)
+            .is_some_and(|&bad| at <= bad.max(self.hosts[host].woke_to_verdict) + STARVED / 4)
     }
 
     /// `reader` is `host`, or a lender who reads for it.

@@ -70,11 +70,6 @@ impl World<'_> {
         let Some((_, hosts)) = self.strikes.extract_if(.., |(other, _)| *other == step).next() else {
             return;
         };
-        for (&chunk, bad_at) in &mut self.bad_reads {
-            if rots(&self.scenario.script[step].1, chunk) {
-                *bad_at = self.agenda.now;
-            }
-        }
         for id in hosts {
             let was_down = self.is_down(id);
             self.hosts[id].faults.retain(|(other, _)| *other != step);

@@ -50,8 +50,7 @@ pub struct World<'a> {
     strikes: Vec<(usize, Vec<HostId>)>,
     last_waited: Time,
     pub has_failures: bool,
-
-    /// Chunks that storage has served wrong, and when it last did so or stopped doing so.
+    /// Chunks that storage has served wrong, and when such a read last began or landed.
     pub bad_reads: FxHashMap<ChunkId, Time>,
     pub accounts: Vec<Account>,
     pub uplink_bytes: Vec<u64>,

@@ -101,6 +101,9 @@ impl World<'_> {
         self.launch(number);
         match arrived.map(|flight| (flight.cargo, flight.outcome)) {
             Some((Cargo::Chunk(chunk), outcome)) => {
+                if matches!(outcome, Outcome::BadSource(_)) {
+                    self.bad_reads.insert(chunk, now);
+                }
                 self.hosts[to].copies[model].coming.remove(chunk);
                 if let Some(cache) = &mut self.hosts[to].cache {
                     cache.close_slot(model, chunk, outcome == Outcome::Landed);
