@@ -223,8 +223,9 @@ impl Intake {
 
     /// Whether our link is all but dead: we get a sliver of what a neighbour has shown, and its chunk is
     /// taking ages. That could be its fault, unless it is pulling ahead or others are as slow.
-    pub fn is_choked(&self, is_storage_slow: bool, needs: &Needs, lines: &Lines) -> bool {
-        let ours = self.storage_rate + self.rate(lines.now);
+    /// `received` is the most that the link may be carrying, for all versions.
+    pub fn is_choked(&self, is_storage_slow: bool, received: f64, needs: &Needs, lines: &Lines) -> bool {
+        let ours = received.max(self.storage_rate + self.rate(lines.now));
         let slow =
             || self.links.iter().filter(|link| link.window.chunks().any(|(_, at)| lines.waited(at) > AGES));
         let are_others_slow = is_storage_slow || slow().count() > 1;

@@ -55,12 +55,16 @@ impl Meter {
             && lines.lag() <= STARVED
     }
 
-    pub fn read(&self, load: Option<&Load>, lines: &Lines) -> Gauge {
-        // Another version's chunks can fill the link unseen, if they are large.
+    /// Another version's chunks can fill the link unseen, if they are large.
+    fn is_blind(&self, load: Option<&Load>) -> bool {
         let ours = load.map_or(0, |load| load.needs.manifest.chunk_bytes());
-        let is_blind = self.largest_chunk > ours
-            && f64::from(self.largest_chunk) > self.record.link as f64 * LUMP.as_secs_f64();
-        let unseen = if is_blind || self.is_capped || lines.lag() > STARVED { u64::MAX } else { 0 };
+        self.largest_chunk > ours
+            && f64::from(self.largest_chunk) > self.record.link as f64 * LUMP.as_secs_f64()
+    }
+
+    pub fn read(&self, load: Option<&Load>, lines: &Lines) -> Gauge {
+        let unseen =
+            if self.is_blind(load) || self.is_capped || lines.lag() > STARVED { u64::MAX } else { 0 };
         let mut gauge = Gauge {
             sending: self.sending,
             receiving: self.receiving,

@@ -64,10 +64,12 @@ impl Member {
     }
 
     pub fn is_choked(&self, lines: &Lines) -> bool {
+        let gauge = self.meter.read(self.load.as_ref(), lines);
         self.load.as_ref().is_some_and(|load| {
             load.is_running
                 && load.intake.is_choked(
                     load.head.in_flight().any(|(_, asked)| lines.waited(asked) > intake::AGES),
+                    gauge.receiving.max(gauge.unseen) as f64,
                     &load.needs,
                     lines,
                 )

@@ -128,8 +128,10 @@ impl Roster {
         ends.filter(|(entry, is_likely)| *is_likely || entry.gauge.mean < mean / 4)
             .map(|(entry, _)| entry)
             .filter(|entry| entry.outcast_until.is_none() && !is_spared(entry.addr))
-            // One that was never much quicker has not failed.
-            .filter(|entry| (entry.gauge.sending as f64) < entry.gauge.record as f64 * TRICKLE)
+            // A holder that was never much quicker has not failed.
+            .filter(|entry| {
+                entry.is_loading() || (entry.gauge.sending as f64) < entry.gauge.record as f64 * TRICKLE
+            })
             // Loaders that have never come near its speed are the slow ones themselves.
             .filter(|entry| record as f64 > entry.gauge.record as f64 * TRICKLE)
             .min_by_key(|entry| (entry.gauge.mean, entry.addr))

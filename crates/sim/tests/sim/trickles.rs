@@ -77,3 +77,11 @@ fn a_starved_node_that_waits_for_a_huge_chunk_does_not_go_alone() {
     scenario.models[0] = Model { bytes: 64_000_000, files: 1, chunk_bytes: 32_000_000 };
     play(scenario);
 }
+
+#[test]
+fn planners_do_not_stand_aside_for_huge_chunks() {
+    let mut scenario = racks(&[2]).at(0.0, LOAD_ALL).at(0.0, Step::Load(Who::All, 1));
+    scenario.models[0] = Model { bytes: 320_000_000, files: 1, chunk_bytes: 16_000_000 };
+    scenario.models.push(Model { bytes: 160_000_000, files: 1, chunk_bytes: 4_000_000 });
+    assert_copies_at_most(1.0, scenario);
+}
