@@ -6,11 +6,8 @@ use std::collections::BTreeMap;
 
 use crate::{
     Addr, Time, ms,
-    talk::{ConnId, Level, Lines, Message, Role},
+    talk::{ConnId, Level, Lines, Message, Role, retry_after},
 };
-
-/// The least and the most time between two summons. It grows with the absence.
-const REPEAT: (Time, Time) = (ms(1500), ms(10_000));
 
 pub struct RollCall {
     level: Level,
@@ -59,9 +56,7 @@ impl RollCall {
         });
         for &addr in absent {
             let last = self.absent.get(&addr);
-            if last.is_some_and(|call| {
-                lines.now < call.at + ((call.at - call.first_at) / 16).clamp(REPEAT.0, REPEAT.1)
-            }) {
+            if last.is_some_and(|call| lines.now < call.at + retry_after(call.at - call.first_at)) {
                 continue;
             }
             let is_senior =

@@ -4,14 +4,12 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
-use super::{ConnId, Gauge, Level, Lines, Message, Report, Standing, election::Election};
+use super::{ConnId, Gauge, Level, Lines, Message, Report, Standing, election::Election, retry_after};
 use crate::{Addr, Directory, Note, Time, ms};
 
 /// Chains keep running without a planner, so there is no hurry to replace one.
 const PLANNER_LOST: Time = ms(1000);
-/// While our planner is not the most senior, we look for a better one this often. Otherwise two
-/// groups stay apart for as long as the senior one has no reason to call a roll.
-const RETRY: Time = ms(1500);
+
 /// A lost planner sits out one election, and this much longer each time it is lost again. Otherwise
 /// one that flaps would be elected whenever it woke, and never last long enough to grant anything.
 const SHUNNED: Time = ms(10_000);
@@ -24,6 +22,8 @@ pub struct Follower {
     election: Option<Election>,
     should_elect: bool,
     elected: Time,
+    /// When we began to follow this planner.
+    followed: Time,
     /// Planners that went silent: how often, and until when they may not stand.
     lost: BTreeMap<Addr, (u32, Time)>,
     /// A planner that knows us for its junior, though we do not know it.
@@ -46,6 +46,7 @@ impl Follower {
             election: None,
             should_elect: false,
             elected: Time::ZERO,
+            followed: Time::ZERO,
             lost: BTreeMap::new(),
             stranger: None,
             alone_until: None,
@@ -100,8 +101,11 @@ impl Follower {
             (*until, *times) = (lines.now + SHUNNED * (*times).min(6), *times + 1);
         }
         let (seniors, is_alone) = (self.seniors(directory), self.is_alone());
+        // Without this, two groups stay apart for as long as the senior one has no reason to call a roll.
         let is_makeshift = !is_alone && seniors.first().is_some_and(|&first| Some(first) != self.planner());
-        self.should_elect |= is_makeshift && self.election.is_none() && self.elected + RETRY < lines.now;
+        self.should_elect |= is_makeshift
+            && self.election.is_none()
+            && self.elected + retry_after(self.elected - self.followed) < lines.now;
         if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
             let is_shunned = |addr: &Addr| self.lost.get(addr).is_some_and(|&(_, until)| lines.now <= until);
             let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr);
@@ -121,6 +125,7 @@ impl Follower {
         if let Some((_, old)) = self.planner.replace((winner, conn)) {
             lines.close(old);
         }
+        self.followed = lines.now;
         lines.note(Note::Following { level: self.level, planner: winner });
         true
     }

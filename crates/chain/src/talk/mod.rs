@@ -13,3 +13,10 @@ pub use message::{
     Exit, Feed, Gauge, Lack, Level, Message, Order, Permit, Plan, Progress, Report, Route, Speed, Standing,
     TRICKLE,
 };
+
+use crate::{Time, ms};
+
+/// When to call again on one who has been absent this long. A frozen node wakes to every call at once.
+pub fn retry_after(absence: Time) -> Time {
+    (absence / 16).clamp(ms(1500), ms(10_000))
+}
