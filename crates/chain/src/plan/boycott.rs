@@ -49,13 +49,14 @@ impl Roster {
             let entries = self.entries.values().filter(|entry| entry.is_loading() || !loaders_only);
             entries.map(|entry| of(&entry.gauge)).max().unwrap_or(0)
         };
+        let involved = self.entries.values().filter(|entry| entry.is_loading() || !entry.have.is_empty());
         // Neither is proof alone: a shaped link passes one chunk in a flash, and a holder's may be wider than ours.
         let transit = most(|gauge| gauge.transit, true);
         let inferred = transit.min(most(|gauge| gauge.record, false));
         Gauge {
             sending: most(|gauge| gauge.sending, false),
             receiving: most(|gauge| gauge.receiving, false),
-            unseen: most(|gauge| gauge.unseen, false),
+            unseen: involved.map(|entry| entry.gauge.unseen).max().unwrap_or(0),
             mean: most(|gauge| gauge.mean, true),
             record: most(|gauge| gauge.record, self.entries.values().any(Entry::is_loading)).max(inferred),
             transit,

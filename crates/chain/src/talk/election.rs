@@ -73,6 +73,10 @@ impl Election {
         None
     }
 
+    pub fn passed_over(&self, winner: Addr) -> impl Iterator<Item = Addr> {
+        self.candidates.iter().copied().take_while(move |&addr| addr != winner)
+    }
+
     pub fn cancel(&mut self, lines: &mut Lines) {
         self.knocks.drain(..).for_each(|knock| lines.close(knock.conn));
     }

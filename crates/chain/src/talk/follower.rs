@@ -13,6 +13,8 @@ const PLANNER_LOST: Time = ms(1000);
 /// A lost planner sits out one election, and this much longer each time it is lost again. Otherwise
 /// one that flaps would be elected whenever it woke, and never last long enough to grant anything.
 const SHUNNED: Time = ms(10_000);
+/// A senior that has been silent this long is not knocked on in every election.
+const AWAY: Time = ms(10_000);
 /// Long enough to get real work done alone, before trying the others again.
 const SECESSION: Time = ms(30_000);
 
@@ -22,8 +24,8 @@ pub struct Follower {
     election: Option<Election>,
     should_elect: bool,
     elected: Time,
-    /// When we began to follow this planner.
-    followed: Time,
+    /// Seniors that have left our knocks unanswered: from when, and until when.
+    silent: BTreeMap<Addr, (Time, Time)>,
     /// Planners that went silent: how often, and until when they may not stand.
     lost: BTreeMap<Addr, (u32, Time)>,
     /// A planner that knows us for its junior, though we do not know it.
@@ -46,7 +48,7 @@ impl Follower {
             election: None,
             should_elect: false,
             elected: Time::ZERO,
-            followed: Time::ZERO,
+            silent: BTreeMap::new(),
             lost: BTreeMap::new(),
             stranger: None,
             alone_until: None,
@@ -103,12 +105,16 @@ impl Follower {
         let (seniors, is_alone) = (self.seniors(directory), self.is_alone());
         // Without this, two groups stay apart for as long as the senior one has no reason to call a roll.
         let is_makeshift = !is_alone && seniors.first().is_some_and(|&first| Some(first) != self.planner());
-        self.should_elect |= is_makeshift
-            && self.election.is_none()
-            && self.elected + retry_after(self.elected - self.followed) < lines.now;
+        self.should_elect |=
+            is_makeshift && self.election.is_none() && self.elected + retry_after(Time::ZERO) < lines.now;
         if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
             let is_shunned = |addr: &Addr| self.lost.get(addr).is_some_and(|&(_, until)| lines.now <= until);
-            let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr);
+            let is_away = |addr: &Addr| {
+                self.silent.get(addr).is_some_and(|&(first, last)| {
+                    last - first > AWAY && lines.now < last + retry_after(last - first)
+                })
+            };
+            let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr) && !is_away(addr);
             self.stranger = self.stranger.filter(|addr| may_stand(addr) && !seniors.contains(addr));
             let seniors = seniors.iter().copied().filter(may_stand);
             self.election = Some(Election::new(self.level, self.stranger, seniors, lines));
@@ -116,7 +122,11 @@ impl Follower {
         let Some((winner, conn)) = self.election.as_mut().and_then(|e| e.poll_winner(lines)) else {
             return false;
         };
-        (self.election, self.elected) = (None, lines.now);
+        for addr in self.election.take().iter().flat_map(|election| election.passed_over(winner)) {
+            self.silent.entry(addr).or_insert((lines.now, lines.now)).1 = lines.now;
+        }
+        self.silent.remove(&winner);
+        self.elected = lines.now;
         self.stranger.take_if(|stranger| *stranger != winner && !self.should_elect);
         if self.planner() == Some(winner) {
             lines.close(conn);
@@ -125,7 +135,7 @@ impl Follower {
         if let Some((_, old)) = self.planner.replace((winner, conn)) {
             lines.close(old);
         }
-        self.followed = lines.now;
+
         lines.note(Note::Following { level: self.level, planner: winner });
         true
     }
