@@ -29,6 +29,7 @@ impl Job {
     }
 
     /// Reads the chunk straight into its place in the cache, and verifies it there.
+    /// After a stall, it can be called again for the rest.
     pub async fn receive(
         &mut self,
         from: &mut (impl AsyncRead + Unpin),
@@ -36,9 +37,13 @@ impl Job {
     ) -> io::Result<()> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
         while let spare @ [_, ..] = slot.spare().inspect_err(|error| self.fail_cache(error))? {
-            match alarm.read(from, spare).await? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                count => slot.advance(count).inspect_err(|error| self.fail_cache(error))?,
+            match alarm.read(from, spare).await {
+                Err(error) => {
+                    self.slot = Some(slot);
+                    return Err(error);
+                }
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(count) => slot.advance(count).inspect_err(|error| self.fail_cache(error))?,
             }
         }
         self.commit(slot);

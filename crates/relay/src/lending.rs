@@ -21,6 +21,9 @@ use crate::{
 pub const BUFFER_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: usize = 16 << 10;
 const STILL_READING: Duration = Duration::from_secs(1);
+const MAX_STALLS: u32 = 4;
+/// Allows for one lost SYN.
+const CALL: Duration = Duration::from_millis(1500);
 
 #[derive(Serialize, Deserialize)]
 struct Errand {
@@ -61,11 +64,7 @@ impl Lenders {
         loop {
             match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
                 Reply::StillReading => continue,
-                Reply::Read => {
-                    let mut alarm = Alarm::new(&connection)?;
-                    job.receive(&mut connection, &mut alarm).await?;
-                    alarm.set(1)?;
-                }
+                Reply::Read => receive(&mut connection, lender, job, shared).await?,
                 Reply::Failed => {}
                 Reply::BadSource(why) => job.outcome = Outcome::BadSource(why),
             }
@@ -73,6 +72,26 @@ impl Lenders {
             return Ok(());
         }
     }
+}
+
+/// Many lenders share our link, and TCP can back off for seconds after losses there. To give up would
+/// be to read the chunk twice, so a stall is waited out for as long as the lender takes calls.
+async fn receive(
+    connection: &mut Connection,
+    lender: SocketAddr,
+    job: &mut Job,
+    shared: &Shared,
+) -> io::Result<()> {
+    let (mut alarm, mut stalls) = (Alarm::new(connection)?, 0);
+    while let Err(error) = job.receive(connection, &mut alarm).await {
+        stalls += 1;
+        if error.kind() != io::ErrorKind::TimedOut || stalls > MAX_STALLS {
+            return Err(error);
+        }
+        tokio::time::timeout(CALL, shared.call(lender, &Hello::Lend)).await??;
+        tracing::debug!(%lender, "a lent chunk has stalled, but its lender is there");
+    }
+    alarm.set(1)
 }
 
 /// Runs one errand.
