@@ -293,7 +293,8 @@ impl Node {
                     follower.handle_summon(planner, is_senior, directory, lines.me);
                 }
                 lines.send(conn, Message::Present);
-                (self.member.is_enlisted, self.due.member) = (true, true);
+                self.member.handle_summon(lines.now);
+                self.due.member = true;
             }
             Message::Join { level, .. } => {
                 match level {

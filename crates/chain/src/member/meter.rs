@@ -33,8 +33,10 @@ impl Meter {
         if now >= at + SAMPLE {
             let rate = |bytes: u64| (bytes as f64 / (now - at).as_secs_f64()) as u64;
             let sending = rate(traffic.sent.saturating_sub(before.sent));
-            // One sample may only have filled the sockets' buffers.
-            self.record.link = self.record.link.max(sending.min(self.sending));
+            // A sample is flattered by the sockets' buffers if it is the first, and by large chunks.
+            if sending > 16 * u64::from(self.largest_chunk) {
+                self.record.link = self.record.link.max(sending.min(self.sending));
+            }
             (self.sending, self.receiving) =
                 (sending, rate(traffic.received.saturating_sub(before.received)));
             // A sample in which nothing was sent leaves the last opinion standing.
