@@ -4,6 +4,8 @@ use crate::{Time, ms};
 
 /// No window that fits its link queues for this long.
 const JAMMED: Time = ms(6000);
+/// Until a fetch has landed, nothing shows that the uplink is clear.
+const FIRST_BYTES: u32 = 1 << 20;
 
 /// Limits the fetches that cross the uplink: imports, and reads of storage.
 pub struct Jam {
@@ -11,13 +13,11 @@ pub struct Jam {
     in_flight: usize,
 }
 
-impl Default for Jam {
-    fn default() -> Self {
-        Self { limit: usize::MAX, in_flight: 0 }
-    }
-}
-
 impl Jam {
+    pub fn new(chunk_bytes: u32) -> Self {
+        Self { limit: (FIRST_BYTES / chunk_bytes).max(1) as usize, in_flight: 0 }
+    }
+
     /// `fastest` is the least that a chunk from the same source has taken.
     pub fn handle_landed(&mut self, took: Time, fastest: Option<Time>) {
         self.limit = match () {

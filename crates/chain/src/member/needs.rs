@@ -19,7 +19,8 @@ pub struct Needs {
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (have, wanted, covered, jam) = Default::default();
+        let (have, wanted, covered) = Default::default();
+        let jam = Jam::new(manifest.chunk_bytes());
         Self { manifest, have, wanted, covered, jam }
     }
 
