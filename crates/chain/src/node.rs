@@ -293,8 +293,7 @@ impl Node {
                     follower.handle_summon(planner, is_senior, directory, lines.me);
                 }
                 lines.send(conn, Message::Present);
-                self.member.handle_summon(lines.now);
-                self.due.member = true;
+                (self.member.is_enlisted, self.due.member) = (true, true);
             }
             Message::Join { level, .. } => {
                 match level {

@@ -28,14 +28,11 @@ use crate::{
 
 /// How long we stay off duty as an importer, after failing as one.
 const CUT_OFF: Time = ms(20_000);
-const CROSSING: Time = ms(500);
 
 pub struct Member {
     pub follower: Follower,
     /// Summoned, and not yet dismissed.
-    is_enlisted: bool,
-    /// When we were summoned, if we had a planner at the time.
-    resummoned: Option<Time>,
+    pub is_enlisted: bool,
     want: Want,
     since: Option<u64>,
     pub meter: Meter,
@@ -51,7 +48,6 @@ impl Member {
         Self {
             follower: Follower::new(Level::Domain),
             is_enlisted: false,
-            resummoned: None,
             want: Want::Nothing,
             since: None,
             meter: Meter::default(),
@@ -129,11 +125,6 @@ impl Member {
         if let Some(failure) = failure {
             self.announce(failure, lines);
         }
-    }
-
-    pub fn handle_summon(&mut self, now: Time) {
-        self.is_enlisted = true;
-        self.resummoned = self.follower.planner().map(|_| now);
     }
 
     pub fn handle_stop(&mut self) {
@@ -251,9 +242,7 @@ impl Member {
             (Order::Census(_), _) => self.follower.news.answers += 1,
             (Order::Dismiss, _) => {
                 self.follower.leave(lines);
-                // The old planner's dismissal can arrive after the new one's summons.
-                let has_crossed = self.resummoned.take().is_some_and(|at| lines.waited(at) < CROSSING);
-                self.is_enlisted = self.want != Want::Nothing || has_crossed;
+                self.is_enlisted = self.want != Want::Nothing;
                 self.since = self.since.filter(|_| self.is_enlisted);
             }
             (Order::Plan(plan), load) => {

@@ -9,6 +9,9 @@ use crate::{
     talk::{ConnId, Level, Lines, Message, Role, retry_after},
 };
 
+/// One that has answered and not joined may have had a late dismissal from its last planner.
+const AGAIN: Time = ms(400);
+
 pub struct RollCall {
     level: Level,
     began: Option<Time>,
@@ -56,7 +59,14 @@ impl RollCall {
         });
         for &addr in absent {
             let last = self.absent.get(&addr);
-            if last.is_some_and(|call| lines.now < call.at + retry_after(call.at - call.first_at)) {
+            let gap = |call: &Call| {
+                if call.is_present == Some(true) && !self.is_over {
+                    AGAIN
+                } else {
+                    retry_after(call.at - call.first_at)
+                }
+            };
+            if last.is_some_and(|call| lines.now < call.at + gap(call)) {
                 continue;
             }
             let is_senior =
