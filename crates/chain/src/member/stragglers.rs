@@ -59,7 +59,7 @@ impl Intake {
                 waited > PATIENCE
                     && ((head.granted.contains(chunk) && waited > head.latency * 4)
                         || others.any(|other| {
-                            waited > self.patience(other, futile(other), needs)
+                            waited > self.patience(other, futile(other), needs, lines.now)
                                 && other.can_serve(chunk, needs)
                         }))
             };
@@ -99,11 +99,13 @@ impl Intake {
     }
 
     /// How late a fetch must be before `other` is asked instead.
-    fn patience(&self, other: &Link, futile: u32, needs: &Needs) -> Time {
+    fn patience(&self, other: &Link, futile: u32, needs: &Needs, now: Time) -> Time {
         let usual = other.took.map(|(took, _)| took).or(self.latency[usize::from(other.feed.in_domain)]);
         let doublings = (futile.pow(2) + other.strikes).min(10);
         // Until the end is near, a late chunk keeps nobody waiting.
         let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
-        PATIENCE.max(usual.unwrap_or(PATIENCE) * 4) * (1 << doublings) * if is_urgent { 1 } else { 3 }
+        PATIENCE.max(usual.unwrap_or(PATIENCE).max(other.latency(now)) * 4)
+            * (1 << doublings)
+            * if is_urgent { 1 } else { 3 }
     }
 }
