@@ -11,7 +11,6 @@ use super::{
     intake::Intake,
     link::Link,
     needs::Needs,
-    stragglers::PATIENCE,
     window::SLACK,
 };
 use crate::{Node, Note, Time, talk::Lines};
@@ -32,8 +31,7 @@ struct Allowance {
 impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        let lane_shortfall = self.lane_shortfall(lines);
-        if self.shortfall(1, lines).or(lane_shortfall).is_none() {
+        if self.shortfall(1, lines).is_none() {
             return;
         }
         // If a standby crawls as well, the hold-up is at our end, and more fetches would only thin out the rest.
@@ -54,8 +52,7 @@ impl Intake {
             {
                 continue;
             }
-            let for_lane = lane_shortfall.filter(|_| !link.feed.in_domain);
-            let Some(shortfall) = self.shortfall(link.feed.rank, lines).or(for_lane) else { continue };
+            let Some(shortfall) = self.shortfall(link.feed.rank, lines) else { break };
             let allowance = self.allowance(link, shortfall, lines);
             let (rank, kind) = (usize::from(link.feed.rank), usize::from(link.feed.in_domain));
             while let link = &self.links[place]
@@ -78,13 +75,6 @@ impl Intake {
                 }
             }
         }
-    }
-
-    /// While storage keeps the ring busy, a lane can fall behind unnoticed, and be all that is left at the end.
-    fn lane_shortfall(&self, lines: &Lines) -> Option<f64> {
-        let imports = self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain);
-        let crawling = imports.filter(|link| link.ready.len() > 2 && link.latency(lines.now) > PATIENCE * 2);
-        crawling.map(|link| link.feed.lane.share() * self.pace.best).reduce(|sum, rate| sum + rate)
     }
 
     /// Behind a jammed uplink every standby looks better than the chain, until it is tried.
@@ -134,14 +124,10 @@ impl Intake {
         let slow = (usual * 3).max(standby.latency(now) * 2);
         let around =
             primaries().find(|(_, link)| link.latency(now) > slow).map(|(place, _)| (place, "slow to send"));
-        let lane = self.lane_shortfall(lines).filter(|_| !standby.feed.in_domain).unwrap_or(0.0);
         // One that only holds chunks is not slow because of any bypass, so it can be given up altogether.
         let part =
             |place: usize| if self.links[place].progress.is_none() { 1.0 } else { share.max(0.1) / 3.0 };
-        Allowance {
-            bytes_per_second: around.map_or(0.0, |(place, _)| (shortfall * part(place)).max(lane)),
-            around,
-        }
+        Allowance { bytes_per_second: around.map_or(0.0, |(place, _)| shortfall * part(place)), around }
     }
 
     /// The part of a version that comes to us around the ring, or the part that we import.
