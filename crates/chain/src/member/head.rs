@@ -132,10 +132,11 @@ impl Head {
         lines: &mut Lines,
     ) -> Option<Failure> {
         let channel = self.channels.get_mut(&source)?;
+        let fastest = channel.window.fastest;
         let took = channel.window.end(chunk, *outcome == Outcome::Landed, lines.now, scale)?;
         if *outcome == Outcome::Landed {
             (channel.failures, self.latency) = (0, took);
-            jam.handle_landed(took, channel.window.fastest);
+            jam.handle_landed(took, fastest);
             return None;
         }
         self.granted.insert(chunk);

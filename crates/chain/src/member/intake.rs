@@ -99,6 +99,7 @@ impl Intake {
         now: Time,
     ) {
         let Some(link) = self.links.iter_mut().find(|link| link.feed.from == peer) else { return };
+        let fastest = link.window.fastest;
         let Some(took) = link.window.end(chunk, *outcome == Outcome::Landed, now, self.pace.scale) else {
             return;
         };
@@ -109,7 +110,7 @@ impl Intake {
                 let latency = *latency.insert(latency.map_or(took, |latency| (latency * 7 + took) / 8));
                 link.fault = None;
                 if !link.feed.in_domain {
-                    jam.handle_landed(took, link.window.fastest);
+                    jam.handle_landed(took, fastest);
                 }
                 self.aborts.handle_landed(chunk, link.feed, took);
                 link.strikes -= u32::from(link.strikes > 0 && took < (PATIENCE / 4).max(latency * 2));
@@ -216,9 +217,10 @@ impl Intake {
         self.links.iter().flat_map(|link| link.window.chunks())
     }
 
-    /// A fetch that has outlived the stall limit is slow, but getting somewhere.
+    /// A fetch that has outlived the stall limit is slow, but getting somewhere, unless its sender is at fault.
     pub fn is_crawling(&self, now: Time) -> bool {
-        self.in_flight().any(|(_, asked)| now - asked > Node::STALL + ms(500))
+        let sound = self.links.iter().filter(|link| !matches!(link.fault, Some((_, "corrupt"))));
+        sound.flat_map(|link| link.window.chunks()).any(|(_, asked)| now - asked > Node::STALL + ms(500))
     }
 
     /// Whether our link is all but dead: we get a sliver of what a neighbour has shown, and its chunk is
@@ -232,6 +234,18 @@ impl Intake {
         slow().filter(|link| link.feed.in_domain && link.best_rate > 25.0 * ours).any(|link| {
             are_others_slow || needs.is_behind(needs.left(), link.progress.map_or(0, |theirs| theirs.left))
         })
+    }
+
+    /// Upstreams that fail us: the chain itself, or a standby that has what we lack and spoils it.
+    pub fn culprits(&self, now: Time) -> impl Iterator<Item = Feed> {
+        let spoils = move |feed: &Feed| {
+            self.links.iter().any(|link| {
+                link.feed == *feed
+                    && matches!(link.fault, Some((_, "corrupt")))
+                    && !(link.ready.is_empty() && link.window.is_empty())
+            })
+        };
+        self.accused(now).filter(move |feed| feed.rank == 0 || spoils(feed))
     }
 
     /// Upstreams from which nothing good has come for a while.

@@ -11,15 +11,18 @@ const FIRST_BYTES: u32 = 1 << 20;
 pub struct Jam {
     limit: usize,
     in_flight: usize,
+    /// How long the last fetch queued, if it was jammed.
+    pub delay: Time,
 }
 
 impl Jam {
     pub fn new(chunk_bytes: u32) -> Self {
-        Self { limit: (FIRST_BYTES / chunk_bytes).max(1) as usize, in_flight: 0 }
+        Self { limit: (FIRST_BYTES / chunk_bytes).max(1) as usize, in_flight: 0, delay: Time::ZERO }
     }
 
-    /// `fastest` is the least that a chunk from the same source has taken.
+    /// `fastest` is the least that an earlier chunk from the same source took.
     pub fn handle_landed(&mut self, took: Time, fastest: Option<Time>) {
+        self.delay = if took < JAMMED { Time::ZERO } else { took };
         self.limit = match () {
             _ if took < JAMMED => usize::MAX,
             // Perhaps the path is that slow, and more would run side by side.

@@ -159,9 +159,8 @@ impl Load {
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.
     pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
-        let primaries = self.intake.accused(lines.now).filter(|feed| feed.rank == 0);
-        let in_domain =
-            primaries.map(|feed| feed.in_domain).max().filter(|_| lines.waited(self.progressed) > STUCK)?;
+        let culprits = self.intake.culprits(lines.now).map(|feed| feed.in_domain);
+        let in_domain = culprits.max().filter(|_| lines.waited(self.progressed) > STUCK)?;
         self.progressed = lines.now;
         Some(in_domain)
     }

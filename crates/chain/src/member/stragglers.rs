@@ -101,10 +101,11 @@ impl Intake {
     /// How late a fetch must be before `other` is asked instead.
     fn patience(&self, other: &Link, futile: u32, needs: &Needs, now: Time) -> Time {
         let usual = other.took.map(|(took, _)| took).or(self.latency[usize::from(other.feed.in_domain)]);
+        let queued = other.latency(now).max(if other.feed.in_domain { Time::ZERO } else { needs.jam.delay });
         let doublings = (futile.pow(2) + other.strikes).min(10);
         // Until the end is near, a late chunk keeps nobody waiting.
         let is_urgent = f64::from(needs.left()) * self.pace.scale.chunk < self.pace.best * 1.5;
-        PATIENCE.max(usual.unwrap_or(PATIENCE).max(other.latency(now)) * 4)
+        PATIENCE.max(usual.unwrap_or(PATIENCE).max(queued) * 4)
             * (1 << doublings)
             * if is_urgent { 1 } else { 3 }
     }
