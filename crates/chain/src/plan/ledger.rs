@@ -189,6 +189,20 @@ mod tests {
     }
 
     #[test]
+    fn a_reader_is_not_granted_what_it_holds() {
+        let (reader, held): (Addr, ChunkSet) = ("10.0.0.1:1".parse().unwrap(), (0..8).collect());
+        let (mut ledger, none) =
+            (Ledger { pool: (0..10).collect(), ..Ledger::default() }, ChunkSet::default());
+        ledger.adopt(reader, none.clone());
+        ledger.update(reader, &none, &none, 6);
+        let orders = ledger.poll_orders(|_| Some(&held), true, ms(1));
+        assert!(
+            matches!(&orders[..], [(_, Order::Grant(chunks))] if *chunks == (8..10).collect()),
+            "{orders:?}"
+        );
+    }
+
+    #[test]
     fn only_chunks_that_nobody_else_has_read_are_forgone() {
         let (first, second): (Addr, Addr) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:1".parse().unwrap());
         let mut ledger = Ledger { unrepeatable: (0..5).collect(), ..Ledger::default() };

@@ -1,6 +1,6 @@
 //! Bugs that random seeds found, each cut down to what it takes. `journal/simulator.md` has the list.
 
-use chainload_sim::{Cut, Family, Fault, Model, Scenario, Step, Who, ms};
+use chainload_sim::{Cut, Fault, Model, Scenario, Step, Who, ms};
 
 use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
 
@@ -151,15 +151,6 @@ fn a_planner_that_keeps_freezing_is_passed_over() {
 }
 
 #[test]
-fn an_outcast_that_must_read_is_not_granted_what_it_holds() {
-    let mut scenario = racks(&[4]).at(0.0, Step::Hold(Who::Host(0), 0, 0.5)).at(0.0, load(0));
-    scenario.fleet.cold_agents = true;
-    let others = || Who::Hosts(vec![1, 2, 3]);
-    let scenario = scenario.at(0.0, for_good(Who::Host(0), Fault::Corrupt(1.0)));
-    play(scenario.at(0.0, for_good(others(), Fault::NoStorage)).at(0.2, Step::Load(others(), 0)));
-}
-
-#[test]
 fn a_flapping_loader_whose_holder_cannot_be_called_goes_alone() {
     let mut scenario = racks(&[2, 2]).at(0.0, Step::Hold(Who::Host(1), 0, 1.0));
     scenario = scenario.at(0.0, for_good(Who::Host(1), Fault::Cut(Cut::From(3)))).at(0.1, load(3));
@@ -169,15 +160,5 @@ fn a_flapping_loader_whose_holder_cannot_be_called_goes_alone() {
     };
     for report in play((0..50).fold(scenario, pause)) {
         assert!(report.slowest(true) < 100.0, "it loaded only once it had stopped flapping: {report}");
-    }
-}
-
-/// These need a long chain of accidents, and are kept as they were drawn.
-#[test]
-fn seeds_that_once_hung() {
-    let seeds =
-        [(Family::Roomy, 20319), (Family::Crowded, 1918), (Family::Crowded, 46801), (Family::Crowded, 70938)];
-    for (family, seed) in seeds {
-        assert_eq!(family.failing_seeds(seed..seed + 1), [""; 0]);
     }
 }

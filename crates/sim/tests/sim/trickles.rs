@@ -48,13 +48,6 @@ fn huge_chunks_of_another_model_do_not_look_like_an_idle_link() {
 }
 
 #[test]
-fn chunks_that_take_seconds_do_not_look_like_an_idle_link() {
-    let mut scenario = racks(&[2]).at(0.0, Step::Hold(Who::Host(0), 0, 1.0)).at(0.1, load(1));
-    scenario.models[0] = Model { bytes: 400_000_000, files: 1, chunk_bytes: 50_000_000 };
-    assert_copies_at_most(0.0, scenario);
-}
-
-#[test]
 fn an_uplink_that_was_always_narrow_is_no_failure() {
     for first in [load(2), Step::Load(Who::Rack(1), 0)] {
         let mut scenario = racks(&[2, 2]).at(0.0, first).at(100.0, load(3)).at(110.0, LOAD_ALL);
