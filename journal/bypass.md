@@ -96,11 +96,44 @@ that remain come in the first or the last moments of a load.
   The fleet planner now lets another domain read those again: 10.6 s, for a tenth of a copy. Promise 5 is kept.
 - **cubic against BBR** made no difference (5edf0bf).
 
+## Two slow nodes in a row
+
+Simulated means and worsts of eight seeds. A node behind two slow ones got 58% of its link while its standby sat half
+idle. All standbys shared one clock for spacing out fetches, so a far one with a small allowance blocked a near one with
+no limit. **Wrong guess:** that far standbys took too much. Holding them back made it worse, and showed the real cause.
+
+| | before | far standbys held back | and a clock for each rank (1d63a2f) |
+| --- | --: | --: | --: |
+| four 5% nodes in four racks | 1.08, 1.22 | 1.11, 1.36 | 1.06, 1.09 |
+| three 5% nodes from the start | 1.15, 1.23 | 1.31, 1.82 | 1.13, 1.19 |
+
+## Behind a jammed uplink
+
+At 5% of an uplink, every node in the rack is hungry, every standby looks better than the chain, and each piled on about
+nine fetches. Then they aborted them. Queues passed a minute, which failed most of the [seeds](simulator.md) that failed.
+
+- A standby that has delivered nothing lately gets one fetch, and only two are tried at once (08a2852).
+- After a fetch through the uplink takes 6 s, a node has one at a time (`member/jam.rs`).
+- Until one has landed, it has 1 MiB or one chunk (00de59d). A flat two fetches (d382fcb, removed in 02c01a0) cost a lone
+  loader 0.4% and still failed six seeds of 100,000.
+- An aborted chunk is asked of another peer at once, and gets twice as long each time. Before, it could go back to the
+  same peer and be aborted every 0.4 s for ever.
+
+Patience has a price, in the shape with one slow rack:
+
+| when patience grows | other racks' wait |
+| --- | --: |
+| after any abort, until anything lands (before) | 1.06, 1.07 |
+| after any abort, until an import lands promptly (2f31b58) | 1.13, 1.18 |
+| only if the chunk was no quicker elsewhere (e647bf3), which can abort for ever | 1.07, 1.07 |
+| **that, and for each abort of the same chunk** (9d203ab) | 1.10, 1.17 |
+
+Going around a crawling exit before the ring runs short (3812eab, removed in 631d13c) did not win it back: 1.09 against 1.09.
+
 ## Still weak
 
 - Half-speed nodes in racks of two or three, or two of them side by side: 1.3 to 1.4 simulated, 1.13 in one real run.
 - A node that receives well but sends slowly frees no upload, so its successor gets only a third of its shortfall.
-- With one other loader, and that one crawling, the planner has no fast node to compare with, and may find neither slow.
-  That is our guess at why the [independent check](independent-check.md) saw a healthy node wait over two minutes.
-- If the only holder of a version is slow from the start, everyone waits for it: nothing shows that storage is faster.
+- An uplink at 5% costs other racks more than it did before aborts grew patient (below).
 
+A node that paces everyone, with nobody to go around it to, has [a page of its own](slow-holders.md).

@@ -49,3 +49,11 @@ On an uplink narrow enough to drop packets, healthy reads were silent for over 2
 was answered: 0.011 copies read twice with no fault, which breaks promise 5. Since 7a01551 a read is dropped at once
 only after two probes have failed, which means an outage. Otherwise TCP gets four times as long. Heads also keep half a
 chunk less in flight. The same run then read nothing twice. The cost is that one hung request holds its chunk for 8 s.
+
+## A lent chunk that stalls
+
+One of 48 lone loads on kernel-shaped links read a chunk twice with nothing failed. Fifteen lenders filled the loader's link,
+and one stream got no byte for 3 s, we suppose while TCP backed off after losses. The loader gave up and asked again.
+It now calls the lender afresh, and goes on waiting if that is answered (8f817c5). Of the next 192 loads, three stalled
+so and none read twice. The price is the wait: the slowest of them took 8.0 s, where 5 is usual. A lender that kept its
+last chunk for a second try would avoid both, for memory that it does not have to spare; that was not built.

@@ -41,18 +41,22 @@ own tests and `chainload chaos` have real files.
 
 ## Seeds
 
-The tests play seeds 0 to 999. Seeds 0 to 99,999 were played once, at 4de9926: **99,989 passed and 11 did not.** None
-broke promise 1, 2 or 5, and with the 60 s limit lifted for the occasion, every load in all 11 ended.
+The tests play seeds 0 to 999 of both families. **At 9d203ab, seeds 0 to 99,999 of both passed.** It took many sweeps,
+since each fix deals every seed anew. These played all 100,000:
 
-| seeds | what happened |
-| --- | --- |
-| 5914, 33539, 49343, 51148, 65689 | over 60 s without a chunk, where a link or a shared uplink is at 5% for good |
-| 62638, 90215 | the same, where hosts flap for good behind a partition |
-| 37886 | the same, behind corrupt senders; fixed in 18cda64 |
-| 41226, 69816, 61324 | a bad source and a 5% uplink: nodes fell idle, or a load failed, later than allowed. In 41226, the only one traced, storage reads were still landing 20 s after the load had failed |
+| commit | roomy seeds that failed | crowded | mostly |
+| --- | --: | --: | --- |
+| 4de9926 | 11 | | 60 s without a chunk, behind an uplink at 5% or while flapping |
+| 5aca661 | 7 | | the same |
+| 1d4b5e0 | | 43 | the same, and two endless loops, three hangs and one chunk read twice |
+| e61cba5, on the corrected links below | | 8 | a jam of huge chunks, and two chunks read twice |
+| 4a0b732 | 1 | 5 | the same jam |
+| 631d13c | 0 | 2 | the same |
+| 9d203ab | 0 | 0 | |
 
-They were played again at 5aca661: **7 fail**. Seeds 5914, 33539, 49343, 65689 and 86796 go 60 s without a chunk, and
-41226 and 69816 fall idle late. The first four have an uplink at 5% for good; 86796 has not been traced.
+Other seeds would probably fail at about one in 100,000. A rack that shares an uplink on which one chunk takes 15 s cannot
+always give every load a chunk each minute. We were tempted to scale the limit with the chunk, and did not;
+[what changed instead](bypass.md#behind-a-jammed-uplink) was the system.
 
 Three things in the simulator were changed after seeds failed on them, because it was they that were wrong. Queues held
 tens of seconds of data, and a manifest waited behind it all, where a real buffer holds 512 KiB. A cache whose agent had
@@ -67,10 +71,9 @@ with them. Each has a test in `network.rs` or `tests/sim/model.rs`; the latter w
 | A chunk's arrival was fixed at its launch. It went on crawling after its link recovered, and went on at full speed after its link was slowed | crowded 20344 | It keeps a place in each queue, and its time follows the link's rate, both ways. A far-off one is looked at every 50 ms |
 | Bytes that nobody would send held their links: all of a crashed or idle node's, storage reads, manifests, and an aborted stream's first chunk even if it had not begun. No refund moved up those already queued | crowded 16617, 17683, 32934 | A dropped chunk costs what was sent and, if it had begun, 512 KiB more. Those behind move up, and the byte counts match. Promise 5 and "no stampede" still count the whole read |
 | A manifest from storage waited behind every queued chunk, though one from a peer did not | roomy 65689 | Both wait for a buffer's worth |
-| "Failed though the source is good" counted its 15 s from the launch of the last bad read, and so rejected true verdicts while the source was still bad | crowded 14522, 23191, 66979 | It counts from when that chunk stopped being bad. It also asks, as it did not, that the very chunk named was read wrong |
+| "Failed though the source is good" counted its 15 s from the launch of the last bad read, and so rejected true verdicts while the source was still bad | crowded 14522, 23191, 66979 | It counts from when the bad read landed, and the very chunk named must have been read wrong. A first version counted from the mending; review showed that it let a stale verdict through (5ddf871) |
 
-Two of those seeds still failed with these corrections alone. In 16617 a rack shares an uplink on which one chunk takes
-15 s. In 66979 a bad read begun 2 s before the source was mended lands 19 s after. Fault-free runs hardly moved: 64 nodes
+Fault-free runs hardly moved: 64 nodes
 took 19.88, 19.91 and 19.97 s before and 19.90, 19.89 and 19.93 s after, for 4 to 8% more CPU. Still simplified: a control
 message's arrival is fixed when it is sent, and chunks queued by a sender that then dies may still land.
 
@@ -84,6 +87,8 @@ Planted bugs, each tried on seeds 0 to 299 at about 4b8d7a1:
 | keep a dead head's grant | 12 | promise 4 |
 | do not queue a failed fetch again | 46 | promise 4 |
 | the fleet planner never dismisses | 300 | going idle |
+
+Planted again at e61cba5, they failed 1, 40, 11, 11, 96 and 300 seeds. The first is barely caught by so few seeds.
 
 Planted in the cache, each tried on crowded seeds 0 to 299 at 1d4b5e0:
 
@@ -106,10 +111,8 @@ Drains that never end, or that hold back a pinned version's readers, fail no see
 One of the new rules was wrong at first (seeds 453 and 4315): it counted a killed reader's space as free while chunks
 were still on their way into it, if a prefetch had joined the same load.
 
-Crowded seeds 0 to 99,999 were played once, at 1d4b5e0. None broke promise 3, and **43 failed** while fetching. In 37792
-and 86514 a node that plans for itself spins for ever, granting and returning the same chunks. 64031 reads a chunk twice
-under CPU starvation. In 37 a host goes 60 s without a chunk, mostly with a link or an uplink at 5%, and in three the
-verdict on a bad source comes late.
+"Crossing once" at first skipped every crowded run with an eviction, and so caught tripled imports on 1 seed of 2,000. It
+now allows only for chunks that a whole rack dropped.
 
 ## What it found
 
@@ -131,6 +134,13 @@ Those marked * have a scenario in `tests/sim/found.rs` that was seen to fail wit
 | c01ccda, 855eee5, e133cc0, 9d25a47 | behind a jammed uplink, nodes aborted and restarted fetches faster than any could finish |
 | 756ac9a | a lone node that flapped threw its planners away at every pause |
 | 45fb160 | one slow first sample made a node report itself stopped for 9 s: 6.2 to 9.3 s for a 4.8 s load at 400 nodes, then 6.0 to 6.4 |
+| 57a7de9 | a planner granted an outcast what it held, took it back, and never returned to its agent's loop (tested in `ledger.rs`) |
+| 3842952 * | a flapping loader was dropped at each pause, so no planner ever waited long enough to give up on its holder |
+| 3842952 | a head with no storage kept for ever a chunk that a lender had found wrong |
+| 0a7a780 | a grant for a chunk that the domain held on joining was never settled; once that chunk was evicted, the load hung |
+| d382fcb | promise 5: a holder that rejoined for a last fetch left unbidden, and was written off |
+| d382fcb | a slow accuser did not count, so a rack that nobody could call was never cast out |
+| e3fc912 | promise 5: an old planner's dismissal crossed a new one's summons, and a holder stayed away. Ignoring such a dismissal (0ae7071) kept seven fleets of 100,000 awake; the planner now summons again |
 
 The first sweep had no limit on messages, met a livelock, and filled 77 GB. Hence the rule about flooding.
 

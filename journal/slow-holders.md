@@ -1,0 +1,75 @@
+# When one slow node sets everyone's pace
+
+[A bypass](bypass.md) needs someone else to ask, and a verdict needs a fast node to compare with. Neither exists when the
+slow node is the only holder of a version, or the only other loader, or the planner. We knew from one seed of
+[the independent check](independent-check.md), in which a healthy node waited two minutes for a one-second load. A
+stretch written to set that up then failed in 70 of 100 cases, and new shapes in the simulator took 17 to 20 times their floor.
+
+The cure is to read storage again. The difficulty is promise 5, which forbids that unless something has failed, and a
+slow sender looks just like a slow receiver, a narrow uplink, a disk, or a link shared with another version.
+
+## What counts as evidence
+
+| idea | why not, or how far |
+| --- | --- |
+| Try storage and see | Not built. The trial itself reads a chunk twice in a healthy fleet |
+| Time one chunk on a ring link | Not alone: a token bucket passes one chunk in a flash. Kept as an upper bound, for loaders with no history |
+| Fetch filler from a third node | Not built. It needs a new kind of stream, costs every healthy load, and skips the page faults that may be the real limit |
+| Keep the planner's yardstick at its peak | Not built. It blames the healthy node that waits behind the slow one, which the old verdict already did at times |
+| **Compare each agent with its own record** | Kept. A record is a mean over a whole load, which no bunch of chunks can flatter |
+
+So each agent reports what its link moves for *all* versions. When every loader has been under 15% of what it is known to
+manage for a second, with a backlog on some link, the planner casts out the likelier end of that link
+(`plan/boycott.rs`). If the others are not half as fast again within three seconds, it is let back in and left alone for
+ever longer. A wrong guess between two loaders thus costs three seconds.
+
+Simulated, as multiples of the floor: the mean and the worst of eight seeds, from `cargo run --release --example shapes`.
+
+| | before (2ebf59a) | after (631d13c) |
+| --- | --: | --: |
+| the only holder drops to 5% | 17.4, 17.4 | 1.16, 1.17 |
+| it is at 5% from the start | 20.3, 20.3 | 1.13, 1.14 |
+| the same two, in another rack | 18.1 and 20.5 | 1.16 and 1.13 |
+| the holders' uplink drops to 5% | 8.6, 8.7 | 1.18, 1.32 |
+| one of four holders drops to 5% | 2.19, 2.27 | 1.22, 1.30 |
+| the only holder drops to half | 1.89, 1.89 | 1.89, 1.89 |
+
+The fifth row needs no storage: a standby may now replace a slow holder wholly, where it could take only a third.
+
+REAL_TABLE
+
+## What went wrong on the way
+
+- **We first named only the sender** (b8c2baf). Between two loaders each waits on the other, and the healthy one was cast
+  out. The suspect is now whichever end has loaded more slowly (57a7de9).
+- **A boycott made a planner spin for ever**, granting an outcast the chunks that it held and taking them back. A corrupt
+  planner could already do the same. Nobody is granted what it holds (57a7de9).
+- **It broke promise 5 in healthy fleets**, which 100,000 seeds had not shown and a review did, in three ways. An uplink a
+  tenth as wide as a link looked like a failure, because the record had been set inside the rack. So did a holder's disk,
+  and a holder with a narrow link. Now a holder must be far below its *own* record, a domain has a record of its own
+  for its uplink, and a disk or a send cap excuses any speed (d721d8f).
+- **Large chunks hide traffic.** Nothing lands for seconds while the link is full. Bytes in flight now count, and an
+  agent that is moving another version's much larger chunks admits that it cannot tell (3842952, 4a0b732).
+- **The simulator passed what real links failed.** Its small messages skip queues. On a real 1 Mbit/s link they wait a
+  second, so the slow node seemed silent now and then, and each time our suspicion began again. Only the trickle has to
+  be unbroken now. And when the slow node was the planner, its cure came too late: a planner at a trickle now pings its
+  peers, and stands aside if none answers in 350 ms (`talk/echo.rs`). The manifest waited 5 s on the slow node, too.
+
+| real, 6 MB beside a node at 1 Mbit/s | healthy loads over 10 s |
+| --- | --: |
+| before | 70 of 100 |
+| boycott alone (57a7de9) | 17 of 120 |
+| and standing aside (08a2852) | 7 of 120 |
+| and the manifest sent elsewhere (2f31b58) | 1 of 120 |
+
+## Still weak
+
+- A holder between 15% and 100% of its speed sets the pace. Storage could make up the rest, but we cannot show that
+  anything has failed.
+- Records live in memory. A holder that has just restarted, and is slow from then on, is waited for. So is one whose only
+  loader has never loaded anything, and a rack whose present planner has never seen its uplink full.
+- A healthy node with a tenth of its fellow loaders' link is treated as failed, and a few chunks may be read twice
+  (17 of 600 such simulated fleets). One of 600 fleets that mixed starved CPUs with 16 kB and 16 MB chunks also read a
+  chunk twice; we did not find why.
+- If a slow loader recovers during the three seconds in which its healthy holder is on trial, the holder stays out. We infer
+  this from one simulated run, in which a rack imported 1.8 copies.
