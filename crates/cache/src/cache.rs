@@ -1,8 +1,8 @@
 //! The cache's handle: opening it, serving chunks to peers, and what an operator can see and do.
 
-use std::{io::Write, sync::Arc, time::SystemTime};
+use std::{sync::Arc, time::SystemTime};
 
-use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, VerifiedChunk};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
 
@@ -16,7 +16,7 @@ use crate::{
     replica::Replica,
     tier::{Space, Tiers},
     version::{Entry, Version, held_by},
-    watchdog::{Helper, Watchdog},
+    watchdog::Watchdog,
 };
 
 #[derive(Clone)]
@@ -74,21 +74,6 @@ impl Cache {
 
     pub fn chunk_in_memory(&self, version: Digest, id: ChunkId) -> Option<Extent> {
         self.holder_of(version, id, false)?.extent(id).ok()
-    }
-
-    /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten.
-    pub fn chunk_from_disk(&self, version: Digest, id: ChunkId) -> Option<VerifiedChunk> {
-        let replica = self.holder_of(version, id, true)?;
-        let chunk = replica.manifest.chunk(id);
-        let mut bytes = Vec::with_capacity(chunk.len as usize);
-        self.read_disk(&replica, id, &mut Helper::default(), |piece| bytes.write_all(piece))
-            .ok()?
-            .then_some(())?;
-        let verified = VerifiedChunk::check(bytes, chunk.hash).ok();
-        if verified.is_none() {
-            self.report_rot(&replica, id);
-        }
-        verified
     }
 
     /// Names a version after [`Self::held`] has shrunk for it.
@@ -159,7 +144,7 @@ impl Cache {
         self.ledger.lock()
     }
 
-    fn holder_of(&self, version: Digest, id: ChunkId, on_disk: bool) -> Option<Arc<Replica>> {
+    pub(crate) fn holder_of(&self, version: Digest, id: ChunkId, on_disk: bool) -> Option<Arc<Replica>> {
         let ledger = self.ledger();
         let mut replicas = ledger.versions.get(&version)?.entries.iter().map(|entry| &entry.replica);
         replicas.find(|replica| replica.is_on_disk() == on_disk && replica.holds(id)).cloned()

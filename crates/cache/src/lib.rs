@@ -26,6 +26,7 @@ mod removal;
 mod replica;
 mod request;
 mod restore;
+mod scrub;
 mod slot;
 mod status;
 #[cfg(test)]

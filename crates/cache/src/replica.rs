@@ -17,7 +17,7 @@ use std::{
     ops::Deref,
     os::unix::fs::{FileExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU32},
 };
 
 use chainload_model::{ChunkId, ChunkSet};
@@ -49,6 +49,8 @@ pub struct Replica {
     contents: Contents,
     /// Held while copying from other replicas, so that whoever comes second finds the work done.
     pub copying: Mutex<()>,
+    /// Rotten chunks that peers have asked for, since it was last checked whole.
+    pub rot_met: AtomicU32,
     open_files: Arc<OpenFiles>,
     dirs: [Option<PathBuf>; 3],
     accel: Arc<dyn Device>,
@@ -82,6 +84,7 @@ impl Replica {
         Self {
             contents,
             copying: Mutex::default(),
+            rot_met: AtomicU32::new(0),
             open_files: Arc::default(),
             dirs,
             accel: tiers.accel.clone(),

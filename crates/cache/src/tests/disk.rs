@@ -53,6 +53,20 @@ async fn chunks_that_were_marked_but_never_reached_the_disk_are_fetched_again() 
 }
 
 #[tokio::test]
+async fn two_rotten_chunks_are_enough_to_find_the_rest() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    let data = fs::File::options().write(true).open(disk_file(&node, "data")).unwrap();
+    data.set_len(10 * CHUNK as u64).unwrap();
+    data.write_all_at(&vec![0; 5 * CHUNK], 0).unwrap();
+    let cache = node.reboot(cache);
+    assert!((0..2).all(|id| cache.chunk_from_disk(model.digest(), id).is_none()));
+    wait_until(|| cache.held(model.digest()) == (5..10).collect());
+}
+
+#[tokio::test]
 async fn a_disk_that_is_too_small_full_or_gone_costs_no_load() {
     let [a, b] = ["a", "b"].map(Model::new);
     let node = Node::new([ONE, 0, ONE / 2]);
