@@ -58,7 +58,7 @@ REAL_TABLE
 | real, 6 MB beside a node at 1 Mbit/s | healthy loads over 10 s |
 | --- | --: |
 | before | 70 of 100 |
-| boycott alone (57a7de9) | 17 of 120 |
+| boycott alone (57a7de9) | 18 of 120 |
 | and standing aside (08a2852) | 7 of 120 |
 | and the manifest sent elsewhere (2f31b58) | 1 of 120 |
 
@@ -67,7 +67,7 @@ REAL_TABLE
 - A holder between 15% and 100% of its speed sets the pace. Storage could make up the rest, but we cannot show that
   anything has failed.
 - Records live in memory. A holder that has just restarted, and is slow from then on, is waited for. So is one whose only
-  loader has never loaded anything, and a rack whose present planner has never seen its uplink full.
+  loader has never loaded anything, and a rack none of whose agents has planned a load through its uplink.
 - A healthy node with a tenth of its fellow loaders' link is treated as failed, and a few chunks may be read twice
   (17 of 600 such simulated fleets). One of 600 fleets that mixed starved CPUs with 16 kB and 16 MB chunks also read a
   chunk twice; we did not find why.

@@ -72,6 +72,7 @@ impl Meter {
             receiving: self.receiving,
             unseen,
             record: self.record.link,
+            uplink_record: self.record.uplink,
             ..Gauge::default()
         };
         let Some(Load { intake, head, needs, .. }) = load.filter(|load| load.is_running) else {

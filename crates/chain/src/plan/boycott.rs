@@ -57,6 +57,7 @@ impl Roster {
             sending: most(|gauge| gauge.sending, false),
             receiving: most(|gauge| gauge.receiving, false),
             unseen: involved.map(|entry| entry.gauge.unseen).max().unwrap_or(0),
+            uplink_record: most(|gauge| gauge.uplink_record, false),
             mean: most(|gauge| gauge.mean, true),
             record: most(|gauge| gauge.record, self.entries.values().any(Entry::is_loading)).max(inferred),
             transit,

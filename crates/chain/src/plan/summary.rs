@@ -34,7 +34,7 @@ impl DomainPlanner {
         let (members, earlier) = (self.roster.gauge(), self.uplink.earlier.unwrap_or(0));
         Gauge {
             waiting_on: self.route.primaries.iter().copied().find(has_awaited_exit),
-            record: earlier.max(self.uplink.seen),
+            record: members.uplink_record.max(self.uplink.seen),
             // Only a domain that knows nothing of its uplink may suppose that it is as wide as another's.
             transit: if earlier == 0 { members.transit } else { 0 },
             ..members

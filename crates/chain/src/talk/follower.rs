@@ -169,6 +169,7 @@ impl Follower {
             (old.unseen, new.unseen),
             (old.mean, new.mean),
             (old.record, new.record),
+            (old.uplink_record, new.uplink_record),
             (old.transit, new.transit),
         ];
         if old.waiting_on != new.waiting_on || rates.iter().any(|&(old, new)| old.abs_diff(new) > old / 4) {

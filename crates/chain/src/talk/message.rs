@@ -151,6 +151,8 @@ pub struct Gauge {
     pub mean: u64,
     /// The best that its mean has been, in any load.
     pub record: u64,
+    /// The same for its domain, if it has been the planner.
+    pub uplink_record: u64,
     /// What the flight of a single chunk suggests that it could receive.
     pub transit: u64,
     /// An upstream that has more for it than is arriving.
