@@ -36,7 +36,7 @@ pub struct Client {
     grpc: Grpc<Channel>,
     token: Option<MetadataValue<Ascii>>,
     /// How long each answer may take.
-    patience: Duration,
+    pub patience: Duration,
 }
 
 impl Client {
@@ -106,8 +106,7 @@ impl Client {
     }
 
     pub async fn in_time<T>(&self, step: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
-        let late = |_| Status::deadline_exceeded(format!("no answer in {:?}", self.patience));
-        tokio::time::timeout(self.patience, step).await.map_err(late)?
+        within(self.patience, step).await
     }
 
     async fn ready(&self) -> Result<Grpc<Channel>, Status> {
@@ -125,6 +124,14 @@ impl Client {
         }
         request
     }
+}
+
+pub async fn within<T>(
+    patience: Duration,
+    step: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    let late = |_| Status::deadline_exceeded(format!("no answer in {patience:?}"));
+    tokio::time::timeout(patience, step).await.map_err(late)?
 }
 
 pub fn describe(status: &Status) -> String {

@@ -34,6 +34,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const MAX_PATIENCE: Duration = Duration::from_secs(16);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// About as long as etcd takes to replace its leader.
+const ELECTION: Duration = Duration::from_secs(1);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
@@ -146,18 +148,31 @@ impl Etcd {
     }
 
     /// These requests are rare. A connection of their own has a fresh token, and cannot hold up renewals.
+    /// All are safe to repeat, so a member that takes the call and fails is passed over for the next.
     async fn ask<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
     where
-        Q: prost::Message + 'static,
+        Q: prost::Message + Clone + 'static,
         A: prost::Message + Default + 'static,
     {
-        let ask = async {
-            let (mut client, _) =
-                Client::connect(&self.endpoints, self.favourite.load(Relaxed), PATIENCE).await?;
-            client.log_in(self.login.as_ref()).await?;
-            client.call(method, question).await
-        };
-        ask.await.map_err(|status| RegistryError::Etcd(describe(&status)))
+        let failed = |status: Status| RegistryError::Etcd(describe(&status));
+        let (mut first, mut tries_left) = (self.favourite.load(Relaxed), self.endpoints.len());
+        loop {
+            let (mut client, at) = Client::connect(&self.endpoints, first, PATIENCE).await.map_err(failed)?;
+            let ask = async {
+                client.log_in(self.login.as_ref()).await?;
+                client.call(method, question.clone()).await
+            };
+            (first, tries_left) = (at + 1, tries_left - 1);
+            match ask.await {
+                Err(status)
+                    if tries_left > 0
+                        && matches!(status.code(), Code::DeadlineExceeded | Code::Unavailable) =>
+                {
+                    tokio::time::sleep(ELECTION).await
+                }
+                answer => return answer.map_err(failed),
+            }
+        }
     }
 }
 

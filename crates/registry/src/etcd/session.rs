@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::{Code, Status, Streaming};
 
 use super::{
-    client::{Client, GRANT, RANGE, RENEW, TXN, WATCH},
+    PATIENCE,
+    client::{Client, GRANT, RANGE, RENEW, TXN, WATCH, within},
     keys::{self, ROLLOUTS, SEATS},
     messages::*,
 };
@@ -228,8 +229,15 @@ async fn renew(client: &Client, id: i64) -> Result<Infallible, Status> {
     let (renewals, requests) = unbounded();
     ask(&renewals, LeaseId { id });
     let mut answers: Streaming<Lease> = client.stream(RENEW, requests).await?;
+    let mut patience = client.patience;
     loop {
-        match client.in_time(answers.message()).await? {
+        let asked = Instant::now();
+        let answer = within(patience, answers.message()).await?;
+        // Patience that was earned while etcd was overloaded must not outlast that.
+        if asked.elapsed() < PATIENCE / 4 {
+            patience = PATIENCE;
+        }
+        match answer {
             Some(lease) if lease.ttl_seconds > 0 => sleep(RENEW_EVERY).await,
             Some(_) => return Err(Status::not_found("our lease ran out")),
             None => return Err(Status::unavailable("renewals ended")),

@@ -107,6 +107,17 @@ async fn agents_move_to_another_member_when_theirs_dies() {
     assert_eq!(b1.list_rollouts().await.unwrap().len(), 1);
 }
 
+#[tokio::test]
+async fn a_request_gets_past_any_one_frozen_member() {
+    let cluster = Etcd::cluster(3).await;
+    let a1 = join(&backend(&cluster), "a1").await;
+    for member in &cluster {
+        member.signal(Signal::STOP);
+        a1.put_rollout("m", &json!(1)).await.unwrap();
+        member.signal(Signal::CONT);
+    }
+}
+
 async fn forward(listener: tokio::net::TcpListener, to: SocketAddr) {
     while let Ok((mut near, _)) = listener.accept().await {
         let mut far = tokio::net::TcpStream::connect(to).await.unwrap();
