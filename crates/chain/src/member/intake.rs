@@ -217,10 +217,11 @@ impl Intake {
         self.links.iter().flat_map(|link| link.window.chunks())
     }
 
-    /// A fetch that has outlived the stall limit is slow, but getting somewhere, unless its sender is at fault.
+    /// A fetch that has outlived the stall limit is slow, but getting somewhere. That explains silence
+    /// from other peers, and does not explain garbage.
     pub fn is_crawling(&self, now: Time) -> bool {
-        let sound = self.links.iter().filter(|link| !matches!(link.fault, Some((_, "corrupt"))));
-        sound.flat_map(|link| link.window.chunks()).any(|(_, asked)| now - asked > Node::STALL + ms(500))
+        !self.links.iter().any(Link::is_spoiling)
+            && self.in_flight().any(|(_, asked)| now - asked > Node::STALL + ms(500))
     }
 
     /// Whether our link is all but dead: we get a sliver of what a neighbour has shown, and its chunk is
@@ -238,13 +239,8 @@ impl Intake {
 
     /// Upstreams that fail us: the chain itself, or a standby that has what we lack and spoils it.
     pub fn culprits(&self, now: Time) -> impl Iterator<Item = Feed> {
-        let spoils = move |feed: &Feed| {
-            self.links.iter().any(|link| {
-                link.feed == *feed
-                    && matches!(link.fault, Some((_, "corrupt")))
-                    && !(link.ready.is_empty() && link.window.is_empty())
-            })
-        };
+        let spoils =
+            move |feed: &Feed| self.links.iter().any(|link| link.feed == *feed && link.is_spoiling());
         self.accused(now).filter(move |feed| feed.rank == 0 || spoils(feed))
     }
 

@@ -95,6 +95,11 @@ impl Link {
         self.rest_until <= lines.now && self.conn.is_some_and(|conn| lines.overdue(conn) < SILENT)
     }
 
+    /// It has what we lack, and what it last sent was corrupt.
+    pub fn is_spoiling(&self) -> bool {
+        matches!(self.fault, Some((_, "corrupt"))) && !(self.ready.is_empty() && self.window.is_empty())
+    }
+
     pub fn can_serve(&self, chunk: ChunkId, needs: &Needs) -> bool {
         let is_allowed = self.feed.in_domain || !needs.covered.contains(chunk);
         is_allowed && self.feed.lane.contains(chunk) && self.offered.contains(chunk)
