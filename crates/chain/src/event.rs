@@ -141,8 +141,8 @@ pub enum Action {
     /// What was sent before still arrives.
     Close(ConnId),
     Fetch(Source, ChunkId),
-    /// Give up every fetch from this peer. Each still gets its [`Event::Fetched`].
-    Abort(Addr),
+    /// Give up every fetch from this peer or lender. Each still gets its [`Event::Fetched`].
+    Abort(Source),
     /// Replaces any earlier manifest fetch.
     FetchManifest(Source),
     /// The local load has failed. Answer with a [`Stock`] that wants nothing.

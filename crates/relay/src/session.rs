@@ -234,7 +234,8 @@ impl Session {
             }
             Action::Close(conn) => _ = self.controls.remove(&conn),
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
-            Action::Abort(peer) => _ = self.pipes.remove(&peer),
+            Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
+            Action::Abort(source) => self.origin.iter().for_each(|origin| origin.abort(source)),
             Action::FetchManifest(source) => {
                 let Some(model) = self.model.clone() else { return };
                 let fetch = tokio::spawn(async move {

@@ -2,6 +2,7 @@
 //! Each read is one attempt; the state machine decides when to try again, and who.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -13,7 +14,7 @@ use chainload_chain::{Outcome, Source};
 use chainload_model::ModelRef;
 use chainload_store::{Store, StoreError};
 use tokio::{
-    sync::{OnceCell, mpsc},
+    sync::{OnceCell, mpsc, watch},
     task::JoinSet,
 };
 
@@ -30,6 +31,7 @@ const IDLE: Duration = Duration::from_secs(5);
 pub struct Origin {
     own: Arc<Reader>,
     threads: Vec<Thread>,
+    aborts: BTreeMap<Source, watch::Sender<()>>,
 }
 
 /// Belongs to one runtime, as its connections do.
@@ -51,17 +53,25 @@ struct Read {
     source: Source,
     file: String,
     job: Job,
+    abort: watch::Receiver<()>,
 }
 
 impl Origin {
     pub fn new(model: ModelRef, shared: Arc<Shared>) -> Self {
         let (folder, lenders, queued_bytes) = Default::default();
         let own = Reader { model, folder, store: shared.store.clone(), lenders, queued_bytes, shared };
-        Self { own: own.into(), threads: Vec::new() }
+        Self { own: own.into(), threads: Vec::new(), aborts: BTreeMap::new() }
+    }
+
+    pub fn abort(&self, source: Source) {
+        if let Some(abort) = self.aborts.get(&source) {
+            abort.send_replace(());
+        }
     }
 
     pub fn read(&mut self, source: Source, file: String, job: Job) {
-        let (len, read) = (job.chunk.len.into(), Read { source, file, job });
+        let abort = self.aborts.entry(source).or_default().subscribe();
+        let (len, read) = (job.chunk.len.into(), Read { source, file, job, abort });
         self.threads.retain(|thread| !thread.reads.is_closed());
         if self.threads.is_empty() && self.own.queued_bytes.load(Relaxed) + len < READER_BYTES {
             self.own.queued_bytes.fetch_add(len, Relaxed);
@@ -111,8 +121,11 @@ impl Thread {
 }
 
 impl Reader {
-    async fn carry_out(self: Arc<Self>, Read { source, file, mut job }: Read) {
-        self.read(source, file, &mut job).await;
+    async fn carry_out(self: Arc<Self>, Read { source, file, mut job, mut abort }: Read) {
+        tokio::select! {
+            () = self.read(source, file, &mut job) => {}
+            Ok(()) = abort.changed() => {}
+        }
         self.queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
     }
 

@@ -11,12 +11,14 @@ use super::{
     window::{Scale, Window},
 };
 use crate::{
-    Failure, Note, Outcome, Source, Time, ms,
+    Action, Failure, Note, Outcome, Source, Time, ms,
     talk::{Lines, Permit},
 };
 
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
+/// Longer than TCP backs off after four losses in a row, since the chunk must then be read again.
+const LENDER_PATIENCE: Time = ms(10_000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;
@@ -122,6 +124,22 @@ impl Head {
         let is_rested = self.channels.iter().any(|(&s, c)| self.may_use(s, true) && c.rest_until <= now);
         let is_low = (self.granted.intersection_len(&needs.wanted) as f64) < enough / 3.0;
         if self.permit.heads > 0 && is_rested && is_low { enough as u32 } else { 0 }
+    }
+
+    /// Takes reads back from lenders that are so far behind our own link that something has failed.
+    pub fn abort_stragglers(&self, lines: &mut Lines) {
+        let own =
+            self.channels.get(&Source::Storage).filter(|own| own.failures == 0 && own.window.is_empty());
+        let Some(fastest) = own.and_then(|own| own.window.fastest) else { return };
+        for (&source, channel) in &self.channels {
+            if channel
+                .window
+                .chunks()
+                .any(|(_, asked)| lines.waited(asked) > LENDER_PATIENCE.max(fastest * 20))
+            {
+                lines.act(Action::Abort(source));
+            }
+        }
     }
 
     pub fn handle_fetched(

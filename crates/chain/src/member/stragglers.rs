@@ -6,7 +6,7 @@ use chainload_model::ChunkId;
 
 use super::{head::Head, intake::Intake, link::Link, needs::Needs};
 use crate::{
-    Action, Addr, Node, Time, ms,
+    Action, Addr, Node, Source, Time, ms,
     talk::{Feed, Lines},
 };
 
@@ -71,7 +71,7 @@ impl Intake {
             for chunk in link.aborted.iter() {
                 self.aborts.taken.insert(chunk, (feed.from, self.aborts.times(chunk) + 1));
             }
-            lines.act(Action::Abort(feed.from));
+            lines.act(Action::Abort(Source::Peer(feed.from)));
         }
     }
 

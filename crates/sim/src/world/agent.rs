@@ -271,7 +271,7 @@ impl World<'_> {
                     }
                 }
                 Action::Fetch(source, chunk) => self.fetch(host, model, source, chunk),
-                Action::Abort(peer) => self.abort(host, model, Source::Peer(peer)),
+                Action::Abort(source) => self.abort(host, model, source),
                 Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
                 Action::Fail(failure) => {
                     self.check_failure(host, &failure);

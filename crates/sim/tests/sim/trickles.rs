@@ -78,3 +78,11 @@ fn planners_do_not_stand_aside_for_huge_chunks() {
     scenario.models.push(Model { bytes: 160_000_000, files: 1, chunk_bytes: 4_000_000 });
     assert_copies_at_most(1.0, scenario);
 }
+
+#[test]
+fn the_last_chunks_are_taken_back_from_a_crawling_lender() {
+    let scenario = racks(&[4]).at(0.1, load(0)).at(1.0, for_good(Who::Host(3), Fault::Slow(0.0003)));
+    for report in play(scenario) {
+        assert!(report.slowest(false) < 20.0, "{report}");
+    }
+}
