@@ -18,10 +18,11 @@ Its README lists the promises, what checks each, and what nothing checks.
 | 6fc1b0e | 210-224 | 60 s | 1,099 | 7,617 | seed 217: `run` exits with 77 as its agent restarts |
 | 1d62e1b | 226-241, no `crawl` or `commands` | 60 s | 1,211 | 8,551 | seed 239: the same; 229 and 237: a rollout does not pause |
 | 1e800c4 | 242-247, no `crawl` | 60 s | 468 | 3,293 | all fail the new case on the socket's permissions, and nothing else |
+| 9d203ab | 300-319, 127 and 144 | 60 s | 1,684 | 12,645 | [four fail](#every-stretch-on-22-seeds-9d203ab): 300, 305, 307 and 317 |
 
 In the first four rows, no reader saw a wrong byte or a mix, no lease was broken, no load stuck or failed without cause,
 and no agent died unasked. Every planted lie was caught.
-This is 29 short runs of at most 12 agents, so rare races will have escaped it.
+Those are 29 short runs of at most 12 agents; the later rows found what had escaped them.
 
 ## A chunk read twice with no fault (seed 6, deca074)
 
@@ -89,7 +90,7 @@ unchanged. Noise in holes, which the old one tested by accident, now has its own
 
 ## A healthy loader beside a crawling node
 
-Random storms found this twice in about 100 seeds. [`crawl.py`](../checker/crawl.py) finds it every time. One node's link
+Random storms found this twice in about 100 seeds. [`crawl.py`](../checker/crawl.py) found it on every seed. One node's link
 drops to 1 Mbit/s, at which a version takes 47 s, and one healthy node asks for a version that storage delivers in 1 s.
 The README gives a bad node under a second, so 2 s is what the documents promise; the limit is 10 s, for a busy machine.
 The link recovers after 20 s, so a longer wait means that the healthy node waited for that.
@@ -102,19 +103,19 @@ The link recovers after 20 s, so a longer wait means that the healthy node waite
 | the rack's or the fleet's senior agent, loading another version | 20 | 8 | 2.7, 23.0 |
 | the fleet's senior agent, idle | 10 | 0 | 1.2, 3.2 |
 
-Half of the cases had etcd down; it fails either way.
+Half of the cases had etcd down; it failed either way. At 9d203ab, 3 of 440 cases are [still over 10 s](#every-stretch-on-22-seeds-9d203ab).
 
 ## The promises that were left unchecked
 
 The documents were read afresh, and most of what can be seen from outside now has a scripted case. These come after the
 storms and have their own generators, so old seeds draw what they drew. The checker's README lists what is still left.
 
-Three breaches came of the new cases and seeds:
+Three breaches came of the new cases and seeds, all since fixed:
 
-- **A waiting `run` can die when its agent restarts** (seeds 217 and 239, 2 of 37 with storms). It exits with 77, "this
+- **A waiting `run` could die when its agent restarted** (seeds 217 and 239, 2 of 37 with storms). It exits with 77, "this
   user may not open" the socket, within milliseconds of the agent's start. The socket appears with mode 755 and is given
   `--socket-mode` afterwards. `commands` now watches 30 starts for that, and saw it in 7 of 7 runs.
-- **A rollout pauses too late for a reader** (seeds 229 and 237, 2 of 24). By the log it yields only once the reader has
+- **A rollout paused too late for a reader** (seeds 229 and 237, 2 of 24). By the log it yields only once the reader has
   its manifest, which took 1.5 and 2.1 s behind the rollout's own traffic. The rollout got all its chunks first, and the
   reader waited 6.8 and 7.5 s on a link that needs 4.1 s.
 - **Only the head of the queue said which version it waited for** (seeds 206 and 209). 1d4b5e0 fixes it. The case first
@@ -145,6 +146,44 @@ Each has a test with real processes that failed first. The checker was not chang
 | the queue's case takes any version ahead | a load behind one other names no version: caught | wider than its draft, and what the documents ask |
 | the cache's test of that wording | the same bug: caught | stricter |
 | the simulator's rule for chunks in flight | four planted bugs on 5,000 crowded seeds fail 133, 119, 3 and 387; the first rule failed at most two more, and it fails two with no bug | as strict |
-| "crossing once" skips runs in which the ledger evicted | uplink bytes counted thrice: caught on 49 of 500 roomy seeds either way, but on 1 of 2,000 crowded seeds against 26 | unchanged for roomy seeds, **looser for crowded ones** |
+| "crossing once" skips runs in which the ledger evicted | uplink bytes counted thrice: caught on 49 of 500 roomy seeds either way, but on 1 of 2,000 crowded seeds against 26 | unchanged for roomy seeds, **looser for crowded ones**; replaced |
+| "crossing once" excuses only what a whole rack has dropped (2b5d84f) | the same bug on 2,000 seeds a family: the same 212 roomy seeds fail at 6fc1b0e, before it and after it; 1 crowded seed fails before, and it and 11 more after; none fails with no bug | as strict for roomy seeds, stricter for crowded ones |
 
-Without that last exemption, none of crowded seeds 0 to 19,999 breaks the rule.
+The new rule credits a dropped chunk whether or not it comes in again, so it catches less than one with no exemption:
+11 crowded seeds against 24, at 9d203ab. It judges only runs with no fault and no scripted eviction, which are 307 of 2,000
+roomy seeds and 50 of 2,000 crowded ones.
+
+## Every stretch on 22 seeds (9d203ab)
+
+The unchanged checker ran each seed once, up to 12 at a time on 20 shared cores. 18 passed, 127 and 144 among them.
+Every planted lie was caught. **The commits after 9d203ab, fixes for these breaches included, were not in this round.**
+
+| promise | what the record shows |
+| --- | --- |
+| 1 and 2: right bytes, one version | 9,701 loads served; no wrong byte and no mix |
+| 3: leases and caps | none of 9,050 leases broken; none of 9,696 samples over a cap |
+| 4: loads finish | **one load missed the 120 s limit**, still advancing; all 1,100 errors had a cause |
+| 5: once for each domain | in calm, 57,295 chunks took 57,295 reads |
+| a slow node holds up nobody | **3 of 440 healthy loads waited over 10 s** |
+| the interface and the documents | **2 of 6,766 scripted expectations failed**; no agent died unasked |
+
+The other 1,844 loads were killed by the checker before they were served. The healthy node's wait, where storage needs 1 s:
+
+| the crawling node is | cases | median, s | 90th percentile, s | most, s | over 10 s |
+| --- | --: | --: | --: | --: | --: |
+| the only fellow loader | 132 | 4.4 | 7.2 | 8.8 | 0 |
+| a fellow loader, while another rack has a copy | 88 | 4.6 | 5.9 | 7.9 | 0 |
+| the only holder | 88 | 2.9 | 6.1 | 21.7 | 2 |
+| a senior agent, loading another version | 88 | 4.0 | 6.7 | 10.9 | 1 |
+| the fleet's senior agent, idle | 44 | 1.6 | 5.2 | 5.5 | 0 |
+
+At 6fc1b0e 70 of 100 were over 10 s. But 383 of 440 are over 2 s, so such a node costs about three seconds, not under one.
+
+- **Seed 305: a torn disk set a loader's pace.** With every fault healed, a load had 4.8 of 5.7 MB after 120 s. The
+  rebooted holder found its chunks rotten one at a time, 1.65 s apart, and each was only then read from storage, 76 in all.
+  The wait so grows with the number of rotten chunks.
+- **Seed 307: the only holder crawled in another rack**, and the healthy node waited 20.8 s with etcd up and 21.7 s with it
+  down, that is until the link recovered. Both times the holder's rack changed its planner during the load.
+- **Seed 317: 10.9 s** beside its rack's senior agent, with etcd down. It got 5.7 of 5.8 MB and then waited seconds for the rest.
+- **Seed 300: `prefetch` exited with 1**, twice, 7 s after one of three etcd members froze. The first time, etcd had been without a
+  leader for five of those seconds. The second time an agent took 10.8 s to notice the silence, where the documents said 7 s.

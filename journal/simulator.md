@@ -36,7 +36,7 @@ own tests and `chainload chaos` have real files.
 | promise 4 | a host that reaches storage gets a chunk at least every 60 s and finishes while others stay broken; then all are mended, and must finish too. A queued load must finish although the leases in its way go on overlapping until it does |
 | promise 5 | at every read, when nothing failed. CPU starvation is not a failure. A lender's read counts against its own rack |
 | no stampede | at most one copy is read of chunks that a well host held (not judged behind cuts or corrupt senders). `tests/sim/thrift.rs` has tighter bounds |
-| crossing once | with no faults or evictions, no uplink takes in over 1.5 copies. At size it is 1.00 to 1.02 |
+| crossing once | with no faults or scripted evictions, no uplink takes in over 1.5 copies, besides what its whole rack has dropped. At size it is 1.00 to 1.02 |
 | quiet, idle | nobody floods its peers, and every node is dropped after the last load |
 
 ## Seeds
