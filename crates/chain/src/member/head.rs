@@ -128,15 +128,11 @@ impl Head {
 
     /// Takes reads back from lenders that are so far behind our own link that something has failed.
     pub fn abort_stragglers(&self, lines: &mut Lines) {
-        let own =
-            self.channels.get(&Source::Storage).filter(|own| own.failures == 0 && own.window.is_empty());
+        let own = self.channels.get(&Source::Storage).filter(|own| own.window.is_empty());
         let Some(fastest) = own.and_then(|own| own.window.fastest) else { return };
         for (&source, channel) in &self.channels {
-            if channel
-                .window
-                .chunks()
-                .any(|(_, asked)| lines.waited(asked) > LENDER_PATIENCE.max(fastest * 20))
-            {
+            let patience = LENDER_PATIENCE.max(fastest * 20) * (1 << channel.failures.min(10));
+            if channel.window.chunks().any(|(_, asked)| lines.waited(asked) > patience) {
                 lines.act(Action::Abort(source));
             }
         }
