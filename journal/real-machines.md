@@ -71,6 +71,32 @@ that; we did not see inside the tunnels. Both machines were well again for the l
    domain drew up to 83 MB/s. Behind a real uplink its queue would have reached 11 s, and its sender's too.
    So that run's waits may be too good. The external judge's `larkspur-storm` reboots a rack behind a limited uplink.
 
+## 96 machines, after the planning changed
+The planning code changed a good deal after those runs, so we ran 9d203ab on 96 machines in 6 domains of 16, with
+everything else as above. Each run ended everywhere before the next began, and none was repeated. All 768 loads
+got the right bytes. Later commits have not run on separate machines.
+
+| run | slowest healthy | median | slowest struck | copies | most MB into, out of a domain | queue |
+| --- | --: | --: | --: | --: | --: | --: |
+| clean | 52.8 s | 52.1 s | | 1.000 | 647, 568 | 0 s |
+| clean | 53.0 s | 52.1 s | | 1.000 | 647, 547 | 0 s |
+| clean | 52.9 s | 52.1 s | | 1.000 | 647, 545 | 0 s |
+| slow and frozen | 52.9 s | 52.1 s | 71.9 s | 1.000 | 650, 556 | 0 s |
+| power loss | 54.9 s | 51.9 s | 73.9 s | 1.010 | 922, 759 | 9.7 s |
+| partition | 52.2 s | 52.0 s | 52.6 s | 1.468 | 685, 542 | 0.7 s |
+| the only holder at 5% | 54.8 s | 54.6 s | | 0.849 | 647, 555 | 0 s |
+| a machine that peers cannot dial | 61.6 s | 52.3 s | 54.8 s | 1.000 | 656, 588 | 0 s |
+
+- **Slow and frozen:** three of each, one to a domain, at the times above.
+- **Power loss:** at 18 s, one whole domain and one machine in each of four others, back 3 to 4 s later with nothing.
+  The emptied domain again drew more than an uplink would give, up to 76 MB/s, so these waits may be too good.
+- **Partition:** two domains and one member of etcd, from about 14 s to 34 s. Both sides could reach storage.
+- **The only holder** had loaded the version beforehand, and its link was at 5% from 8 s until after the rest had
+  finished. It was cast out at 10.5 s, and the rest read from storage what it had not yet sent.
+- **Cannot be dialled:** one machine dropped every call to its agent's port, and was cast out at 3.8 s. The other
+  five domains finished within 52.4 s, but **its 15 healthy neighbours took 53.3 to 61.6 s**, and twelve of them
+  finished after it did. So the cost is not confined to one node. We did not find out why.
+
 ## The whole fleet
 2,400 agents in 150 domains, one domain to each one-core machine, at 1/10,000: 64 MB in 1,200 files, 32 KiB
 chunks, 9,000-byte packets. Each agent had its own namespace and a 1.25 MB/s link. Here **the 2.5 MB/s uplinks
