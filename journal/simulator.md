@@ -41,7 +41,7 @@ own tests and `chainload chaos` have real files.
 
 ## Seeds
 
-The tests play seeds 0 to 999 of both families. **At 9d203ab, seeds 0 to 99,999 of both passed.** It took many sweeps,
+The tests play seeds 0 to 999 of both families. **At 740b4af, seeds 0 to 99,999 of both passed.** It took many sweeps,
 since each fix deals every seed anew. These played all 100,000:
 
 | commit | roomy seeds that failed | crowded | mostly |
@@ -53,6 +53,8 @@ since each fix deals every seed anew. These played all 100,000:
 | 4a0b732 | 1 | 5 | the same jam |
 | 631d13c | 0 | 2 | the same |
 | 9d203ab | 0 | 0 | |
+| 7f07a4a | 0 | 2 | half the fleet corrupt behind a jam; the last chunks stuck on a jammed lender |
+| 740b4af | 0 | 0 | |
 
 Other seeds would probably fail at about one in 100,000. A rack that shares an uplink on which one chunk takes 15 s cannot
 always give every load a chunk each minute. We were tempted to scale the limit with the chunk, and did not;
@@ -141,6 +143,7 @@ Those marked * have a scenario in `tests/sim/found.rs` that was seen to fail wit
 | d382fcb | promise 5: a holder that rejoined for a last fetch left unbidden, and was written off |
 | d382fcb | a slow accuser did not count, so a rack that nobody could call was never cast out |
 | e3fc912 | promise 5: an old planner's dismissal crossed a new one's summons, and a holder stayed away. Ignoring such a dismissal (0ae7071) kept seven fleets of 100,000 awake; the planner now summons again |
+| e493711 * | a read through a crawling lender was never taken back, however idle our own link to storage was |
 
 The first sweep had no limit on messages, met a livelock, and filled 77 GB. Hence the rule about flooding.
 

@@ -36,7 +36,9 @@ Simulated, as multiples of the floor: the mean and the worst of eight seeds, fro
 
 The fifth row needs no storage: a standby may now replace a slow holder wholly, where it could take only a third.
 
-REAL_TABLE
+With real agents on kernel-shaped links (two racks of eight, floor 16 s, three runs at 9d203ab), the only holder dropping to 5%
+gave 19.5, 19.5 and 19.3 s; one in another rack, slow from the start, 17.9, 17.7 and 17.6 s; and the holders' uplink 18.9,
+18.8 and 19.1 s. At 6fc1b0e the first had not finished after 150 s, in one run.
 
 ## What went wrong on the way
 
@@ -54,6 +56,8 @@ REAL_TABLE
   second, so the slow node seemed silent now and then, and each time our suspicion began again. Only the trickle has to
   be unbroken now. And when the slow node was the planner, its cure came too late: a planner at a trickle now pings its
   peers, and stands aside if none answers in 350 ms (`talk/echo.rs`). The manifest waited 5 s on the slow node, too.
+- **A record died with its planner.** When the slow holder was its rack's planner and stood aside, its successor knew nothing
+  of the uplink, and the holder was waited for. Members now report the records that they hold (7f07a4a).
 
 | real, 6 MB beside a node at 1 Mbit/s | healthy loads over 10 s |
 | --- | --: |
