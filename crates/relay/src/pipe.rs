@@ -32,7 +32,7 @@ const STREAM_BYTES: u64 = 8 << 20;
 /// so streams that are slow, on memory that is slow to come by, would otherwise never earn any help.
 const PROVEN_STREAMS: usize = 2;
 /// A stream receives and verifies about 1 GB/s on a shared core, so these fill a 100 Gb/s link.
-const MAX_STREAMS: usize = 14;
+const MAX_STREAMS: usize = 10;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.
