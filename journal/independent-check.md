@@ -19,6 +19,7 @@ Its README lists the promises, what checks each, and what nothing checks.
 | 1d62e1b | 226-241, no `crawl` or `commands` | 60 s | 1,211 | 8,551 | seed 239: the same; 229 and 237: a rollout does not pause |
 | 1e800c4 | 242-247, no `crawl` | 60 s | 468 | 3,293 | all fail the new case on the socket's permissions, and nothing else |
 | 9d203ab | 300-319, 127 and 144 | 60 s | 1,684 | 12,645 | [four fail](#every-stretch-on-22-seeds-9d203ab): 300, 305, 307 and 317 |
+| 740b4af | 300, 305, 307, 317, 320-327 | 60 s | 750 | 6,405 | [seed 317 fails again](#after-the-fixes-740b4af): 10.4 s beside a crawler |
 
 In the first four rows, no reader saw a wrong byte or a mix, no lease was broken, no load stuck or failed without cause,
 and no agent died unasked. Every planted lie was caught.
@@ -187,3 +188,38 @@ At 6fc1b0e 70 of 100 were over 10 s. But 383 of 440 are over 2 s, so such a node
 - **Seed 317: 10.9 s** beside its rack's senior agent, with etcd down. It got 5.7 of 5.8 MB and then waited seconds for the rest.
 - **Seed 300: `prefetch` exited with 1**, twice, 7 s after one of three etcd members froze. The first time, etcd had been without a
   leader for five of those seconds. The second time an agent took 10.8 s to notice the silence, where the documents said 7 s.
+
+## After the fixes (740b4af)
+
+The unchanged checker ran those four seeds and eight new ones, once each, all at once on a busy machine. **11 passed, and
+317 failed again.** Every planted lie was caught. 87229ba, which lowers the number of streams to a peer, came after this round.
+
+| promise | what the record shows |
+| --- | --- |
+| 1 and 2: right bytes, one version | 5,066 loads served; no wrong byte and no mix |
+| 3: leases and caps | none of 4,756 leases broken; none of 5,068 samples over a cap |
+| 4: loads finish | none stuck; all 536 errors had a cause; the checker killed the other 803 |
+| 5: once for each domain | in calm, 30,743 chunks took 30,747 reads; the four repeats were in `thrash`, by different racks |
+| a slow node holds up nobody | **1 of 240 healthy loads waited over 10 s**; median 3.8 s, 90th percentile 6.7 s, 209 over 2 s |
+| the interface and the documents | all 3,633 scripted expectations held; no agent died unasked |
+
+A seed does not fix the timing, so a pass says little unless the case came up again:
+
+| breach | answer | did it come up again? |
+| --- | --- | --- |
+| 305: a torn disk | f32e943 | In part. Of 16 torn disks, one left many rotten chunks on a node that was only a holder. It dropped all 24 within 10 ms, and the next loader took 0.8 s |
+| 307: the only holder crawls in another rack | 7f07a4a | With etcd up. The holder changed its planner in 6 of 24 such cases, which took 3.8 to 6.7 s. None of the six had etcd down |
+| 300: a frozen etcd member | 97e8de6 | Members were frozen 36 times, and every rollout worked. But only 2 of 66 failed before, so luck alone would pass one time in three. The documents now allow 19 s for noticing while etcd is late; the checker still waits 7 |
+| 317: a crawling senior agent, etcd down | e493711, 740b4af | Yes, and **it is not cured** |
+
+**Seed 317** took 10.4 s in the same case as before. Storage's record now points to a lent chunk, both times. The crawler
+read one chunk, 2.9 s into the load, and every other chunk had been read by 4.1 s. The healthy node read that one itself
+only at 10.3 s, logging "read failed", and was served at once. At 9d203ab the crawler also read one chunk, and nobody read it again.
+So the read is now given up, but six seconds late; from outside we cannot tell whether by the new rule or by a timeout.
+
+## The removed tests, reviewed by someone else
+
+2256bd1 removed three simulator tests that their author had seen pass without their fixes; the review did not repeat that.
+All three came in 6b64f93, and none existed at 6fc1b0e. Otherwise 9d203ab to 740b4af adds four tests and changes no
+test's limit, seed or workload. One of the four replaces a removed test. The other two removals have no replacement:
+four seeds that once hung, which only the long sweeps now play, and a holder whose 50 MB chunks take seconds.
