@@ -174,20 +174,18 @@ It is optimistic where CPU is short. It says nothing about whether a node can mo
 
 ## True sizes
 
-640 GB in 1,200 files on the target's links; the floor is 51.2 s. One run each, at 8a5f4f1. A run costs 6 minutes of a
-core or more, so the chunks are larger than the 4 MiB that ships.
+640 GB in 1,200 files on the target's links; the floor is 51.2 s. One run each. A run costs from 7 minutes of a core to
+well over an hour, so the chunks are larger than the 4 MiB that ships. Every run read 1.000 copies from storage.
 
-| nodes | racks | chunk | slowest | copies from storage |
-| --: | --- | --: | --: | --: |
-| 400 | 25 whole racks | 8 MiB | 52.4 s | 1.000 |
-| 400 | scattered over 150 | 8 MiB | 53.6 s | 1.000 |
-| 2,400 | 150 whole racks | 64 MiB | 54.3 s | 1.000 |
-| 2,400 | scattered over 300 | 64 MiB | 56.4 s | 1.000 |
-| 10,000 | 625 whole racks | 256 MiB | not finished |  |
-| 10,000 | scattered over 1,250 | 256 MiB | not finished |  |
-
-Unfinished runs were stopped after 20 minutes of CPU, having broken no rule. A 12.5 GB model in 64 MiB chunks did finish
-on 10,000 nodes, a little before 05e9cf4: one copy read, and 9.0 s over its floor.
+| nodes | racks | chunk | commit | slowest |
+| --: | --- | --: | --- | --: |
+| 400 | 25 whole racks | 8 MiB | 9d203ab | 52.3 s |
+| 400 | scattered over 150 | 8 MiB | 9d203ab | 54.3 s |
+| 2,400 | 150 whole racks | 64 MiB | 9d203ab | 52.8 s |
+| 2,400 | scattered over 300 | 64 MiB | 9d203ab | 53.9 s |
+| 10,000 | 625 whole racks | 64 MiB | 6fc1b0e | 55.2 s |
+| 10,000 | 625 whole racks | 128 MiB | 6fc1b0e, 4a0b732, 9d203ab | 59.3, 59.3, 58.3 s |
+| 10,000 | scattered over 1,250 | 128 MiB | 4a0b732 | 73.8 s |
 
 The ring of domains is as deep as there are domains, and each costs about two chunk times. With one node in each
 domain, 4 MiB chunks and a 2 s model, 25, 150 and 625 domains lose 0.13, 0.25 and 0.67 s; with 16 MiB chunks 625 lose
