@@ -145,8 +145,10 @@ Each run began with an extra repeat of its table's first row, left out as a warm
 | **14 streams** | 0.66 (0.62 to 0.75) | 1.08 (1.02 to 1.21) |
 | 16 streams | 0.64 (0.63 to 0.68) | 1.11 (1.09 to 1.15) |
 
-Fourteen streams were kept: sixteen were hardly faster and cost more CPU. Even so, one of the six runs with fourteen was over the CPU limit, at 1.21.
+Fourteen streams were kept at first: sixteen were hardly faster and cost more CPU. Even so, one of the six runs with fourteen was over the CPU limit, at 1.21.
 Ten would give the most room under that limit, but at about 1.1 GB/s each they cannot fill a 100 Gb/s link.
+Then, on a slower machine of the same kind, fourteen took 1.29, 1.18 and 1.26 CPU-s a GB. The limit matters more than the last
+tenth of the link, so 87229ba went to ten.
 
 ### What is left
 The machine is now short of CPU. Of 16.7 CPU-s in one profiled run, BLAKE3 took 33%, the copy out of the socket 17%, zeroing pages 14%, and the
