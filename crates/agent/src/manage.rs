@@ -34,7 +34,7 @@ impl Agent {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
-                ManageError::Io(_) => RefusalKind::Failed,
+                ManageError::DiskHangs | ManageError::StillOnDisk | ManageError::Io(_) => RefusalKind::Failed,
             };
             self.refusal(kind, model, error)
         })?;

@@ -1,6 +1,9 @@
 //! The cache's handle: opening it, serving chunks to peers, and what an operator can see and do.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest};
 use parking_lot::{Mutex, MutexGuard};
@@ -18,6 +21,9 @@ use crate::{
     version::{Entry, Version, held_by},
     watchdog::Watchdog,
 };
+
+/// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.
+const EVICT_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub struct Cache {
@@ -109,25 +115,27 @@ impl Cache {
         self.ledger().counters
     }
 
-    /// Keeps a version in the tiers where it is, or is later loaded, across restarts. Blocks.
+    /// Keeps a version in the tiers where it is, or is later loaded, across restarts. Blocks, but not for long.
     pub fn pin(&self, version: Digest) -> Result<(), ManageError> {
         self.set_pinned(version, true)
     }
 
-    /// Blocks.
+    /// Blocks, but not for long.
     pub fn unpin(&self, version: Digest) -> Result<(), ManageError> {
         self.set_pinned(version, false)
     }
 
-    /// Removes a version from every tier. Blocks while the disk finishes writing it.
+    /// Removes a version from every tier. Blocks for a while if the disk is still writing it.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
         let mut ledger = self.ledger();
         if !ledger.versions.contains_key(&digest) {
             return Err(ManageError::NotCached);
         }
+        let began = Instant::now();
         loop {
             match ledger.evict_version(digest) {
                 Ok(true) => return Ok(()),
+                Ok(false) if began.elapsed() > EVICT_PATIENCE => return Err(ManageError::StillOnDisk),
                 Ok(false) => MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL)),
                 Err(Obstacle::Pinned) => return Err(ManageError::Pinned),
                 Err(Obstacle::Loading) => return Err(ManageError::Loading),
@@ -152,7 +160,14 @@ impl Cache {
 
     fn set_pinned(&self, digest: Digest, pinned: bool) -> Result<(), ManageError> {
         let replicas = self.ledger().set_pinned(digest, pinned).ok_or(ManageError::NotCached)?;
-        Ok(replicas.iter().try_for_each(|replica| replica.set_pinned(pinned))?)
+        for replica in replicas {
+            if replica.is_on_disk() {
+                self.ask_disk(move || replica.set_pinned(pinned)).ok_or(ManageError::DiskHangs)??;
+            } else {
+                replica.set_pinned(pinned)?;
+            }
+        }
+        Ok(())
     }
 }
 

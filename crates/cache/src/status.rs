@@ -57,6 +57,14 @@ pub enum ManageError {
     Loading,
     #[error("it is pinned; unpin it first")]
     Pinned,
+    #[error(
+        "that holds for now, but the disk tier hangs, so a restart may undo it; repeat it once the disk answers"
+    )]
+    DiskHangs,
+    #[error(
+        "it has left memory, but the disk tier is slow or hangs, and is still writing it; evict it again later"
+    )]
+    StillOnDisk,
     #[error("cannot record that in its tier: {0}")]
     Io(#[from] io::Error),
 }

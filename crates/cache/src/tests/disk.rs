@@ -172,3 +172,40 @@ async fn a_prefetch_to_a_hanging_disk_fails_instead_of_stopping_its_thread() {
     drop(fill);
     assert_eq!(model.load(&cache).await.fetched_chunks, 16);
 }
+
+#[tokio::test]
+async fn a_pin_holds_in_memory_while_the_disk_hangs_and_says_so() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    hang(&disk_file(&node, "data"));
+    assert!(cache.chunk_from_disk(model.digest(), 0).is_none());
+
+    let error = cache.pin(model.digest()).unwrap_err().to_string();
+    assert!(error.contains("the disk tier hangs"), "{error}");
+    assert!(matches!(cache.evict(model.digest()), Err(ManageError::Pinned)));
+    assert!(cache.unpin(model.digest()).is_err());
+    cache.evict(model.digest()).unwrap();
+}
+
+#[tokio::test]
+async fn evicting_a_version_whose_backup_hangs_frees_its_memory_and_says_what_is_left() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    wait_until(|| files_under(&node.root(Tier::Disk)).iter().any(|path| path.ends_with("record")));
+    let marks = disk_file(&node, "marks");
+    hang(&marks);
+    model.finish(fill).await;
+    wait_until(|| marks.with_file_name("data").metadata().is_ok_and(|data| data.len() > 0));
+
+    let error = cache.evict(model.digest()).unwrap_err().to_string();
+    assert!(error.contains("slow or hangs"), "{error}");
+    assert_eq!(model.tiers(&cache), [Tier::Disk]);
+
+    // The stuck call fails, now that the pipe has another end.
+    let _other_end = fs::File::options().read(true).write(true).open(marks).unwrap();
+    settle(&cache);
+    node.check_nothing_leaked(&cache);
+}
