@@ -48,6 +48,10 @@ The price: beside a load that can never get in, each restart that is over 30 s a
 that one, so the eleventh waits 17 minutes. It says which load it waits for. A pinned version's readers never wait, since
 it would not be evicted anyway, and a queued prefetch holds back nobody.
 
+A prefetch can therefore wait until its rollout expires, and we left it so. A drain would delay servers, to evict the version
+that they use for one that nobody has asked to read. What was wrong is that it kept its turn: a nightly rollout with no
+room held up every later one, however small, for its 24 hours. Now they pass it.
+
 ## The disk is one file a version
 With a file for each model file, damage that touches every file would cost up to 1,200 chunks. With one data file
 it costs one. The record is stored twice and the marks are only hints, so a flipped byte in each costs nothing; a test
@@ -123,4 +127,3 @@ disk. A history made to provoke that failed 18 of 300 runs. The check now passes
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
 - On a disk that hangs, `pin`, `unpin` and `evict` can hang too, and each then keeps one of the agent's eight threads for
   blocking work. The ledger also measures an unfinished disk replica's folder under its lock, with no time limit.
-- A queued prefetch, unlike a reader, can wait for ever behind leases that keep overlapping.

@@ -209,7 +209,9 @@ impl Ticket {
                 Err(MAKING_ROOM)
             }
             Step::Wait { on_pins } => {
-                let standing = if on_pins { Standing::Aside } else { Standing::Blocked };
+                // A prefetch starts no drain, so its wait may be as long as a pin.
+                let is_open_ended = on_pins || self.request.priority == Priority::Prefetch;
+                let standing = if is_open_ended { Standing::Aside } else { Standing::Blocked };
                 Err((self.explain(ledger, plan), standing))
             }
         }

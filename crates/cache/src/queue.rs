@@ -23,7 +23,7 @@ pub(crate) enum Standing {
     Moving,
     /// It needs a lease or a load to end.
     Blocked,
-    /// It needs something else, such as an `unpin`, and others may pass.
+    /// It needs something that may never come, such as an `unpin`, and others may pass.
     Aside,
 }
 
@@ -55,7 +55,7 @@ impl Queue {
     pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {
         let waiter = self.waiters.get_mut(&place).expect("a ticket has its place");
         waiter.standing = delay.1;
-        if matches!((place.0, delay), (Priority::Reader, (WaitingFor::Space { .. }, Standing::Blocked))) {
+        if matches!(delay, (WaitingFor::Space { .. }, Standing::Blocked)) {
             waiter.drains.get_or_insert(Drains::new(now));
         }
     }

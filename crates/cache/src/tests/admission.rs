@@ -123,3 +123,16 @@ fn a_load_takes_ram_rather_than_wait_for_a_demotion_beyond_its_budget() {
     plan.copy_budget_bytes -= 1;
     assert!(matches!(plan.admit(&shape, Memory, None), Step::Place(layout) if layout.home == Tier::Ram));
 }
+
+#[tokio::test]
+async fn a_prefetch_that_fits_passes_one_that_waits_for_a_lease_but_not_a_reader() {
+    let (node, [held, small, last]) = (Node::new([2 * ONE, 0, 0]), ["held", "small", "last"].map(Model::new));
+    let (cache, big) = (node.open(), Model::sized("big", &[4 * CHUNK; 8]));
+    let _reader = held.load(&cache).await;
+    let _stuck = queue(&cache, prefetch(&big)).await;
+    let hurried = |model| cache.admit(Request { no_wait: true, ..prefetch(model) }, |_| {});
+    small.finish(hurried(&small).await.unwrap()).await;
+
+    let _urgent = queue(&cache, big.request(Memory)).await;
+    assert!(matches!(hurried(&last).await, Err(AdmitError::WouldWait(WaitingFor::Turn { ahead: 1, .. }))));
+}

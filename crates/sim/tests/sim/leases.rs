@@ -1,5 +1,6 @@
 //! One host, with memory for one of two models.
 
+use chainload_cache::Priority;
 use chainload_sim::{Fault, Memory, ModelId, Reader, Report, Scenario, Step, Time, Who};
 
 use crate::{for_seconds, play, racks};
@@ -60,5 +61,15 @@ fn readers_of_a_pinned_version_never_wait() {
     scenario.memory = Some(Memory { accel_bytes: 0, ram_bytes: 110_000_000 });
     for report in play(scenario) {
         assert_eq!(waits(&report, 0), [FETCH, 0, 0, 0]);
+    }
+}
+
+#[test]
+fn a_queued_prefetch_holds_back_no_reader_and_starts_when_the_leases_end() {
+    let prefetch = Reader { priority: Priority::Prefetch, ..Reader::new(Time::ZERO) };
+    let stuck = tight().at(0.0, read(0, 300)).at(30.0, Step::Run(Who::All, 1, prefetch));
+    for report in play([50.0, 200.0, 300.0].into_iter().fold(stuck, |it, at| it.at(at, read(0, 1)))) {
+        assert_eq!(waits(&report, 0), [FETCH, 0, 0, 0]);
+        assert_eq!(waits(&report, 1), [FETCH + 300 - 30 + FETCH]);
     }
 }
