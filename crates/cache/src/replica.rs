@@ -157,7 +157,11 @@ impl Replica {
     pub fn set_pinned(&self, pinned: bool) -> io::Result<()> {
         let mut folder = self.folder.lock();
         folder.pinned = pinned;
-        if folder.created { self.write_pin(pinned) } else { Ok(()) }
+        match folder.created.then(|| self.write_pin(pinned)) {
+            // Unless it is being removed meanwhile.
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub fn region(&self, file: usize) -> io::Result<Arc<dyn Region>> {
