@@ -109,6 +109,8 @@ By hand, on an ext4 loop device frozen with `fsfreeze`, which stops writes only 
 | a load that must evict a version on its way to disk | 5 to 6 s | 5 to 6 s |
 | a load of a version that was being prefetched to disk | killed at 20 s | under 1 s |
 | starting the agent, and a load | killed at 20 s | 6 s |
+| `pin` or `unpin` | killed at 20 s | an error after 5 s, and then at once |
+| `evict` of a version on its way to disk | killed at 20 s | an error after 15 s |
 
 A load that has given up on the disk goes back to it if the disk returns and nothing else delivers. Our first try restored beside
 the stalled fetch, and never finished: reads of unreachable storage held the slots. Now the fetch is stopped first.
@@ -121,9 +123,12 @@ late would then write into a model that readers have mapped.
 ## The leak check raced
 `check_nothing_leaked` lists the versions and then evicts each. In between, one version's backup can displace another that is only on
 disk. A history made to provoke that failed 18 of 300 runs. The check now passes over such a version if it has gone before its turn, and
-1,000 runs passed. What `evict` itself returns is checked as before.
+1,000 runs passed. That left the moment between its `unpin` and its `evict`: 4 of 2,000 runs of such a history failed, and 3,010 of
+4,000 once `unpin` went through the watchdog's thread. The cache was right to say "not cached". The check now evicts what is in memory,
+waits for the backups to end, and evicts the rest, and it excuses nothing; 3,000 runs passed. Reading for this found a real race:
+`pin` and `unpin` failed if one of the version's replicas was being removed just then, as after a promotion.
 
 ## Known gaps
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
-- On a disk that hangs, `pin`, `unpin` and `evict` can hang too, and each then keeps one of the agent's eight threads for
-  blocking work. The ledger also measures an unfinished disk replica's folder under its lock, with no time limit.
+- The ledger measures an unfinished disk replica's folder under its lock, with no time limit. A prefetch to disk makes its folder
+  and syncs it with none either, so a disk that hangs just then holds it, and one of the agent's eight threads for blocking work.

@@ -58,7 +58,7 @@ pub enum ManageError {
     #[error("it is pinned; unpin it first")]
     Pinned,
     #[error(
-        "that holds for now, but the disk tier hangs, so a restart may undo it; repeat it once the disk answers"
+        "done for now, but the disk tier hangs, so a restart may undo it; repeat it once the disk answers"
     )]
     DiskHangs,
     #[error(

@@ -194,15 +194,15 @@ impl Node {
 
     /// Evicts everything, after which nothing may be left.
     pub fn check_nothing_leaked(&self, cache: &Cache) {
-        for status in cache.list() {
-            let is_only_on_disk = status.tiers.iter().all(|&(tier, _)| tier == Tier::Disk);
-            match cache.unpin(status.model.digest) {
-                // Since the listing, another version's backup may have taken its place, or found it empty.
-                Err(ManageError::NotCached) if is_only_on_disk && !status.pinned => continue,
-                outcome => outcome.unwrap(),
-            }
+        let evict = |status: VersionStatus| {
+            cache.unpin(status.model.digest).unwrap();
             cache.evict(status.model.digest).unwrap();
-        }
+        };
+        let is_in_memory = |status: &VersionStatus| status.tiers.iter().any(|&(tier, _)| tier != Tier::Disk);
+        cache.list().into_iter().filter(is_in_memory).for_each(evict);
+        // Until the last backup has ended, one may displace a version that is only on disk, or leave it empty.
+        settle(cache);
+        cache.list().into_iter().for_each(evict);
         wait_until(|| cache.usage().iter().all(|usage| usage.used_bytes == 0));
         assert_eq!(Tier::ALL.iter().flat_map(|&tier| fs::read_dir(self.root(tier))).flatten().count(), 0);
     }
