@@ -88,6 +88,13 @@ slow (at most 12.5 MB/s), and threads were not counted on fast ones.
 The first two are exceptions to "no worse than its own domain". A third level of planner would
 remove the first, and nothing measured here calls for one. The second is kept on purpose.
 
+## A peer that asks and never listens
+A control connection's queue was bounded by time, since a silent peer is hung up on. But one that floods pings is not silent.
+In a test, the relay had heard 97,538 when it had answered 9,216, so its inbox grew as well as its outbox. Hanging up
+at a full queue would also drop a peer that is only slow. Instead the relay stops reading a connection while 1,024 of
+its messages wait, in either direction. A slow peer is heard again as soon as it catches up, and one that never reads falls silent.
+Two peers that both fell that far behind would stop hearing each other, and reconnect after about 5 s.
+
 ## Sending the seats to fewer agents
 We built two ways, and removed both in 98e3935. In each, everyone else knows the ten most senior seats.
 

@@ -19,11 +19,19 @@ use crate::{
 
 /// How long last words have to get through.
 const FAREWELL: Duration = Duration::from_secs(1);
+/// Messages that the session has yet to hear, or the socket to take. With this many we stop reading, and
+/// look again after a pause. That allows a peer 200,000 a second, where a whole load takes thousands.
+pub const MAX_BACKLOG: usize = 1024;
+const PAUSE: Duration = Duration::from_millis(5);
 
-/// Dropping it closes the connection. Its queue is bounded by time: the node hangs up on a peer
-/// that has been silent for a few seconds.
+/// Each queued message has a clone, so its count is the backlog.
+pub type Backlog = Arc<()>;
+
+/// Dropping it closes the connection. A peer that does not read is not heard either, so it earns no more
+/// answers, and the node hangs up on it as on any that is silent. That bounds the queue.
 pub struct Control {
-    outbox: mpsc::UnboundedSender<Message>,
+    outbox: mpsc::UnboundedSender<(Message, Backlog)>,
+    backlog: Backlog,
     _open: oneshot::Sender<()>,
 }
 
@@ -36,38 +44,42 @@ impl Control {
     ) -> Self {
         let (outbox, queued) = mpsc::unbounded_channel();
         let (_open, closed) = oneshot::channel();
+        let backlog = Backlog::default();
+        let control = Self { outbox, backlog: backlog.clone(), _open };
         tokio::spawn(async move {
             let farewell = async {
                 _ = closed.await;
                 tokio::time::sleep(FAREWELL).await;
             };
             tokio::select! {
-                _ = async { converse(id, connect.await?, queued, &inbox, &shared).await } => {}
+                _ = async { converse(id, connect.await?, queued, &backlog, &inbox, &shared).await } => {}
                 () = farewell => {}
             }
             _ = inbox.send(Input::Event(Event::Closed(id)));
         });
-        Self { outbox, _open }
+        control
     }
 
     pub fn send(&self, message: Message) {
-        _ = self.outbox.send(message);
+        _ = self.outbox.send((message, self.backlog.clone()));
     }
 }
 
 async fn converse(
     id: ConnId,
     connection: Connection,
-    mut queued: mpsc::UnboundedReceiver<Message>,
+    mut queued: mpsc::UnboundedReceiver<(Message, Backlog)>,
+    backlog: &Backlog,
     inbox: &Inbox,
     shared: &Shared,
 ) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(connection);
-    let speak = async {
+    // It owns the queue, so that a failed write clears the backlog.
+    let speak = async move {
         let (mut messages, mut bytes) = (Vec::new(), Vec::new());
         while queued.recv_many(&mut messages, 64).await > 0 {
             shared.counters.add("control_messages", "", messages.len() as u64);
-            messages.drain(..).for_each(|message| frame::encode(&message, &mut bytes));
+            messages.drain(..).for_each(|(message, _)| frame::encode(&message, &mut bytes));
             shared.counters.add("control_bytes", "", bytes.len() as u64);
             writer.write_all(&bytes).await?;
             writer.flush().await?;
@@ -80,7 +92,10 @@ async fn converse(
         let mut reader = BufReader::with_capacity(2048, InspectReader::new(reader, count));
         while let Ok(message) = frame::read(&mut reader, MAX_MESSAGE_BYTES).await {
             shared.counters.add("control_messages_received", "", 1);
-            _ = inbox.send(Input::Event(Event::Message(id, message)));
+            _ = inbox.send(Input::Heard { conn: id, message, _backlog: backlog.clone() });
+            while Arc::strong_count(backlog) >= MAX_BACKLOG {
+                tokio::time::sleep(PAUSE).await;
+            }
         }
     };
     // Their last words count even if ours no longer get through.

@@ -34,7 +34,7 @@ struct Errand {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Reply {
+pub enum Reply {
     StillReading,
     /// The bytes follow.
     Read,

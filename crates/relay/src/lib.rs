@@ -15,6 +15,8 @@ mod protocol;
 mod server;
 mod session;
 mod storage;
+#[cfg(test)]
+mod tests;
 mod threads;
 mod traffic;
 mod waiters;

@@ -9,7 +9,8 @@ use std::{
 
 use chainload_cache::{Fill, SlotError};
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Message, Node, Outcome, Source, Status, Stock,
+    Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
@@ -18,7 +19,7 @@ use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
     RelayError, Shared, TransferStatus,
-    control::Control,
+    control::{Backlog, Control},
     job::Job,
     manifests::fetch_manifest,
     pipe::Pipe,
@@ -34,6 +35,7 @@ pub type Inbox = mpsc::UnboundedSender<Input>;
 
 pub enum Input {
     Event(Event),
+    Heard { conn: ConnId, message: Message, _backlog: Backlog },
     Accepted(Connection),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
@@ -161,6 +163,7 @@ impl Session {
                 }
                 return self.tell(event);
             }
+            Input::Heard { conn, message, .. } => return self.tell(Event::Message(conn, message)),
             Input::Accepted(connection) => {
                 let conn = self.node.accept(self.began.elapsed());
                 let control =

@@ -1,0 +1,69 @@
+//! A lender whose stream stalls in the middle of a chunk.
+
+use std::{sync::Arc, time::Duration};
+
+use chainload_cache::{Placement, Priority, Request};
+use chainload_chain::{Outcome, Source};
+use chainload_model::{Digest, FileEntry, Manifest};
+use chainload_wire::{Connection, Listener, frame};
+use tempfile::TempDir;
+use tokio::{io::AsyncWriteExt, sync::mpsc, time::timeout};
+
+use super::{listener, relay};
+use crate::{
+    Hello,
+    job::Job,
+    lending::{Lenders, Reply},
+};
+
+const HALVES: [&[u8]; 2] = [b"Before the stall, ", b"and after it."];
+
+/// Borrows a chunk, of which the lender sends half and then does as it likes.
+async fn borrow(then: impl AsyncFnOnce(&mut Listener, &mut Connection)) -> Outcome {
+    let (dir, bytes) = (TempDir::new().unwrap(), HALVES.concat());
+    let (relay, mut lender) = (relay(dir.path()), listener());
+    let files = vec![FileEntry { path: "a".into(), size: bytes.len() as u64 }];
+    let manifest = Arc::new(Manifest::new(1024, files, vec![Digest::of(&bytes)]).unwrap());
+    let (chunk, placement, priority) = (manifest.chunk(0), Placement::Memory, Priority::Reader);
+    let request = Request { name: "m".into(), manifest, placement, priority, no_wait: true };
+    let slot = relay.cache.admit(request, |_| {}).await.unwrap().slot(0).unwrap();
+
+    let (addr, lenders) = (lender.local_addr(), Lenders::default());
+    let mut job = Job::new(Source::Lender(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
+    let lend = async {
+        let mut stream = lender.accept().await;
+        frame::write(&mut stream, &Reply::Read).await.unwrap();
+        stream.write_all(HALVES[0]).await.unwrap();
+        then(&mut lender, &mut stream).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = timeout(Duration::from_secs(60), lenders.borrow(addr, "a".into(), &mut job, &relay)) => {
+            _ = ended.expect("it does not wait for ever");
+        }
+        () = lend => {}
+    }
+    job.outcome.clone()
+}
+
+#[tokio::test]
+async fn a_stalled_chunk_is_waited_for_while_its_lender_takes_calls() {
+    let outcome = borrow(async |lender, stream| {
+        let mut call = lender.accept().await;
+        frame::read::<Hello>(&mut call, 1 << 10).await.unwrap();
+        stream.write_all(HALVES[1]).await.unwrap();
+    });
+    assert_eq!(outcome.await, Outcome::Landed);
+}
+
+#[tokio::test]
+async fn a_stalled_chunk_is_given_up_if_its_lender_is_frozen_or_never_goes_on() {
+    let frozen = borrow(async |_, _| {});
+    let only_takes_calls = borrow(async |lender, _| {
+        let mut calls = Vec::new();
+        loop {
+            calls.push(lender.accept().await);
+        }
+    });
+    assert_eq!(tokio::join!(frozen, only_takes_calls), (Outcome::Failed, Outcome::Failed));
+}
