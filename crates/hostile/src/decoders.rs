@@ -69,7 +69,7 @@ pub fn framed(message: &impl Serialize) -> Vec<u8> {
 
 fn frame_seeds() -> Vec<Vec<u8>> {
     let hellos = [Hello::Control(Digest::of(b"")), Hello::Ask(vec![1, 2, 3])];
-    fleet::honest_messages().iter().map(framed).chain(hellos.iter().map(framed)).collect()
+    fleet::sample_messages().iter().map(framed).chain(hellos.iter().map(framed)).collect()
 }
 
 fn socket(bytes: &[u8]) -> bool {

@@ -198,23 +198,49 @@ fn run(mut bytes: &[u8]) -> bool {
     !forgeries.is_empty()
 }
 
-/// Two of each sort of message in an honest load. The first bytes of a message tell its sort.
+/// Two of each sort of message in an honest load. The first bytes of a message tell its sort, as does a gauge.
 fn honest_forgeries() -> Vec<Forgery> {
     let (fleet, mut counts) = (Fleet::run(&[]), BTreeMap::new());
     assert!(fleet.is_loaded(), "an honest fleet finishes");
     let is_wanted = |forgery: &Forgery| {
         let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
-        let count = counts.entry(bytes[..bytes.len().min(3)].to_vec()).or_insert(0);
+        let has_gauge = matches!(&forgery.message, Some(Message::Report(report)) if report.gauge.is_some());
+        let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), has_gauge)).or_insert(0);
         *count += 1;
         *count <= 2
     };
     fleet.heard.into_iter().filter(is_wanted).collect()
 }
 
-pub fn honest_messages() -> Vec<Message> {
-    honest_forgeries().into_iter().filter_map(|forgery| forgery.message).collect()
+/// An honest load has no ping, census or failure. So here is every sort that three bytes and then zeros decode to,
+/// for a follower and for its planner in the middle of the load.
+fn blank_forgeries() -> Vec<Forgery> {
+    let starts = (0..64).flat_map(|a| (0..16).flat_map(move |b| [[a, b, 0], [a, b, 1]]));
+    let decode = |start: [u8; 3]| postcard::from_bytes(&[&start[..], &[0; 64]].concat()).ok();
+    let by_sort = |message: Message| (format!("{message:?}").replace(char::is_numeric, ""), message);
+    let sorts: BTreeMap<_, _> = starts.filter_map(decode).map(by_sort).collect();
+    let forge = |message: Message| {
+        [0, 1].map(|node| Forgery { tick: 15, node, line: Some(0), message: Some(message.clone()) })
+    };
+    sorts.into_values().flat_map(forge).collect()
+}
+
+fn sample_forgeries() -> impl Iterator<Item = Forgery> {
+    honest_forgeries().into_iter().chain(blank_forgeries())
+}
+
+pub fn sample_messages() -> Vec<Message> {
+    sample_forgeries().filter_map(|forgery| forgery.message).collect()
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    honest_forgeries().iter().map(|it| postcard::to_stdvec(it).expect("a Vec takes any length")).collect()
+    sample_forgeries().map(|it| postcard::to_stdvec(&it).expect("a Vec takes any length")).collect()
+}
+
+#[test]
+fn the_seeds_include_messages_that_a_calm_load_seldom_sends() {
+    let all = format!("{:?}", sample_messages());
+    for sort in ["Ping(", "Pong(", "Fail(", "Census(", "Some(Speed", "waiting_on: Some"] {
+        assert!(all.contains(sort), "no {sort}");
+    }
 }

@@ -135,6 +135,6 @@ fn relay_seeds() -> Vec<Vec<u8>> {
         errand(200 << 20),
     ];
     let control = |message| [framed(&Hello::Control(version)), framed(message)].concat();
-    seeds.extend(fleet::honest_messages().iter().map(control));
+    seeds.extend(fleet::sample_messages().iter().map(control));
     seeds
 }
