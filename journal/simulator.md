@@ -90,7 +90,8 @@ Planted bugs, each tried on seeds 0 to 299 at about 4b8d7a1:
 | do not queue a failed fetch again | 46 | promise 4 |
 | the fleet planner never dismisses | 300 | going idle |
 
-Planted again at e61cba5, they failed 1, 40, 11, 11, 96 and 300 seeds. The first is barely caught by so few seeds.
+Planted again at e61cba5, they failed 1, 40, 11, 11, 96 and 300 seeds. The first is barely caught by so few seeds, so
+`tests/sim/thrift.rs` has a holder that answers late. It fails with the wait taken out of either planner.
 
 Planted in the cache, each tried on crowded seeds 0 to 299 at 1d4b5e0:
 
@@ -139,7 +140,7 @@ Those marked * have a scenario in `tests/sim/found.rs` that was seen to fail wit
 | 57a7de9 | a planner granted an outcast what it held, took it back, and never returned to its agent's loop (tested in `ledger.rs`) |
 | 3842952 * | a flapping loader was dropped at each pause, so no planner ever waited long enough to give up on its holder |
 | 3842952 | a head with no storage kept for ever a chunk that a lender had found wrong |
-| 0a7a780 | a grant for a chunk that the domain held on joining was never settled; once that chunk was evicted, the load hung |
+| 0a7a780 * | a grant for a chunk that the domain held on joining was never settled; once that chunk was evicted, the load hung |
 | d382fcb | promise 5: a holder that rejoined for a last fetch left unbidden, and was written off |
 | d382fcb | a slow accuser did not count, so a rack that nobody could call was never cast out |
 | e3fc912 | promise 5: an old planner's dismissal crossed a new one's summons, and a holder stayed away. Ignoring such a dismissal (0ae7071) kept seven fleets of 100,000 awake; the planner now summons again |

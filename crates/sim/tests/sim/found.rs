@@ -162,3 +162,17 @@ fn a_flapping_loader_whose_holder_cannot_be_called_goes_alone() {
         assert!(report.slowest(true) < 100.0, "it loaded only once it had stopped flapping: {report}");
     }
 }
+
+#[test]
+fn a_chunk_that_was_both_held_and_granted_when_its_domain_joined_can_be_read_again() {
+    // The holder is back only once the loader has begun its reads, which take 10 s.
+    let mut scenario = racks(&[2]).at(0.0, Step::Hold(Who::Host(1), 0, 1.0));
+    scenario = scenario.at(0.0, for_seconds(2.0, Who::Host(1), Fault::Crash)).at(0.0, load(0));
+    scenario.models[0] = Model { bytes: 1_000_000, files: 1, chunk_bytes: 500_000 };
+    scenario.fleet.storage_per_node = 100_000.0;
+    // The domain's planner starts afresh. All is evicted while the fleet planner still remembers its joining.
+    let rejoined = scenario.at(5.0, for_seconds(1.6, Who::All, Fault::Freeze));
+    for at in (14..26).map(|halves| f64::from(halves) / 2.0) {
+        play(rejoined.clone().at(at, Step::Evict(Who::All, 0)).at(at + 0.01, load(0)));
+    }
+}

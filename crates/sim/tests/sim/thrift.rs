@@ -67,3 +67,13 @@ fn a_bad_source_fails_every_load_without_each_reading_it() {
         assert!(report.failed_loads == 16 && report.storage_copies < 1.0, "{report}");
     }
 }
+
+#[test]
+fn nothing_is_read_until_a_holder_has_had_time_to_answer_the_roll_call() {
+    // A domain's planner waits 1 s for the silent, and the fleet's 0.4 s.
+    for (shape, late) in [(&[3][..], 0.8), (&[2, 1], 0.3)] {
+        let held = racks(shape).at(0.0, Step::Hold(Who::Host(2), 0, 1.0));
+        let dozing = held.at(0.0, for_seconds(late, Who::Host(2), Fault::Freeze));
+        assert_copies_at_most(0.0, dozing.at(0.0, load(0)));
+    }
+}

@@ -22,6 +22,16 @@ fn a_crawling_holder_is_not_waited_for() {
 }
 
 #[test]
+fn a_crawling_uplink_is_not_waited_for_though_its_planner_is_new() {
+    // Only host 0 has seen its rack's uplink at full speed, and it seldom plans.
+    let scenario = held(&[3, 4], &[3, 4]).at(0.0, for_good(Who::Host(0), Fault::SlowUplink(0.025)));
+    // At the uplink's pace it would take 80 s.
+    for report in play(scenario) {
+        assert!(report.slowest(false) < 20.0, "{report}");
+    }
+}
+
+#[test]
 fn a_crawling_loader_goes_back_to_its_holder() {
     assert_copies_at_most(0.25, held(&[4], &[1]).at(1.0, for_good(Who::Host(1), CRAWL)));
 }
