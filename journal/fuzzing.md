@@ -19,7 +19,9 @@ real encoders, and a test fails if a target refuses its own seeds.
 | `tiers` | records, marks and disk data at a restart | the load ends with the right bytes | 254,940 |
 | `fleet` | messages forged into a six-node load | no node spins or fetches a chunk that does not exist | 44,238 |
 
-That last round, at 5e182c1, found nothing.
+That round, at 5e182c1, found nothing. Nor did 60 s of every target at b292663, but its seeds came from one calm load, and
+had no ping, gauge, speed, census or failure. They now have every sort of message (295c1bb). With those, another 60 s of each target
+found nothing, and nor did 400 s of `frames`, `relay` and `fleet` (1,236,878, 536,142 and 63,269 runs).
 
 ## Findings
 
@@ -41,5 +43,6 @@ The decoders themselves gave nothing. All three findings were in code that belie
   possibly above the 64 MiB tested here. Strangers are limited to the handshake.
 - `fleet` runs about 70 inputs a second, and its coverage was still growing. Members are trusted not to lie: a forged
   plan can still stall a load or waste CPU, though never alter a byte.
+- Floods are left to `crates/relay/src/tests/floods.rs`. They are bounded for each connection, and a member may open many.
 - TLS, HTTP and gRPC parsing belong to libraries, and were not fuzzed. There was no address sanitizer.
 - Saved findings are in today's encoding. After a message changes, they may no longer reach the code that they broke.
