@@ -43,12 +43,12 @@ def race(crawler, healthy, role, what, rng):
 
 
 def senior_agents(cluster):
-    """Each rack's, from the seats in etcd, with the fleet's most senior first."""
-    keys = {"key": b"/chainload/seats/", "range_end": b"/chainload/seats0"}
+    """Each rack's, from the council in etcd, with the fleet's most senior first."""
+    keys = {"key": b"/chainload/council/", "range_end": b"/chainload/council0"}
     query = json.dumps({name: base64.b64encode(key).decode() for name, key in keys.items()})
     with urllib.request.urlopen(f"{ETCD_URL}/v3/kv/range", query.encode()) as answer:
         seats = sorted(json.load(answer)["kvs"], key=lambda seat: int(seat["create_revision"]))
-    names = [base64.b64decode(seat["value"]).decode().split()[1] for seat in seats]
+    names = [base64.b64decode(seat["value"]).decode().split("/")[1] for seat in seats]
     return [node for name in names for node in cluster.nodes if node.name == name]
 
 

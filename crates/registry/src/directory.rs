@@ -19,7 +19,7 @@ use std::{
 };
 
 use crate::{
-    Peer, RegistryError, Rollouts, SEAT_WATCHERS, SEATS_FOR_JUNIORS, View, escape,
+    Peer, RegistryError, Rollouts, View, escape,
     publisher::{Reporter, Term},
     unescape,
 };
@@ -27,6 +27,11 @@ use crate::{
 const POLL: Duration = Duration::from_millis(100);
 /// A large fleet polls less often: reading an entry takes about a thousandth of this.
 const POLL_PER_ENTRY: Duration = Duration::from_millis(10);
+/// One machine needs no council. This many of a domain's most senior members read every seat: its
+/// planner, and two to succeed it.
+const SEAT_WATCHERS: usize = 3;
+/// The others read only this many of the most senior seats: enough to find the fleet's planner.
+const SEATS_FOR_JUNIORS: usize = 8;
 
 pub struct Directory {
     root: PathBuf,

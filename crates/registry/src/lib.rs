@@ -1,9 +1,10 @@
 //! Who is in the fleet, and in what order of seniority: in etcd or, on one machine, in a directory.
 //!
 //! Seniority is the election. The longest-standing member of a domain holds that domain's seat, and
-//! seats are ranked by age in turn. A [`View`] is advice: it may be stale, and when the registry is
-//! down the last one stands for ever, across restarts too.
+//! a few seats, the [`council`], are ranked in turn. A [`View`] is advice: it may be stale, and when the
+//! registry is down the last one stands for ever, across restarts too.
 
+pub mod council;
 mod directory;
 mod etcd;
 mod memory;
@@ -21,11 +22,6 @@ use crate::{
     publisher::{Reporter, Term},
 };
 
-/// This many of a domain's most senior members know every seat: its planner, and two to succeed it.
-const SEAT_WATCHERS: usize = 3;
-/// The others know only this many of the most senior seats: enough to find the fleet's planner.
-const SEATS_FOR_JUNIORS: usize = 8;
-
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
     pub node: String,
@@ -38,7 +34,8 @@ pub struct Peer {
 pub struct View {
     /// This agent's domain, always including the agent itself.
     pub members: Vec<Peer>,
-    /// Each domain's senior member. Junior members know only the first few.
+    /// Each domain's senior member, in the order in which they stand for fleet planner. Most agents know
+    /// only the first few.
     pub seats: Vec<Peer>,
 }
 

@@ -1,8 +1,9 @@
 //! What we keep in etcd. Entries are terse, because a whole fleet lists them in the same second.
 //!
 //! ```text
-//! /chainload/members/DOMAIN/NODE    ADDRESS         under the agent's lease
-//! /chainload/seats/DOMAIN           ADDRESS NODE    under the lease of the domain's senior member
+//! /chainload/members/DOMAIN/NODE    ADDRESS                under the agent's lease
+//! /chainload/seats/DOMAIN           ADDRESS NODE           under the lease of the domain's senior member
+//! /chainload/council/NUMBER         ADDRESS DOMAIN/NODE    under the lease of a seat's holder
 //! /chainload/rollouts/ID            JSON
 //! ```
 //!
@@ -13,6 +14,7 @@ use crate::{Peer, escape, unescape};
 
 pub const MEMBERS: &str = "/chainload/members/";
 pub const SEATS: &str = "/chainload/seats/";
+pub const COUNCIL: &str = "/chainload/council/";
 pub const ROLLOUTS: &str = "/chainload/rollouts/";
 
 pub fn domain_prefix(domain: &str) -> String {
@@ -31,6 +33,14 @@ pub fn put_seat(peer: &Peer, lease: i64) -> Put {
     }
 }
 
+pub fn chair(number: usize) -> String {
+    format!("{COUNCIL}{number}")
+}
+
+pub fn put_councillor(chair: String, peer: &Peer, lease: i64) -> Put {
+    Put { key: chair, value: format!("{} {}/{}", peer.addr, escape(&peer.domain), peer.node), lease }
+}
+
 pub fn member(entry: &KeyValue) -> Option<Peer> {
     let (key, addr) = text(entry, MEMBERS)?;
     let (domain, node) = key.split_once('/')?;
@@ -40,6 +50,12 @@ pub fn member(entry: &KeyValue) -> Option<Peer> {
 pub fn seat(entry: &KeyValue) -> Option<Peer> {
     let (domain, value) = text(entry, SEATS)?;
     let (addr, node) = value.split_once(' ')?;
+    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
+}
+
+pub fn councillor(entry: &KeyValue) -> Option<Peer> {
+    let (addr, name) = text(entry, COUNCIL)?.1.split_once(' ')?;
+    let (domain, node) = name.split_once('/')?;
     Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 

@@ -27,8 +27,6 @@ pub struct Range {
     key: Vec<u8>,
     #[prost(bytes, tag = "2")]
     range_end: Vec<u8>,
-    #[prost(int64, tag = "3")]
-    limit: i64,
     #[prost(int32, tag = "5")]
     sort_order: i32,
     #[prost(int32, tag = "6")]
@@ -37,17 +35,11 @@ pub struct Range {
 
 impl Range {
     /// The keys under `prefix`, oldest first.
-    pub fn under(prefix: &str, limit: Option<usize>) -> Self {
+    pub fn under(prefix: &str) -> Self {
         const ASCENDING: i32 = 1;
         const BY_CREATION: i32 = 2;
         let (key, range_end) = bounds(prefix);
-        Self {
-            key,
-            range_end,
-            limit: limit.unwrap_or(0) as i64,
-            sort_order: ASCENDING,
-            sort_target: BY_CREATION,
-        }
+        Self { key, range_end, sort_order: ASCENDING, sort_target: BY_CREATION }
     }
 }
 
@@ -57,8 +49,6 @@ pub struct Ranged {
     pub header: Option<Header>,
     #[prost(message, repeated, tag = "2")]
     pub kvs: Vec<KeyValue>,
-    #[prost(bool, tag = "3")]
-    pub more: bool,
 }
 
 #[derive(Clone, Message)]
@@ -105,6 +95,7 @@ impl Compare {
         Self { target: CREATION, key, range_end, create_revision: Some(0), lease: None }
     }
 
+    /// A key that is not there has lease 0.
     pub fn leased(key: &str, lease: i64) -> Self {
         const LEASE: i32 = 4;
         Self { target: LEASE, key: key.into(), lease: Some(lease), ..Self::default() }
@@ -113,7 +104,7 @@ impl Compare {
 
 #[derive(Clone, Message)]
 pub struct Step {
-    #[prost(oneof = "Action", tags = "1, 2")]
+    #[prost(oneof = "Action", tags = "1, 2, 4")]
     action: Option<Action>,
 }
 
@@ -123,6 +114,8 @@ enum Action {
     Range(Range),
     #[prost(message, tag = "2")]
     Put(Put),
+    #[prost(message, tag = "4")]
+    Txn(Txn),
 }
 
 impl From<Range> for Step {
@@ -137,6 +130,12 @@ impl From<Put> for Step {
     }
 }
 
+impl From<Txn> for Step {
+    fn from(txn: Txn) -> Self {
+        Self { action: Some(Action::Txn(txn)) }
+    }
+}
+
 #[derive(Clone, Message)]
 pub struct Txn {
     #[prost(message, optional, tag = "1")]
@@ -147,10 +146,18 @@ pub struct Txn {
     pub otherwise: Vec<Step>,
 }
 
+impl Txn {
+    pub fn only_if(condition: Compare, then: Vec<Step>) -> Self {
+        Self { condition: Some(condition), then, otherwise: vec![] }
+    }
+}
+
 #[derive(Clone, Message)]
 pub struct TxnDone {
     #[prost(message, optional, tag = "1")]
     pub header: Option<Header>,
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
     #[prost(message, repeated, tag = "3")]
     pub steps: Vec<StepDone>,
 }

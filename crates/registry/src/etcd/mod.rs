@@ -119,12 +119,12 @@ impl Etcd {
     }
 
     pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
-        let found: Ranged = self.ask(client::RANGE, Range::under(keys::MEMBERS, None)).await?;
+        let found: Ranged = self.ask(client::RANGE, Range::under(keys::MEMBERS)).await?;
         Ok(found.kvs.iter().filter_map(keys::member).collect())
     }
 
     pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
-        let found: Ranged = self.ask(client::RANGE, Range::under(keys::ROLLOUTS, None)).await?;
+        let found: Ranged = self.ask(client::RANGE, Range::under(keys::ROLLOUTS)).await?;
         Ok(found.kvs.iter().filter_map(keys::rollout).collect())
     }
 

@@ -15,11 +15,12 @@ use tonic::{Code, Status, Streaming};
 use super::{
     PATIENCE,
     client::{Client, GRANT, RANGE, RENEW, TXN, WATCH, within},
-    keys::{self, ROLLOUTS, SEATS},
+    keys::{self, COUNCIL, ROLLOUTS, SEATS},
     messages::*,
 };
 use crate::{
-    Peer, SEAT_WATCHERS, SEATS_FOR_JUNIORS, View,
+    Peer, View,
+    council::{self, Move},
     publisher::{Reporter, Term},
 };
 
@@ -28,18 +29,18 @@ const LEASE_SECONDS: i64 = 10;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// Changes come in bursts, and each new view costs time in proportion to its size.
 const GATHER: Duration = Duration::from_millis(50);
-/// Juniors look at the seats again once a mass start has settled, and then rarely.
-const FIRST_SEAT_POLL: Duration = Duration::from_secs(3);
-const LAST_SEAT_POLL: Duration = Duration::from_secs(60);
+/// Everyone hears of each move on the council, so in a mass start they must not chase every new seat.
+const MOVE_EVERY: Duration = Duration::from_millis(250);
+
+type Parse = fn(&KeyValue) -> Option<Peer>;
 
 pub struct Session<'a> {
     client: &'a Client,
     me: &'a Peer,
     lease: i64,
-    /// Our domain's members, the seats that we know and the rollouts, by key.
+    /// Our domain's members, the council, the rollouts and, if we are on the council, the seats, by key.
     mirror: BTreeMap<Vec<u8>, KeyValue>,
-    /// The revision at which the mirror had every seat, if the last listing was complete.
-    all_seats_at: Option<i64>,
+    has_seat: bool,
 }
 
 impl<'a> Session<'a> {
@@ -50,9 +51,9 @@ impl<'a> Session<'a> {
         reporter: &Reporter,
     ) -> Result<Infallible, Status> {
         let mut session =
-            Self { client, me, lease: lease.load(Relaxed), mirror: BTreeMap::new(), all_seats_at: None };
+            Self { client, me, lease: lease.load(Relaxed), mirror: BTreeMap::new(), has_seat: false };
         let mut fresh_lease = false;
-        let revision = loop {
+        let mut revision = loop {
             if session.lease == 0 {
                 let granted: Lease = client.call(GRANT, Grant { ttl_seconds: LEASE_SECONDS }).await?;
                 lease.store(granted.id, Relaxed);
@@ -64,66 +65,53 @@ impl<'a> Session<'a> {
             }
         };
         tracing::info!(rank = session.rank(), "registered in etcd");
+        let renewals = renew(client, session.lease);
+        let following = async {
+            loop {
+                session.follow(revision, reporter).await?;
+                revision = session.register().await?;
+            }
+        };
         tokio::select! {
-            failure = renew(client, session.lease) => failure,
-            failure = session.follow(revision, reporter) => failure,
+            failure = renewals => failure,
+            failure = following => failure,
         }
     }
 
-    /// Joins and lists in one transaction, in which the first member of a domain also takes its seat.
+    /// Joins and lists in one transaction, in which the first member of a domain also takes its seat and
+    /// tries for a chair on the council. So the council of a new fleet is never seen empty.
     /// Writing over our own key keeps its creation revision, so a quick restart costs no seniority.
     async fn register(&mut self) -> Result<i64, Status> {
         let domain = keys::domain_prefix(&self.me.domain);
-        let join = || Step::from(keys::put_member(self.me, self.lease));
-        let list = |prefix: &str, limit| Step::from(Range::under(prefix, limit));
+        let join = Step::from(keys::put_member(self.me, self.lease));
         let seat = keys::put_seat(self.me, self.lease).into();
+        let chair = self.claim(keys::chair(fastrand::usize(..council::SIZE)), 0).into();
+        let lists = [&domain, COUNCIL, ROLLOUTS].map(|prefix| Step::from(Range::under(prefix)));
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
-            then: vec![join(), seat, list(&domain, None), list(SEATS, None), list(ROLLOUTS, None)],
-            otherwise: vec![
-                join(),
-                list(&domain, None),
-                list(SEATS, Some(SEATS_FOR_JUNIORS)),
-                list(ROLLOUTS, None),
-            ],
+            then: [&[join.clone(), seat, chair], &lists[..]].concat(),
+            otherwise: [&[join], &lists[..]].concat(),
         };
         let done: TxnDone = self.client.call(TXN, txn).await?;
-        let revision = done.header.unwrap_or_default().revision;
-        let lists: Vec<_> = done.steps.into_iter().filter_map(|step| step.ranged).collect();
-        self.all_seats_at = lists.iter().all(|list| !list.more).then_some(revision);
-        self.mirror
-            .extend(lists.into_iter().flat_map(|list| list.kvs).map(|entry| (entry.key.clone(), entry)));
-        Ok(revision)
+        self.has_seat = done.succeeded;
+        self.mirror.clear();
+        done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.copy(list.kvs));
+        Ok(done.header.unwrap_or_default().revision)
     }
 
-    async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<Infallible, Status> {
-        if self.seat_is_due() {
-            self.take_seat().await?;
-            self.list_seats(None).await?;
+    /// Returns if we are moved off the council, which ends our watch on the seats.
+    async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<(), Status> {
+        let (watches, requests) = unbounded();
+        for prefix in [&keys::domain_prefix(&self.me.domain), COUNCIL, ROLLOUTS] {
+            ask(&watches, Watch::under(prefix, revision));
         }
+        let mut watching_seats = self.take_office(false, &watches).await?;
         self.report(reporter);
 
-        let (watches, requests) = unbounded();
-        ask(&watches, Watch::under(&keys::domain_prefix(&self.me.domain), revision));
-        ask(&watches, Watch::under(ROLLOUTS, revision));
         let mut changes: Streaming<Watched> = self.client.stream(WATCH, requests).await?;
-        let mut watching_seats = false;
-        let (mut poll_gap, mut poll_at) = (FIRST_SEAT_POLL, Instant::now() + FIRST_SEAT_POLL);
+        let mut move_at = Instant::now() + MOVE_EVERY;
         loop {
-            if self.own_entry().is_none() {
-                return Err(Status::not_found("our entry is gone"));
-            }
-            if !watching_seats && self.rank() < SEAT_WATCHERS {
-                if self.all_seats_at.is_none() {
-                    self.list_seats(None).await?;
-                }
-                ask(&watches, Watch::under(SEATS, self.all_seats_at.unwrap_or(revision)));
-                watching_seats = true;
-            }
-            if self.seat_is_due() {
-                self.take_seat().await?;
-            }
-            self.report(reporter);
+            let next_move = self.next_move();
             tokio::select! {
                 change = changes.message() => {
                     self.apply(change?)?;
@@ -132,15 +120,83 @@ impl<'a> Session<'a> {
                         self.apply(change?)?;
                     }
                 }
-                () = sleep_until(poll_at), if !watching_seats => {
-                    self.list_seats(Some(SEATS_FOR_JUNIORS)).await?;
-                    poll_gap = (poll_gap * 5).min(LAST_SEAT_POLL);
-                    poll_at = Instant::now() + poll_gap.mul_f64(0.75 + 0.5 * fastrand::f64());
+                () = sleep_until(move_at), if next_move.is_some() => {
+                    self.client.call::<_, TxnDone>(TXN, next_move.unwrap_or_default()).await?;
+                    move_at = Instant::now() + MOVE_EVERY;
                 }
             }
-            // An old listing is no place to start a watch: its revision may have been compacted.
-            self.all_seats_at = None;
+            if self.own_entry().is_none() {
+                return Err(Status::not_found("our entry is gone"));
+            }
+            if watching_seats && !self.is_councillor() {
+                return Ok(());
+            }
+            watching_seats = self.take_office(watching_seats, &watches).await?;
+            self.report(reporter);
         }
+    }
+
+    /// Takes the seat and the chair that are due to us. A councillor may be chosen to plan as soon as it
+    /// has a view, so it lists the seats first. Returns whether we are watching them.
+    async fn take_office(
+        &mut self,
+        watching_seats: bool,
+        watches: &UnboundedSender<Watch>,
+    ) -> Result<bool, Status> {
+        let is_senior = self.rank() == 0 && self.own_entry().is_some_and(|entry| entry.lease == self.lease);
+        if is_senior && !self.has_seat {
+            // A seat shares its holder's lease, so it goes when the holder's membership does.
+            let is_member = Compare::leased(&keys::put_member(self.me, self.lease).key, self.lease);
+            let take = Txn::only_if(is_member, vec![keys::put_seat(self.me, self.lease).into()]);
+            self.has_seat = self.client.call::<_, TxnDone>(TXN, take).await?.succeeded;
+        }
+        if is_senior && let Some(mut claim) = self.next_claim() {
+            // If another is quicker, the watch says so, and we come here again.
+            claim.then.push(Range::under(COUNCIL).into());
+            let done: TxnDone = self.client.call(TXN, claim).await?;
+            done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.copy(list.kvs));
+        }
+        if !watching_seats && self.is_councillor() {
+            let seats: Ranged = self.client.call(RANGE, Range::under(SEATS)).await?;
+            ask(watches, Watch::under(SEATS, seats.header.unwrap_or_default().revision));
+            self.copy(seats.kvs);
+        }
+        Ok(self.is_councillor())
+    }
+
+    /// For the chair of our earlier life, or else any that is vacant.
+    fn next_claim(&self) -> Option<Txn> {
+        if self.is_councillor() {
+            return None;
+        }
+        let chairs = (0..council::SIZE).map(keys::chair).map(|key| (self.mirror.get(key.as_bytes()), key));
+        let (taken, vacant): (Vec<_>, Vec<_>) = chairs.partition(|(entry, _)| entry.is_some());
+        let is_ours = |peer: Peer| peer.domain == self.me.domain;
+        let earlier =
+            taken.into_iter().find(|(entry, _)| entry.and_then(keys::councillor).is_some_and(is_ours));
+        let (entry, chair) = earlier.or_else(|| fastrand::choice(vacant))?;
+        Some(self.claim(chair, entry.map_or(0, |entry| entry.lease)))
+    }
+
+    fn claim(&self, chair: String, from_lease: i64) -> Txn {
+        let is_unchanged = Compare::leased(&chair, from_lease);
+        Txn::only_if(is_unchanged, vec![keys::put_councillor(chair, self.me, self.lease).into()])
+    }
+
+    /// The first councillor's duty. A chair that is written over keeps its place in the order.
+    fn next_move(&self) -> Option<Txn> {
+        let council = self.by_seniority(keys::councillor);
+        council.first().filter(|(_, entry)| entry.lease == self.lease)?;
+        let seats = self.by_seniority(keys::seat);
+        let leases = |list: &[(Peer, &KeyValue)]| Vec::from_iter(list.iter().map(|(_, entry)| entry.lease));
+        let Move { place, seat } = council::next_move(&leases(&council), &leases(&seats))?;
+        let (chair, (peer, seat)) = (String::from_utf8(council[place].1.key.clone()).ok()?, &seats[seat]);
+        let is_seated = Compare::leased(&keys::put_seat(peer, seat.lease).key, seat.lease);
+        Some(Txn::only_if(is_seated, vec![keys::put_councillor(chair, peer, seat.lease).into()]))
+    }
+
+    fn copy(&mut self, entries: Vec<KeyValue>) {
+        self.mirror.extend(entries.into_iter().map(|entry| (entry.key.clone(), entry)));
     }
 
     fn apply(&mut self, change: Option<Watched>) -> Result<(), Status> {
@@ -163,41 +219,8 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn seat_is_due(&self) -> bool {
-        let seat = self.mirror.get(keys::put_seat(self.me, self.lease).key.as_bytes());
-        let is_ours = |entry: &KeyValue| entry.lease == self.lease;
-        self.rank() == 0 && self.own_entry().is_some_and(is_ours) && !seat.is_some_and(is_ours)
-    }
-
-    /// A seat shares its holder's lease, so it goes when the holder's membership does.
-    async fn take_seat(&mut self) -> Result<(), Status> {
-        let seat = keys::put_seat(self.me, self.lease);
-        let txn = Txn {
-            condition: Some(Compare::leased(&keys::put_member(self.me, self.lease).key, self.lease)),
-            then: vec![seat.clone().into()],
-            otherwise: vec![],
-        };
-        let done: TxnDone = self.client.call(TXN, txn).await?;
-        if !done.steps.is_empty() {
-            // Until the watch brings the entry itself.
-            let key = seat.key.into_bytes();
-            let revision = done.header.unwrap_or_default().revision;
-            let earlier = self.mirror.get(&key).filter(|old| old.value == seat.value.as_bytes());
-            let create_revision = earlier.map_or(revision, |old| old.create_revision);
-            self.mirror.insert(
-                key.clone(),
-                KeyValue { key, create_revision, value: seat.value.into(), lease: seat.lease },
-            );
-        }
-        Ok(())
-    }
-
-    async fn list_seats(&mut self, limit: Option<usize>) -> Result<(), Status> {
-        let seats: Ranged = self.client.call(RANGE, Range::under(SEATS, limit)).await?;
-        self.all_seats_at = (!seats.more).then_some(seats.header.unwrap_or_default().revision);
-        self.mirror.retain(|key, _| !key.starts_with(SEATS.as_bytes()));
-        self.mirror.extend(seats.kvs.into_iter().map(|entry| (entry.key.clone(), entry)));
-        Ok(())
+    fn is_councillor(&self) -> bool {
+        self.by_seniority(keys::councillor).iter().any(|(_, entry)| entry.lease == self.lease)
     }
 
     fn own_entry(&self) -> Option<&KeyValue> {
@@ -206,18 +229,21 @@ impl<'a> Session<'a> {
 
     /// How many members are senior to us.
     fn rank(&self) -> usize {
-        self.by_seniority(keys::member).iter().take_while(|peer| peer.node != self.me.node).count()
+        self.by_seniority(keys::member).iter().take_while(|(peer, _)| peer.node != self.me.node).count()
     }
 
-    fn by_seniority(&self, parse: fn(&KeyValue) -> Option<Peer>) -> Vec<Peer> {
+    fn by_seniority(&self, parse: Parse) -> Vec<(Peer, &KeyValue)> {
         let mut peers: Vec<_> =
-            self.mirror.values().filter_map(|entry| Some((entry.create_revision, parse(entry)?))).collect();
-        peers.sort();
-        peers.into_iter().map(|(_, peer)| peer).collect()
+            self.mirror.values().filter_map(|entry| Some((parse(entry)?, entry))).collect();
+        peers.sort_by_key(|(_, entry)| entry.create_revision);
+        peers
     }
 
     fn report(&self, reporter: &Reporter) {
-        let view = View { members: self.by_seniority(keys::member), seats: self.by_seniority(keys::seat) };
+        let peers = |parse: Parse| self.by_seniority(parse).into_iter().map(|(peer, _)| peer);
+        // The publisher drops the second mention of each councillor.
+        let seats = peers(keys::councillor).chain(peers(keys::seat)).collect();
+        let view = View { members: peers(keys::member).collect(), seats };
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
         reporter.listed(view, Term { lease: self.lease, entry });
         reporter.set_rollouts(self.mirror.values().filter_map(keys::rollout).collect());

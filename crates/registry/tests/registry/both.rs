@@ -25,7 +25,6 @@ macro_rules! on_both_backends {
 on_both_backends!(
     the_first_view_is_complete_and_in_order_of_arrival,
     the_seat_passes_on_when_its_holder_leaves_or_dies,
-    juniors_know_eight_seats_until_they_are_promoted,
     agents_that_start_together_agree,
     rollouts_reach_members_present_and_future,
 );
@@ -56,7 +55,10 @@ async fn the_seat_passes_on_when_its_holder_leaves_or_dies(backend: &Backend) {
     sees(&a3, &["a3", "a1"], &["b1", "a3"]).await;
 }
 
-async fn juniors_know_eight_seats_until_they_are_promoted(backend: &Backend) {
+#[tokio::test]
+async fn in_a_directory_juniors_know_eight_seats_until_they_are_promoted() {
+    let dir = tempfile::tempdir().unwrap();
+    let backend = &Backend::Directory(dir.path().into());
     let seats = ["a1", "b1", "c1", "d1", "e1", "f1", "g1", "h1", "i1", "j1"];
     let mut agents = Vec::new();
     for node in ["a1", "a2", "a3", "a4"].iter().chain(&seats[1..]) {

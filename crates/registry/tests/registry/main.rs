@@ -1,4 +1,5 @@
 mod both;
+mod council;
 mod outages;
 mod security;
 mod server;

@@ -44,6 +44,13 @@ fn deputies_find_each_other_when_etcd_and_all_the_senior_seats_are_gone() {
 }
 
 #[test]
+fn deputies_find_each_other_when_more_senior_seats_are_gone_than_the_council_has_chairs() {
+    let no_etcd = racks(&[2; 40]).at(0.0, for_good(Who::All, Fault::NoEtcd)).at(0.1, LOAD_ALL);
+    let crash = |scenario: Scenario, rack| scenario.at(1.5, for_good(Who::DomainPlanner(rack), Fault::Crash));
+    assert_copies_at_most(1.5, (0..32).fold(no_etcd, crash));
+}
+
+#[test]
 fn an_emptied_etcd_starts_no_stampede() {
     let emptied = for_seconds(0.0, Who::All, Fault::EtcdEmptied);
     assert_copies_at_most(1.2, racks(&[8, 8, 8]).at(0.0, LOAD_ALL).at(1.5, emptied));
