@@ -17,7 +17,7 @@ pub struct Move {
     pub seat: usize,
 }
 
-/// Halves the widest gap if it is too wide, with the councillor who will be missed least.
+/// Splits the widest gap if it is too wide, with the councillor who will be missed least.
 /// That is never the first, who may be planning. `seats` are oldest first.
 pub fn next_move<T: PartialEq>(council: &[T], seats: &[T]) -> Option<Move> {
     if council.len() < SIZE {
@@ -31,7 +31,9 @@ pub fn next_move<T: PartialEq>(council: &[T], seats: &[T]) -> Option<Move> {
     marks.sort();
     let (from, to) = marks.windows(2).map(|gap| (gap[0].0, gap[1].0)).max_by_key(|(from, to)| to - from)?;
     let spare = marks.windows(3).filter(|trio| trio[1].1 > 0).min_by_key(|trio| trio[2].0 - trio[0].0)?;
-    (to - from - 1 > seats.len() / PARTS).then(|| Move { place: spare[1].1, seat: (from + to) / 2 - 1 })
+    // The last gap grows with every new seat, so it is split at its end.
+    let position = if to > seats.len() { seats.len() } else { (from + to) / 2 };
+    (to - from - 1 > seats.len() / PARTS).then(|| Move { place: spare[1].1, seat: position - 1 })
 }
 
 #[cfg(test)]

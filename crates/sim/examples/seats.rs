@@ -14,9 +14,8 @@ fn main() {
     let argument = |at, default| std::env::args().nth(at).map_or(default, |it| it.parse().expect("a number"));
     let (racks, seeds): (usize, usize) = (argument(1, 30), argument(2, 20));
     let no_etcd = || (0.0, Who::All, Fault::NoEtcd);
-    let cut = |count: usize| {
-        (1.0, Who::Hosts(((racks - count) * RACK..racks * RACK).collect()), Fault::Cut(Cut::Both))
-    };
+    let cut =
+        |Range { start, end }| (1.0, Who::Hosts((start * RACK..end * RACK).collect()), Fault::Cut(Cut::Both));
     let planners = |racks: Range<usize>| racks.map(|rack| (1.5, Who::DomainPlanner(rack), Fault::Crash));
     let most = racks * 5 / 6;
     let cases = [
@@ -28,12 +27,13 @@ fn main() {
         ("the senior five sixths dead", planners(0..most).collect()),
         ("the senior five sixths dead, no etcd", planners(0..most).chain([no_etcd()]).collect()),
         ("all but 4 junior seats dead", planners(0..racks - 4).collect()),
-        ("the junior third cut off, no etcd", vec![no_etcd(), cut(racks / 3)]),
-        ("4 junior racks cut off, no etcd", vec![no_etcd(), cut(4)]),
+        ("the junior third cut off, no etcd", vec![no_etcd(), cut(racks - racks / 3..racks)]),
+        ("4 junior racks cut off, no etcd", vec![no_etcd(), cut(racks - 4..racks)]),
         (
             "the same, and 2 of their planners dead",
-            planners(racks - 2..racks).chain([no_etcd(), cut(4)]).collect(),
+            planners(racks - 2..racks).chain([no_etcd(), cut(racks - 4..racks)]).collect(),
         ),
+        ("the 4 racks before those cut off, no etcd", vec![no_etcd(), cut(racks - 8..racks - 4)]),
     ];
     for (name, faults) in cases {
         let model = Model { bytes: 50_000_000, files: 10, chunk_bytes: 125_000 };
