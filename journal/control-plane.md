@@ -9,7 +9,7 @@ Real processes and a real etcd under the external judge on kernel-shaped links, 
 loading one version. **One run at each size**, of `f2e1c8b` with the counters of `803cecd`. Other
 work had the machine oversubscribed, so CPU times are rough, and the two large runs missed their
 limits (58 s and 32 s; the first also read one chunk twice, after a read had failed). The order in
-which chunks are relayed changed afterwards, in `18c9cc9`.
+which chunks are relayed changed afterwards, in `18c9cc9`, and [who knows the seats](#the-council) in 85b82cd.
 
 Messages and bytes are the agents' `control_messages`, `control_bytes` and their `_received` twins,
 scraped after the load. They leave out handshakes, TCP's own overhead, and requests for chunks,
@@ -79,24 +79,15 @@ slow (at most 12.5 MB/s), and threads were not counted on fast ones.
   it is fair to say that at these speeds its batches save little. It is still a cost for each domain
   and each read of storage, where the 1,008 nodes made a million chunk transfers. Heartbeats slow
   down as followers grow; each new plan takes time at least in proportion to their number.
-- **The seat list.** The three most senior members of each domain watch every domain's seat, so a
-  fleet starting from nothing costs etcd about 3 x domains² entries: 12,000 at 63 domains, and by
-  arithmetic 1.2 million at 625 (10,000 nodes), which was not run. With one node to a domain, every
-  node is such a watcher. The other members read only eight seats.
+- **The seat list**, for the twenty agents on [the council](#the-council): about 125 bytes for each domain as the fleet starts.
 - **etcd's total** is linear in nodes, since each holds a lease and a connection.
 
-The first two are exceptions to "no worse than its own domain". A third level of planner would
-remove the first, and nothing measured here calls for one. The second is kept on purpose.
-
-## A peer that asks and never listens
-A control connection's queue was bounded by time, since a silent peer is hung up on. But one that floods pings is not silent.
-In a test, the relay had heard 97,538 when it had answered 9,216, so its inbox grew as well as its outbox. Hanging up
-at a full queue would also drop a peer that is only slow. Instead the relay stops reading a connection while 1,024 of
-its messages wait, in either direction. A slow peer is heard again as soon as it catches up, and one that never reads falls silent.
-Two peers that both fell that far behind would stop hearing each other, and reconnect after about 5 s.
+The first two are exceptions to "no worse than its own domain", for one agent and for twenty, however large the fleet.
+A third level of planner would remove the first, and nothing measured here calls for one.
 
 ## Sending the seats to fewer agents
-We built two ways, and removed both in 98e3935. In each, everyone else knows the ten most senior seats.
+At first the three most senior members of each domain watched every seat, which is 3 x domains² entries, and the others polled for
+the oldest eight, which makes etcd read them all. We built two leaner ways, and removed both in 98e3935. In each, everyone else knows the ten most senior seats.
 
 - **Holders** (6f6cdf5): only a seat's holder follows the whole list, and a deputy asks for it when it begins to plan.
 - **Seniors** (b474646): only the ten senior seats do, and any other agent when it begins to plan for the fleet.
@@ -105,7 +96,7 @@ Kilobytes that an agent received from etcd in its first 25 s, median / mean, by 
 connection. All joined at once (`--example stampede`), with no load. The machine was busy, and runs that it starved
 until agents gave up on etcd were dropped, which left three to five for each figure. Each is the worst of its runs.
 
-| agents, domains | three in each domain (kept) | holders | seniors |
+| agents, domains | three in each domain | holders | seniors |
 | --- | --: | --: | --: |
 | 64, 4 | 3.4 / 3.3 | 3.4 / 3.3 | 3.5 / 3.4 |
 | 400, 25 | 4.4 / 4.5 | 3.3 / 3.3 | 3.4 / 3.5 |
@@ -128,10 +119,62 @@ It is **simulated**: the mean of 20 seeds on 30 racks of 4 (`--example seats`), 
 We had expected "holders" to be nearly free. But the senior seats are the oldest agents, which an upgrade may well
 take together. Even with etcd up, a deputy then elects itself and reads before the longer list arrives.
 
-No list of a fixed length can do better without etcd. If any two domains that are cut off together are to share one
-copy, one of them must already know the other, and that takes half of domains² entries in all. So we pay up to 10 kB
-an agent, once, and not for each load. In whole racks, 13 agents of 16 pay nothing: the median is the same at 25 and 63 domains.
-Deputies could get the list from their seat's holder, which would spare etcd and not them; that was not built.
+No list of a fixed length can do as well without etcd. If any two domains that are cut off together are to share one
+copy, one of them must already know the other, and that takes half of domains² entries in all. For a while we took that as
+a reason to keep the whole list. But most of the price above came from choosing the *oldest* ten, and not from the length.
+
+## The council
+Since 85b82cd, every agent watches the same twenty seats, and only their holders watch the rest. So whoever is elected
+already has the whole list for its roll call, and nothing in `chain` changed. No agent polls, and a join reads no seats.
+
+A seat's holder claims a vacant chair by compare-and-swap, so up to twenty domains the council is simply the seats. Beyond
+that, the first councillor moves the others about until no more than an eighth of the seats in a row, by age, has none of them.
+An upgrade that takes the oldest agents together then leaves a candidate whom everyone knows.
+
+Kilobytes from etcd for each agent, measured as above. Each figure is the worst of three runs, alternating with b292663.
+
+| agents, domains | before: median / mean / most | council | slowest first view, s: before | council |
+| --- | --: | --: | --: | --: |
+| 64, 4 | 3.3 / 3.2 / 3.4 | 2.7 / 2.7 / 3.2 | 0.06 | 0.09 |
+| 400, 25 | 4.4 / 4.4 / 5.7 | 4.1 / 4.2 / 8.0 | 0.16 | 0.31 |
+| 1,008, 63 | 4.3 / 4.9 / 10.1 | 4.6 / 4.8 / 14.8 | 0.48 | 0.58 |
+| 400, 150 | 12.6 / 13.1 / 18.8 | 3.9 / 4.8 / 23.7 | 0.23 | 0.27 |
+| 1,200, 600 | 68.4 / 67.5 / 102 | 4.3 / 5.7 / 77.5 | 1.68 | 0.58 |
+
+At 600 domains etcd used 4.8 to 8.3 s of CPU, against 11.6 to 13.4 s. Below that, runs differed more than designs.
+
+Copies read from storage, **simulated**, on racks of 4 (`--example seats`): the mean of 20 seeds at 30 racks, and of 6 at 150.
+
+| fault | 30 racks: before | council | 150 racks: before | council |
+| --- | --: | --: | --: | --: |
+| the fleet planner dies, no etcd | 1.01 | 1.01 | 1.00 | 1.00 |
+| the 10 senior seats die | 1.07 | 1.07 | 1.01 | 1.00 |
+| the same, no etcd | 1.06 | 1.06 | 1.01 | 1.01 |
+| the 25 senior seats die | 1.18 | 1.17 | 1.03 | 1.03 |
+| the same, no etcd | 1.18 | 1.17 | 1.03 | 1.03 |
+| the senior five sixths die, no etcd | 1.18 | 1.17 | 1.17 | 1.20 |
+| all but 4 junior seats die | 1.15 | 1.14 | 1.07 | 1.07 |
+| the junior third is cut off, no etcd | 1.64 | 1.64 | 1.79 | 1.79 |
+| 4 junior racks are cut off, no etcd | 1.71 | 1.71 | 1.90 | 1.90 |
+| the same, and 2 of their seats die | 1.91 | 2.12 | 1.90 | **4.83** |
+| the 4 racks before those are cut off, no etcd | 1.72 | 1.71 | 1.89 | **4.85** |
+
+A cold start of 400 agents scattered over 150 racks read 1.000 copies in three simulated runs of each, and took 55.1 to 56.0 s
+against 55.7 to 56.5 s before. The external judge on kernel-shaped links gave 56.9 s for 85b82cd and 56.6 s for 6ec23a8, one run each, at 1.0 copies.
+
+**The price.** Domains that can reach no councillor read a copy each, until etcd gives them a new one. That is the rows in bold,
+and it is also what happens if all twenty die within one lease, where before it took the death of every seat. We saw it because
+85b82cd split the last gap in the middle, which left the last few seats without a councillor. When the other 146 of 150 seats died,
+it read 124 copies with no etcd. With etcd it read 7.5 copies that peers held, which breaks the simulator's rule against stampedes.
+The old design read 1.06 there, and gave those same two figures once all 150 died. 6ec23a8 takes the youngest seat instead.
+That helps the rows with junior survivors in a fleet that started at once, but in one that has grown since, only the eighth is assured.
+
+Everyone hears of each change of councillor, so that is not strictly constant. Growing seat by seat to 600 domains took 24 moves, and
+replacing them all, oldest first, took 8, besides the refilling of vacant chairs. Each vacancy draws a claim from every other seat.
+A new fleet's council is its oldest seats until the first councillor has spread it, at four moves a second.
+
+Not built: letting each domain know the seats just senior to its own, with referrals in the election. Deputies are on nobody's list,
+so those whose neighbours had all died would still find no one, and the ranges would make etcd read every seat.
 
 ## Asking everyone for status
 `status` took 9 to 16 s on [real machines](real-machines.md) while 2,400 agents loaded, 16 to a core. We found two causes.

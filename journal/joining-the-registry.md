@@ -18,7 +18,8 @@ These were weighed on paper, and only the last was built.
 
 etcd's election recipe (lease, put, list, then put the seat and list the seats) takes five round trips for a senior
 member. We take two: the lease, then one transaction that writes the member, takes the seat if the domain was empty,
-and lists the domain, the seats and the rollouts at one revision, from which the watches start.
+tries for a chair on [the council](control-plane.md#the-council), and lists the domain, the council and the rollouts at one revision,
+from which the watches start. A councillor takes up to two more. The figures below are from before there was a council.
 
 `cargo run --release --example stampede -- URL AGENTS DOMAINS 2` joins a fleet in one instant: a thread and a
 connection for each agent, and one fresh etcd 3.4.23, all on loopback and eight cores. The machine was busy with other
@@ -34,9 +35,8 @@ work (load average 58 to 86 on 32 cores). Ranges are over three runs.
 
 The worst first view in any run was 2.7 s (400 in 150 domains, before the change below, as other work surged).
 
-Scattered fleets are the costly shape. Nearly every agent is among its domain's three most senior and watches all
-seats, so this traffic grows with the square of the number of domains. Unlike the rest, it is not bounded by a node's
-own domain: it is 12 kB an agent at 150 domains.
+Scattered fleets were the costly shape. Nearly every agent was among its domain's three most senior and watched all
+seats, so this traffic grew with the square of the number of domains: 12 kB an agent at 150. The council ended that.
 
 ## Gathering changes
 

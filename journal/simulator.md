@@ -13,7 +13,7 @@ on a virtual clock. Every figure here is simulated unless its column says "real"
 Node links, uplinks and storage (in all and for each node) are first-come queues, and a stream keeps a few chunks
 queued. That costs one event for each chunk and hop; a fluid model would have to share rates out again on every one.
 There is latency, hashing time and 1.2% of headers. Control messages are ordered, counted, held up by partitions with
-TCP's backoff, and reset by the dead. The registry has leases, seniority, seats and late views. Agents take no CPU time,
+TCP's backoff, and reset by the dead. The registry has leases, seniority, seats, the council and late views. Agents take no CPU time,
 except that a fault can pause them by turns.
 
 A seed draws two scenarios. The **roomy** one has up to 40 hosts with room for everything, three models, holders,
