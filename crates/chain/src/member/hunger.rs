@@ -20,7 +20,7 @@ pub struct Hunger {
     unmet_since: Option<Time>,
     /// Since when we have been slow with plenty on offer, and how often we have claimed since.
     squeezed: Option<(Time, u32)>,
-    claim_until: Time,
+    pub claim_until: Time,
     /// When the standbys of each rank may next be asked: in other domains, and in our own.
     pub paid_until: [[Time; 2]; MAX_RANK as usize + 1],
 }
@@ -68,8 +68,8 @@ impl Intake {
         let hunger = &mut self.hunger;
         if is_hungry && has_backlog && !is_stopped {
             let (since, claims) = hunger.squeezed.get_or_insert((now, 0));
-            if now - *since >= memory * 2 * 4u32.pow((*claims).min(8)) {
-                (*claims, hunger.claim_until) = (*claims + 1, now + memory * 2);
+            if now - *since >= memory * 2 * (crate::k("CB", 4.0) as u32).pow((*claims).min(8)) {
+                (*claims, hunger.claim_until) = (*claims + 1, now + memory * crate::k("CD", 2.0) as u32);
             }
         } else if !is_hungry {
             hunger.squeezed = None;
@@ -82,7 +82,7 @@ impl Intake {
         let rate =
             self.storage_rate + links.map(|link| link.window.rate(lines.now, self.pace.scale)).sum::<f64>();
         let pace = self.hope(lines);
-        Some(pace - rate).filter(|&shortfall| shortfall > pace * SHORTFALL)
+        Some(pace - rate).filter(|&shortfall| shortfall > pace * crate::k("SF", SHORTFALL))
     }
 
     /// Bytes a second: the best that we have received, unless a neighbour shows that far more is possible.

@@ -71,14 +71,15 @@ impl Intake {
     }
 
     pub fn handle_message(&mut self, conn: ConnId, message: Message, needs: &Needs, lines: &mut Lines) {
-        let Some(link) = self.links.iter_mut().find(|link| link.conn == Some(conn)) else { return };
+        let Some(place) = self.links.iter().position(|link| link.conn == Some(conn)) else { return };
+        let link = &mut self.links[place];
         link.fault.take_if(|(_, reason)| matches!(*reason, "silent" | "unreachable"));
         if let Message::Offer { chunks, sole, progress } = message {
             link.sole.add_all(&sole.common(&needs.wanted));
             link.handle_offer(chunks, needs, lines.now);
             link.best_rate = link.best_rate.max(progress.map_or(0.0, |progress| progress.rate as f64));
             if mem::replace(&mut link.progress, progress).is_none() {
-                link.hurry(&self.urgency, needs, lines);
+                self.hurry(&self.links[place], needs, lines);
             }
         }
     }
@@ -128,7 +129,8 @@ impl Intake {
         for link in &mut self.links {
             let most =
                 3.0 * self.pace.scale.chunk + link.window.bytes_for(self.pace.best * link.feed.lane.share());
-            link.credit = (link.credit + f64::from(bytes) * link.feed.lane.share() * 1.05).min(most);
+            link.credit =
+                (link.credit + f64::from(bytes) * link.feed.lane.share() * crate::k("CR", 1.05)).min(most);
         }
     }
 
@@ -164,11 +166,11 @@ impl Intake {
         self.refetch(needs, lines);
         self.fill_primaries(needs, lines);
         self.bypass(needs, lines);
-        let gap = if self.urgency.has_news { HURRY.0 } else { HURRY.1 };
+        let gap = if self.urgency.has_news { HURRY.0 } else { HURRY.1 }.mul_f64(crate::k("HU", 1.0));
         if self.hurried + gap <= lines.now {
             (self.hurried, self.urgency.has_news) = (lines.now, false);
             self.urgency.refresh(needs, lines.now);
-            self.links.iter().for_each(|link| link.hurry(&self.urgency, needs, lines));
+            self.links.iter().for_each(|link| self.hurry(link, needs, lines));
         }
     }
 
@@ -309,19 +311,42 @@ impl Intake {
         let ring = self.links.iter().filter(|link| link.is_primary() && link.feed.in_domain);
         let ring_bytes = ring.map(|link| backlog(link, &self.urgency)).sum::<u64>() as f64 * scale.chunk;
         // Importing ahead of our share takes upload that the exporter's own ring needs.
-        let may_import_freely = ring_bytes <= self.pace.best * THIN.as_secs_f64();
+        let may_import_freely =
+            ring_bytes <= self.pace.best * THIN.as_secs_f64() * crate::k("THIN", 1.0) + crate::k("FREE", 0.0);
+        let is_thin = self
+            .links
+            .iter()
+            .filter(|link| link.is_primary() && link.feed.in_domain)
+            .map(|l| l.ready.len())
+            .sum::<u64>() as f64
+            * scale.chunk
+            <= self.pace.best * THIN.as_secs_f64();
         for place in 0..self.links.len() {
             while let link = &self.links[place]
                 && link.is_primary()
                 && !link.ready.is_empty()
                 && link.is_usable(lines)
                 && link.window.has_room(
-                    1.0 + if link.strikes == 0 { link.feed.lane.share() } else { 0.0 },
+                    crate::k("SP", 1.0) + if link.strikes == 0 { link.feed.lane.share() } else { 0.0 },
                     now,
                     scale,
                 )
                 && (link.feed.in_domain || (needs.jam.has_room() && (may_import_freely || link.credit > 0.0)))
                 && let Some(chunk) = self.pick(link)
+                && (crate::k("FILL", 0.0) == 0.0
+                    || self.urgency.lacks.is_empty()
+                    || self.urgency.lacks.iter().any(|l| l.chunks.contains(chunk))
+                    || (link.window.len() as f64) < crate::k("FILL", 0.0))
+                && (crate::k("IF", 0.0) == 0.0
+                    || link.feed.in_domain
+                    || link.credit > 0.0
+                    || is_thin
+                    || self
+                        .urgency
+                        .lacks
+                        .iter()
+                        .take(crate::k("IF", 0.0) as usize)
+                        .any(|l| l.chunks.contains(chunk)))
             {
                 self.fetch(place, chunk, needs, lines);
             }

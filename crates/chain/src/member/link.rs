@@ -7,7 +7,6 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::{
     needs::Needs,
     outlet::BATCH,
-    urgency::Urgency,
     window::{Scale, Window},
 };
 use crate::{
@@ -150,16 +149,9 @@ impl Link {
         self.batches.clear();
     }
 
-    /// Tells a primary that is behind what it should fetch first.
-    pub fn hurry(&self, urgency: &Urgency, needs: &Needs, lines: &mut Lines) {
-        let (Some(conn), Some(progress), true) = (self.conn, self.progress, self.is_primary()) else {
-            return;
-        };
-        let lacks = urgency
-            .for_upstream(progress.left, needs, |chunks| self.ours(chunks, needs).without(&self.offered));
-        if !lacks.is_empty() {
-            lines.send(conn, Message::Hurry(lacks));
-        }
+    /// Those of `chunks` that we want from here, and that it has yet to offer.
+    pub fn awaited(&self, chunks: &ChunkSet, needs: &Needs) -> ChunkSet {
+        self.ours(chunks, needs).without(&self.offered)
     }
 
     pub fn set_eager(&mut self, is_eager: bool, lines: &mut Lines) {

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 
 use chainload_model::ChunkSet;
 
-use super::needs::Needs;
+use super::{intake::Intake, link::Link, needs::Needs};
 use crate::{
     Time, ms,
-    talk::{ConnId, Lack},
+    talk::{ConnId, Lack, Lines, Message},
 };
 
 /// Bounds a message. The least urgent are merged into one.
@@ -42,7 +42,7 @@ impl Urgency {
         self.lacks.clear();
         for lack in heard {
             let chunks = lack.chunks.common(&needs.wanted);
-            let is_full = self.lacks.len() >= MAX_LACKS;
+            let is_full = self.lacks.len() >= crate::k("ML", MAX_LACKS as f64) as usize;
             match self.lacks.last_mut() {
                 Some(last) if is_full || !needs.is_behind(lack.left, last.left) => {
                     last.chunks.add_all(&chunks)
@@ -52,13 +52,31 @@ impl Urgency {
             }
         }
     }
+}
 
-    /// What to tell an upstream that has `left` chunks to go. `only` narrows a set to its business.
-    pub fn for_upstream(&self, left: u32, needs: &Needs, only: impl Fn(&ChunkSet) -> ChunkSet) -> Vec<Lack> {
-        let all =
-            self.lacks.iter().map(|lack| (lack.left, &lack.chunks)).chain([(needs.left(), &needs.wanted)]);
-        let ahead = all.filter(|&(theirs, _)| needs.is_behind(left, theirs));
-        let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: only(chunks) });
-        lacks.filter(|lack| !lack.chunks.is_empty()).collect()
+impl Intake {
+    /// Tells a primary that is behind what it should fetch first.
+    pub(super) fn hurry(&self, link: &Link, needs: &Needs, lines: &mut Lines) {
+        let (Some(conn), Some(progress), true) = (link.conn, link.progress, link.is_primary()) else {
+            return;
+        };
+        let lacks = self.urgency.lacks.iter().map(|lack| (lack.left, &lack.chunks));
+        let all = lacks.chain([(needs.left(), &needs.wanted)]);
+        let mut ahead = all.filter(|&(left, _)| needs.is_behind(progress.left, left)).peekable();
+        if ahead.peek().is_none() {
+            return;
+        }
+        let mut awaited = link.awaited(&needs.wanted, needs);
+        // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
+        if link.feed.in_domain && crate::k("G", 0.0) > 0.0 {
+            for import in self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain) {
+                awaited.remove_all(&import.feed.lane.select(&awaited.without(&needs.covered)));
+            }
+        }
+        let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: chunks.common(&awaited) });
+        let lacks: Vec<_> = lacks.filter(|lack| !lack.chunks.is_empty()).collect();
+        if !lacks.is_empty() {
+            lines.send(conn, Message::Hurry(lacks));
+        }
     }
 }

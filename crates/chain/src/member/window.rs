@@ -53,7 +53,7 @@ impl Window {
 
     /// The bytes that sustain `rate`. A window of this size grows until queues add `SLACK`.
     pub fn bytes_for(&self, rate: f64) -> f64 {
-        rate * (SLACK + self.fastest.unwrap_or_default()).as_secs_f64()
+        rate * (SLACK.mul_f64(crate::k("SL", 1.0)) + self.fastest.unwrap_or_default()).as_secs_f64()
     }
 
     pub fn has_room(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {

@@ -19,6 +19,7 @@ pub struct Entry {
     pub yardstick: f64,
     pub crawling_since: Option<Time>,
     pub health: Health,
+    pub halved: (Time, u32),
     pub is_seed: bool,
     pub outcast_until: Option<Time>,
     pub counted: Counted,

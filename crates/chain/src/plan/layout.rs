@@ -31,11 +31,11 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
-        let ring = Ring::new(roster.entries.values());
-        let mut permits = permits::deal(&route.permit, ring.loaders());
+        let ring = Ring::new(roster.entries.values(), false);
+        let mut permits = permits::deal(&route.permit, ring.loaders(), false);
         let upstreams = ring.upstreams();
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
-        let imports = deal_lanes(importers.collect());
+        let imports = deal_by(importers.collect(), crate::k("HI", 2.0));
 
         let exits = if ring.places.is_empty() && ring.seeds.is_empty() {
             ring.partial.iter().map(|entry| Exit { addr: entry.addr, lane: Lane::ALL }).collect()
@@ -46,9 +46,20 @@ impl Layout {
             let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
             let tails: Vec<_> =
                 ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good).collect();
+            let whole =
+                ring.places.iter().filter(|e| e.is_complete() && e.is_able()).map(|e| e.have.len()).max();
+            let has_latecomers = whole.is_some_and(|whole| {
+                ring.places
+                    .iter()
+                    .any(|e| e.is_able() && e.have.len() < whole - whole / crate::k("DW", 8.0) as u64)
+            });
             match () {
                 _ if !spare_seeds.is_empty() => deal_lanes(spare_seeds),
                 _ if !ring.seeds.is_empty() && !tails.is_empty() => deal_lanes(tails),
+                _ if crate::k("D", 0.0) > 0.0 && has_latecomers && !tails.is_empty() => {
+                    let done: Vec<_> = tails.iter().copied().filter(|e| e.is_complete()).collect();
+                    deal_lanes(if done.is_empty() { tails } else { done })
+                }
                 _ => {
                     // One that has fallen far behind would hold up its lane, whatever its verdict.
                     let all = || ring.places.iter().chain(&ring.seeds).copied();
@@ -92,12 +103,15 @@ impl Layout {
 }
 
 /// Lanes go to the healthiest, in proportion to their speed.
-fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
+fn deal_lanes(entries: Vec<&Entry>) -> Vec<Exit> {
+    deal_by(entries, crate::k("HW", 2.0))
+}
+fn deal_by(mut entries: Vec<&Entry>, w: f64) -> Vec<Exit> {
     let best = entries.iter().map(|entry| entry.health.max(Health::Halved)).min();
     entries.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
     entries.truncate(MAX_LANES);
     let weights: Vec<_> =
-        entries.iter().map(|entry| if entry.health == Health::Good { 5 } else { 2 }).collect();
+        entries.iter().map(|entry| if entry.health == Health::Good { 5 } else { w as u32 }).collect();
     entries.iter().zip(Lane::split(&weights)).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
 }
 

@@ -26,7 +26,7 @@ pub struct Ring<'a> {
 }
 
 impl<'a> Ring<'a> {
-    pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
+    pub fn new(entries: impl Iterator<Item = &'a Entry>, fleet: bool) -> Self {
         let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new() };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
             if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some() && !entry.is_seed)
@@ -39,6 +39,20 @@ impl<'a> Ring<'a> {
             }
         }
         ring.places.sort_by_key(|entry| (entry.standing.since, entry.addr));
+        if crate::k(if fleet { "RF" } else { "RD" }, 0.0) > 0.0 {
+            let j = crate::k(if fleet { "RF" } else { "RD" }, 0.0) as u64 * 1000;
+            ring.places.sort_by_key(|entry| {
+                (
+                    entry.standing.since.unwrap_or(0)
+                        + (super::permits::scatter(entry.addr)
+                            .rotate_left(23)
+                            .wrapping_mul(0x9E37_79B9_7F4A_7C15)
+                            >> 32)
+                            % j,
+                    entry.addr,
+                )
+            });
+        }
         ring
     }
 
