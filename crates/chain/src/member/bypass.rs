@@ -31,7 +31,7 @@ struct Allowance {
 impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        if self.shortfall(1, lines).is_none() || crate::k("NB", 0.0) > 0.0 {
+        if self.shortfall(1, lines).is_none() {
             return;
         }
         // If a standby crawls as well, the hold-up is at our end, and more fetches would only thin out the rest.
@@ -110,12 +110,9 @@ impl Intake {
         let used = between.map(|(_, link)| receiving(link)).fold(0.0, f64::max);
         let share = self.share_of_intake(standby.feed.in_domain);
 
-        if used < pace * (1.0 - crate::k("SF", SHORTFALL)) {
-            let bytes_per_second = if used < pace * STOPPED {
-                f64::INFINITY
-            } else {
-                (pace - used * crate::k("HR", HEADROOM)) * share
-            };
+        if used < pace * (1.0 - SHORTFALL) {
+            let bytes_per_second =
+                if used < pace * STOPPED { f64::INFINITY } else { (pace - used * HEADROOM) * share };
             let around =
                 worst.map(|(place, link)| (place, link.fault.map_or("behind", |(_, reason)| reason)));
             return Allowance { bytes_per_second, around };

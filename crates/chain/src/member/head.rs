@@ -17,8 +17,8 @@ use crate::{
 
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
-/// Longer than TCP backs off after four losses in a row, since the chunk must then be read again.
-const LENDER_PATIENCE: Time = ms(10_000);
+/// Longer than TCP backs off after five losses in a row (6.2 s), since the chunk must then be read again.
+const LENDER_PATIENCE: Time = ms(7000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;

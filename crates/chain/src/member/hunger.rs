@@ -9,6 +9,7 @@ pub const SHORTFALL: f64 = 0.2;
 pub const STOPPED: f64 = 0.2;
 /// Each further rank of standby is called on after this much more hunger.
 const ESCALATION: Time = ms(400);
+const FIRST_CLAIM: Time = ms(1500);
 const MAX_RANK: u8 = 3;
 
 pub struct Hunger {
@@ -20,7 +21,7 @@ pub struct Hunger {
     unmet_since: Option<Time>,
     /// Since when we have been slow with plenty on offer, and how often we have claimed since.
     squeezed: Option<(Time, u32)>,
-    pub claim_until: Time,
+    claim_until: Time,
     /// When the standbys of each rank may next be asked: in other domains, and in our own.
     pub paid_until: [[Time; 2]; MAX_RANK as usize + 1],
 }
@@ -39,6 +40,10 @@ impl Default for Hunger {
 }
 
 impl Hunger {
+    /// A newcomer has no rate to show. Bypassed for that, it would be left too little to earn one.
+    pub fn begin_load(&mut self, now: Time) {
+        self.claim_until = now + FIRST_CLAIM;
+    }
     pub fn is_claiming(&self, now: Time) -> bool {
         now < self.claim_until
     }
@@ -68,8 +73,8 @@ impl Intake {
         let hunger = &mut self.hunger;
         if is_hungry && has_backlog && !is_stopped {
             let (since, claims) = hunger.squeezed.get_or_insert((now, 0));
-            if now - *since >= memory * 2 * (crate::k("CB", 4.0) as u32).pow((*claims).min(8)) {
-                (*claims, hunger.claim_until) = (*claims + 1, now + memory * crate::k("CD", 2.0) as u32);
+            if now - *since >= memory * 2 * 4u32.pow((*claims).min(8)) {
+                (*claims, hunger.claim_until) = (*claims + 1, now + memory * 2);
             }
         } else if !is_hungry {
             hunger.squeezed = None;
@@ -82,7 +87,7 @@ impl Intake {
         let rate =
             self.storage_rate + links.map(|link| link.window.rate(lines.now, self.pace.scale)).sum::<f64>();
         let pace = self.hope(lines);
-        Some(pace - rate).filter(|&shortfall| shortfall > pace * crate::k("SF", SHORTFALL))
+        Some(pace - rate).filter(|&shortfall| shortfall > pace * SHORTFALL)
     }
 
     /// Bytes a second: the best that we have received, unless a neighbour shows that far more is possible.

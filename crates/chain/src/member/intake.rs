@@ -129,8 +129,7 @@ impl Intake {
         for link in &mut self.links {
             let most =
                 3.0 * self.pace.scale.chunk + link.window.bytes_for(self.pace.best * link.feed.lane.share());
-            link.credit =
-                (link.credit + f64::from(bytes) * link.feed.lane.share() * crate::k("CR", 1.05)).min(most);
+            link.credit = (link.credit + f64::from(bytes) * link.feed.lane.share() * 1.05).min(most);
         }
     }
 
@@ -166,7 +165,7 @@ impl Intake {
         self.refetch(needs, lines);
         self.fill_primaries(needs, lines);
         self.bypass(needs, lines);
-        let gap = if self.urgency.has_news { HURRY.0 } else { HURRY.1 }.mul_f64(crate::k("HU", 1.0));
+        let gap = if self.urgency.has_news { HURRY.0 } else { HURRY.1 };
         if self.hurried + gap <= lines.now {
             (self.hurried, self.urgency.has_news) = (lines.now, false);
             self.urgency.refresh(needs, lines.now);
@@ -240,16 +239,14 @@ impl Intake {
     }
 
     /// Upstreams that fail us: the chain itself, or a standby that has what we lack and spoils it.
-    pub fn culprits(&self, now: Time) -> impl Iterator<Item = Feed> {
-        let spoils =
-            move |feed: &Feed| self.links.iter().any(|link| link.feed == *feed && link.is_spoiling());
-        self.accused(now).filter(move |feed| feed.rank == 0 || spoils(feed))
+    pub fn culprits(&self, now: Time) -> impl Iterator<Item = &Link> {
+        self.accused(now).filter(|link| link.is_primary() || link.is_spoiling())
     }
 
     /// Upstreams from which nothing good has come for a while.
-    pub fn accused(&self, now: Time) -> impl Iterator<Item = Feed> {
+    pub fn accused(&self, now: Time) -> impl Iterator<Item = &Link> {
         let is_accused = move |link: &&Link| link.fault.is_some_and(|(since, _)| now - since > ACCUSE);
-        self.links.iter().filter(|link| !link.is_retired).filter(is_accused).map(|link| link.feed)
+        self.links.iter().filter(|link| !link.is_retired).filter(is_accused)
     }
 
     pub fn status(&self, now: Time) -> Vec<UpstreamStatus> {
@@ -307,50 +304,41 @@ impl Intake {
     }
 
     fn fill_primaries(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        let (now, scale) = (lines.now, self.pace.scale);
-        let ring = self.links.iter().filter(|link| link.is_primary() && link.feed.in_domain);
-        let ring_bytes = ring.map(|link| backlog(link, &self.urgency)).sum::<u64>() as f64 * scale.chunk;
-        // Importing ahead of our share takes upload that the exporter's own ring needs.
-        let may_import_freely =
-            ring_bytes <= self.pace.best * THIN.as_secs_f64() * crate::k("THIN", 1.0) + crate::k("FREE", 0.0);
-        let is_thin = self
-            .links
-            .iter()
-            .filter(|link| link.is_primary() && link.feed.in_domain)
-            .map(|l| l.ready.len())
-            .sum::<u64>() as f64
-            * scale.chunk
-            <= self.pace.best * THIN.as_secs_f64();
+        let ring = || self.links.iter().filter(|link| link.is_primary() && link.feed.in_domain);
+        let is_thin =
+            |chunks: u64| chunks as f64 * self.pace.scale.chunk <= self.pace.best * THIN.as_secs_f64();
+        let needs_urgent = is_thin(ring().map(|link| backlog(link, &self.urgency)).sum());
+        let needs_any = is_thin(ring().map(|link| link.ready.len()).sum());
         for place in 0..self.links.len() {
-            while let link = &self.links[place]
-                && link.is_primary()
-                && !link.ready.is_empty()
-                && link.is_usable(lines)
-                && link.window.has_room(
-                    crate::k("SP", 1.0) + if link.strikes == 0 { link.feed.lane.share() } else { 0.0 },
-                    now,
-                    scale,
-                )
-                && (link.feed.in_domain || (needs.jam.has_room() && (may_import_freely || link.credit > 0.0)))
-                && let Some(chunk) = self.pick(link)
-                && (crate::k("FILL", 0.0) == 0.0
-                    || self.urgency.lacks.is_empty()
-                    || self.urgency.lacks.iter().any(|l| l.chunks.contains(chunk))
-                    || (link.window.len() as f64) < crate::k("FILL", 0.0))
-                && (crate::k("IF", 0.0) == 0.0
-                    || link.feed.in_domain
-                    || link.credit > 0.0
-                    || is_thin
-                    || self
-                        .urgency
-                        .lacks
-                        .iter()
-                        .take(crate::k("IF", 0.0) as usize)
-                        .any(|l| l.chunks.contains(chunk)))
+            while let Some(chunk) =
+                self.next_from(&self.links[place], (needs_urgent, needs_any), needs, lines)
             {
                 self.fetch(place, chunk, needs, lines);
             }
         }
+    }
+
+    /// What to ask a primary for now. The pair says whether our ring is short of urgent chunks, and of any.
+    fn next_from(
+        &self,
+        link: &Link,
+        short_of: (bool, bool),
+        needs: &Needs,
+        lines: &Lines,
+    ) -> Option<ChunkId> {
+        let spare_chunks = 1.0 + if link.strikes == 0 { link.feed.lane.share() } else { 0.0 };
+        // Importing ahead of our share takes upload that the exporter's own ring needs.
+        let may_take =
+            |is_short| link.feed.in_domain || (needs.jam.has_room() && (is_short || link.credit > 0.0));
+        let is_open = link.is_primary()
+            && !link.ready.is_empty()
+            && link.is_usable(lines)
+            && link.window.has_room(spare_chunks, lines.now, self.pace.scale)
+            && may_take(short_of.0);
+        let chunk = is_open.then(|| self.pick(link))??;
+        (!self.urgency.can_wait(chunk)
+            || (may_take(short_of.1) && link.window.is_short(lines.now, self.pace.scale)))
+        .then_some(chunk)
     }
 }
 

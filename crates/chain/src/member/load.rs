@@ -50,7 +50,7 @@ impl Load {
         self.progressed = lines.now;
         if !self.is_running {
             self.intake.pace.begin_load(lines.now);
-            self.intake.hunger.claim_until = lines.now + ms(crate::k("CL", 0.0) as u64);
+            self.intake.hunger.begin_load(lines.now);
         }
         self.stop(lines);
         self.is_running = should_run && !self.needs.is_complete();
@@ -140,7 +140,7 @@ impl Load {
             self.intake.links.iter().filter(|link| !link.feed.in_domain).map(|link| link.window.len());
         self.needs.jam.set_in_flight(imports.sum::<usize>() + self.head.in_flight().count());
         let backlog = self.intake.backlog(lines) as f64;
-        let read_ahead = self.rate(lines.now) * READ_AHEAD.as_secs_f64() * crate::k("RA", 1.0) / scale.chunk;
+        let read_ahead = self.rate(lines.now) * READ_AHEAD.as_secs_f64() / scale.chunk;
         let mut ask = 0;
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
         if backlog <= read_ahead.max(4.0) {
@@ -163,7 +163,7 @@ impl Load {
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.
     pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
-        let culprits = self.intake.culprits(lines.now).map(|feed| feed.in_domain);
+        let culprits = self.intake.culprits(lines.now).map(|link| link.feed.in_domain);
         let in_domain = culprits.max().filter(|_| lines.waited(self.progressed) > STUCK)?;
         self.progressed = lines.now;
         Some(in_domain)

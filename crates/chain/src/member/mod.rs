@@ -292,7 +292,11 @@ impl Member {
             loaders: running.iter().count() as u32,
             lenders: if self.want == Want::Nothing { vec![lines.me] } else { Vec::new() },
             storage_failures: running.map_or(0, |load| load.head.own_failures()),
-            accused: running.iter().flat_map(|l| l.intake.accused(lines.now)).map(|feed| feed.from).collect(),
+            accused: running
+                .iter()
+                .flat_map(|l| l.intake.accused(lines.now))
+                .map(|link| link.feed.from)
+                .collect(),
             cut_off: self.cut_off_until.is_some(),
         }
     }

@@ -34,9 +34,7 @@ impl Needs {
 
     /// Whether a node with `left` chunks to go trails one with `other` by more than chains' own delays.
     pub fn is_behind(&self, left: u32, other: u32) -> bool {
-        left > other.saturating_add(
-            (self.manifest.chunk_count() / crate::k("BD", 64.0) as u32).max(crate::k("BM", 8.0) as u32),
-        )
+        left > other.saturating_add((self.manifest.chunk_count() / 64).max(8))
     }
 
     pub fn fetch(&mut self, chunk: ChunkId, source: Source, window: &mut Window, lines: &mut Lines) -> u32 {

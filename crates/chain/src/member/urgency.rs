@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use chainload_model::ChunkSet;
+use chainload_model::ChunkId;
 
 use super::{intake::Intake, link::Link, needs::Needs};
 use crate::{
@@ -42,7 +42,7 @@ impl Urgency {
         self.lacks.clear();
         for lack in heard {
             let chunks = lack.chunks.common(&needs.wanted);
-            let is_full = self.lacks.len() >= crate::k("ML", MAX_LACKS as f64) as usize;
+            let is_full = self.lacks.len() >= MAX_LACKS;
             match self.lacks.last_mut() {
                 Some(last) if is_full || !needs.is_behind(lack.left, last.left) => {
                     last.chunks.add_all(&chunks)
@@ -51,6 +51,11 @@ impl Urgency {
                 _ => self.lacks.push(Lack { left: lack.left, chunks }),
             }
         }
+    }
+
+    /// Whether others are waiting on us, and none of them for this chunk.
+    pub fn can_wait(&self, chunk: ChunkId) -> bool {
+        !self.lacks.is_empty() && !self.lacks.iter().any(|lack| lack.chunks.contains(chunk))
     }
 }
 
@@ -68,7 +73,7 @@ impl Intake {
         }
         let mut awaited = link.awaited(&needs.wanted, needs);
         // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
-        if link.feed.in_domain && crate::k("G", 0.0) > 0.0 {
+        if link.feed.in_domain {
             for import in self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain) {
                 awaited.remove_all(&import.feed.lane.select(&awaited.without(&needs.covered)));
             }

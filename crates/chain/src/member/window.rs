@@ -53,11 +53,17 @@ impl Window {
 
     /// The bytes that sustain `rate`. A window of this size grows until queues add `SLACK`.
     pub fn bytes_for(&self, rate: f64) -> f64 {
-        rate * (SLACK.mul_f64(crate::k("SL", 1.0)) + self.fastest.unwrap_or_default()).as_secs_f64()
+        rate * (SLACK + self.fastest.unwrap_or_default()).as_secs_f64()
     }
 
     pub fn has_room(&self, spare_chunks: f64, now: Time, scale: Scale) -> bool {
         self.has_room_at(self.early_rate(now, scale), spare_chunks, scale)
+    }
+
+    /// Whether one more fetch would leave the way clear for an urgent one. Each hop's queue delays
+    /// every node below it. On a quick link a queue is needed, and costs next to nothing.
+    pub fn is_short(&self, now: Time, scale: Scale) -> bool {
+        self.len() < 2 || self.quick_rate(now, scale) > 0.0
     }
 
     /// Fetches that run side by side land together, which looks like a leap in `rate`. Believed, it would

@@ -1,5 +1,7 @@
 //! What a planner knows of one follower.
 
+use std::net::IpAddr;
+
 use chainload_model::ChunkSet;
 
 use crate::{
@@ -19,7 +21,6 @@ pub struct Entry {
     pub yardstick: f64,
     pub crawling_since: Option<Time>,
     pub health: Health,
-    pub halved: (Time, u32),
     pub is_seed: bool,
     pub outcast_until: Option<Time>,
     pub counted: Counted,
@@ -72,6 +73,16 @@ impl Entry {
     /// At no less than about half speed, and within reach.
     pub fn is_able(&self) -> bool {
         self.health <= Health::Halved
+    }
+
+    /// A number as good as random, but the same for every planner.
+    pub fn lot(&self) -> u64 {
+        let ip = match self.addr.ip() {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => ip.to_bits() as u64,
+        };
+        let mix = |bits: u64| bits.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29);
+        mix(mix(ip.rotate_left(16) ^ u64::from(self.addr.port())))
     }
 
     pub fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {

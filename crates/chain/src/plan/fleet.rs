@@ -112,7 +112,7 @@ impl FleetPlanner {
     }
 
     fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
-        let ring = Ring::new(self.roster.entries.values(), true);
+        let ring = Ring::new(self.roster.entries.values());
         let loaders = ring.loaders();
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
@@ -131,7 +131,7 @@ impl FleetPlanner {
         let lenders: Vec<_> = lenders.take(count).collect();
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
-        let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders, true);
+        let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders);
         self.lends_across_domains = permits.iter().any(|(addr, permit)| {
             permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
         });

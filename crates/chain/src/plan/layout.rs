@@ -10,7 +10,7 @@ use super::{
     border::Border,
     entry::{Entry, Health},
     permits,
-    ring::Ring,
+    ring::{Ring, Upstreams},
     roster::Roster,
 };
 use crate::{
@@ -31,47 +31,13 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
-        let ring = Ring::new(roster.entries.values(), false);
-        let mut permits = permits::deal(&route.permit, ring.loaders(), false);
+        let ring = Ring::new(roster.entries.values());
+        let mut permits = permits::deal(&route.permit, ring.loaders());
         let upstreams = ring.upstreams();
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
-        let imports = deal_by(importers.collect(), crate::k("HI", 2.0));
+        let imports = deal_lanes(importers.collect());
 
-        let exits = if ring.places.is_empty() && ring.seeds.is_empty() {
-            ring.partial.iter().map(|entry| Exit { addr: entry.addr, lane: Lane::ALL }).collect()
-        } else {
-            // Chains that start at seeds leave their tails, and any spare seeds, with nothing to send.
-            let is_free =
-                |entry: &&Entry| !upstreams.iter().any(|(_, up)| up.primaries.contains(&entry.addr));
-            let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
-            let tails: Vec<_> =
-                ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good).collect();
-            let whole =
-                ring.places.iter().filter(|e| e.is_complete() && e.is_able()).map(|e| e.have.len()).max();
-            let has_latecomers = whole.is_some_and(|whole| {
-                ring.places
-                    .iter()
-                    .any(|e| e.is_able() && e.have.len() < whole - whole / crate::k("DW", 8.0) as u64)
-            });
-            match () {
-                _ if !spare_seeds.is_empty() => deal_lanes(spare_seeds),
-                _ if !ring.seeds.is_empty() && !tails.is_empty() => deal_lanes(tails),
-                _ if crate::k("D", 0.0) > 0.0 && has_latecomers && !tails.is_empty() => {
-                    let done: Vec<_> = tails.iter().copied().filter(|e| e.is_complete()).collect();
-                    deal_lanes(if done.is_empty() { tails } else { done })
-                }
-                _ => {
-                    // One that has fallen far behind would hold up its lane, whatever its verdict.
-                    let all = || ring.places.iter().chain(&ring.seeds).copied();
-                    let whole = all().filter(|e| e.is_complete() && e.is_able()).map(|e| e.have.len()).max();
-                    deal_lanes(
-                        all()
-                            .filter(|e| whole.is_none_or(|whole| e.have.len() >= whole - whole / 8))
-                            .collect(),
-                    )
-                }
-            }
-        };
+        let exits = choose_exits(&ring, &upstreams);
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
@@ -102,16 +68,37 @@ impl Layout {
     }
 }
 
-/// Lanes go to the healthiest, in proportion to their speed.
-fn deal_lanes(entries: Vec<&Entry>) -> Vec<Exit> {
-    deal_by(entries, crate::k("HW", 2.0))
+/// Exports go to those with upload to spare, and while all are level, to all.
+fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
+    if ring.places.is_empty() && ring.seeds.is_empty() {
+        return ring.partial.iter().map(|entry| Exit { addr: entry.addr, lane: Lane::ALL }).collect();
+    }
+    let all = || ring.places.iter().chain(&ring.seeds).copied();
+    let whole = all().filter(|e| e.is_complete() && e.is_able()).map(|e| e.have.len()).max();
+    let is_level = |entry: &&Entry| whole.is_none_or(|whole| entry.have.len() >= whole - whole / 8);
+    // Chains that start at one who has everything leave their tails with nothing to send.
+    let is_free = |entry: &&Entry| !upstreams.iter().any(|(_, up)| up.primaries.contains(&entry.addr));
+    let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
+    let tails = || ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good);
+    let has_latecomers = ring.places.iter().any(|entry| entry.is_able() && !is_level(&entry));
+    deal_lanes(match () {
+        _ if !spare_seeds.is_empty() => spare_seeds,
+        _ if has_latecomers && tails().any(Entry::is_complete) => {
+            tails().filter(|e| e.is_complete()).collect()
+        }
+        _ if (has_latecomers || !ring.seeds.is_empty()) && tails().next().is_some() => tails().collect(),
+        // One that has fallen far behind would hold up its lane, whatever its verdict.
+        _ => all().filter(is_level).collect(),
+    })
 }
-fn deal_by(mut entries: Vec<&Entry>, w: f64) -> Vec<Exit> {
+
+/// Lanes go to the healthiest, in proportion to their speed.
+fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
     let best = entries.iter().map(|entry| entry.health.max(Health::Halved)).min();
     entries.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
     entries.truncate(MAX_LANES);
     let weights: Vec<_> =
-        entries.iter().map(|entry| if entry.health == Health::Good { 5 } else { w as u32 }).collect();
+        entries.iter().map(|entry| if entry.health == Health::Good { 5 } else { 2 }).collect();
     entries.iter().zip(Lane::split(&weights)).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
 }
 

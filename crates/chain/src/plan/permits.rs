@@ -9,22 +9,13 @@ use crate::{Addr, talk::Permit};
 const UNABLE: u32 = 3;
 
 /// Deals `whole` among `loaders`, one reader at a time.
-pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, fleet: bool) -> BTreeMap<Addr, Permit> {
+pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> {
     let able = loaders.iter().filter(|entry| entry.standing.storage_failures < UNABLE);
     let best = able.map(|entry| entry.health.max(Health::Halved)).min();
     loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
-    loaders.sort_by_key(|entry| {
-        (
-            entry.standing.storage_failures,
-            match crate::k(if fleet { "HF" } else { "HD" }, 0.0) as u32 {
-                0 => scatter(entry.addr),
-                1 => entry.standing.since.unwrap_or(0),
-                _ => u64::MAX - entry.standing.since.unwrap_or(0),
-            },
-        )
-    });
+    loaders.sort_by_key(|entry| (entry.standing.storage_failures, entry.lot()));
 
     let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
     let mut permits = vec![empty; loaders.len()];
@@ -41,15 +32,4 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, fleet: bool) -> BTreeMap<A
         permits[neighbour.unwrap_or(number % with_heads)].lenders.push(*lender);
     }
     loaders.iter().map(|entry| entry.addr).zip(permits).take(with_heads).collect()
-}
-
-pub fn scatter(addr: Addr) -> u64 {
-    let ip = match addr.ip() {
-        std::net::IpAddr::V4(ip) => ip.to_bits().into(),
-        std::net::IpAddr::V6(ip) => ip.to_bits() as u64,
-    };
-    (ip.rotate_left(16) ^ u64::from(addr.port()))
-        .wrapping_mul(0x9E37_79B9_7F4A_7C15)
-        .rotate_left(29)
-        .wrapping_mul(31)
 }

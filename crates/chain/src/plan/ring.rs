@@ -1,13 +1,16 @@
 //! Who feeds whom, for nodes in a domain and for domains in the fleet alike.
 //!
-//! Loaders form a ring in order of arrival. A chunk may enter anywhere and travels until it meets
-//! one who has it, so each point of entry heads a chain of its own, and every link is busy.
+//! Loaders form a ring, roughly in order of arrival. A chunk may enter anywhere and travels until it
+//! meets one who has it, so each point of entry heads a chain of its own, and every link is busy.
 
 use super::entry::{Entry, Health};
 use crate::Addr;
 
 /// This many slow nodes in a row can be gone around.
 const STANDBYS: usize = 3;
+/// Those who arrive within this many milliseconds are shuffled. Each arrival stalls the place after
+/// it for a moment, and in strict order that would be the first place every time.
+const SHUFFLE_MS: u64 = 8000;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Upstreams {
@@ -26,7 +29,7 @@ pub struct Ring<'a> {
 }
 
 impl<'a> Ring<'a> {
-    pub fn new(entries: impl Iterator<Item = &'a Entry>, fleet: bool) -> Self {
+    pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
         let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new() };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
             if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some() && !entry.is_seed)
@@ -38,21 +41,7 @@ impl<'a> Ring<'a> {
                 ring.partial.push(entry);
             }
         }
-        ring.places.sort_by_key(|entry| (entry.standing.since, entry.addr));
-        if crate::k(if fleet { "RF" } else { "RD" }, 0.0) > 0.0 {
-            let j = crate::k(if fleet { "RF" } else { "RD" }, 0.0) as u64 * 1000;
-            ring.places.sort_by_key(|entry| {
-                (
-                    entry.standing.since.unwrap_or(0)
-                        + (super::permits::scatter(entry.addr)
-                            .rotate_left(23)
-                            .wrapping_mul(0x9E37_79B9_7F4A_7C15)
-                            >> 32)
-                            % j,
-                    entry.addr,
-                )
-            });
-        }
+        ring.places.sort_by_key(|entry| (turn(entry), entry.addr));
         ring
     }
 
@@ -103,4 +92,8 @@ impl<'a> Ring<'a> {
         standbys.dedup();
         Upstreams { primaries, standbys }
     }
+}
+
+fn turn(entry: &Entry) -> Option<u64> {
+    entry.standing.since.map(|since| since.saturating_add(entry.lot() % SHUFFLE_MS))
 }
