@@ -37,7 +37,7 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
     let (first, crawl) = (|| Who::Host(0), Fault::Slow(0.05));
     let pair = || load(fleet(&[16; 2]), 30, 0.1, seed);
     let held_by_rack = load(fleet(&[4, 16, 16]).at(0.0, Step::Hold(Who::Rack(0), 0, 1.0)), 4, 0.1, seed);
-    let some = Who::Hosts(vec![5, 20, 21, 40]);
+    let some = Who::Hosts([5, 20, 21, 40].map(|host| host + seed as usize % 8).to_vec());
     vec![
         ("one rack", together(&[16])),
         ("four racks", together(&[16; 4])),

@@ -328,15 +328,23 @@ impl Intake {
     ) -> Option<ChunkId> {
         let spare_chunks = 1.0 + if link.strikes == 0 { link.feed.lane.share() } else { 0.0 };
         // Importing ahead of our share takes upload that the exporter's own ring needs.
-        let may_take =
-            |is_short| link.feed.in_domain || (needs.jam.has_room() && (is_short || link.credit > 0.0));
+        let may_take = |is_short| {
+            link.feed.in_domain
+                || (needs.jam.has_room()
+                    && ((is_short
+                        && (crate::k("OD", 0.0) == 0.0
+                            || link.window.rate(lines.now, self.pace.scale)
+                                < self.hope(lines) * link.feed.lane.share() * crate::k("OD", 0.0)))
+                        || link.credit > 0.0))
+        };
         let is_open = link.is_primary()
             && !link.ready.is_empty()
             && link.is_usable(lines)
             && link.window.has_room(spare_chunks, lines.now, self.pace.scale)
             && may_take(short_of.0);
         let chunk = is_open.then(|| self.pick(link))??;
-        (!self.urgency.can_wait(chunk)
+        (crate::k("NF", 0.0) > 0.0
+            || !self.urgency.can_wait(chunk)
             || (may_take(short_of.1) && link.window.is_short(lines.now, self.pace.scale)))
         .then_some(chunk)
     }

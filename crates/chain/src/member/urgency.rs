@@ -73,7 +73,7 @@ impl Intake {
         }
         let mut awaited = link.awaited(&needs.wanted, needs);
         // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
-        if link.feed.in_domain {
+        if link.feed.in_domain && crate::k("G", 1.0) > 0.0 {
             for import in self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain) {
                 awaited.remove_all(&import.feed.lane.select(&awaited.without(&needs.covered)));
             }

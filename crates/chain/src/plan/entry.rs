@@ -1,6 +1,6 @@
 //! What a planner knows of one follower.
 
-use std::net::IpAddr;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use chainload_model::ChunkSet;
 
@@ -21,6 +21,7 @@ pub struct Entry {
     pub yardstick: f64,
     pub crawling_since: Option<Time>,
     pub health: Health,
+    pub halved: (Time, u32),
     pub is_seed: bool,
     pub outcast_until: Option<Time>,
     pub counted: Counted,
@@ -77,12 +78,7 @@ impl Entry {
 
     /// A number as good as random, but the same for every planner.
     pub fn lot(&self) -> u64 {
-        let ip = match self.addr.ip() {
-            IpAddr::V4(ip) => ip.to_bits().into(),
-            IpAddr::V6(ip) => ip.to_bits() as u64,
-        };
-        let mix = |bits: u64| bits.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29);
-        mix(mix(ip.rotate_left(16) ^ u64::from(self.addr.port())))
+        BuildHasherDefault::<DefaultHasher>::default().hash_one((self.addr, crate::k("SALT", 0.0) as u8))
     }
 
     pub fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {

@@ -41,7 +41,7 @@ impl<'a> Ring<'a> {
                 ring.partial.push(entry);
             }
         }
-        ring.places.sort_by_key(|entry| (turn(entry), entry.addr));
+        ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
         ring
     }
 
@@ -95,5 +95,8 @@ impl<'a> Ring<'a> {
 }
 
 fn turn(entry: &Entry) -> Option<u64> {
-    entry.standing.since.map(|since| since.saturating_add(entry.lot() % SHUFFLE_MS))
+    entry
+        .standing
+        .since
+        .map(|since| since.saturating_add(entry.lot() % (crate::k("SH", SHUFFLE_MS as f64) as u64)))
 }
