@@ -31,7 +31,7 @@ struct Allowance {
 impl Intake {
     /// Fetches from standbys what the chain falls short by.
     pub(super) fn bypass(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        if self.shortfall(1, lines).is_none() || crate::k("NB", 0.0) > 0.0 {
+        if self.shortfall(1, lines).is_none() {
             return;
         }
         // If a standby crawls as well, the hold-up is at our end, and more fetches would only thin out the rest.
@@ -130,13 +130,6 @@ impl Intake {
         Allowance { bytes_per_second: around.map_or(0.0, |(place, _)| shortfall * part(place)), around }
     }
 
-    pub fn imported(&self) -> f64 {
-        self.links
-            .iter()
-            .filter(|link| link.is_primary() && !link.feed.in_domain)
-            .map(|link| link.feed.lane.share())
-            .sum::<f64>()
-    }
     /// The part of a version that comes to us around the ring, or the part that we import.
     fn share_of_intake(&self, in_domain: bool) -> f64 {
         let imports = self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain);

@@ -22,8 +22,6 @@ use crate::{
 
 /// With this much to get on with, offers may come in batches.
 const WELL_FED: Time = ms(400);
-/// With less than this to get on with, a ring is about to run dry.
-const THIN: Time = ms(100);
 pub const AGES: Time = ms(750);
 const ACCUSE: Time = ms(1500);
 /// The least and the most time between two words to a primary that is behind.
@@ -184,7 +182,7 @@ impl Intake {
             // Until our pace is known, a few chunks would pass for plenty, and a fast link would run dry.
             let rate = self.pace.best.max(link.window.quick_rate(lines.now, self.pace.scale));
             let well_fed = rate * WELL_FED.as_secs_f64() / self.pace.scale.chunk;
-            match backlog(link, &self.urgency) as f64 {
+            match self.urgency.backlog(link) as f64 {
                 _ if link.is_standby() => link.set_eager(self.hunger.since.is_some(), lines),
                 backlog if backlog > well_fed + 4.0 => link.set_eager(false, lines),
                 backlog if backlog < well_fed * 0.7 + 2.0 => link.set_eager(true, lines),
@@ -207,7 +205,7 @@ impl Intake {
     /// Chunks that the chain has ready, of those that matter most.
     pub fn backlog(&self, lines: &Lines) -> u64 {
         let is_flowing = |link: &&Link| link.is_primary() && link.is_usable(lines) && link.fault.is_none();
-        self.links.iter().filter(is_flowing).map(|link| backlog(link, &self.urgency)).sum()
+        self.links.iter().filter(is_flowing).map(|link| self.urgency.backlog(link)).sum()
     }
 
     pub fn rate(&self, now: Time) -> f64 {
@@ -261,30 +259,6 @@ impl Intake {
         self.links.iter().filter(|link| !link.is_retired).map(status).collect()
     }
 
-    /// The chunk to ask the link for next.
-    pub(super) fn pick(&self, link: &Link) -> Option<ChunkId> {
-        if let Some(chunk) = link.sole.iter().find(|&chunk| link.ready.contains(chunk)) {
-            return Some(chunk);
-        }
-        // What little a slow link carries should be what no other has.
-        if link.bypassed.is_some() && link.is_primary() {
-            let mut unique = self
-                .urgency
-                .lacks
-                .first()
-                .map_or_else(|| link.ready.clone(), |lack| link.ready.common(&lack.chunks));
-            self.links
-                .iter()
-                .filter(|other| other.is_standby())
-                .for_each(|other| unique.remove_all(&other.ready));
-            if let Some(chunk) = unique.min() {
-                return Some(chunk);
-            }
-        }
-        let urgent = self.urgency.lacks.iter().find_map(|lack| link.pick(Some(&lack.chunks)));
-        urgent.or_else(|| link.pick(None))
-    }
-
     /// Returns the chunk's length.
     pub(super) fn fetch(
         &mut self,
@@ -302,55 +276,4 @@ impl Intake {
         link.credit = (link.credit - f64::from(len)).max(-f64::from(len));
         len
     }
-
-    fn fill_primaries(&mut self, needs: &mut Needs, lines: &mut Lines) {
-        let ring = || self.links.iter().filter(|link| link.is_primary() && link.feed.in_domain);
-        let is_thin =
-            |chunks: u64| chunks as f64 * self.pace.scale.chunk <= self.pace.best * THIN.as_secs_f64();
-        let needs_urgent = is_thin(ring().map(|link| backlog(link, &self.urgency)).sum());
-        let needs_any = is_thin(ring().map(|link| link.ready.len()).sum());
-        for place in 0..self.links.len() {
-            while let Some(chunk) =
-                self.next_from(&self.links[place], (needs_urgent, needs_any), needs, lines)
-            {
-                self.fetch(place, chunk, needs, lines);
-            }
-        }
-    }
-
-    /// What to ask a primary for now. The pair says whether our ring is short of urgent chunks, and of any.
-    fn next_from(
-        &self,
-        link: &Link,
-        short_of: (bool, bool),
-        needs: &Needs,
-        lines: &Lines,
-    ) -> Option<ChunkId> {
-        let spare_chunks = 1.0 + if link.strikes == 0 { link.feed.lane.share() } else { 0.0 };
-        // Importing ahead of our share takes upload that the exporter's own ring needs.
-        let may_take = |is_short| {
-            link.feed.in_domain
-                || (needs.jam.has_room()
-                    && ((is_short
-                        && (crate::k("OD", 0.0) == 0.0
-                            || link.window.rate(lines.now, self.pace.scale)
-                                < self.hope(lines) * link.feed.lane.share() * crate::k("OD", 0.0)))
-                        || link.credit > 0.0))
-        };
-        let is_open = link.is_primary()
-            && !link.ready.is_empty()
-            && link.is_usable(lines)
-            && link.window.has_room(spare_chunks, lines.now, self.pace.scale)
-            && may_take(short_of.0);
-        let chunk = is_open.then(|| self.pick(link))??;
-        (crate::k("NF", 0.0) > 0.0
-            || !self.urgency.can_wait(chunk)
-            || (may_take(short_of.1) && link.window.is_short(lines.now, self.pace.scale)))
-        .then_some(chunk)
-    }
-}
-
-/// What the link has ready, of what matters most.
-fn backlog(link: &Link, urgency: &Urgency) -> u64 {
-    urgency.lacks.first().map_or_else(|| link.ready.len(), |lack| link.ready.intersection_len(&lack.chunks))
 }

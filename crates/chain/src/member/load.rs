@@ -58,11 +58,7 @@ impl Load {
 
     pub fn follow(&mut self, plan: &Plan, lines: &mut Lines) {
         if self.is_running {
-            let before = self.intake.imported();
             self.intake.set_feeds(&plan.feeds, &self.needs, lines);
-            if crate::k("CW", 0.0) > 0.0 && before > 0.0 && self.intake.imported() > before * 1.4 {
-                self.intake.hunger.begin_load(lines.now);
-            }
             self.head.set_permit(plan.permit.clone());
         }
     }

@@ -1,6 +1,7 @@
 //! The part of a node that holds, fetches and relays chunks, under its domain planner's advice.
 
 mod bypass;
+mod choice;
 mod head;
 mod hunger;
 mod intake;

@@ -53,6 +53,11 @@ impl Urgency {
         }
     }
 
+    /// What the link has ready, of what matters most.
+    pub fn backlog(&self, link: &Link) -> u64 {
+        self.lacks.first().map_or_else(|| link.ready.len(), |lack| link.ready.intersection_len(&lack.chunks))
+    }
+
     /// Whether others are waiting on us, and none of them for this chunk.
     pub fn can_wait(&self, chunk: ChunkId) -> bool {
         !self.lacks.is_empty() && !self.lacks.iter().any(|lack| lack.chunks.contains(chunk))
@@ -73,7 +78,7 @@ impl Intake {
         }
         let mut awaited = link.awaited(&needs.wanted, needs);
         // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
-        if link.feed.in_domain && crate::k("G", 1.0) > 0.0 {
+        if link.feed.in_domain {
             for import in self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain) {
                 awaited.remove_all(&import.feed.lane.select(&awaited.without(&needs.covered)));
             }

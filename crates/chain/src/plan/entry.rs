@@ -21,7 +21,6 @@ pub struct Entry {
     pub yardstick: f64,
     pub crawling_since: Option<Time>,
     pub health: Health,
-    pub halved: (Time, u32),
     pub is_seed: bool,
     pub outcast_until: Option<Time>,
     pub counted: Counted,
@@ -78,7 +77,7 @@ impl Entry {
 
     /// A number as good as random, but the same for every planner.
     pub fn lot(&self) -> u64 {
-        BuildHasherDefault::<DefaultHasher>::default().hash_one((self.addr, crate::k("SALT", 0.0) as u8))
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(self.addr)
     }
 
     pub fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {

@@ -97,10 +97,8 @@ fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
     let best = entries.iter().map(|entry| entry.health.max(Health::Halved)).min();
     entries.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
     entries.truncate(MAX_LANES);
-    let weights: Vec<_> = entries
-        .iter()
-        .map(|entry| if entry.health == Health::Good { 5 } else { crate::k("HW", 2.0) as u32 })
-        .collect();
+    let weights: Vec<_> =
+        entries.iter().map(|entry| if entry.health == Health::Good { 5 } else { 2 }).collect();
     entries.iter().zip(Lane::split(&weights)).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
 }
 

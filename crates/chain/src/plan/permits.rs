@@ -15,7 +15,7 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> 
     loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
-    loaders.sort_by_key(|entry| (entry.standing.storage_failures, entry.lot()));
+    loaders.sort_by_cached_key(|entry| (entry.standing.storage_failures, entry.lot()));
 
     let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
     let mut permits = vec![empty; loaders.len()];

@@ -95,8 +95,5 @@ impl<'a> Ring<'a> {
 }
 
 fn turn(entry: &Entry) -> Option<u64> {
-    entry
-        .standing
-        .since
-        .map(|since| since.saturating_add(entry.lot() % (crate::k("SH", SHUFFLE_MS as f64) as u64)))
+    entry.standing.since.map(|since| since.saturating_add(entry.lot() % SHUFFLE_MS))
 }

@@ -95,7 +95,6 @@ impl Roster {
                     yardstick: 0.0,
                     crawling_since: None,
                     is_seed: false,
-                    halved: Default::default(),
                     health,
                     outcast_until,
                     counted: if outcast_until.is_none() { Counted::All } else { Counted::Nothing },

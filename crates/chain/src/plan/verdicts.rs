@@ -46,28 +46,13 @@ impl Roster {
             let share = entry.speed.bytes_per_second as f64 / entry.yardstick;
             let is_under =
                 |limit, verdict| is_limited && share < limit + f64::from(entry.health == verdict) * 0.1;
-            let (rt, gr) = (crate::k("RT", 0.0), ms(crate::k("GR", 1500.0) as u64));
-            let term = ms(rt as u64) * 4u32.pow(entry.halved.1.min(8)) / 4;
-            let may_halve = rt == 0.0
-                || entry.halved.1 == 0
-                || lines.now < entry.halved.0 + term
-                || lines.now > entry.halved.0 + term + gr;
-            let was = entry.health;
             let health = match () {
                 _ if late > SILENT || entry.closed_at.is_some() => Health::Silent,
                 _ if entry.outcast_until.is_some() => Health::Outcast,
                 _ if is_under(0.25, Health::Slow) => Health::Slow,
-                _ if self.level == Level::Domain
-                    && is_under(crate::k("HV", 0.68), Health::Halved)
-                    && may_halve =>
-                {
-                    Health::Halved
-                }
+                _ if self.level == Level::Domain && is_under(0.68, Health::Halved) => Health::Halved,
                 _ => Health::Good,
             };
-            if health == Health::Halved && was != health {
-                entry.halved = (lines.now, entry.halved.1 + 1);
-            }
             if mem::replace(&mut entry.health, health) != health {
                 lines.note(Note::Judged { level: self.level, peer: entry.addr, verdict: health.name() });
                 self.is_dirty = true;
