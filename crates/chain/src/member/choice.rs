@@ -66,8 +66,8 @@ impl Intake {
         let ring = self.links.iter().filter(|link| link.is_primary() && link.feed.in_domain);
         let ready: u64 =
             ring.map(|link| if can_wait { link.ready.len() } else { self.urgency.backlog(link) }).sum();
-        let most = || self.hope(lines).max(import.best_rate) * import.feed.lane.share() * OVERDRAFT;
+        let most = |theirs: u64| (self.hope(lines) * OVERDRAFT).max(theirs as f64) * import.feed.lane.share();
         ready as f64 * scale.chunk <= self.pace.best * THIN.as_secs_f64()
-            && (import.progress.is_none() || import.window.rate(lines.now, scale) < most())
+            && import.progress.is_none_or(|theirs| import.window.rate(lines.now, scale) < most(theirs.rate))
     }
 }

@@ -41,6 +41,9 @@ impl<'a> Ring<'a> {
                 ring.partial.push(entry);
             }
         }
+        // A chain that starts at a seed has a tail, where an arrival stalls nobody.
+        let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
+        let turn = |entry: &Entry| entry.standing.since.map(|since| since.saturating_add(shuffle(entry)));
         ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
         ring
     }
@@ -92,8 +95,4 @@ impl<'a> Ring<'a> {
         standbys.dedup();
         Upstreams { primaries, standbys }
     }
-}
-
-fn turn(entry: &Entry) -> Option<u64> {
-    entry.standing.since.map(|since| since.saturating_add(entry.lot() % SHUFFLE_MS))
 }
