@@ -18,6 +18,7 @@ use crate::{
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
 /// Longer than TCP backs off after five losses in a row (6.2 s), since the chunk must then be read again.
+/// Where storage is slow we wait longer, since a lender's own loads may be ahead of ours.
 const LENDER_PATIENCE: Time = ms(7000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
@@ -131,7 +132,7 @@ impl Head {
         let own = self.channels.get(&Source::Storage).filter(|own| own.window.is_empty());
         let Some(fastest) = own.and_then(|own| own.window.fastest) else { return };
         for (&source, channel) in &self.channels {
-            let patience = LENDER_PATIENCE.max(fastest * 20) * (1 << channel.failures.min(10));
+            let patience = LENDER_PATIENCE.max(fastest * 64) * (1 << channel.failures.min(10));
             if channel.window.chunks().any(|(_, asked)| lines.waited(asked) > patience) {
                 lines.act(Action::Abort(source));
             }
@@ -169,7 +170,7 @@ impl Head {
             channel.failures += 1;
         }
         // Lenders are no help with a doubted chunk.
-        if self.failures() > 0 || self.doubted.contains(chunk) {
+        if self.failures() > 0 || self.doubted.contains(chunk) || self.permit.heads == 0 {
             self.give_back(usize::MAX);
         }
         None

@@ -45,14 +45,17 @@ impl Intake {
         for place in 0..self.links.len() {
             let link = &self.links[place];
             let feed = link.feed;
+            // Most of these have not begun, so taking them away wastes little even if it is futile.
+            let is_stale_queue = link.is_retired && link.window.len() > 2;
 
             let is_better_elsewhere = |&(chunk, asked): &(ChunkId, Time)| {
                 let mut others =
                     self.links.iter().filter(|other| other.feed.from != feed.from && other.is_usable(lines));
                 // Imports share an uplink, so among them a futile abort is the stronger evidence.
-                let futile = |other: &Link| {
-                    self.aborts.futile(chunk, feed)
-                        * if feed.in_domain || other.feed.in_domain { 1 } else { 2 }
+                let futile = |other: &Link| match () {
+                    _ if is_stale_queue => 0,
+                    _ if feed.in_domain || other.feed.in_domain => self.aborts.futile(chunk, feed),
+                    _ => self.aborts.futile(chunk, feed) * 2,
                 };
                 // It may go back to the same peer, so each try gets twice as long.
                 let waited = lines.waited(asked) / (1 << self.aborts.times(chunk).min(10));
