@@ -24,7 +24,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use self::{load::Load, meter::Meter, outlet::Outlet, seeker::Seeker};
 use crate::{
     Action, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
-    talk::{ConnId, Follower, Level, Lines, Message, Order, Plan, Standing},
+    talk::{ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
 };
 
 /// How long we stay off duty as an importer, after failing as one.
@@ -37,6 +37,8 @@ pub struct Member {
     want: Want,
     since: Option<u64>,
     pub meter: Meter,
+    /// As of the last tick.
+    gauge: Gauge,
     load: Option<Load>,
     outlet: Outlet,
     plan: Plan,
@@ -52,6 +54,7 @@ impl Member {
             want: Want::Nothing,
             since: None,
             meter: Meter::default(),
+            gauge: Gauge::default(),
             load: None,
             outlet: Outlet::default(),
             plan: Plan::default(),
@@ -65,12 +68,11 @@ impl Member {
     }
 
     pub fn is_choked(&self, lines: &Lines) -> bool {
-        let gauge = self.meter.read(self.load.as_ref(), lines);
         self.load.as_ref().is_some_and(|load| {
             load.is_running
                 && load.intake.is_choked(
                     load.head.in_flight().any(|(_, asked)| lines.waited(asked) > intake::AGES),
-                    gauge.receiving.max(gauge.unseen) as f64,
+                    self.gauge.receiving.max(self.gauge.unseen) as f64,
                     &load.needs,
                     lines,
                 )
@@ -181,7 +183,8 @@ impl Member {
             self.seeker.tick(lines);
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
-        self.follower.set_gauge(self.meter.read(self.load.as_ref(), lines));
+        self.gauge = self.meter.read(self.load.as_ref(), lines);
+        self.follower.set_gauge(self.gauge);
         let Some(load) = &mut self.load else { return };
 
         self.follower.news.speed = load.tick(lines).or(self.follower.news.speed);

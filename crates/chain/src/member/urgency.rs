@@ -90,3 +90,43 @@ impl Intake {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use chainload_model::{ChunkSet, Digest, FileEntry, Manifest};
+
+    use super::*;
+    use crate::{
+        Action,
+        lanes::Lane,
+        member::pace::Pace,
+        talk::{Feed, Progress},
+    };
+
+    #[test]
+    fn the_ring_is_not_hurried_for_what_we_must_import() {
+        let files = vec![FileEntry { path: "weights".to_owned(), size: 200 << 10 }];
+        let mut needs =
+            Needs::new(Arc::new(Manifest::new(1 << 10, files, vec![Digest::of(b""); 200]).unwrap()));
+        (needs.have, needs.wanted, needs.covered) =
+            ((0..100).collect(), (100..200).collect(), (0..150).collect());
+        let addr = |host: u8| ([10, 0, 0, host], 1).into();
+        let lanes = Lane::split(&[1, 1]);
+        let ring = Feed { from: addr(1), lane: Lane::ALL, in_domain: true, rank: 0 };
+        let import = Feed { from: addr(2), lane: lanes[0], in_domain: false, rank: 0 };
+        let (mut intake, mut lines) =
+            (Intake::new(Pace::new(1024.0, Time::ZERO)), Lines::new(addr(0), Time::ZERO));
+        intake.set_feeds(&[ring, import], &needs, &mut lines);
+
+        let conn = intake.links.iter().find(|link| link.feed == ring).unwrap().conn.unwrap();
+        let progress = Some(Progress { left: 200, rate: 0, claims_upload: false });
+        let offer = Message::Offer { chunks: ChunkSet::default(), sole: ChunkSet::default(), progress };
+        intake.handle_message(conn, offer, &needs, &mut lines);
+
+        let Some(Action::Send(_, Message::Hurry(lacks))) = lines.actions.back() else { panic!("no hurry") };
+        let expected = (100..200).filter(|&chunk| chunk < 150 || lanes[1].contains(chunk));
+        assert_eq!(lacks[0].chunks, expected.collect());
+    }
+}
