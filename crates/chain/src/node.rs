@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use crate::{
-    Action, Config, ConnId, Directory, Event, Level, Message, Record, Status, Time,
+    Action, Config, ConnId, Directory, Event, Level, Message, Outcome, Record, Status, Time,
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner},
@@ -223,6 +223,9 @@ impl Node {
             }
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
             Event::Fetched(source, chunk, outcome) => {
+                if let Some(asked) = self.member.asked_for(chunk).filter(|_| outcome == Outcome::Landed) {
+                    self.echo.handle_landed(asked);
+                }
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }
             Event::ManifestFailed(failure) => self.member.handle_manifest_failed(failure, lines),

@@ -19,7 +19,7 @@ use crate::{
 const GRANT: Time = ms(1000);
 /// Longer than TCP backs off after five losses in a row (6.2 s), since the chunk must then be read again.
 /// Where storage is slow we wait longer, since a lender's own loads may be ahead of ours.
-const LENDER_PATIENCE: Time = ms(7000);
+const LENDER_PATIENCE: Time = ms(6500);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;
@@ -132,7 +132,7 @@ impl Head {
         let own = self.channels.get(&Source::Storage).filter(|own| own.window.is_empty());
         let Some(fastest) = own.and_then(|own| own.window.fastest) else { return };
         for (&source, channel) in &self.channels {
-            let patience = LENDER_PATIENCE.max(fastest * 64) * (1 << channel.failures.min(10));
+            let patience = (LENDER_PATIENCE + fastest * 24) * (1 << channel.failures.min(10));
             if channel.window.chunks().any(|(_, asked)| lines.waited(asked) > patience) {
                 lines.act(Action::Abort(source));
             }

@@ -42,11 +42,11 @@ impl Load {
     }
 
     pub fn restock(&mut self, have: ChunkSet, should_run: bool, lines: &mut Lines) {
+        let in_flight = self.in_flight().map(|(chunk, _)| chunk).collect();
         let needs = &mut self.needs;
         needs.have = have;
         needs.wanted = ChunkSet::all(needs.manifest.chunk_count()).without(&needs.have);
-        let in_flight = self.intake.in_flight().chain(self.head.in_flight()).map(|(chunk, _)| chunk);
-        needs.wanted.remove_all(&in_flight.collect());
+        needs.wanted.remove_all(&in_flight);
         self.progressed = lines.now;
         if !self.is_running {
             self.intake.pace.begin_load(lines.now);
@@ -90,8 +90,13 @@ impl Load {
         self.head.stop();
     }
 
+    /// Each chunk on its way, and when we asked for it.
+    pub fn in_flight(&self) -> impl Iterator<Item = (ChunkId, Time)> {
+        self.intake.in_flight().chain(self.head.in_flight())
+    }
+
     pub fn is_fetching(&self) -> bool {
-        self.intake.in_flight().next().is_some() || self.head.in_flight().next().is_some()
+        self.in_flight().next().is_some()
     }
 
     pub fn handle_fetched(

@@ -106,6 +106,11 @@ impl Member {
         self.want = if load.is_running { Want::Chunks } else { Want::Nothing };
     }
 
+    /// When we asked for a chunk that is in flight.
+    pub fn asked_for(&self, chunk: ChunkId) -> Option<Time> {
+        self.load.as_ref()?.in_flight().find(|&(other, _)| other == chunk).map(|(_, asked)| asked)
+    }
+
     pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, outcome: Outcome, lines: &mut Lines) {
         let Some(load) = &mut self.load else { return };
         let failure = load.handle_fetched(source, chunk, &outcome, lines);

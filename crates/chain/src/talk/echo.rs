@@ -18,6 +18,11 @@ impl Echo {
         self.is_awaited &= round != self.round;
     }
 
+    /// Those that we pinged may all have died. A chunk that we asked for since is as good as an answer.
+    pub fn handle_landed(&mut self, asked: Time) {
+        self.is_awaited &= asked < self.sent;
+    }
+
     /// Asks only while there is reason to.
     pub fn is_jammed(&mut self, is_suspected: bool, lines: &mut Lines) -> bool {
         if self.is_awaited {

@@ -99,8 +99,7 @@ impl Follower {
         self.should_elect |= self.alone_until.take_if(|until| *until < lines.now).is_some();
         if let Some((addr, conn)) = self.planner.take_if(|(_, conn)| lines.overdue(*conn) > PLANNER_LOST) {
             lines.close(conn);
-            let (times, until) = self.lost.entry(addr).or_default();
-            (*until, *times) = (lines.now + SHUNNED * (*times).min(6), *times + 1);
+            self.shun(addr, lines.now);
         }
         let (seniors, is_alone) = (self.seniors(directory), self.is_alone());
         // Without this, two groups stay apart for as long as the senior one has no reason to call a roll.
@@ -123,6 +122,9 @@ impl Follower {
             return false;
         };
         for addr in self.election.take().iter().flat_map(|election| election.passed_over(winner)) {
+            if self.planner() == Some(addr) {
+                self.shun(addr, lines.now);
+            }
             self.silent.entry(addr).or_insert((lines.now, lines.now)).1 = lines.now;
         }
         self.silent.remove(&winner);
@@ -212,6 +214,11 @@ impl Follower {
         if let Some((_, conn)) = self.planner.take() {
             lines.close(conn);
         }
+    }
+
+    fn shun(&mut self, planner: Addr, now: Time) {
+        let (times, until) = self.lost.entry(planner).or_default();
+        (*until, *times) = (now + SHUNNED * (*times).min(6), *times + 1);
     }
 
     fn seniors<'a>(&self, directory: &'a Directory) -> &'a [Addr] {
