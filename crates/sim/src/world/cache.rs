@@ -68,15 +68,6 @@ impl Cache {
         self.fills.get(&model).map(|claim| self.slots.insert((model, chunk), claim.clone())).is_some()
     }
 
-    /// Readers may have been killed while the agent was frozen. It hears of that before it admits others.
-    fn release_ended_fills(&mut self) {
-        let is_fetched = |claim: &_| {
-            let mut stages = self.processes.values().map(|process| &process.stage);
-            stages.any(|stage| matches!(stage, Stage::Fetching(fill) if Arc::ptr_eq(&fill.claim, claim)))
-        };
-        self.fills.retain(|_, claim| is_fetched(claim));
-    }
-
     pub fn close_slot(&mut self, model: ModelId, chunk: ChunkId, has_landed: bool) {
         if let Some(claim) = self.slots.remove(&(model, chunk)).filter(|_| has_landed) {
             claim.0.write(chunk);
@@ -124,7 +115,6 @@ impl World<'_> {
         let now = self.agenda.now;
         self.cache(host).tmpfs.kernel().advance(now);
         self.do_chores(host);
-        self.cache(host).release_ended_fills();
         let mut numbers: Vec<_> = self.cache(host).processes.keys().copied().collect();
         self.rng.shuffle(&mut numbers);
         for number in numbers {
