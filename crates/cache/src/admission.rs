@@ -22,6 +22,8 @@ use crate::{
 pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a load waits for its victims to reach the disk. Past this, a slow disk keeps only part of them.
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
+/// Time for the relay to notice that a load has ended. Its reads in flight may take longer.
+const LETTING_GO: Duration = Duration::from_millis(200);
 /// The most that is copied between memory tiers for a reader that would take either: well under a
 /// second. Moving 640 GB first would take longer than fetching it.
 const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
@@ -35,6 +37,7 @@ pub struct Ticket {
     place: Place,
     has_demoted: bool,
     waits_for_disk_since: Option<Duration>,
+    doubted_since: Option<Duration>,
 }
 
 pub enum Verdict<R: Stored> {
@@ -64,7 +67,14 @@ impl Ticket {
             });
         }
         let place = ledger.queue.join(&request);
-        Ok(Self { request, shape, place, has_demoted: false, waits_for_disk_since: None })
+        Ok(Self {
+            request,
+            shape,
+            place,
+            has_demoted: false,
+            waits_for_disk_since: None,
+            doubted_since: None,
+        })
     }
 
     /// Due every [`POLL_INTERVAL`]. All of a ledger's tickets count `now` from the same moment.
@@ -94,7 +104,9 @@ impl Ticket {
         };
         ledger.queue.handle_delay(self.place, &delay, now);
         match delay {
-            (reason, standing) if self.request.no_wait && standing != Standing::Moving => {
+            (reason, standing)
+                if self.request.no_wait && standing != Standing::Moving && !self.doubts(&reason, now) =>
+            {
                 Verdict::Refuse(AdmitError::WouldWait(reason))
             }
             (reason, _) => demotion.map_or(Verdict::Wait(reason), Verdict::Demote),
@@ -103,6 +115,13 @@ impl Ticket {
 
     pub fn leave<M: Medium>(&self, ledger: &mut Ledger<M>) {
         ledger.queue.leave(self.place);
+    }
+
+    /// A load that is in the way may have been cancelled just before we came.
+    fn doubts(&mut self, reason: &WaitingFor, now: Duration) -> bool {
+        let WaitingFor::Space { held_by, .. } = reason else { return false };
+        held_by.iter().any(|(_, obstacle)| *obstacle == Obstacle::Loading)
+            && now < *self.doubted_since.get_or_insert(now) + LETTING_GO
     }
 
     fn enter<M: Medium>(&self, ledger: &mut Ledger<M>, id: ReplicaId) -> Verdict<M::Replica> {

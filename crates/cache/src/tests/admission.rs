@@ -37,6 +37,16 @@ async fn no_wait_evicts_but_does_not_wait_for_a_lease() {
 }
 
 #[tokio::test]
+async fn no_wait_gives_a_load_time_to_let_go_and_no_more() {
+    let (node, [a, b]) = (Node::new([ONE, 0, 0]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    let hurried = || Request { no_wait: true, ..b.request(Memory) };
+    let mut loading = Some(cache.admit(a.request(Memory), |_| {}).await.unwrap());
+    assert!(matches!(cache.admit(hurried(), |_| {}).await, Err(AdmitError::WouldWait(_))));
+    b.finish(cache.admit(hurried(), |_| drop(loading.take())).await.unwrap()).await;
+}
+
+#[tokio::test]
 async fn a_small_load_waits_its_turn_behind_a_big_one_but_a_cached_one_does_not() {
     let (node, [held, small]) = (Node::new([2 * ONE, 0, 0]), ["held", "small"].map(Model::new));
     let (cache, big) = (node.open(), Model::sized("big", &[4 * CHUNK; 8]));
