@@ -8,6 +8,18 @@ use crate::{Cut, Fault, Fleet, Model, Scenario, Step, Time, When, Who, ms};
 pub fn draw(seed: u64) -> Scenario {
     let rng = &mut Rng::with_seed(seed);
     let fleet = fleet(rng);
+    populate(rng, seed, fleet)
+}
+
+/// More racks than the council has chairs.
+pub fn draw_wide(seed: u64) -> Scenario {
+    let rng = &mut Rng::with_seed(seed);
+    let racks = (0..rng.usize(22..=32)).map(|_| pick(rng, [1, 1, 2])).collect();
+    let fleet = Fleet { racks, ..fleet(rng) };
+    populate(rng, seed, fleet)
+}
+
+fn populate(rng: &mut Rng, seed: u64, fleet: Fleet) -> Scenario {
     let models = (0..pick(rng, [1, 1, 1, 1, 2, 3])).map(|_| model(rng, &fleet)).collect();
     let mut scenario = Scenario { seed, fleet, memory: None, models, script: Vec::new() };
     for model in 0..scenario.models.len() {

@@ -8,7 +8,7 @@ use std::{
 use clap::ValueEnum;
 use rayon::prelude::*;
 
-use crate::{Scenario, crowded::draw_crowded, draw, run};
+use crate::{Scenario, crowded::draw_crowded, draw, draw::draw_wide, run};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Family {
@@ -16,15 +16,18 @@ pub enum Family {
     Roomy,
     /// Models compete for memory, and readers hold leases.
     Crowded,
+    /// Roomy, with so many racks that most agents do not know every seat.
+    Wide,
 }
 
 impl Family {
-    pub const ALL: [Self; 2] = [Self::Roomy, Self::Crowded];
+    pub const ALL: [Self; 3] = [Self::Roomy, Self::Crowded, Self::Wide];
 
     pub fn draw(self, seed: u64) -> Scenario {
         match self {
             Self::Roomy => draw(seed),
             Self::Crowded => draw_crowded(seed),
+            Self::Wide => draw_wide(seed),
         }
     }
 
