@@ -76,6 +76,10 @@ impl Ledger {
         forgone
     }
 
+    pub fn is_reading(&self, reader: Addr) -> bool {
+        self.readers.get(&reader).is_some_and(|reader| !reader.granted.is_empty())
+    }
+
     pub fn granted(&self) -> ChunkSet {
         let mut all = ChunkSet::default();
         self.readers.values().for_each(|reader| all.add_all(&reader.granted));

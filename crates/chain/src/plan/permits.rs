@@ -9,13 +9,17 @@ use crate::{Addr, talk::Permit};
 const UNABLE: u32 = 3;
 
 /// Deals `whole` among `loaders`, one reader at a time.
-pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> {
+pub fn deal(
+    whole: &Permit,
+    mut loaders: Vec<&Entry>,
+    was_head: impl Fn(Addr) -> bool,
+) -> BTreeMap<Addr, Permit> {
     let able = loaders.iter().filter(|entry| entry.standing.storage_failures < UNABLE);
     let best = able.map(|entry| entry.health.max(Health::Halved)).min();
     loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
-    loaders.sort_by_cached_key(|entry| (entry.standing.storage_failures, entry.lot()));
+    loaders.sort_by_cached_key(|entry| (entry.standing.storage_failures, !was_head(entry.addr), entry.lot()));
 
     let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
     let mut permits = vec![empty; loaders.len()];
