@@ -5,7 +5,7 @@ use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{border::Border, layout::Layout, roster::Roster, uplink::Uplink};
+use super::{border::Border, layout::Layout, permits, roster::Roster, uplink::Uplink};
 use crate::{
     Addr, Directory, Source, Time, Want, ms,
     talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed},
@@ -182,8 +182,7 @@ impl DomainPlanner {
     }
 
     fn replan(&mut self, lines: &mut Lines) {
-        let new = Layout::new(&self.roster, &self.route, &self.border, &self.layout);
-        let old = mem::replace(&mut self.layout, new);
+        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
         self.uplink.find_pioneers(&self.roster);
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
@@ -247,26 +246,14 @@ impl DomainPlanner {
             *count -= ledger.pool.take_last(*count as usize).len() as u32;
             *count == 0 || *until < lines.now
         });
-        let is_head = |addr| self.layout.has_head(addr);
+        let is_head = |addr: Addr| self.layout.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0);
         if !self.layout.plans.keys().any(|&addr| is_head(addr)) {
             ledger.pool.clear();
         } else if self.roster.roll_call.is_over() && !awaits_census {
-            let entries = || self.roster.entries.values();
-            let leaving =
-                entries().filter(|e| e.is_able() && !is_head(e.addr) && ledger.is_reading(e.addr)).count()
-                    * crate::k("GT", 0.0) as usize;
-            let waiting: Vec<_> = entries()
-                .map(|e| e.addr)
-                .filter(|&addr| is_head(addr) && !ledger.is_reading(addr))
-                .take(leaving)
-                .collect();
-            let held_by = |addr| {
-                self.roster
-                    .entries
-                    .get(&addr)
-                    .filter(|_| is_head(addr) && !waiting.contains(&addr))
-                    .map(|entry| &entry.have)
-            };
+            let held_back = permits::held_back(self.roster.entries.values(), is_head, ledger);
+            let may_read = |addr| is_head(addr) && !held_back.contains(&addr);
+            let held_by =
+                |addr| self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| &entry.have);
             let orders = ledger.poll_orders(held_by, self.stealing, lines.now);
             self.follower.ask(ledger.demand(is_head).saturating_mul(2));
             orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));

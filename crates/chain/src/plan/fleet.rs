@@ -131,9 +131,7 @@ impl FleetPlanner {
         let lenders: Vec<_> = lenders.take(count).collect();
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
-        let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders, |addr| {
-            crate::k("SF", 0.0) > 0.0 && self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0)
-        });
+        let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders);
         self.lends_across_domains = permits.iter().any(|(addr, permit)| {
             permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
         });

@@ -30,11 +30,9 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn new(roster: &Roster, route: &Route, border: &Border, old: &Self) -> Self {
+    pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
         let ring = Ring::new(roster.entries.values());
-        let mut permits = permits::deal(&route.permit, ring.loaders(), |addr| {
-            crate::k("SD", 0.0) > 0.0 && old.has_head(addr)
-        });
+        let mut permits = permits::deal(&route.permit, ring.loaders());
         let upstreams = ring.upstreams();
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
         let imports = deal_lanes(importers.collect());
@@ -67,10 +65,6 @@ impl Layout {
             plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
-    }
-
-    pub fn has_head(&self, addr: Addr) -> bool {
-        self.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0)
     }
 }
 

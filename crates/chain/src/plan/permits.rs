@@ -2,24 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use super::entry::{Entry, Health};
+use super::{
+    entry::{Entry, Health},
+    ledger::Ledger,
+};
 use crate::{Addr, talk::Permit};
 
 /// After this many failed reads in a row, even a slow node is the better reader.
 const UNABLE: u32 = 3;
 
 /// Deals `whole` among `loaders`, one reader at a time.
-pub fn deal(
-    whole: &Permit,
-    mut loaders: Vec<&Entry>,
-    was_head: impl Fn(Addr) -> bool,
-) -> BTreeMap<Addr, Permit> {
+pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> {
     let able = loaders.iter().filter(|entry| entry.standing.storage_failures < UNABLE);
     let best = able.map(|entry| entry.health.max(Health::Halved)).min();
     loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
-    loaders.sort_by_cached_key(|entry| (entry.standing.storage_failures, !was_head(entry.addr), entry.lot()));
+    loaders.sort_by_cached_key(|entry| (entry.standing.storage_failures, entry.lot()));
 
     let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
     let mut permits = vec![empty; loaders.len()];
@@ -36,4 +35,16 @@ pub fn deal(
         permits[neighbour.unwrap_or(number % with_heads)].lenders.push(*lender);
     }
     loaders.iter().map(|entry| entry.addr).zip(permits).take(with_heads).collect()
+}
+
+/// New heads that must wait, one for each former head whose reads are still in flight. Permits move
+/// with every arrival, and a mass start would otherwise have several times the budget reading.
+pub fn held_back<'a>(
+    entries: impl Iterator<Item = &'a Entry> + Clone,
+    is_head: impl Fn(Addr) -> bool,
+    ledger: &Ledger,
+) -> Vec<Addr> {
+    let leaving = entries.clone().filter(|e| e.is_able() && !is_head(e.addr) && ledger.is_reading(e.addr));
+    let new = entries.map(|entry| entry.addr).filter(|&addr| is_head(addr) && !ledger.is_reading(addr));
+    new.take(leaving.count()).collect()
 }
