@@ -167,6 +167,7 @@ impl Intake {
         if self.hurried + gap <= lines.now {
             (self.hurried, self.urgency.has_news) = (lines.now, false);
             self.urgency.refresh(needs, lines.now);
+            self.look_for_stranded(needs, lines.now);
             self.links.iter().for_each(|link| self.hurry(link, needs, lines));
         }
     }

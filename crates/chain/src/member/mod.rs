@@ -14,6 +14,7 @@ mod outlet;
 mod pace;
 mod seeker;
 mod stragglers;
+mod stranded;
 mod urgency;
 mod window;
 
@@ -176,7 +177,12 @@ impl Member {
             Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
             Some(Message::Hurry(lacks)) => {
                 if let Some(load) = &mut self.load {
-                    load.intake.urgency.handle_hurry(conn, lacks, &load.needs, lines.now);
+                    load.intake.urgency.handle_hurry(
+                        (conn, self.outlet.is_importer(conn)),
+                        lacks,
+                        &load.needs,
+                        lines.now,
+                    );
                 }
             }
             Some(_) => {}
