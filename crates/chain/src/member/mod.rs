@@ -14,7 +14,6 @@ mod outlet;
 mod pace;
 mod seeker;
 mod stragglers;
-mod stranded;
 mod urgency;
 mod window;
 
@@ -120,7 +119,8 @@ impl Member {
         }
         if outcome == Outcome::Landed {
             self.meter.record.link = self.meter.record.link.max(load.intake.pace.mean(lines.now));
-            self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
+            self.outlet
+                .offer(chunk, load.intake.outbound.remove(chunk) || !matches!(source, Source::Peer(_)));
             self.follower.news.gained.insert(chunk);
             self.follower.news.lost.remove(chunk);
         }
@@ -177,12 +177,7 @@ impl Member {
             Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
             Some(Message::Hurry(lacks)) => {
                 if let Some(load) = &mut self.load {
-                    load.intake.urgency.handle_hurry(
-                        (conn, self.outlet.is_importer(conn)),
-                        lacks,
-                        &load.needs,
-                        lines.now,
-                    );
+                    load.intake.urgency.handle_hurry(conn, lacks, &load.needs, lines.now);
                 }
             }
             Some(_) => {}

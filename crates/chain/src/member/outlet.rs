@@ -47,11 +47,6 @@ impl Outlet {
         self.subscribers.entry(conn).and_modify(|subscriber| subscriber.is_eager = is_eager);
     }
 
-    /// One in another domain, as far as its lane shows.
-    pub fn is_importer(&self, conn: ConnId) -> bool {
-        self.subscribers.get(&conn).is_some_and(|subscriber| subscriber.lane != Lane::ALL)
-    }
-
     pub fn handle_closed(&mut self, conn: ConnId) {
         self.subscribers.remove(&conn);
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use chainload_model::ChunkId;
 
-use super::{intake::Intake, link::Link, needs::Needs, stranded::Stranded};
+use super::{intake::Intake, link::Link, needs::Needs};
 use crate::{
     Time, ms,
     talk::{ConnId, Lack, Lines, Message},
@@ -21,15 +21,14 @@ const FORGET: Time = ms(1500);
 
 #[derive(Default)]
 pub struct Urgency {
-    heard: BTreeMap<(ConnId, bool), (Time, Vec<Lack>)>,
-    stranded: Stranded,
+    heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
     /// Of nodes well ahead of us, most urgent first.
     pub lacks: Vec<Lack>,
     pub has_news: bool,
 }
 
 impl Urgency {
-    pub fn handle_hurry(&mut self, conn: (ConnId, bool), lacks: Vec<Lack>, needs: &Needs, now: Time) {
+    pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
         self.heard.insert(conn, (now, lacks));
         self.has_news = true;
         self.refresh(needs, now);
@@ -66,29 +65,13 @@ impl Urgency {
 }
 
 impl Intake {
-    pub(super) fn look_for_stranded(&mut self, needs: &Needs, now: Time) {
-        if !self.urgency.stranded.is_due(now) || crate::k("ST", 0.0) == 0.0 {
-            return;
-        }
-        let mut waiting = needs.covered.common(&needs.wanted);
-        let mut importers = self.urgency.heard.iter().filter(|((_, is_importer), _)| *is_importer).peekable();
-        if importers.peek().is_some() {
-            let mut lacked = chainload_model::ChunkSet::default();
-            importers
-                .flat_map(|(_, (_, lacks))| lacks.iter().take(crate::k("ST", 0.0) as usize))
-                .for_each(|lack| lacked.add_all(&lack.chunks));
-            waiting = waiting.common(&lacked);
-        }
-        self.urgency.stranded.look(waiting, now);
-    }
     /// Tells a primary that is behind what it should fetch first.
     pub(super) fn hurry(&self, link: &Link, needs: &Needs, lines: &mut Lines) {
         let (Some(conn), Some(progress), true) = (link.conn, link.progress, link.is_primary()) else {
             return;
         };
         let lacks = self.urgency.lacks.iter().map(|lack| (lack.left, &lack.chunks));
-        let stranded = Some((0, &self.urgency.stranded.chunks)).filter(|(_, chunks)| !chunks.is_empty());
-        let all = stranded.into_iter().chain(lacks).chain([(needs.left(), &needs.wanted)]);
+        let all = lacks.chain([(needs.left(), &needs.wanted)]);
         let mut ahead = all.filter(|&(left, _)| needs.is_behind(progress.left, left)).peekable();
         if ahead.peek().is_none() {
             return;
