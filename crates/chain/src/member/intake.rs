@@ -39,24 +39,12 @@ pub struct Intake {
     /// What this node gets as a head, which its links need not supply.
     pub storage_rate: f64,
     hurried: Time,
-    /// In flight, read from storage in this domain, and yet to reach their exit.
-    pub outbound: ChunkSet,
 }
 
 impl Intake {
     pub fn new(pace: Pace) -> Self {
         let (links, urgency, hunger, latency, aborts, hurried) = Default::default();
-        Self {
-            links,
-            pace,
-            urgency,
-            hunger,
-            latency,
-            aborts,
-            storage_rate: 0.0,
-            hurried,
-            outbound: ChunkSet::default(),
-        }
+        Self { links, pace, urgency, hunger, latency, aborts, storage_rate: 0.0, hurried }
     }
 
     pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
@@ -279,17 +267,6 @@ impl Intake {
         needs: &mut Needs,
         lines: &mut Lines,
     ) -> u32 {
-        let mut imports =
-            self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain).peekable();
-        let is_on_its_way_out =
-            imports.peek().is_some() && !imports.any(|link| link.feed.lane.contains(chunk));
-        if is_on_its_way_out
-            && self.links[place].feed.in_domain
-            && self.links[place].sole.contains(chunk)
-            && crate::k("SO", 0.0) > 0.0
-        {
-            self.outbound.insert(chunk);
-        }
         self.withdraw(chunk);
         let link = &mut self.links[place];
         let len = needs.fetch(chunk, Source::Peer(link.feed.from), &mut link.window, lines);

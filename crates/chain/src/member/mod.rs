@@ -119,8 +119,7 @@ impl Member {
         }
         if outcome == Outcome::Landed {
             self.meter.record.link = self.meter.record.link.max(load.intake.pace.mean(lines.now));
-            self.outlet
-                .offer(chunk, load.intake.outbound.remove(chunk) || !matches!(source, Source::Peer(_)));
+            self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
             self.follower.news.gained.insert(chunk);
             self.follower.news.lost.remove(chunk);
         }
