@@ -1,12 +1,11 @@
 """One healthy loader beside one crawling node, in each role that could make the healthy one wait at its pace."""
 
-import base64
-import json
 import time
-import urllib.request
 
 import faults
 from cluster import ETCD_URL
+from contracts import expect
+from etcd import holders
 from load import Load, finish
 from record import wait_until
 
@@ -44,12 +43,11 @@ def race(crawler, healthy, role, what, rng):
 
 def senior_agents(cluster):
     """Each rack's, from the council in etcd, with the fleet's most senior first."""
-    keys = {"key": b"/chainload/council/", "range_end": b"/chainload/council0"}
-    query = json.dumps({name: base64.b64encode(key).decode() for name, key in keys.items()})
-    with urllib.request.urlopen(f"{ETCD_URL}/v3/kv/range", query.encode()) as answer:
-        seats = sorted(json.load(answer)["kvs"], key=lambda seat: int(seat["create_revision"]))
-    names = [base64.b64decode(seat["value"]).decode().split("/")[1] for seat in seats]
-    return [node for name in names for node in cluster.nodes if node.name == name]
+    council, seats = (holders(ETCD_URL, kind, cluster.nodes) for kind in ("council", "seats"))
+    got = [sorted(node.rack for node in council), set(council) == set(seats)]
+    racks = sorted({node.rack for node in cluster.nodes})
+    expect(council[0], "the council of a small fleet is every rack's senior agent", [racks, True], got)
+    return council
 
 
 # Roles: each slows the crawler, and returns the loads that it leaves running.

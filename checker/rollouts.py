@@ -13,7 +13,7 @@ SLOW_RATE = "12mbit"  # A version then takes 4 s, so that there is a middle to a
 
 
 def run(cluster, rng):
-    for case in (late_joiner, waits_for_a_lease, yields_space, yields_the_link, survives_a_crash):
+    for case in (late_joiner, waits_for_a_lease, yields_space, yields_the_link, survives_a_crash, passes_another):
         case(cluster)
 
 
@@ -107,3 +107,18 @@ def survives_a_crash(cluster):
         cancel(cluster, version, unwanted)
         time.sleep(2 * SETTLE_SECONDS)
         expect(node, "a rollout that is cancelled in its middle stops", False, node.has(unwanted))
+
+
+def passes_another(cluster):
+    """Beside a leased version, memory has room for a second but not for one of twice the size."""
+    today, small, wanted = (cluster.models.fresh(name) for name in ("today", "small", "wanted"))
+    large = cluster.models.fresh("large", scale=2)
+    with cluster.guest((0, 15, 0)) as node:
+        holder = Load(node, today.ref, hold=None)
+        await_answers([holder], "with no faults")
+        expect(node, "a large rollout waits for a lease", 124, prefetch(node, large, "--timeout", "2"))
+        expect(node, "a rollout passes one that waits", [0, True], [prefetch(node, small), node.has(small)])
+        is_served(node, wanted, "past a rollout that waits")
+        finish([holder], "with no faults")
+        stages(node, large, "after others have passed it")
+    cancel(cluster, large, small)

@@ -10,6 +10,7 @@ import time
 import calm
 import commands
 import contracts
+import council
 import crawl
 import fleets
 import rollouts
@@ -22,7 +23,7 @@ from storm import Storm
 STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
-DIRECTED = {module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets)}
+DIRECTED = {module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets, council)}
 STRETCHES = ["storms", *DIRECTED]
 
 

@@ -1,0 +1,52 @@
+"""An etcd server, and the keys that docs/registry.md describes."""
+
+import base64
+import contextlib
+import json
+import re
+import subprocess
+import urllib.request
+
+from network import ETCD
+from record import wait_until
+
+
+def holders(url, kind, nodes):
+    """Who holds the `seats` or the `council`, oldest key first. None stands for one that is not among `nodes`."""
+    keys = {"key": f"/chainload/{kind}/", "range_end": f"/chainload/{kind}0"}
+    query = json.dumps({name: base64.b64encode(key.encode()).decode() for name, key in keys.items()})
+    with urllib.request.urlopen(f"{url}/v3/kv/range", query.encode()) as answer:
+        entries = sorted(json.load(answer).get("kvs", []), key=lambda entry: int(entry["create_revision"]))
+    by_name = {node.name: node for node in nodes}
+    return [by_name.get(re.split("[ /]", base64.b64decode(entry["value"]).decode())[-1]) for entry in entries]
+
+
+class SpareEtcd:
+    url, peer_url = f"http://{ETCD}:2579", f"http://{ETCD}:2580"
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.start()
+
+    def start(self):
+        command = ["etcd", "--data-dir", self.cluster.work / "etcd-spare", "--listen-peer-urls", self.peer_url]
+        command += ["--listen-client-urls", self.url, "--advertise-client-urls", self.url]
+        with open(self.cluster.logs / "etcd-spare.log", "a") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        wait_until(self.answers, 60)
+
+    def answers(self):
+        with contextlib.suppress(OSError):
+            self.holders("seats", [])
+            return True
+        return False
+
+    def holders(self, kind, nodes):
+        return holders(self.url, kind, nodes)
+
+    @contextlib.contextmanager
+    def down(self):
+        self.process.kill()
+        self.process.wait()
+        yield
+        self.start()
