@@ -223,3 +223,36 @@ So the read is now given up, but six seconds late; from outside we cannot tell w
 All three came in 6b64f93, and none existed at 6fc1b0e. Otherwise 9d203ab to 740b4af adds four tests and changes no
 test's limit, seed or workload. One of the four replaces a removed test. The other two removals have no replacement:
 four seeds that once hung, which only the long sweeps now play, and a holder whose 50 MB chunks take seconds.
+
+## The council's build (733dfd6)
+
+Seeds 317 and 328-338 ran every stretch, and 339-350 only `crawl`, once each, 12 at a time on a busy machine. **19 passed,
+317 among them, and five failed, all beside a crawler.** Every planted lie was caught. In 6,747 loads served there was
+no wrong byte, mix, broken lease or cap, or stuck load. In calm, 44,370 chunks took 44,370 reads.
+
+Of 480 healthy loads beside a crawler, **5 waited over 10 s**; the median was 3.9 s, the 90th percentile 6.6 s, and 416 were over 2 s.
+At 740b4af it was 1 of 240, too few to say that this is worse. All five had etcd up, and no stall of the machine was recorded.
+
+| seed | wait, s | the crawler is | what the record and logs show |
+| --- | --: | --- | --- |
+| 343, 347 | 22.3, 21.2 | a junior fellow loader, while another rack has a copy | The healthy node is fed by the holder and the crawler, at about 220 kB/s. Nobody judges the crawler or reads storage until its link recovers |
+| 346 | 20.8 | the only holder, in another rack | Judged silent at 0.59 s and healthy at 0.64 s, and never again. It feeds the load at 120 kB/s until its link recovers |
+| 333, 337 | 10.9, 10.6 | a fellow loader, and its rack's planner | The healthy node takes over the rack within 2.5 s, but nobody reads storage until 7 s. The last chunks wait until the crawler is cast out, at 9.8 and 10.5 s |
+
+`crawl.py` now takes seniority from the council, a change by an implementer. It is as strict: in all 24 seeds, the agents
+that it picked were the fleet's and the rack's planners by the logs. It now also requires the council to match the seats.
+
+The new [`council.py`](../checker/council.py) loads 26 one-node domains, with etcd up and down. Seeds 353-358 passed it:
+
+| fault | slowest load, s | most copies read from storage |
+| --- | --: | --: |
+| the first three councillors killed mid-load | 1.5 | 1.06 |
+| the first frozen mid-load | 3.4 | 1.01 |
+| the oldest 14 domains dead | 1.3 | 1.00 |
+| all restarted with etcd down, and the first dead | 1.5 | 1.00 |
+| all twenty killed mid-load (six loaders; copies are not limited) | 3.9 | 3.68 |
+
+Its draft passed seed 352 and failed 351 by its own mistake. It asked whether the fault had come mid-load only after
+reaping twenty agents, which took a second; the record shows the first dead 0.8 s before any load ended. It now asks as they stop.
+A rollout that passes a waiting one has a new case too, and seed 359 passed every stretch of the extended checker.
+Nothing here checks `pin`, `unpin` or `evict` on a hanging disk.
