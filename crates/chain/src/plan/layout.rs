@@ -80,7 +80,7 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
     let is_free = |entry: &&Entry| !upstreams.iter().any(|(_, up)| up.primaries.contains(&entry.addr));
     let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
     let tails = || ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good);
-    let has_latecomers = ring.places.iter().any(|entry| entry.is_able() && !is_level(&entry));
+    let has_latecomers = ring.places.iter().any(|entry| entry.is_able() && !is_level(entry));
     deal_lanes(match () {
         _ if !spare_seeds.is_empty() => spare_seeds,
         _ if has_latecomers && tails().any(Entry::is_complete) => {
