@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chainload_cache::{
-    AdmitError, Placement, Priority, Tier,
+    AdmitError, Placement, Priority, Tier, WaitingFor,
     books::{Contents, POLL_INTERVAL, ReplicaId, Space},
 };
 use chainload_model::{ChunkSet, Manifest};
@@ -36,14 +36,26 @@ impl World<'_> {
         }
     }
 
+    pub fn note_wait(&mut self, host: HostId, number: u64, reason: &WaitingFor) {
+        let cache = self.hosts[host].cache.as_mut().expect("it has memory to check");
+        let Process { model, reader, .. } = cache.processes[&number];
+        let is_blocked = reader.no_wait && matches!(reason, WaitingFor::Space { .. });
+        let lacks_room = is_blocked && !has_room(cache, &self.manifests[model], reader);
+        if let Some(Process { stage: Stage::Queued(queued), .. }) = cache.processes.get_mut(&number) {
+            queued.lacked_room = lacks_room;
+        }
+    }
+
     pub fn check_refusal(&mut self, host: HostId, number: u64, refusal: &AdmitError) {
         let cache = self.hosts[host].cache.as_ref().expect("it has memory to check");
-        let Process { model, reader, .. } = cache.processes[&number];
+        let Process { model, reader, ref stage, .. } = cache.processes[&number];
+        let lacked_room = matches!(stage, Stage::Queued(queued) if queued.lacked_room);
         let manifest = &self.manifests[model];
         let is_right = match refusal {
             AdmitError::NeverFits { .. } => !fits(manifest, reader, cache.tmpfs.kernel().caps),
             AdmitError::WouldWait(_) => {
-                reader.no_wait && (queue(cache).len() > 1 || !has_room(cache, manifest, reader))
+                reader.no_wait
+                    && (lacked_room || queue(cache).len() > 1 || !has_room(cache, manifest, reader))
             }
             AdmitError::Io(_) => false,
         };

@@ -185,6 +185,7 @@ impl World<'_> {
                             number: self.last_number,
                             reason: None,
                             overdue: Time::ZERO,
+                            lacked_room: false,
                         }));
                     }
                     Err(refusal) => self.refuse(host, number, &refusal),
@@ -205,6 +206,7 @@ impl World<'_> {
                         self.trace(|| format!("h{host} m{model} reader {number}: waits for {reason}"));
                         self.note("cache: a load had to wait");
                     }
+                    self.note_wait(host, number, &reason);
                     return false;
                 }
                 Verdict::Demote(demotion) => {

@@ -37,6 +37,8 @@ pub struct Queued {
     pub reason: Option<WaitingFor>,
     /// For how long a running agent has owed it an answer.
     pub overdue: Time,
+    /// It had no room when last polled. A kill since then may not have reached the ledger.
+    pub lacked_room: bool,
 }
 
 #[derive(Clone)]
