@@ -52,7 +52,7 @@ pub struct Traffic {
     /// The best [`Node::record`](crate::Node::record) of any of its nodes.
     pub record: Record,
     pub send_cap: Option<u64>,
-    /// The largest chunk that it has begun to fetch or send, since it was last idle.
+    /// See [`Lumps`](crate::Lumps).
     pub largest_chunk: u32,
 }
 

@@ -6,6 +6,7 @@
 
 mod event;
 mod lanes;
+mod lumps;
 mod member;
 mod node;
 mod plan;
@@ -15,6 +16,7 @@ mod talk;
 pub use event::{
     Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Record, Source, Stock, Traffic, Want,
 };
+pub use lumps::Lumps;
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};
 pub use talk::{ConnId, Level, Message};

@@ -10,8 +10,6 @@ use crate::{
     talk::{Echo, Follower, Lines, Role},
 };
 
-/// How long a choked node leaves planning to others.
-const ASIDE: Time = ms(20_000);
 /// After a step this long, others may have found us silent.
 const STOP: Time = ms(700);
 /// After a step this long, they may have written us off.
@@ -25,8 +23,7 @@ pub struct Node {
     member: Member,
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
-    /// A node whose link is choked hears its followers late and misjudges them, so it stands aside.
-    aside_until: Option<Time>,
+
     echo: Echo,
     due: Due,
 }
@@ -54,7 +51,7 @@ impl Node {
             member: Member::new(),
             domain: None,
             fleet: None,
-            aside_until: None,
+
             echo: Echo::default(),
             due: Due::default(),
         }
@@ -147,7 +144,13 @@ impl Node {
     }
 
     fn refuses(&self, level: Level) -> bool {
-        self.is_alone(level) || self.aside_until.is_some()
+        self.is_alone(level) || self.member.is_aside()
+    }
+
+    /// The directory, without us if we stand aside.
+    fn candidates(&self) -> Option<Arc<Directory>> {
+        let all = self.directory.as_ref()?;
+        Some(if self.member.is_aside() { all.without(self.config.me).into() } else { all.clone() })
     }
 
     fn is_leading(&self, level: Level) -> bool {
@@ -174,9 +177,8 @@ impl Node {
             && (self.member.is_choked(&self.lines)
                 || self.echo.is_jammed(self.member.meter.is_trickling(&self.lines), &mut self.lines))
         {
-            self.aside_until = Some(self.lines.now + ASIDE);
+            self.member.stand_aside(self.lines.now);
         }
-        self.aside_until.take_if(|until| *until < self.lines.now);
         if self.member.is_flapping(&self.lines) {
             let followers =
                 self.domain.iter_mut().map(|domain| &mut domain.follower).chain([&mut self.member.follower]);
@@ -186,8 +188,8 @@ impl Node {
         }
         self.resign_if(Self::refuses);
         let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));
-        let without_us = self.aside_until.and(self.directory.as_ref()).map(|all| all.without(self.config.me));
-        let directory = without_us.as_ref().or(self.directory.as_deref());
+        let candidates = self.candidates();
+        let directory = candidates.as_deref();
         let (due, lines) = (mem::take(&mut self.due), &mut self.lines);
         if due.member {
             self.member.poll(directory, lines);
@@ -281,7 +283,8 @@ impl Node {
         {
             return self.lines.close(conn);
         }
-        let is_leading = matches!(*first, Message::Knock { level, .. } if self.is_leading(level));
+        let is_leading = matches!(*first, Message::Knock { level, .. } | Message::Summon { level, .. } if self.is_leading(level));
+        let directory = self.candidates();
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Beat { .. } => {}
@@ -292,10 +295,15 @@ impl Node {
                     Level::Domain => Some(&mut self.member.follower),
                     Level::Fleet => self.domain.as_mut().map(|domain| &mut domain.follower),
                 };
-                if let (Some(follower), Some(directory)) = (follower, &self.directory) {
-                    follower.handle_summon(planner, is_senior, directory, lines.me);
+                if let (Some(follower), Some(directory)) = (follower, directory) {
+                    follower.handle_summon(planner, is_senior, &directory, lines.me);
                 }
-                lines.send(conn, Message::Present);
+                // Our knocks have failed, and may again. A roll call would wait seconds for us to join.
+                if is_leading && self.member.is_aside() {
+                    lines.close(conn);
+                } else {
+                    lines.send(conn, Message::Present);
+                }
                 (self.member.is_enlisted, self.due.member) = (true, true);
             }
             Message::Join { level, .. } => {

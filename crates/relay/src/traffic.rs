@@ -1,22 +1,30 @@
 //! What each session is told of the whole agent's traffic, to tell an idle link from a shared one.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::{
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
-use chainload_chain::{Record, Traffic};
+use chainload_chain::{Lumps, Record, Traffic};
 use parking_lot::Mutex;
 
 use crate::Shared;
+
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 #[derive(Default)]
 pub struct Peaks {
     record: Mutex<Record>,
     sent_from_disk: AtomicU64,
-    largest_chunk: AtomicU32,
+    lumps: Mutex<Lumps>,
 }
 
 impl Peaks {
     pub fn begin_chunk(&self, len: u32) {
-        self.largest_chunk.fetch_max(len, Relaxed);
+        self.lumps.lock().begin(len, EPOCH.elapsed());
     }
 
     pub fn begin_disk_chunk(&self, len: u32) {
@@ -25,7 +33,7 @@ impl Peaks {
     }
 
     pub fn fall_idle(&self) {
-        self.largest_chunk.store(0, Relaxed);
+        *self.lumps.lock() = Lumps::default();
     }
 }
 
@@ -40,7 +48,7 @@ impl Shared {
             sent_from_disk: self.peaks.sent_from_disk.load(Relaxed),
             record: *best,
             send_cap: self.config.max_send_rate,
-            largest_chunk: self.peaks.largest_chunk.load(Relaxed),
+            largest_chunk: self.peaks.lumps.lock().largest(*best, EPOCH.elapsed()),
         }
     }
 }

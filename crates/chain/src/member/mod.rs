@@ -29,6 +29,10 @@ use crate::{
 
 /// How long we stay off duty as an importer, after failing as one.
 const CUT_OFF: Time = ms(20_000);
+/// How long a choked node leaves planning to others.
+const ASIDE: Time = ms(20_000);
+/// For this long after the last sign of it, we tell planners that we are choked.
+const CHOKED: Time = ms(5000);
 
 pub struct Member {
     pub follower: Follower,
@@ -44,6 +48,8 @@ pub struct Member {
     plan: Plan,
     seeker: Seeker,
     cut_off_until: Option<Time>,
+    /// When our link was last found choked, until `ASIDE` is over.
+    choked: Option<Time>,
 }
 
 impl Member {
@@ -60,11 +66,21 @@ impl Member {
             plan: Plan::default(),
             seeker: Seeker::default(),
             cut_off_until: None,
+            choked: None,
         }
     }
 
     pub fn is_active(&self) -> bool {
         self.is_enlisted || self.want != Want::Nothing || self.load.as_ref().is_some_and(Load::is_fetching)
+    }
+
+    /// A node whose link is choked hears its followers late and misjudges them.
+    pub fn stand_aside(&mut self, now: Time) {
+        self.choked = Some(now);
+    }
+
+    pub fn is_aside(&self) -> bool {
+        self.choked.is_some()
     }
 
     pub fn is_choked(&self, lines: &Lines) -> bool {
@@ -187,6 +203,7 @@ impl Member {
         if self.want == Want::Manifest {
             self.seeker.tick(lines);
         }
+        self.choked.take_if(|at| *at + ASIDE < lines.now);
         self.cut_off_until.take_if(|until| *until < lines.now);
         self.gauge = self.meter.read(self.load.as_ref(), lines);
         self.follower.set_gauge(self.gauge);
@@ -307,6 +324,7 @@ impl Member {
                 .map(|link| link.feed.from)
                 .collect(),
             cut_off: self.cut_off_until.is_some(),
+            is_choked: self.choked.is_some_and(|at| lines.now < at + CHOKED),
         }
     }
 }

@@ -53,6 +53,7 @@ impl DomainPlanner {
     pub(super) fn standing(&self, lines: &Lines) -> Standing {
         let members = || self.roster.present().map(|entry| &entry.standing);
         let loaders = || members().filter(|standing| standing.want == Want::Chunks);
+        let involved = || self.roster.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
         let accuses = |addr| loaders().any(|standing| standing.accused.contains(&addr));
         let is_faulty = |domain: &Addr| {
             let exits = self.border.exits_of(*domain);
@@ -76,6 +77,7 @@ impl DomainPlanner {
             storage_failures: self.storage_failures(),
             accused,
             cut_off: false,
+            is_choked: involved().next().is_some() && involved().all(|entry| entry.standing.is_choked),
         }
     }
 }

@@ -91,6 +91,7 @@ impl Roster {
     }
 
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
+    /// A follower's word against itself is enough, if another can read storage in its place.
     fn cast_out(&mut self, lines: &mut Lines) {
         let now = lines.now;
         // How many accuse each, and whether any of them is well enough to be believed.
@@ -104,6 +105,8 @@ impl Roster {
             }
         }
         let mut loaders = witnesses().filter(|entry| entry.is_able()).count();
+        let has_reader =
+            witnesses().any(|e| e.is_able() && !e.standing.is_choked && e.standing.storage_failures == 0);
         for entry in self.entries.values_mut() {
             let is_needed = loaders == 0 && entry.is_loading();
             entry.outcast_until.take_if(|until| *until < now || is_needed);
@@ -111,7 +114,9 @@ impl Roster {
             let is_accused = accusers
                 .get(&entry.addr)
                 .is_some_and(|&(count, is_credible)| others > 0 && count >= 2 && is_credible);
-            if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
+            if entry.standing.is_choked && has_reader {
+                entry.outcast_until = entry.outcast_until.max(Some(now));
+            } else if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
                 (entry.outcast_until, loaders) = (Some(now + OUTCAST), others);
                 lines.note(Note::Judged {
                     level: self.level,

@@ -108,6 +108,8 @@ pub struct Standing {
     pub accused: Vec<Addr>,
     /// It gets nothing from other domains.
     pub cut_off: bool,
+    /// It has found its own link all but dead.
+    pub is_choked: bool,
 }
 
 /// What has changed since a follower last spoke.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Node, Note, Record, Source, Stock, Traffic, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Lumps, Node, Note, Record, Source, Stock, Traffic, Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -37,7 +37,7 @@ pub struct Host {
     pub cache: Option<Cache>,
     pub sent_bytes: u64,
     pub landed_bytes: u64,
-    pub largest_chunk: u32,
+    pub lumps: Lumps,
     pub record: Record,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
@@ -225,7 +225,7 @@ impl World<'_> {
             record: agent.record,
             sent_from_disk: 0,
             send_cap: None,
-            largest_chunk: agent.largest_chunk,
+            largest_chunk: agent.lumps.largest(agent.record, self.agenda.now),
         };
         self.tell(host, model, Event::Traffic(traffic));
         self.tell(host, model, Event::Tick);
@@ -241,7 +241,7 @@ impl World<'_> {
         copy.is_admitted = false;
         let agent = &mut self.hosts[host];
         if agent.copies.iter().all(|copy| copy.transfer.is_none()) {
-            agent.largest_chunk = 0;
+            agent.lumps = Lumps::default();
         }
         for number in transfer.streams.into_values().chain(transfer.manifest_stream) {
             self.drop_stream(number);
