@@ -45,6 +45,8 @@ pub struct Head {
 struct Channel {
     window: Window,
     failures: u32,
+    /// How often we have given up waiting for it. Each time doubles our patience.
+    aborts: u32,
     rest_until: Time,
     /// When the rate cap next allows a read.
     paid_until: Time,
@@ -128,12 +130,13 @@ impl Head {
     }
 
     /// Takes reads back from lenders that are so far behind our own link that something has failed.
-    pub fn abort_stragglers(&self, lines: &mut Lines) {
+    pub fn abort_stragglers(&mut self, lines: &mut Lines) {
         let own = self.channels.get(&Source::Storage).filter(|own| own.window.is_empty());
         let Some(fastest) = own.and_then(|own| own.window.fastest) else { return };
-        for (&source, channel) in &self.channels {
-            let patience = (LENDER_PATIENCE + fastest * 24) * (1 << channel.failures.min(10));
+        for (&source, channel) in &mut self.channels {
+            let patience = (LENDER_PATIENCE + fastest * 24) * (1 << channel.aborts.min(10));
             if channel.window.chunks().any(|(_, asked)| lines.waited(asked) > patience) {
+                channel.aborts += 1;
                 lines.act(Action::Abort(source));
             }
         }

@@ -42,6 +42,8 @@ impl Layout {
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
         let feeders = deal_lanes(ring.places.iter().copied().filter(|entry| entry.is_able()).collect());
+        // Lanes change hands, and each new importer would have to find a bad exit out for itself.
+        let accused: Vec<_> = roster.present().flat_map(|entry| &entry.standing.accused).copied().collect();
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
@@ -59,7 +61,7 @@ impl Layout {
                 add(&mut feeds, Feed { from, lane: Lane::ALL, in_domain: true, rank })
             });
             if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
-                add_imports(&mut feeds, import.lane, &roster.entries[&addr].standing.accused, route, border);
+                add_imports(&mut feeds, import.lane, &accused, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
             plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
