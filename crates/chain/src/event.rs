@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, ConnId, Level, Message};
+use crate::{Addr, ConnId, Level, Message, Time};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -54,6 +54,8 @@ pub struct Traffic {
     pub send_cap: Option<u64>,
     /// See [`Lumps`](crate::Lumps).
     pub largest_chunk: u32,
+    /// How long ago any of its nodes last [found the link choked](crate::Node::take_choked).
+    pub choked_ago: Option<Time>,
 }
 
 /// Bytes a second that an agent has seen sustained. Falling far below them is what marks a failure.

@@ -24,6 +24,8 @@ pub struct Node {
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
 
+    /// Until the agent has heard of it.
+    was_choked: bool,
     echo: Echo,
     due: Due,
 }
@@ -52,6 +54,7 @@ impl Node {
             domain: None,
             fleet: None,
 
+            was_choked: false,
             echo: Echo::default(),
             due: Due::default(),
         }
@@ -95,6 +98,11 @@ impl Node {
     pub fn record(&self) -> Record {
         let uplink = self.domain.as_ref().map_or(0, |planner| planner.uplink.seen);
         self.member.meter.record.best(Record { link: 0, uplink })
+    }
+
+    /// Whether it has found the link choked since the last call. The agent tells all its nodes, in [`Event::Traffic`].
+    pub fn take_choked(&mut self) -> bool {
+        mem::take(&mut self.was_choked)
     }
 
     pub fn status(&self) -> Status {
@@ -172,12 +180,23 @@ impl Node {
         roster.is_some_and(|roster| roster.entries.keys().any(|&addr| addr != self.config.me))
     }
 
+    fn is_jammed(&mut self) -> bool {
+        // A single peer may be the jammed one itself.
+        let has_witnesses = || {
+            self.member.has_two_peers(self.config.me)
+                || self
+                    .lines
+                    .remote(|role| matches!(role, Role::Planner(_) | Role::Follower(Level::Fleet)))
+                    .len()
+                    > 1
+        };
+        let is_suspected = self.member.meter.is_trickling(&self.lines) && has_witnesses();
+        self.echo.is_jammed(is_suspected, &mut self.lines)
+    }
+
     fn act(&mut self) {
-        if self.due.tick
-            && (self.member.is_choked(&self.lines)
-                || self.echo.is_jammed(self.member.meter.is_trickling(&self.lines), &mut self.lines))
-        {
-            self.member.stand_aside(self.lines.now);
+        if self.due.tick && (self.member.is_choked(&self.lines) || self.is_jammed()) {
+            (self.member.choked_ago, self.was_choked) = (Some(Time::ZERO), true);
         }
         if self.member.is_flapping(&self.lines) {
             let followers =
@@ -221,6 +240,7 @@ impl Node {
                 self.domain
                     .iter_mut()
                     .for_each(|planner| _ = planner.uplink.earlier.get_or_insert(traffic.record.uplink));
+                self.member.choked_ago = traffic.choked_ago;
                 return self.member.meter.handle_traffic(traffic, lines.now);
             }
             Event::Stock(stock) => self.member.handle_stock(stock, lines),

@@ -86,7 +86,11 @@ impl Session {
         let config = &shared.config;
         let budget =
             Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate };
-        let node = Node::new(Config { me: shared.me, stealing: config.stealing, budget }, Default::default());
+        let mut node =
+            Node::new(Config { me: shared.me, stealing: config.stealing, budget }, Default::default());
+        // The first knock comes before the first tick, and a choked agent must not answer it.
+        let traffic = shared.traffic(&mut node);
+        node.handle(Default::default(), Event::Traffic(traffic));
         let status = TransferStatus {
             version,
             loading: false,
@@ -310,7 +314,8 @@ impl Session {
             self.restock();
         }
         self.publish_status();
-        self.tell(Event::Traffic(shared.traffic(self.node.record())));
+        let traffic = shared.traffic(&mut self.node);
+        self.tell(Event::Traffic(traffic));
         if self.status.loading {
             tracing::debug!(?version, held = self.status.held_bytes, "{:?}", self.node.status());
         }

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use chainload_chain::{Lumps, Record, Traffic};
+use chainload_chain::{Lumps, Node, Record, Traffic};
 use parking_lot::Mutex;
 
 use crate::Shared;
@@ -20,6 +20,7 @@ pub struct Peaks {
     record: Mutex<Record>,
     sent_from_disk: AtomicU64,
     lumps: Mutex<Lumps>,
+    choked_at: Mutex<Option<Instant>>,
 }
 
 impl Peaks {
@@ -38,15 +39,17 @@ impl Peaks {
 }
 
 impl Shared {
-    /// `record` is the asking session's.
-    pub(crate) fn traffic(&self, record: Record) -> Traffic {
-        let mut best = self.peaks.record.lock();
-        *best = best.best(record);
+    /// Includes what the asking node has learnt.
+    pub(crate) fn traffic(&self, node: &mut Node) -> Traffic {
+        let (mut best, mut choked_at) = (self.peaks.record.lock(), self.peaks.choked_at.lock());
+        *best = best.best(node.record());
+        *choked_at = node.take_choked().then(Instant::now).or(*choked_at);
         Traffic {
             sent: self.counters.total("sent_bytes"),
             received: self.counters.total("received_bytes"),
             sent_from_disk: self.peaks.sent_from_disk.load(Relaxed),
             record: *best,
+            choked_ago: choked_at.map(|at| at.elapsed()),
             send_cap: self.config.max_send_rate,
             largest_chunk: self.peaks.lumps.lock().largest(*best, EPOCH.elapsed()),
         }

@@ -23,7 +23,7 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use self::{load::Load, meter::Meter, outlet::Outlet, seeker::Seeker};
 use crate::{
-    Action, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
+    Action, Addr, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
     talk::{ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
 };
 
@@ -48,8 +48,8 @@ pub struct Member {
     plan: Plan,
     seeker: Seeker,
     cut_off_until: Option<Time>,
-    /// When our link was last found choked, until `ASIDE` is over.
-    choked: Option<Time>,
+    /// A node whose link is choked hears its followers late and misjudges them, so it stands aside.
+    pub choked_ago: Option<Time>,
 }
 
 impl Member {
@@ -66,7 +66,7 @@ impl Member {
             plan: Plan::default(),
             seeker: Seeker::default(),
             cut_off_until: None,
-            choked: None,
+            choked_ago: None,
         }
     }
 
@@ -74,13 +74,17 @@ impl Member {
         self.is_enlisted || self.want != Want::Nothing || self.load.as_ref().is_some_and(Load::is_fetching)
     }
 
-    /// A node whose link is choked hears its followers late and misjudges them.
-    pub fn stand_aside(&mut self, now: Time) {
-        self.choked = Some(now);
+    pub fn is_aside(&self) -> bool {
+        self.choked_ago.is_some_and(|ago| ago < ASIDE)
     }
 
-    pub fn is_aside(&self) -> bool {
-        self.choked.is_some()
+    /// Whether it is connected to a planner and to an upstream that is someone else.
+    pub fn has_two_peers(&self, me: Addr) -> bool {
+        let mut links =
+            self.load.iter().flat_map(|load| &load.intake.links).filter(|link| link.conn.is_some());
+        self.follower
+            .planner()
+            .is_some_and(|planner| planner != me && links.any(|link| link.feed.from != planner))
     }
 
     pub fn is_choked(&self, lines: &Lines) -> bool {
@@ -203,7 +207,7 @@ impl Member {
         if self.want == Want::Manifest {
             self.seeker.tick(lines);
         }
-        self.choked.take_if(|at| *at + ASIDE < lines.now);
+
         self.cut_off_until.take_if(|until| *until < lines.now);
         self.gauge = self.meter.read(self.load.as_ref(), lines);
         self.follower.set_gauge(self.gauge);
@@ -316,7 +320,7 @@ impl Member {
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
             manifest_at: load.map(|_| lines.me),
             loaders: running.iter().count() as u32,
-            lenders: if self.want == Want::Nothing { vec![lines.me] } else { Vec::new() },
+            lenders: if self.want == Want::Nothing && !self.is_aside() { vec![lines.me] } else { Vec::new() },
             storage_failures: running.map_or(0, |load| load.head.own_failures()),
             accused: running
                 .iter()
@@ -324,7 +328,7 @@ impl Member {
                 .map(|link| link.feed.from)
                 .collect(),
             cut_off: self.cut_off_until.is_some(),
-            is_choked: self.choked.is_some_and(|at| lines.now < at + CHOKED),
+            is_choked: self.choked_ago.is_some_and(|ago| ago < CHOKED),
         }
     }
 }

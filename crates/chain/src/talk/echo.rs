@@ -1,6 +1,6 @@
 //! Whether our own link is jammed. If it is, even the quickest peer is slow to answer.
 
-use super::{Level, Lines, Message, Role};
+use super::{Lines, Message, Role};
 use crate::{Time, ms};
 
 const EVERY: Time = ms(500);
@@ -30,9 +30,10 @@ impl Echo {
             return !self.is_awaited;
         }
         if is_suspected && self.sent + EVERY <= lines.now {
-            let peers = lines.remote(|role| matches!(role, Role::Planner(_) | Role::Follower(Level::Fleet)));
-            // A single one may be the jammed one itself.
-            *self = Self { round: self.round.wrapping_add(1), sent: lines.now, is_awaited: peers.len() > 1 };
+            let peers =
+                lines.remote(|role| matches!(role, Role::Planner(_) | Role::Follower(_) | Role::Intake));
+
+            *self = Self { round: self.round.wrapping_add(1), sent: lines.now, is_awaited: true };
             peers.into_iter().for_each(|conn| lines.send(conn, Message::Ping(self.round)));
         }
         false

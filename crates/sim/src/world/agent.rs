@@ -39,6 +39,7 @@ pub struct Host {
     pub landed_bytes: u64,
     pub lumps: Lumps,
     pub record: Record,
+    pub choked_at: Option<Time>,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
     pub read_storage_at: Option<Time>,
@@ -198,6 +199,8 @@ impl World<'_> {
             let (connections, streams) = Default::default();
             self.hosts[host].copies[model].transfer =
                 Some(Transfer { number, node, connections, streams, manifest_stream: None });
+            let traffic = self.traffic(host, model);
+            self.transfer(host, model).node.handle(now, Event::Traffic(traffic));
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Tick { model, transfer: number }));
         }
         self.transfer(host, model)
@@ -216,21 +219,29 @@ impl World<'_> {
             assert!(copy.coming.is_empty(), "an idle node has no fetches");
             return self.drop_transfer(host, model, true);
         }
-        let record = transfer.node.record();
+        let traffic = self.traffic(host, model);
+        self.tell(host, model, Event::Traffic(traffic));
+        self.tell(host, model, Event::Tick);
+        let delay = Node::TICK + self.up_to(Time::from_micros(500));
+        self.agenda.after(delay, Due::Agent(host, Task::Tick { model, transfer: number }));
+    }
+
+    /// Includes what this model's node has learnt.
+    fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
+        let (now, node) = (self.agenda.now, &mut self.transfer(host, model).node);
+        let (record, is_choked) = (node.record(), node.take_choked());
         let agent = &mut self.hosts[host];
         agent.record = agent.record.best(record);
-        let traffic = Traffic {
+        agent.choked_at = is_choked.then_some(now).or(agent.choked_at);
+        Traffic {
             sent: agent.sent_bytes,
             received: agent.landed_bytes,
             record: agent.record,
             sent_from_disk: 0,
             send_cap: None,
-            largest_chunk: agent.lumps.largest(agent.record, self.agenda.now),
-        };
-        self.tell(host, model, Event::Traffic(traffic));
-        self.tell(host, model, Event::Tick);
-        let delay = Node::TICK + self.up_to(Time::from_micros(500));
-        self.agenda.after(delay, Due::Agent(host, Task::Tick { model, transfer: number }));
+            largest_chunk: agent.lumps.largest(agent.record, now),
+            choked_ago: agent.choked_at.map(|at| now - at),
+        }
     }
 
     pub(super) fn drop_transfer(&mut self, host: HostId, model: ModelId, with_notice: bool) {
