@@ -49,12 +49,12 @@ pub struct Traffic {
     pub received: u64,
     /// The part of `sent` that came from disk, which may be far slower than the link.
     pub sent_from_disk: u64,
-    /// The best [`Node::record`](crate::Node::record) of any of its nodes.
+    /// The best of any of its nodes.
     pub record: Record,
     pub send_cap: Option<u64>,
-    /// See [`Lumps`](crate::Lumps).
+    /// The largest chunk that may still be crossing the link, unseen by these counts.
     pub largest_chunk: u32,
-    /// How long ago any of its nodes last [found the link choked](crate::Node::take_choked).
+    /// How long ago any of its nodes last found the link choked, unless it has recovered.
     pub choked_ago: Option<Time>,
 }
 

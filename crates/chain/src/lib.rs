@@ -6,7 +6,7 @@
 
 mod event;
 mod lanes;
-mod lumps;
+mod logbook;
 mod member;
 mod node;
 mod plan;
@@ -16,7 +16,7 @@ mod talk;
 pub use event::{
     Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Record, Source, Stock, Traffic, Want,
 };
-pub use lumps::Lumps;
+pub use logbook::Logbook;
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};
 pub use talk::{ConnId, Level, Message};

@@ -95,13 +95,13 @@ impl Node {
         self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
     }
 
-    pub fn record(&self) -> Record {
+    pub(crate) fn record(&self) -> Record {
         let uplink = self.domain.as_ref().map_or(0, |planner| planner.uplink.seen);
         self.member.meter.record.best(Record { link: 0, uplink })
     }
 
-    /// Whether it has found the link choked since the last call. The agent tells all its nodes, in [`Event::Traffic`].
-    pub fn take_choked(&mut self) -> bool {
+    /// Whether it has found the link choked since the last call.
+    pub(crate) fn take_choked(&mut self) -> bool {
         mem::take(&mut self.was_choked)
     }
 
@@ -318,8 +318,8 @@ impl Node {
                 if let (Some(follower), Some(directory)) = (follower, directory) {
                     follower.handle_summon(planner, is_senior, &directory, lines.me);
                 }
-                // Our knocks have failed, and may again. A roll call would wait seconds for us to join.
-                if is_leading && self.member.is_aside() {
+                // A roll call would wait seconds for us to join. But our knocks have failed, or a deputy will come.
+                if (is_leading || level == Level::Fleet) && self.member.is_aside() {
                     lines.close(conn);
                 } else {
                     lines.send(conn, Message::Present);

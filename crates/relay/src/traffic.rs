@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use chainload_chain::{Lumps, Node, Record, Traffic};
+use chainload_chain::{Logbook, Node, Traffic};
 use parking_lot::Mutex;
 
 use crate::Shared;
@@ -17,15 +17,13 @@ static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 #[derive(Default)]
 pub struct Peaks {
-    record: Mutex<Record>,
+    logbook: Mutex<Logbook>,
     sent_from_disk: AtomicU64,
-    lumps: Mutex<Lumps>,
-    choked_at: Mutex<Option<Instant>>,
 }
 
 impl Peaks {
     pub fn begin_chunk(&self, len: u32) {
-        self.lumps.lock().begin(len, EPOCH.elapsed());
+        self.logbook.lock().begin_chunk(len, EPOCH.elapsed());
     }
 
     pub fn begin_disk_chunk(&self, len: u32) {
@@ -34,24 +32,18 @@ impl Peaks {
     }
 
     pub fn fall_idle(&self) {
-        *self.lumps.lock() = Lumps::default();
+        self.logbook.lock().fall_idle();
     }
 }
 
 impl Shared {
-    /// Includes what the asking node has learnt.
     pub(crate) fn traffic(&self, node: &mut Node) -> Traffic {
-        let (mut best, mut choked_at) = (self.peaks.record.lock(), self.peaks.choked_at.lock());
-        *best = best.best(node.record());
-        *choked_at = node.take_choked().then(Instant::now).or(*choked_at);
+        let mut logbook = self.peaks.logbook.lock();
+        let bytes = (self.counters.total("sent_bytes"), self.counters.total("received_bytes"));
         Traffic {
-            sent: self.counters.total("sent_bytes"),
-            received: self.counters.total("received_bytes"),
             sent_from_disk: self.peaks.sent_from_disk.load(Relaxed),
-            record: *best,
-            choked_ago: choked_at.map(|at| at.elapsed()),
             send_cap: self.config.max_send_rate,
-            largest_chunk: self.peaks.lumps.lock().largest(*best, EPOCH.elapsed()),
+            ..logbook.consult(node, bytes, EPOCH.elapsed())
         }
     }
 }

@@ -52,7 +52,16 @@ impl Roster {
         let involved = self.entries.values().filter(|entry| entry.is_loading() || !entry.have.is_empty());
         // Neither is proof alone: a shaped link passes one chunk in a flash, and a holder's may be wider than ours.
         let transit = most(|gauge| gauge.transit, true);
-        let inferred = transit.min(most(|gauge| gauge.record, false));
+        // But if its words alone come late, the queue is at its end, whatever the loaders have yet shown.
+        let mut late = self.entries.values().filter(|entry| entry.late_at.is_some());
+        let jammed = late.next().filter(|entry| {
+            late.next().is_none()
+                && self.level == Level::Domain
+                && !entry.is_loading()
+                && entry.gauge.sending > 0
+        });
+        let inferred =
+            transit.min(most(|gauge| gauge.record, false)).max(jammed.map_or(0, |entry| entry.gauge.record));
         Gauge {
             sending: most(|gauge| gauge.sending, false),
             receiving: most(|gauge| gauge.receiving, false),

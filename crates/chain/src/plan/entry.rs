@@ -21,6 +21,8 @@ pub struct Entry {
     pub yardstick: f64,
     pub crawling_since: Option<Time>,
     pub health: Health,
+    /// When its word was last overdue, if that was lately.
+    pub late_at: Option<Time>,
     pub is_seed: bool,
     pub outcast_until: Option<Time>,
     pub counted: Counted,

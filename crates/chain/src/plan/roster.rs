@@ -94,6 +94,7 @@ impl Roster {
                     gauge: Gauge::default(),
                     yardstick: 0.0,
                     crawling_since: None,
+                    late_at: None,
                     is_seed: false,
                     health,
                     outcast_until,

@@ -15,6 +15,9 @@ use crate::{
 
 /// Chains close around a follower this late. A mistake costs a reconnection.
 const SILENT: Time = ms(450);
+/// A word this overdue has probably queued behind chunks.
+const LATE: Time = ms(250);
+const LATELY: Time = ms(4000);
 /// Its chunks and its grant are given up for lost. A mistake costs a second storage read.
 const WRITTEN_OFF: Time = ms(2000);
 /// A member this far below its neighbours for this long has failed. Everyone would be waiting for the
@@ -39,6 +42,8 @@ impl Roster {
         let mut gone = Vec::new();
         for entry in self.entries.values_mut() {
             let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
+            entry.late_at =
+                (late > LATE).then_some(lines.now).or(entry.late_at).filter(|&at| lines.now < at + LATELY);
             let is_limited = entry.speed.is_limit && entry.is_loading();
             // A verdict is easier to earn than to shed, so that it does not flap.
             entry.yardstick =

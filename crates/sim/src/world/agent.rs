@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Lumps, Node, Note, Record, Source, Stock, Traffic, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Logbook, Node, Note, Record, Source, Stock, Traffic,
+    Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -37,9 +38,7 @@ pub struct Host {
     pub cache: Option<Cache>,
     pub sent_bytes: u64,
     pub landed_bytes: u64,
-    pub lumps: Lumps,
-    pub record: Record,
-    pub choked_at: Option<Time>,
+    pub logbook: Logbook,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
     pub read_storage_at: Option<Time>,
@@ -112,7 +111,7 @@ impl World<'_> {
         let count = self.manifests[model].chunk_count();
         let first = self.rng.u32(..count);
         let fleet = &self.scenario.fleet;
-        self.hosts[host].record =
+        self.hosts[host].logbook.record =
             Record { link: fleet.link as u64, uplink: fleet.link.min(fleet.uplink) as u64 };
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
@@ -226,22 +225,10 @@ impl World<'_> {
         self.agenda.after(delay, Due::Agent(host, Task::Tick { model, transfer: number }));
     }
 
-    /// Includes what this model's node has learnt.
     fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
-        let (now, node) = (self.agenda.now, &mut self.transfer(host, model).node);
-        let (record, is_choked) = (node.record(), node.take_choked());
         let agent = &mut self.hosts[host];
-        agent.record = agent.record.best(record);
-        agent.choked_at = is_choked.then_some(now).or(agent.choked_at);
-        Traffic {
-            sent: agent.sent_bytes,
-            received: agent.landed_bytes,
-            record: agent.record,
-            sent_from_disk: 0,
-            send_cap: None,
-            largest_chunk: agent.lumps.largest(agent.record, now),
-            choked_ago: agent.choked_at.map(|at| now - at),
-        }
+        let node = &mut agent.copies[model].transfer.as_mut().expect("the node is awake").node;
+        agent.logbook.consult(node, (agent.sent_bytes, agent.landed_bytes), self.agenda.now)
     }
 
     pub(super) fn drop_transfer(&mut self, host: HostId, model: ModelId, with_notice: bool) {
@@ -252,7 +239,7 @@ impl World<'_> {
         copy.is_admitted = false;
         let agent = &mut self.hosts[host];
         if agent.copies.iter().all(|copy| copy.transfer.is_none()) {
-            agent.lumps = Lumps::default();
+            agent.logbook.fall_idle();
         }
         for number in transfer.streams.into_values().chain(transfer.manifest_stream) {
             self.drop_stream(number);

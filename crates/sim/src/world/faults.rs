@@ -156,7 +156,7 @@ impl World<'_> {
         let host = &mut self.hosts[id];
         (host.is_running, host.life, host.pauses) = (false, host.life + 1, 0);
         host.off_turns.clear();
-        (host.record, host.choked_at) = Default::default();
+        host.logbook = Default::default();
         self.resume(id);
         if self.scenario.memory.is_some() {
             self.kill_cache(id, how);

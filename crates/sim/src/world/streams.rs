@@ -238,7 +238,7 @@ impl World<'_> {
         let payload = if chunk.is_some() { Payload::Chunk(bytes) } else { Payload::Message(bytes) };
         let (mut read, mut hop, mut outcome) = (None, None, Outcome::Landed);
         for end in [to, reader].into_iter().filter(|_| chunk.is_some()) {
-            self.hosts[end].lumps.begin(bytes as u32, now);
+            self.hosts[end].logbook.begin_chunk(bytes as u32, now);
         }
         if reads_storage {
             read = Some(self.network.carry_from_storage(reader, payload, now));
