@@ -134,7 +134,7 @@ impl Head {
         let own = self.channels.get(&Source::Storage).filter(|own| own.window.is_empty());
         let Some(fastest) = own.and_then(|own| own.window.fastest) else { return };
         for (&source, channel) in &mut self.channels {
-            let patience = (LENDER_PATIENCE + fastest * 24) * (1 << channel.aborts.min(10));
+            let patience = LENDER_PATIENCE.max(fastest * 48) * (1 << channel.aborts.min(10));
             if channel.window.chunks().any(|(_, asked)| lines.waited(asked) > patience) {
                 channel.aborts += 1;
                 lines.act(Action::Abort(source));

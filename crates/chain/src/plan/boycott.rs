@@ -58,7 +58,7 @@ impl Roster {
             late.next().is_none()
                 && self.level == Level::Domain
                 && !entry.is_loading()
-                && entry.gauge.sending > 0
+                && !entry.have.is_empty()
         });
         let inferred =
             transit.min(most(|gauge| gauge.record, false)).max(jammed.map_or(0, |entry| entry.gauge.record));
