@@ -277,6 +277,7 @@ impl Node {
         }
         match (role, message, &mut self.domain, &mut self.fleet) {
             (Role::Intake, message, ..) => self.member.handle_upstream(conn, message, lines),
+            (Role::Probe, Some(Message::Present), ..) => self.member.handle_lender_answer(conn, lines),
             (Role::Outlet, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
             (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
@@ -309,6 +310,7 @@ impl Node {
         match *first {
             Message::Beat { .. } => {}
             Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
+            Message::Probe(_) if !self.member.is_aside() => lines.send(conn, Message::Present),
             Message::Knock { .. } => lines.send(conn, Message::Present),
             Message::Summon { level, planner, is_senior } => {
                 let follower = match level {

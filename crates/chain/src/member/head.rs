@@ -8,18 +8,18 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::{
     jam::Jam,
     needs::Needs,
+    probe::Probe,
     window::{Scale, Window},
 };
 use crate::{
     Action, Failure, Note, Outcome, Source, Time, ms,
-    talk::{Lines, Permit},
+    talk::{ConnId, Lines, Permit},
 };
 
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
-/// Longer than TCP backs off after five losses in a row (6.2 s), since the chunk must then be read again.
-/// Where storage is slow we wait longer, since a lender's own loads may be ahead of ours.
-const LENDER_PATIENCE: Time = ms(6500);
+/// A lender that is this late is asked whether it is well.
+const LENDER_PATIENCE: Time = ms(4000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;
@@ -47,6 +47,7 @@ struct Channel {
     failures: u32,
     /// How often we have given up waiting for it. Each time doubles our patience.
     aborts: u32,
+    probe: Probe,
     rest_until: Time,
     /// When the rate cap next allows a read.
     paid_until: Time,
@@ -129,17 +130,28 @@ impl Head {
         if self.permit.heads > 0 && is_rested && is_low { enough as u32 } else { 0 }
     }
 
-    /// Takes reads back from lenders that are so far behind our own link that something has failed.
-    pub fn abort_stragglers(&mut self, lines: &mut Lines) {
-        let own = self.channels.get(&Source::Storage).filter(|own| own.window.is_empty());
-        let Some(fastest) = own.and_then(|own| own.window.fastest) else { return };
+    /// Takes reads back from lenders that are far behind our own link, and do not answer.
+    pub fn abort_stragglers(&mut self, is_running: bool, lines: &mut Lines) {
+        let own = self.channels.get(&Source::Storage).filter(|own| is_running && own.window.is_empty());
+        let patience =
+            own.and_then(|own| own.window.fastest).map(|fastest| LENDER_PATIENCE.max(fastest * 20));
         for (&source, channel) in &mut self.channels {
-            let patience = LENDER_PATIENCE.max(fastest * 48) * (1 << channel.aborts.min(10));
-            if channel.window.chunks().any(|(_, asked)| lines.waited(asked) > patience) {
+            let Source::Lender(lender) = source else { continue };
+            let is_late = patience.is_some_and(|patience| {
+                channel
+                    .window
+                    .chunks()
+                    .any(|(_, asked)| lines.waited(asked) > patience * (1 << channel.aborts.min(10)))
+            });
+            if channel.probe.has_failed(lender, is_late, lines) {
                 channel.aborts += 1;
                 lines.act(Action::Abort(source));
             }
         }
+    }
+
+    pub fn handle_answer(&mut self, conn: ConnId, lines: &mut Lines) {
+        self.channels.values_mut().for_each(|channel| channel.probe.handle_answer(conn, lines));
     }
 
     pub fn handle_fetched(

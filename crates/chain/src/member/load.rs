@@ -160,9 +160,7 @@ impl Load {
         if self.intake.is_crawling(lines.now) {
             self.progressed = lines.now;
         }
-        if self.is_running {
-            self.head.abort_stragglers(lines);
-        }
+        self.head.abort_stragglers(self.is_running, lines);
         self.intake.tick(&self.head, &self.needs, lines).filter(|_| self.is_running)
     }
 

@@ -12,6 +12,7 @@ mod meter;
 mod needs;
 mod outlet;
 mod pace;
+mod probe;
 mod seeker;
 mod stragglers;
 mod urgency;
@@ -184,6 +185,10 @@ impl Member {
             (Some(load), None) => load.intake.handle_closed(conn, lines),
             (None, _) => {}
         }
+    }
+
+    pub fn handle_lender_answer(&mut self, conn: ConnId, lines: &mut Lines) {
+        self.load.iter_mut().for_each(|load| load.head.handle_answer(conn, lines));
     }
 
     pub fn handle_downstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {

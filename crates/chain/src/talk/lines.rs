@@ -28,6 +28,8 @@ pub enum Role {
     Follower(Level),
     Planner(Level),
     Border,
+    /// To a lender that is late.
+    Probe,
 }
 
 pub struct Lines {

@@ -36,7 +36,9 @@ pub enum Message {
         /// By its own directory.
         is_senior: bool,
     },
-    /// Answers either.
+    /// To a lender that is late. The bytes are ballast, which a failed link is slow to carry.
+    Probe(Vec<u8>),
+    /// Answers any of those three.
     Present,
 
     /// From a follower, with all that a new planner needs to know of it.

@@ -96,3 +96,11 @@ fn the_last_chunks_are_taken_back_from_a_crawling_lender() {
         assert!(report.slowest(false) < 20.0, "{report}");
     }
 }
+
+#[test]
+fn a_lender_that_is_busy_with_huge_chunks_of_its_own_is_waited_for() {
+    let mut scenario = racks(&[2]).at(0.0, Step::Load(Who::Host(1), 1)).at(0.5, load(0));
+    scenario.models[0].bytes /= 10;
+    scenario.models.push(Model { bytes: 80_000_000, files: 1, chunk_bytes: 40_000_000 });
+    play(scenario);
+}
