@@ -40,3 +40,68 @@ Chunks that an upstream has just read from storage jump the queue, so that none 
 Heads stop reading while their chain has 0.4 s waiting. Without that limit a half-speed node goes on reading and sits
 on chunks that only it has (simulated: 1.08 against 1.04). We had guessed that a longer read-ahead was the cure for deep
 rings, and under lowest-first it was. It hid the real cause.
+
+## The first to arrive paid for all the others
+
+With 1,008 nodes arriving over 8 s, the judge's limit of 32 s was missed in one run of three (32.3, 31.6, 31.9; floor 25.6).
+Plotting each node's rate by its arrival showed that the slowest were the *earliest*. In a ring in order of arrival every
+newcomer goes in just before the first node, which stalls for a hop each time: 63 domains, and then 15 rack-mates.
+
+All rivals are behind switches in 0d1ba6b and 4c6709f; ca42073 and 00f97a0 removed the losers. Figures are **simulated**:
+the slowest wait over the floor, as the mean of three or four seeds. The last column varies by about 0.04 between draws.
+
+| | 63 racks of 1, over 8 s | 16 racks of 16, over 8 s | 4 racks of 16, over 25 s | 120 in 45 racks, over 8 s |
+| --- | --: | --: | --: | --: |
+| before | 1.21 | 1.17 | 1.14 | 1.31 |
+| a window of two for chunks that nobody ahead is waiting for | 1.17 | 1.12 | 1.13 | 1.31 |
+| heads go to the earliest / the latest, alone | 1.29 / 1.21 | 1.11 / 1.12 | 1.13 / 1.14 | 1.33 / 1.29 |
+| rings in random order, alone | 1.14 | 1.21 | 1.11 | 1.33 |
+| the short window, and newcomers not bypassed for 1.5 s | | 1.12 | 1.11 | 1.21 |
+| **those two, and random order** | 1.06 | 1.10 | 1.07 | 1.16 |
+
+Random order looked like a failure at first. A node that is ahead bypasses a newcomer, which has no rate to show; that leaves
+the newcomer half its upstream, and so it stays bypassed. In random order there are many such pairs. It took switching bypasses off to see it.
+
+Wholly random order loses when arrivals take longer than a load (64 nodes in 30 racks over 25 s: 1.19, against 1.14 with domains in order), since every
+early rack then exports at full rate while it still feeds its own latecomers. So we add up to 8 s to each arrival, by lot, and sort.
+Shuffles of 4, 10 and 20 s differed by less than the noise. A chain from a seed keeps strict order: it has a tail, where an arrival stalls nobody.
+
+The traces showed three more things.
+
+- **A finished node exported while feeding its rack**, and the tail's upload lay idle. Exports now move to the tail (1.20 to 1.15 in the 30 racks).
+- **Word of old needs went round a rack for ever**, if all its nodes were behind, and was merged with ever more urgent words. One domain
+  got nothing for 3 s while its upstream fetched what nobody wanted. A chunk that is ours to import is no longer asked of the ring. It changed no mean.
+- **"At half speed" came true by itself.** An importer catching up took three quarters of its exporter's upload, the exporter's successor was
+  judged slow and given a narrow lane, and the wider lanes of the rest kept it slow for 20 s. In the 45 racks, over 14 seeds, with 1.29 at the start:
+
+  | cure | wait | its price with nodes that are really at half speed |
+  | --- | --: | --- |
+  | no narrow lanes | 1.19 | 1.49 for 1.21, scattered |
+  | retry the verdict after 1 s | 1.21 | 1.36 for 1.24, in whole racks, with a claim on each retry |
+  | convict only under 58% | 1.20 | 1.28 for 1.23, and a node at 60% is missed |
+  | **importers keep within 1.1 times their share** | 1.19 | none seen |
+
+| real processes on kernel-shaped links | before | at 733dfd6 |
+| --- | --- | --- |
+| 1,008 over 8 s | **32.3**, 31.6, 31.9 | **30.6**, 30.6 |
+| 64 over 25 s | 22.6 | 20.2 |
+
+### What is left: stranded chunks
+
+Two simulated runs of twelve still take over 31 s, for one or two chunks. Priority goes to what the leader lacks, so a chunk that only
+the leader holds can wait 18 s in its rack's ring, with 62 domains still to cross. Hurrying such chunks after 2 s (3b35589) took the worst run
+from 1.25 to 1.22, left the mean at 1.17, and cost four racks 1.13 for 1.07. Keeping a fresh chunk's priority until its exit (e4a8543) gave 1.23 and 1.17.
+5d3d88c removed both.
+
+## The budget in a mass start
+
+Permits move with each arrival, and the old head's reads are still in flight when the new one begins. Simulated, with 1,008 nodes starting
+at once and a budget of 32, **140** were reading at the peak. Both cures are in 8edfc9d, and 28e3d97 kept the second.
+
+| | peak | slowest of 1,008 over 8 s, in floors |
+| --- | --: | --: |
+| before | 140 | 1.18 to 1.19 |
+| heads keep their permits | 66 | 1.22 |
+| **a new head waits for the reads of the one that it replaces** | 60 | 1.18 |
+
+The rest is permits moving between domains. It lasts as long as one round of reads.

@@ -16,9 +16,11 @@ There is latency, hashing time and 1.2% of headers. Control messages are ordered
 TCP's backoff, and reset by the dead. The registry has leases, seniority, seats, the council and late views. Agents take no CPU time,
 except that a fault can pause them by turns.
 
-A seed draws two scenarios. The **roomy** one has up to 40 hosts with room for everything, three models, holders,
+A seed draws three scenarios. The **roomy** one has up to 40 hosts with room for everything, three models, holders,
 cancels, evictions and up to six faults, aimed at planners, heads and the last chunks as often as at random. It costs
 about 20 ms.
+
+The **wide** one is the same with 22 to 32 small racks, so that most seats are not on the council.
 
 The **crowded** one has up to 12 hosts whose accelerator and RAM hold one or two of three to five models, the same
 faults, and more crashes. Readers ask for either tier, refuse to wait, dawdle before taking their lock, hold it, exit or
@@ -41,8 +43,7 @@ own tests and `chainload chaos` have real files.
 
 ## Seeds
 
-The tests play seeds 0 to 999 of both families. **At 740b4af, seeds 0 to 99,999 of both passed.** It took many sweeps,
-since each fix deals every seed anew. These played all 100,000:
+The tests play seeds 0 to 999 of each family. Each fix deals every seed anew, so there have been many sweeps. These played all 100,000:
 
 | commit | roomy seeds that failed | crowded | mostly |
 | --- | --: | --: | --- |
@@ -55,6 +56,10 @@ since each fix deals every seed anew. These played all 100,000:
 | 9d203ab | 0 | 0 | |
 | 7f07a4a | 0 | 2 | half the fleet corrupt behind a jam; the last chunks stuck on a jammed lender |
 | 740b4af | 0 | 0 | |
+| 025b15d | 1 | 2 | dead peers taken for a jam; flapping planners that were never shunned; the jammed lender |
+| 733dfd6 | 0 | 0 | |
+| 5d3d88c | 0 | 3 | the jammed lender; two refusals just after a kill, which the check now judges by the poll before |
+| 6cde65c | 1 | 1 | a thawed node answering three minutes of knocks at once; a ping on a closed connection |
 
 Other seeds would probably fail at about one in 100,000. A rack that shares an uplink on which one chunk takes 15 s cannot
 always give every load a chunk each minute. We were tempted to scale the limit with the chunk, and did not;

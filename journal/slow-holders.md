@@ -66,14 +66,48 @@ gave 19.5, 19.5 and 19.3 s; one in another rack, slow from the start, 17.9, 17.7
 | and standing aside (08a2852) | 7 of 120 |
 | and the manifest sent elsewhere (2f31b58) | 1 of 120 |
 
+## The last one in a hundred
+
+[The independent check](independent-check.md) of 733dfd6 found 5 of 480 healthy loads over 10 s. We ran its worst cases over and over with every
+planner's gauges printed, on real processes, and found five causes.
+
+| cause | cure |
+| --- | --- |
+| An agent that had once moved a larger chunk said "I cannot tell" until it fell idle, and so blocked every boycott | A chunk is forgotten once anything but a trickle would have carried it (6d1eee2) |
+| A choked planner, having stood aside, answered its successor's roll call and never joined. Storage waited 5 s | It hangs up instead, and says that it is choked; planners take its word (6d1eee2) |
+| That it was choked was known to one version only, so it was elected for the next, and lent | One logbook for the agent (9ebc9df) |
+| Our cure for that kept recovered nodes aside for 20 s, and made things worse | More than a trickle clears it (0d8e9a9) |
+| The only loader had no record to fall short of | A holder whose words alone come late is the slow end (0d8e9a9) |
+
+| 480 loads in the hardest cases | over 10 s | worst |
+| --- | --: | --: |
+| 9ebc9df, beside other work | 8 | 20.8 s |
+| 9ebc9df | 4 | 12.2 s |
+| 0d8e9a9 | 1 | 10.8 s |
+
+Taking a node's word made an old bug matter: pings on connections that were then closed passed for a jam. One seed in 200,000 read a chunk twice for it (108a7df).
+
+## A late lender: three wrong timeouts
+
+A read was taken back from a lender after 10 s, which is longer than the check allows a load. We tried 7 s, and a seed read a chunk twice with
+nothing failed; then multiples of our own read time, and other seeds starved. The timeout itself was the mistake. It cannot tell a failed lender from one
+busy with its own huge chunks, and had been breaking promise 5 all along in fleets that the seeds do not draw. Now a lender that is 4 s late is sent 16 kB,
+and given up only if it does not answer in 1.3 s (`member/probe.rs`, d3321e3). A bare knock was not enough: a link at 4 kB/s passed it.
+
+| simulated healthy fleets of 600 that read a chunk twice | mixed chunk sizes | slow storage | narrow uplinks | all at once |
+| --- | --: | --: | --: | --: |
+| 10 s (b292663) | 9 | 22 | 8 | 14 |
+| 6.5 s, or 48 of our own reads (108a7df) | 15 | 7 | 2 | 14 |
+| never giving up | 2 | 0 | 0 | 1 |
+| **the probe** | 2 | 0 | 0 | 2 |
+
 ## Still weak
 
 - A holder between 15% and 100% of its speed sets the pace. Storage could make up the rest, but we cannot show that
   anything has failed.
-- Records live in memory. A holder that has just restarted, and is slow from then on, is waited for. So is one whose only
-  loader has never loaded anything, and a rack none of whose agents has planned a load through its uplink.
+- Records live in memory. A holder that has just restarted, and is slow from then on, is waited for. So is a rack none of whose agents has planned a load through its uplink.
 - A healthy node with a tenth of its fellow loaders' link is treated as failed, and a few chunks may be read twice
-  (17 of 600 such simulated fleets). One of 600 fleets that mixed starved CPUs with 16 kB and 16 MB chunks also read a
-  chunk twice; we did not find why.
+  (20 of 600 such simulated fleets, at 108a7df). So do the four fleets in the last row above, for reasons that we have not found.
+  In 26 of the fleets with every hardship at once, some load goes a minute without a chunk; that was 23 at b292663.
 - If a slow loader recovers during the three seconds in which its healthy holder is on trial, the holder stays out. We infer
   this from one simulated run, in which a rack imported 1.8 copies.
