@@ -23,7 +23,6 @@ pub struct Node {
     member: Member,
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
-
     /// Until the agent has heard of it.
     was_choked: bool,
     echo: Echo,
@@ -53,7 +52,6 @@ impl Node {
             member: Member::new(),
             domain: None,
             fleet: None,
-
             was_choked: false,
             echo: Echo::default(),
             due: Due::default(),
