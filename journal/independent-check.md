@@ -256,3 +256,37 @@ Its draft passed seed 352 and failed 351 by its own mistake. It asked whether th
 reaping twenty agents, which took a second; the record shows the first dead 0.8 s before any load ended. It now asks as they stop.
 A rollout that passes a waiting one has a new case too, and seed 359 passed every stretch of the extended checker.
 Nothing here checks `pin`, `unpin` or `evict` on a hanging disk.
+
+## After the last fixes (d3321e3)
+
+The unchanged checker ran 24 seeds, once each and all at once: 333, 337 and 600-609 with every stretch, the council's
+included, and 343, 346, 347 and 610-618 with only `crawl`. **23 passed, the five that had failed among them, and 601 failed.**
+Every planted lie was caught. A seed does not fix the timing, and we did not trace whether those five races came up again.
+
+| promise | what the record shows, through 1,009 faults and 10,867 loads |
+| --- | --- |
+| 1 and 2: right bytes, one version | 8,983 loads served; no wrong byte and no mix |
+| 3: leases and caps | none of 8,604 leases broken; none of 10,231 samples over a cap |
+| 4: loads finish | none stuck; every error had a cause |
+| 5: once for each domain | in calm, 46,255 chunks took 46,256 reads: **one rack read one chunk twice** |
+| a slow node holds up nobody | none of 480 healthy loads waited over 10 s; median 3.0 s, 90th percentile 5.3 s, most 8.2 s, 364 over 2 s |
+| the interface and the documents | all 8,959 scripted expectations held; no agent died unasked |
+| the council | at most 1.07 copies from storage while a councillor lived; the slowest load took 3.9 s |
+
+**Seed 601** failed in `thrash`, much as seed 6 did. r0n1, which never loaded the version, read the chunk at 18.92 s.
+r0n3 was served at 19.52 s and had evicted the version by 19.60 s. The planner logged "every copy was lost", and r0n0
+read the chunk again at 19.99 s. Every other loader finished only after that. This fits promise 5's exception for a chunk
+that everyone has dropped, but r0n0 had been loading throughout, so the read was avoidable. The seed counts as failed.
+
+### The changed checks, reviewed by someone else
+
+| change | evidence | verdict |
+| --- | --- | --- |
+| `council.py` asks "mid-load?" after the freeze, not after the reaping (27c7b7d) | The faults, their trigger and the limits are the draft's. In seed 351, 16 of 20 were dead and the rest frozen before any load was served | as strict on the system; it now proves only that the victims had *stopped* mid-load |
+| `crawl.py` compares the council with the seats (27c7b7d) | the same limit, roles and draws, and one more expectation | stricter |
+| a late refusal is judged by the room at the poll before it (a510f79) | Planted in the harness: refuse a `--no-wait` reader that has waited, when it could enter. Of 6,000 crowded seeds the old rule objects in 970, the new in 965. With no bug, none of 2,389 refusals needed the new clause | **slightly looser** |
+| cfb0488 is reverted (2b33fe4) | the simulated agent may again admit a reader before it hears of another's death | stricter |
+
+The new clause is meant for a kill that has not reached the ledger, but it excuses any room that has appeared since the
+last poll, such as a released lease. The cache's new unit test covers a load that lets go during the wait.
+The other changes add tests and a family of seeds, or follow the agent's new logbook. None alters a limit, seed or workload.
