@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use chainload_cache::{
     AdmitError, Placement, Priority, Tier, WaitingFor,
-    books::{Contents, POLL_INTERVAL, ReplicaId, Space},
+    books::{Claim, Contents, POLL_INTERVAL, ReplicaId, Space},
 };
 use chainload_model::{ChunkSet, Manifest};
 
 use crate::{
     HostId, Reader, Time, ms,
-    tmpfs::{Folder, PAGE_BYTES},
+    tmpfs::{Folder, PAGE_BYTES, Replica},
     world::{Cache, Process, Stage, World},
 };
 
@@ -49,7 +49,8 @@ impl World<'_> {
     pub fn check_refusal(&mut self, host: HostId, number: u64, refusal: &AdmitError) {
         let cache = self.hosts[host].cache.as_ref().expect("it has memory to check");
         let Process { model, reader, ref stage, .. } = cache.processes[&number];
-        let lacked_room = matches!(stage, Stage::Queued(queued) if queued.lacked_room);
+        let lacked_room = matches!(stage, Stage::Queued(queued) if queued.lacked_room)
+            && !cache.fills.values().all(|claim| is_fetched(cache, claim));
         let manifest = &self.manifests[model];
         let is_right = match refusal {
             AdmitError::NeverFits { .. } => !fits(manifest, reader, cache.tmpfs.kernel().caps),
@@ -155,11 +156,12 @@ fn filled(cache: &Cache, priority: Priority) -> impl Iterator<Item = &Contents> 
 
 /// Chunks are still on their way to a load that has ended or given way.
 fn has_stray_slots(cache: &Cache) -> bool {
-    let is_fetched = |claim| {
-        let mut stages = cache.processes.values().map(|process| &process.stage);
-        stages.any(|stage| matches!(stage, Stage::Fetching(fill) if Arc::ptr_eq(&fill.claim, claim)))
-    };
-    !cache.slots.values().all(is_fetched)
+    !cache.slots.values().all(|claim| is_fetched(cache, claim))
+}
+
+fn is_fetched(cache: &Cache, claim: &Arc<Claim<Replica>>) -> bool {
+    let mut stages = cache.processes.values().map(|process| &process.stage);
+    stages.any(|stage| matches!(stage, Stage::Fetching(fill) if Arc::ptr_eq(&fill.claim, claim)))
 }
 
 /// In one tier, with the allowance that `docs/tiers.md` asks for and three pages more.

@@ -35,7 +35,7 @@ pub struct Cache {
     /// This and all below die with the agent.
     pub ledger: Option<Ledger<Tmpfs>>,
     /// What each model's node was last told to fill.
-    fills: BTreeMap<ModelId, Arc<Claim<Replica>>>,
+    pub fills: BTreeMap<ModelId, Arc<Claim<Replica>>>,
     /// Chunks on their way.
     pub slots: BTreeMap<(ModelId, ChunkId), Arc<Claim<Replica>>>,
     /// Each with the time when it ends.
