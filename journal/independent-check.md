@@ -290,3 +290,4 @@ that everyone has dropped, but r0n0 had been loading throughout, so the read was
 The new clause is meant for a kill that has not reached the ledger, but it excuses any room that has appeared since the
 last poll, such as a released lease. The cache's new unit test covers a load that lets go during the wait.
 The other changes add tests and a family of seeds, or follow the agent's new logbook. None alters a limit, seed or workload.
+The clause has since been narrowed: it applies only while a killed reader's claim is still held.

@@ -152,3 +152,15 @@ reads before they begin. They are retried, and copies stayed at 1.04 or less.
 
 We first counted a domain's outgoing bytes at the sender, and saw 72 MB/s leave a 2.5 MB/s link: that count includes
 what the sender's own queue drops and TCP sends again. Receivers count them now.
+
+## 96 machines in 24 domains (d3321e3)
+
+The same links and etcd, with more domains than the council has chairs. Uplinks were counted, not limited; replayed at 25 MB/s, their
+longest queue was 0.1 s. All 480 loads matched the source.
+
+| run | slowest healthy, s | slowest struck | copies from storage |
+| --- | --: | --: | --: |
+| no faults | **53.2**, 53.1 | | 1.000 |
+| three nodes at 5% and three frozen, for 20 s | 54.0 | 73.0 | 1.000 |
+| eight domains and one etcd member cut off for 20 s | 54.8 | 53.4 | 1.319 |
+| a domain and four machines lose power | 54.8 | 77.4 | 1.001 |
