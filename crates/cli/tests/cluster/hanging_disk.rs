@@ -54,6 +54,8 @@ fn a_load_goes_on_without_its_hanging_disk() -> Result<()> {
 #[test]
 fn peers_stop_counting_on_a_holder_whose_disk_hangs() -> Result<()> {
     let Hung { cluster, model, .. } = Hung::among(2)?;
+    // An agent lists the members as it starts. Otherwise it may not yet have seen the holder come back.
+    cluster.strike(Fault::Reboot, &[1])?.heal()?;
     cluster.load(1, &model)?.served()?;
     wait_until("the holder has noticed", || cluster.nodes[0].log().contains("the disk tier hangs"))
 }
