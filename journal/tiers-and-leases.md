@@ -120,6 +120,12 @@ It costs promotion a copy. With a new thread for each piece (811730f), nine prom
 (median 1.63), alternating with 1.61 to 1.98 (median 1.77). Reading straight into the slot would be quicker, but a read that woke
 late would then write into a model that readers have mapped.
 
+A prefetch to disk had four waits left with no limit: making its folder, copying from memory, waiting for a hung backup of the same
+version, and the final sync. Each now fails. A sound disk may need minutes to sync, so that goes in pieces of 128 MiB with 20 s for each.
+Backups keep no limit, so that a slow disk still gets its copy. A failed prefetch's folder is not measured while the disk hangs, since that
+is done under the ledger's lock. Of five new tests, three hung before and two failed. On the frozen loop device (one run, 300 MB) a prefetch
+failed after 5.1 s, a reader of its version was served in 0.2 s, and after the thaw it staged and left no stray folder.
+
 ## The leak check raced
 `check_nothing_leaked` lists the versions and then evicts each. In between, one version's backup can displace another that is only on
 disk. A history made to provoke that failed 18 of 300 runs. The check now passes over such a version if it has gone before its turn, and
@@ -130,5 +136,5 @@ waits for the backups to end, and evicts the rest, and it excuses nothing; 3,000
 
 ## Known gaps
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
-- The ledger measures an unfinished disk replica's folder under its lock, with no time limit. A prefetch to disk makes its folder
-  and syncs it with none either, so a disk that hangs just then holds it, and one of the agent's eight threads for blocking work.
+- The ledger measures an unfinished disk replica's folder under its lock, with no time limit, unless the disk is already known to hang.
+- A prefetch that is queued behind an unlink or a backup on a hanging disk waits until its rollout expires.

@@ -58,7 +58,8 @@ impl Cache {
         }
         // From the clock, so that a path given out by an earlier agent never names a new replica.
         let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let mut ledger = Ledger::new(Tiers::open(config, parts.accel)?, parts.policy, first_id);
+        let tiers = Tiers::open(config, parts.accel, watchdog.clone())?;
+        let mut ledger = Ledger::new(tiers, parts.policy, first_id);
         ledger.recover();
         let digests: Vec<_> = ledger.versions.keys().copied().collect();
         let cache = Self { ledger: Arc::new(Mutex::new(ledger)), watchdog };

@@ -19,6 +19,7 @@ use crate::{
     replica::Replica,
     restore::Pace,
     version::Claim,
+    watchdog::PATIENCE,
 };
 
 /// What admission counts its time from.
@@ -78,7 +79,10 @@ impl Cache {
         drop(queued);
         let replica = fill.replica().clone();
         if for_disk {
-            tokio::task::spawn_blocking(move || replica.create()).await.map_err(io::Error::other)??;
+            let cache = self.clone();
+            tokio::task::spawn_blocking(move || cache.create_on_disk(replica))
+                .await
+                .map_err(io::Error::other)??;
         } else {
             self.back_up(&mut self.ledger(), digest);
             replica.create()?;
@@ -137,9 +141,12 @@ impl Fill {
         !self.cache.held(self.manifest().digest()).is_subset(&self.replica().held())
     }
 
-    /// Ends once no slot is open, so that [`Self::restore`] will skip no chunk as busy.
+    /// Ends once no slot is open, so that [`Self::restore`] will skip no chunk as busy. On disk it also ends
+    /// after a while, since a backup that hangs keeps its slot.
     pub async fn writers_gone(&self) {
-        while !self.replica().chunks.lock().claimed.is_empty() {
+        let began = Instant::now();
+        let is_overdue = || self.replica().is_on_disk() && began.elapsed() > PATIENCE;
+        while !self.replica().chunks.lock().claimed.is_empty() && !is_overdue() {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
@@ -160,7 +167,8 @@ impl Fill {
         }
         let replica = self.replica().clone();
         let Some(lease) = replica.leases().map(|leases| leases.file()) else {
-            return tokio::task::spawn_blocking(move || replica.sync()).await?.map(|()| None);
+            let cache = self.cache.clone();
+            return tokio::task::spawn_blocking(move || cache.sync_to_disk(replica)).await?.map(|()| None);
         };
         replica.seal()?;
         // Drops the replica that this one was promoted from.

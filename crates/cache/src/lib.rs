@@ -10,6 +10,7 @@ mod cache;
 mod contents;
 mod crash;
 mod device;
+mod disk_prefetch;
 mod drain;
 mod extent;
 mod fill;

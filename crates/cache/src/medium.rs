@@ -30,8 +30,8 @@ pub trait Stored: Deref<Target = Contents> {
     /// Someone has removed it behind the ledger's back.
     fn is_deleted(&self) -> bool;
 
-    /// What it really occupies.
-    fn measure(&self) -> Space;
+    /// What it really occupies. `None` if that cannot be told just now.
+    fn measure(&self) -> Option<Space>;
 
     /// Nobody is filling it any more.
     fn close(&self);

@@ -35,12 +35,14 @@ use crate::{
     record::{BOOT, Record},
     removal::{Removal, measure},
     tier::{Space, Tiers, make_dirs},
+    watchdog::Watchdog,
 };
 
 /// Unfinished files kept open between chunks, for each replica being filled. Chunks come roughly in order.
 const KEPT_REGIONS: usize = 128;
 pub(crate) const RECORD: &str = "record";
 pub(crate) const MARKS: &str = "marks";
+pub(crate) const DATA: &str = "data";
 
 /// Later replicas have higher ids.
 pub type ReplicaId = u64;
@@ -54,6 +56,7 @@ pub struct Replica {
     open_files: Arc<OpenFiles>,
     dirs: [Option<PathBuf>; 3],
     accel: Arc<dyn Device>,
+    watchdog: Arc<Watchdog>,
     /// On disk, where each file starts in `data`.
     starts: Vec<u64>,
     regions: Mutex<BTreeMap<usize, Arc<dyn Region>>>,
@@ -88,6 +91,7 @@ impl Replica {
             open_files: Arc::default(),
             dirs,
             accel: tiers.accel.clone(),
+            watchdog: tiers.watchdog.clone(),
             starts,
             regions: Mutex::default(),
             marks: Mutex::default(),
@@ -114,7 +118,7 @@ impl Replica {
     /// Where a file's bytes are, and at what offset they start.
     pub fn locate(&self, file: usize) -> (PathBuf, u64) {
         match self.layout.files[file] {
-            Tier::Disk => (self.home().join("data"), self.starts[file]),
+            Tier::Disk => (self.home().join(DATA), self.starts[file]),
             tier => (self.dir(tier).join("model").join(&self.manifest.files()[file].path), 0),
         }
     }
@@ -287,8 +291,9 @@ impl Stored for Replica {
         self.leases().is_some_and(|leases| leases.file().try_exists().is_ok_and(|found| !found))
     }
 
-    fn measure(&self) -> Space {
-        Space(self.dirs.each_ref().map(|dir| dir.as_deref().map_or(0, measure)))
+    fn measure(&self) -> Option<Space> {
+        let would_hang = self.is_on_disk() && self.watchdog.is_hanging();
+        (!would_hang).then(|| Space(self.dirs.each_ref().map(|dir| dir.as_deref().map_or(0, measure))))
     }
 
     fn close(&self) {

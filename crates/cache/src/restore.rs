@@ -16,6 +16,7 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
     Cache, CommitError, Slot, SlotError,
+    disk_prefetch::await_backup,
     replica::{RECORD, Replica},
     version::Claim,
     watchdog::Helper,
@@ -42,10 +43,11 @@ struct Pair {
 
 impl Cache {
     /// Blocks. Returns the bytes copied. Only the target's errors are errors; a bad source is skipped,
-    /// and so is a disk that hangs.
+    /// even one on a disk that hangs.
     pub(crate) fn restore(&self, claim: &Arc<Claim>, pace: Pace, cancelled: &AtomicBool) -> io::Result<u64> {
         let target = &claim.0;
-        let _copying = target.copying.lock();
+        let is_prefetch = target.is_on_disk() && pace == Pace::Urgent;
+        let _copying = if is_prefetch { await_backup(target)? } else { target.copying.lock() };
         let is_other_version = |source: &Replica| source.manifest.digest() != target.manifest.digest();
         let mut sources: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
         sources.retain(|source| {
@@ -64,9 +66,7 @@ impl Cache {
             } else {
                 source.held().common(&missing).iter().map(|id| Pair { from: id, to: id }).collect()
             };
-            let most_bytes = pairs.len() as u64 * u64::from(target.manifest.chunk_bytes());
-            let threads = if pace == Pace::Urgent { (most_bytes / BYTES_PER_THREAD) as usize } else { 1 };
-            copied += self.copy_all(&source, claim, &pairs, threads.min(COPY_THREADS), cancelled)?;
+            copied += self.copy_all(&source, claim, &pairs, pace, cancelled)?;
         }
         Ok(copied)
     }
@@ -95,16 +95,18 @@ impl Cache {
         source: &Arc<Replica>,
         claim: &Arc<Claim>,
         pairs: &[Pair],
-        threads: usize,
+        pace: Pace,
         cancelled: &AtomicBool,
     ) -> io::Result<u64> {
+        let most_bytes = pairs.len() as u64 * u64::from(claim.0.manifest.chunk_bytes());
+        let threads = if pace == Pace::Urgent { (most_bytes / BYTES_PER_THREAD) as usize } else { 1 };
         let (next, copied) = (AtomicUsize::new(0), AtomicU64::new(0));
         let work = || -> io::Result<()> {
             let mut helper = Helper::default();
             while let Some(pair) = pairs.get(next.fetch_add(1, Relaxed)).filter(|_| !cancelled.load(Relaxed))
             {
                 let bytes = self
-                    .copy(source, claim, pair, &mut helper)
+                    .copy(source, claim, pair, pace, &mut helper)
                     .inspect_err(|_| next.store(pairs.len(), Relaxed))?;
                 copied.fetch_add(bytes, Relaxed);
             }
@@ -112,7 +114,7 @@ impl Cache {
         };
         thread::scope(|scope| {
             let spawn = |_| thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, work).ok();
-            let others: Vec<_> = (1..threads).filter_map(spawn).collect();
+            let others: Vec<_> = (1..threads.min(COPY_THREADS)).filter_map(spawn).collect();
             others
                 .into_iter()
                 .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
@@ -125,9 +127,11 @@ impl Cache {
         source: &Arc<Replica>,
         claim: &Arc<Claim>,
         pair: &Pair,
+        pace: Pace,
         helper: &mut Helper,
     ) -> io::Result<u64> {
         let mut slot = match Slot::open(claim, pair.to) {
+            Ok(slot) if pace == Pace::Urgent => slot.watched_by(self),
             Ok(slot) => slot,
             Err(SlotError::Present | SlotError::Busy) => return Ok(0),
         };

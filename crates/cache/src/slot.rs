@@ -12,6 +12,7 @@ use crate::{
     Cache, Window, crash,
     device::{StagedWindow, open_for_writing},
     version::Claim,
+    watchdog::hangs,
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.
@@ -135,7 +136,7 @@ impl Turn {
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let Some(cache) = &self.watched_by else { return call() };
-        cache.ask_disk(call).ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, "the disk hangs"))?
+        cache.ask_disk(call).ok_or_else(hangs)?
     }
 
     fn open_window(&self) -> io::Result<Box<dyn Window>> {

@@ -11,7 +11,7 @@ use std::{
 
 pub use chainload_model::Tier;
 
-use crate::{contents::Contents, device::Device, medium::Medium, replica::Replica};
+use crate::{contents::Contents, device::Device, medium::Medium, replica::Replica, watchdog::Watchdog};
 
 /// A tier that is `None`, or whose cap is 0, is off.
 #[derive(Clone, Debug, Default)]
@@ -95,12 +95,17 @@ pub struct Tiers {
     /// What a file's size is rounded up to: a page, a huge page or a disk block.
     pub granules: Space,
     pub accel: Arc<dyn Device>,
+    pub(crate) watchdog: Arc<Watchdog>,
 }
 
 impl Tiers {
-    pub fn open(config: Config, accel: Arc<dyn Device>) -> Result<Self, OpenError> {
+    pub(crate) fn open(
+        config: Config,
+        accel: Arc<dyn Device>,
+        watchdog: Arc<Watchdog>,
+    ) -> Result<Self, OpenError> {
         let granules = Space([rustix::param::page_size() as u64; 3]);
-        let mut tiers = Self { roots: [None, None, None], caps: Space::default(), granules, accel };
+        let mut tiers = Self { roots: [None, None, None], caps: Space::default(), granules, accel, watchdog };
         for (tier, config) in Tier::ALL.into_iter().zip([config.accel, config.ram, config.disk]) {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
                 continue;

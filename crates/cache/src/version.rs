@@ -87,11 +87,11 @@ impl<R: Stored> Entry<R> {
         if !self.reserved || self.is_claimed() {
             return;
         }
-        self.reserved = false;
         if !self.replica.is_complete() {
-            let real = self.replica.measure();
+            let Some(real) = self.replica.measure() else { return };
             self.charge = Space(Tier::ALL.map(|tier| self.charge[tier].min(real[tier])));
         }
+        self.reserved = false;
     }
 }
 

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use crate::{Cache, replica::Replica};
 
 /// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
@@ -27,8 +27,8 @@ pub(crate) struct Watchdog {
 }
 
 /// A thread for one caller's calls, which ends when this is dropped.
-#[derive(Default)]
 pub(crate) struct Helper {
+    patience: Duration,
     jobs: Option<mpsc::Sender<Job>>,
     buffer: Vec<u8>,
 }
@@ -64,7 +64,7 @@ impl Watchdog {
             let _ = answer.send(call());
         };
         helper.start(Box::new(job)).ok_or(Unheard::Unavailable)?;
-        if let Ok(answer) = answered.recv_timeout(PATIENCE) {
+        if let Ok(answer) = answered.recv_timeout(helper.patience) {
             return Ok(answer);
         }
         helper.jobs = None;
@@ -74,7 +74,17 @@ impl Watchdog {
     }
 }
 
+impl Default for Helper {
+    fn default() -> Self {
+        Self::with_patience(PATIENCE)
+    }
+}
+
 impl Helper {
+    pub fn with_patience(patience: Duration) -> Self {
+        Self { patience, jobs: None, buffer: Vec::new() }
+    }
+
     fn start(&mut self, job: Job) -> Option<()> {
         if self.jobs.is_none() {
             let (jobs, queued) = mpsc::channel::<Job>();
@@ -92,7 +102,7 @@ impl Cache {
         self.ask_disk_through(&mut Helper::default(), call)
     }
 
-    fn ask_disk_through<T: Send + 'static>(
+    pub(crate) fn ask_disk_through<T: Send + 'static>(
         &self,
         helper: &mut Helper,
         call: impl FnOnce() -> T + Send + 'static,
@@ -138,6 +148,10 @@ impl Cache {
         }
         Ok(true)
     }
+}
+
+pub(crate) fn hangs() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "the disk hangs")
 }
 
 /// That is not the chunk's fault.

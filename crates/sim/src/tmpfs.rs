@@ -189,8 +189,8 @@ impl Stored for Replica {
         false
     }
 
-    fn measure(&self) -> Space {
-        self.folder().bytes
+    fn measure(&self) -> Option<Space> {
+        Some(self.folder().bytes)
     }
 
     fn close(&self) {}

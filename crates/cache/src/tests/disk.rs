@@ -1,4 +1,4 @@
-use std::{fs, os::unix::fs::FileExt};
+use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use super::rig::*;
 use crate::{version::Purpose, *};
@@ -208,4 +208,87 @@ async fn evicting_a_version_whose_backup_hangs_frees_its_memory_and_says_what_is
     let _other_end = fs::File::options().read(true).write(true).open(marks).unwrap();
     settle(&cache);
     node.check_nothing_leaked(&cache);
+}
+
+async fn prefetch_to_disk(cache: &Cache, model: &Model) -> Result<Arc<Fill>, AdmitError> {
+    let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
+    cache.admit(request, |_| {}).await
+}
+
+#[tokio::test]
+async fn a_prefetch_makes_no_folder_on_a_disk_that_hangs() {
+    let (node, [a, b]) = (Node::new([ONE, 0, 2 * ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    a.load(&cache).await;
+    settle(&cache);
+    hang(&disk_file(&node, "data"));
+    assert!(cache.chunk_from_disk(a.digest(), 0).is_none());
+
+    let error = prefetch_to_disk(&cache, &b).await.err().expect("it is refused").to_string();
+    assert!(error.contains("the disk hangs"), "{error}");
+    assert!(b.status(&cache).is_none());
+}
+
+#[tokio::test]
+async fn a_prefetch_whose_sync_hangs_fails_and_succeeds_once_the_disk_is_back() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    let fill = prefetch_to_disk(&cache, &model).await.unwrap();
+    model.write(&fill, 0..16);
+    let marks = disk_file(&node, "marks");
+    hang(&marks);
+    let error = fill.seal().await.unwrap_err().to_string();
+    assert!(error.contains("the disk hangs"), "{error}");
+    drop(fill);
+
+    let _other_end = fs::File::options().read(true).write(true).open(&marks).unwrap();
+    wait_until(|| !cache.held(model.digest()).is_empty());
+    fs::remove_file(&marks).and_then(|()| fs::write(&marks, [1; 16])).unwrap();
+    assert_eq!(prefetch_to_disk(&cache, &model).await.unwrap().seal().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_prefetch_that_copies_from_memory_to_a_hanging_disk_fails() {
+    let (node, [a, b]) = (Node::new([ONE, 0, 2 * ONE]), ["a", "b"].map(Model::new));
+    let fine_tune = Model::of("a", vec![a.files[0].clone(), b.files[0].clone()]);
+    let cache = node.open();
+    a.load(&cache).await;
+    settle(&cache);
+    let fill = prefetch_to_disk(&cache, &fine_tune).await.unwrap();
+    files_under(&node.root(Tier::Disk)).iter().filter(|path| path.ends_with("marks")).for_each(|it| hang(it));
+    let error = fill.restore().await.unwrap_err().to_string();
+    assert!(error.contains("the disk hangs"), "{error}");
+}
+
+#[tokio::test]
+async fn a_prefetch_does_not_wait_for_a_backup_that_hangs() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    wait_until(|| files_under(&node.root(Tier::Disk)).iter().any(|path| path.ends_with("record")));
+    let marks = disk_file(&node, "marks");
+    hang(&marks);
+    model.finish(fill).await;
+    wait_until(|| marks.with_file_name("data").metadata().is_ok_and(|data| data.len() > 0));
+
+    let prefetch = prefetch_to_disk(&cache, &model).await.unwrap();
+    prefetch.writers_gone().await;
+    let error = prefetch.restore().await.unwrap_err().to_string();
+    assert!(error.contains("the disk hangs"), "{error}");
+}
+
+#[tokio::test]
+async fn a_failed_prefetch_is_not_measured_until_the_disk_answers() {
+    let (node, model) = (Node::new([0, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    let fill = prefetch_to_disk(&cache, &model).await.unwrap();
+    model.write(&fill, [0]);
+    let (data, reserved) = (disk_file(&node, "data"), cache.usage()[0].used_bytes);
+    hang(&data);
+    assert!(cache.chunk_from_disk(model.digest(), 0).is_none());
+    drop(fill);
+    assert_eq!(cache.usage()[0].used_bytes, reserved);
+
+    let _other_end = fs::File::options().read(true).write(true).open(data).unwrap();
+    wait_until(|| cache.usage()[0].used_bytes < reserved);
 }
