@@ -291,3 +291,29 @@ The new clause is meant for a kill that has not reached the ledger, but it excus
 last poll, such as a released lease. The cache's new unit test covers a load that lets go during the wait.
 The other changes add tests and a family of seeds, or follow the agent's new logbook. None alters a limit, seed or workload.
 The clause has since been narrowed: it applies only while a killed reader's claim is still held.
+
+### The narrowed clause (9f5f2e6), reviewed by someone else
+
+Each refusal in crowded seeds 0 to 19,999 was judged by all three rules at once. The table counts the seeds that object.
+
+| planted bug: a `--no-wait` reader is refused | before a510f79 | a510f79 | 9f5f2e6 |
+| --- | --: | --: | --: |
+| when it could enter, after any wait | 3,263 | 3,253 | 3,263 |
+| when it could enter, after waiting for a load to let go | 59 | 46 | 59 |
+| when it could enter or evict, after that wait | 59 | 5 | 59 |
+| the same, only while another version is claimed | 28 | 1 | 28 |
+| at the end of that wait, without looking again | 96 | 87 | 96 |
+| when it need only wait for an eviction or demotion | 3,671 | 3,646 | 3,671 |
+| when it could enter or evict, while another version loads | 2,320 | 2,313 | 2,320 |
+| because the agent holds an ended load's claim 500 ms too long | 114 | 110 | 114 |
+| the same, for 30 ms | 4 | 2 | 4 |
+| after no wait for a load to let go, or one of 5 ms | 0 | 0 | 0 |
+| no bug, in seeds 0 to 199,999 (81,596 refusals) | 3 | 0 | 0 |
+
+**It is as strict for every planted bug**, refusal for refusal. The three that the old rule fails with no bug (84673, 91173, 191227) are
+right refusals: the load in the way was killed, or failed, since the last poll, and the agent still held its claim. No rule sees the last planted row.
+
+In principle it is still wider than it need be. Any claim that no load is fetching excuses the refusal, even one that was not in the way.
+The exact rule would ask whether there is room with those claims counted as in use. Run beside the others, it gave the same figures as 9f5f2e6.
+
+The sweep with no bug broke promise 4 in two seeds, 122983 and 183887. Both fail at 5c5b2e5 too, and neither was traced.
