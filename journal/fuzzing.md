@@ -23,6 +23,12 @@ That round, at 5e182c1, found nothing. Nor did 60 s of every target at b292663, 
 had no ping, gauge, speed, census or failure. They now have every sort of message (295c1bb). With those, another 60 s of each target
 found nothing, and nor did 400 s of `frames`, `relay` and `fleet` (1,236,878, 536,142 and 63,269 runs).
 
+`Probe` came later. Its seed was found by decoding, like the others', but `fleet` put seeds only on open connections, where a probe means
+nothing, and no lender there was ever late. Every sort is now also seeded as a first message, and a tenth target, `late-lenders`, forges
+into a load whose lenders never deliver and are being probed. `frames` lacked three kinds of `Hello`, a lender's replies and any status, and
+`relay` lacked `Ask`. Tests now take the variants' names from serde, and fail if a message, order, failure, hello or lender's reply has no seed.
+With those, 240 s of each target found nothing: 681,905 runs of `frames`, 504,901 of `relay`, 32,763 of `fleet` and 45,758 of `late-lenders`.
+
 ## Findings
 
 The decoders themselves gave nothing. All three findings were in code that believed what had been decoded.
@@ -44,5 +50,6 @@ The decoders themselves gave nothing. All three findings were in code that belie
 - `fleet` runs about 70 inputs a second, and its coverage was still growing. Members are trusted not to lie: a forged
   plan can still stall a load or waste CPU, though never alter a byte.
 - Floods are left to `crates/relay/src/tests/floods.rs`. They are bounded for each connection, and a member may open many.
+- A lender's replies are only decoded, not sent to a live borrower. The agent's status question, and the compression of its answer, are not fuzzed.
 - TLS, HTTP and gRPC parsing belong to libraries, and were not fuzzed. There was no address sanitizer.
 - Saved findings are in today's encoding. After a message changes, they may no longer reach the code that they broke.
