@@ -10,13 +10,13 @@ use chainload_client::{
 };
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
-use chainload_relay::Hello;
+use chainload_relay::{Hello, LenderReply};
 use chainload_store::{Record, Tag};
 use chainload_wire::frame;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
-use crate::{Target, fleet, sample};
+use crate::{Target, fleet, sample, sorts::blanks};
 
 pub const MANIFEST: Target =
     Target { name: "manifest", seeds: || vec![sample::manifest().encode()], run: manifest };
@@ -44,7 +44,10 @@ fn stays_inside(path: &str) -> bool {
 }
 
 fn frames(bytes: &[u8]) -> bool {
-    one_frame::<Message>(bytes) | one_frame::<Hello>(bytes) | one_frame::<Vec<NodeStatus>>(bytes)
+    one_frame::<Message>(bytes)
+        | one_frame::<Hello>(bytes)
+        | one_frame::<LenderReply>(bytes)
+        | one_frame::<Vec<NodeStatus>>(bytes)
 }
 
 /// What was decoded must encode to something that decodes to the same.
@@ -68,8 +71,11 @@ pub fn framed(message: &impl Serialize) -> Vec<u8> {
 }
 
 fn frame_seeds() -> Vec<Vec<u8>> {
-    let hellos = [Hello::Control(Digest::of(b"")), Hello::Ask(vec![1, 2, 3])];
-    fleet::sample_messages().iter().map(framed).chain(hellos.iter().map(framed)).collect()
+    let mut seeds: Vec<_> = fleet::sample_messages().iter().map(framed).collect();
+    seeds.extend(blanks::<Hello>().iter().map(framed));
+    seeds.extend(blanks::<LenderReply>().iter().map(framed));
+    seeds.extend(blanks::<Vec<NodeStatus>>().iter().map(framed));
+    seeds
 }
 
 fn socket(bytes: &[u8]) -> bool {
@@ -130,4 +136,21 @@ fn peers_seeds() -> Vec<Vec<u8>> {
         |addr: &str| Peer { node: "n".into(), domain: "d".into(), addr: addr.parse().expect("an address") };
     let view = View { members: vec![peer("10.0.0.1:7400")], seats: vec![peer("[::1]:7400")] };
     vec![view.encode(), json!(view).to_string().into_bytes()]
+}
+
+/// What the seeds' first frames decode to.
+#[cfg(test)]
+pub fn first_frames<T: DeserializeOwned>(seeds: &[Vec<u8>]) -> Vec<T> {
+    let runtime = crate::runtime();
+    seeds.iter().filter_map(|seed| runtime.block_on(frame::read(&mut &seed[..], 16 << 20)).ok()).collect()
+}
+
+#[test]
+fn the_frame_seeds_have_every_variant() {
+    use crate::sorts::assert_every_variant;
+    let seeds = frame_seeds();
+    assert_every_variant::<Message>(first_frames(&seeds));
+    assert_every_variant::<Hello>(first_frames(&seeds));
+    assert_every_variant::<LenderReply>(first_frames(&seeds));
+    assert!(first_frames::<Vec<NodeStatus>>(&seeds).iter().any(|nodes| !nodes.is_empty()));
 }

@@ -12,17 +12,30 @@ use chainload_chain::{
 use chainload_model::{ChunkId, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Target, sample};
+use crate::{Target, sample, sorts::blanks};
 
-pub const FLEET: Target = Target { name: "fleet", seeds, run };
+pub const FLEET: Target = Target { name: "fleet", seeds: || CALM.seeds(), run: |bytes| CALM.run(bytes) };
+pub const LATE_LENDERS: Target =
+    Target { name: "late-lenders", seeds: || LATE.seeds(), run: |bytes| LATE.run(bytes) };
 
-/// Two domains of three. The last node is idle.
+const CALM: Scene = Scene { loaders: 5, lenders_deliver: true, middle_tick: 15 };
+/// The loader is probing its lenders by then.
+const LATE: Scene = Scene { loaders: 1, lenders_deliver: false, middle_tick: 100 };
+
+/// Two domains of three.
 const NODES: usize = 6;
-const LOADERS: usize = 5;
 /// Long enough for an honest load, and for the timers that a forgery sets off.
 const TICKS: u8 = 120;
 const MAX_FORGERIES: usize = 16;
 const MAX_ACTIONS_AT_ONCE: usize = 10_000;
+
+#[derive(Clone, Copy)]
+struct Scene {
+    /// The other nodes are idle.
+    loaders: usize,
+    lenders_deliver: bool,
+    middle_tick: u8,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Forgery {
@@ -35,6 +48,7 @@ struct Forgery {
 }
 
 struct Fleet {
+    scene: Scene,
     now: Time,
     manifest: Arc<Manifest>,
     nodes: Vec<(Node, Stock)>,
@@ -42,6 +56,8 @@ struct Fleet {
     ends: BTreeMap<(usize, ConnId), Option<(usize, ConnId)>>,
     /// What arrives at the next tick.
     underway: VecDeque<(usize, Event)>,
+    /// Reads that a node has asked of a lender that never delivers.
+    overdue: Vec<(usize, Source, ChunkId)>,
     /// Every message of an honest run, as the forgery that would repeat it.
     heard: Vec<Forgery>,
 }
@@ -55,23 +71,23 @@ fn node_at(place: Addr) -> Option<usize> {
 }
 
 impl Fleet {
-    fn new() -> Self {
+    fn new(scene: Scene) -> Self {
         let (mut nodes, mut underway) = (Vec::new(), VecDeque::new());
         for node in 0..NODES {
             let budget = Budget { readers: 4, bytes_per_second: None };
-            let want = if node < LOADERS { Want::Manifest } else { Want::Nothing };
+            let want = if node < scene.loaders { Want::Manifest } else { Want::Nothing };
             let stock = Stock { want, wall_ms: node as u64, ..Stock::default() };
             let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
             let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)] });
             underway.extend([(node, Event::Directory(directory)), (node, Event::Stock(stock.clone()))]);
             nodes.push((Node::new(Config { me: addr(node), stealing: true, budget }, Time::ZERO), stock));
         }
-        let (ends, heard) = Default::default();
-        Self { now: Time::ZERO, manifest: sample::manifest(), nodes, ends, underway, heard }
+        let (ends, overdue, heard) = Default::default();
+        Self { scene, now: Time::ZERO, manifest: sample::manifest(), nodes, ends, underway, overdue, heard }
     }
 
-    fn run(forgeries: &[Forgery]) -> Self {
-        let mut fleet = Self::new();
+    fn run(scene: Scene, forgeries: &[Forgery]) -> Self {
+        let mut fleet = Self::new(scene);
         for tick in 0..TICKS {
             fleet.now += Node::TICK;
             fleet.underway.extend((0..NODES).map(|node| (node, Event::Tick)));
@@ -160,8 +176,16 @@ impl Fleet {
             }
             Action::Fetch(source, chunk) => {
                 assert!(chunk < self.manifest.chunk_count(), "node {node} fetches chunk {chunk}");
+                if matches!(source, Source::Lender(_)) && !self.scene.lenders_deliver {
+                    return self.overdue.push((node, source, chunk));
+                }
                 let outcome = if self.serves(source, chunk) { Outcome::Landed } else { Outcome::Failed };
                 self.underway.push_back((node, Event::Fetched(source, chunk, outcome)));
+            }
+            Action::Abort(source) => {
+                for (.., chunk) in self.overdue.extract_if(.., |it| (it.0, it.1) == (node, source)) {
+                    self.underway.push_back((node, Event::Fetched(source, chunk, Outcome::Failed)));
+                }
             }
             Action::FetchManifest(_) if self.nodes[node].1.want == Want::Manifest => {
                 self.nodes[node].1.manifest = Some(self.manifest.clone());
@@ -181,60 +205,60 @@ impl Fleet {
     }
 
     fn is_loaded(&self) -> bool {
-        self.nodes[..LOADERS]
+        self.nodes[..self.scene.loaders]
             .iter()
             .all(|(_, stock)| stock.have.len() == u64::from(self.manifest.chunk_count()))
     }
 }
 
-fn run(mut bytes: &[u8]) -> bool {
-    let next = || {
-        let (forgery, rest) = postcard::take_from_bytes(bytes).ok()?;
-        bytes = rest;
-        Some(forgery)
-    };
-    let forgeries: Vec<Forgery> = std::iter::from_fn(next).take(MAX_FORGERIES).collect();
-    Fleet::run(&forgeries);
-    !forgeries.is_empty()
-}
+impl Scene {
+    fn run(self, mut bytes: &[u8]) -> bool {
+        let next = || {
+            let (forgery, rest) = postcard::take_from_bytes(bytes).ok()?;
+            bytes = rest;
+            Some(forgery)
+        };
+        let forgeries: Vec<Forgery> = std::iter::from_fn(next).take(MAX_FORGERIES).collect();
+        Fleet::run(self, &forgeries);
+        !forgeries.is_empty()
+    }
 
-/// Two of each sort of message in an honest load. The first bytes of a message tell its sort, as does a gauge.
-fn honest_forgeries() -> Vec<Forgery> {
-    let (fleet, mut counts) = (Fleet::run(&[]), BTreeMap::new());
-    assert!(fleet.is_loaded(), "an honest fleet finishes");
-    let is_wanted = |forgery: &Forgery| {
-        let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
-        let has_gauge = matches!(&forgery.message, Some(Message::Report(report)) if report.gauge.is_some());
-        let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), has_gauge)).or_insert(0);
-        *count += 1;
-        *count <= 2
-    };
-    fleet.heard.into_iter().filter(is_wanted).collect()
-}
+    /// Two of each sort of message in an honest load. The first bytes of a message tell its sort, as does a gauge.
+    fn honest_forgeries(self) -> Vec<Forgery> {
+        let (fleet, mut counts) = (Fleet::run(self, &[]), BTreeMap::new());
+        assert!(fleet.is_loaded() || !self.lenders_deliver, "an honest fleet finishes");
+        let is_wanted = |forgery: &Forgery| {
+            let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
+            let has_gauge =
+                matches!(&forgery.message, Some(Message::Report(report)) if report.gauge.is_some());
+            let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), has_gauge)).or_insert(0);
+            *count += 1;
+            *count <= 2
+        };
+        fleet.heard.into_iter().filter(is_wanted).collect()
+    }
 
-/// An honest load has no ping, census or failure. So here is every sort that three bytes and then zeros decode to,
-/// for a follower and for its planner in the middle of the load.
-fn blank_forgeries() -> Vec<Forgery> {
-    let starts = (0..64).flat_map(|a| (0..16).flat_map(move |b| [[a, b, 0], [a, b, 1]]));
-    let decode = |start: [u8; 3]| postcard::from_bytes(&[&start[..], &[0; 64]].concat()).ok();
-    let by_sort = |message: Message| (format!("{message:?}").replace(char::is_numeric, ""), message);
-    let sorts: BTreeMap<_, _> = starts.filter_map(decode).map(by_sort).collect();
-    let forge = |message: Message| {
-        [0, 1].map(|node| Forgery { tick: 15, node, line: Some(0), message: Some(message.clone()) })
-    };
-    sorts.into_values().flat_map(forge).collect()
-}
+    /// An honest load has no ping, census or failure. So here is every sort in the middle of the load:
+    /// for a planner, for its follower, and as a connection's first message.
+    fn blank_forgeries(self) -> impl Iterator<Item = Forgery> {
+        blanks::<Message>().into_iter().flat_map(move |message| {
+            let forge =
+                |(node, line)| Forgery { tick: self.middle_tick, node, line, message: Some(message.clone()) };
+            [(0, Some(0)), (1, Some(0)), (1, None)].map(forge)
+        })
+    }
 
-fn sample_forgeries() -> impl Iterator<Item = Forgery> {
-    honest_forgeries().into_iter().chain(blank_forgeries())
+    fn forgeries(self) -> impl Iterator<Item = Forgery> {
+        self.honest_forgeries().into_iter().chain(self.blank_forgeries())
+    }
+
+    fn seeds(self) -> Vec<Vec<u8>> {
+        self.forgeries().map(|it| postcard::to_stdvec(&it).expect("a Vec takes any length")).collect()
+    }
 }
 
 pub fn sample_messages() -> Vec<Message> {
-    sample_forgeries().filter_map(|forgery| forgery.message).collect()
-}
-
-fn seeds() -> Vec<Vec<u8>> {
-    sample_forgeries().map(|it| postcard::to_stdvec(&it).expect("a Vec takes any length")).collect()
+    CALM.forgeries().chain(LATE.honest_forgeries()).filter_map(|forgery| forgery.message).collect()
 }
 
 #[test]
@@ -243,4 +267,22 @@ fn the_seeds_include_messages_that_a_calm_load_seldom_sends() {
     for sort in ["Ping(", "Pong(", "Fail(", "Census(", "Some(Speed", "waiting_on: Some"] {
         assert!(all.contains(sort), "no {sort}");
     }
+}
+
+#[test]
+fn the_seeds_have_every_message_order_and_failure() {
+    use crate::sorts::assert_every_variant;
+    let messages = || CALM.forgeries().filter_map(|forgery| forgery.message);
+    let order = |message| if let Message::Order(order) = message { Some(order) } else { None };
+    let failure = |message| if let Message::Fail(failure) = message { Some(failure) } else { None };
+    assert_every_variant(messages());
+    assert_every_variant(messages().filter_map(order));
+    assert_every_variant(messages().filter_map(failure));
+}
+
+#[test]
+fn late_lenders_are_probed() {
+    let is_probe = |forgery: &Forgery| matches!(forgery.message, Some(Message::Probe(_)));
+    let first = LATE.honest_forgeries().into_iter().find(is_probe).expect("a probe");
+    assert!(first.tick <= LATE.middle_tick, "only at tick {}", first.tick);
 }

@@ -7,6 +7,7 @@ mod decoders;
 mod fleet;
 mod sample;
 mod sockets;
+mod sorts;
 mod tiers;
 
 use std::alloc::System;
@@ -24,7 +25,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     decoders::MANIFEST,
     decoders::FRAMES,
     decoders::SOCKET,
@@ -33,6 +34,7 @@ pub const TARGETS: [Target; 9] = [
     sockets::HANDSHAKE,
     sockets::RELAY,
     fleet::FLEET,
+    fleet::LATE_LENDERS,
     tiers::TIERS,
 ];
 

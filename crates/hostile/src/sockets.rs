@@ -71,7 +71,8 @@ impl Rig {
             };
             // Without a view it makes no plans, so it never calls an address that the bytes name.
             let (views, view) = watch::channel(None);
-            Relay::start(relay, config, listener, dialer.clone(), cache, store, view);
+            Relay::start(relay, config, listener, dialer.clone(), cache, store, view)
+                .answer_with(|question| Box::pin(async { question }));
             (guarded, TcpListener::bind(anywhere).await.expect("a port"), relay, views)
         });
         Self { guarded, impostor, relay, dialer, _views: views, runtime, _root: root }
@@ -131,10 +132,16 @@ fn relay_seeds() -> Vec<Vec<u8>> {
         framed(&Hello::Manifest(version)),
         [framed(&Hello::Chunks { version, is_bulk: false }), numbers.clone()].concat(),
         [framed(&Hello::Chunks { version, is_bulk: true }), numbers].concat(),
+        framed(&Hello::Ask(vec![1, 2, 3])),
         errand(4),
         errand(200 << 20),
     ];
     let control = |message| [framed(&Hello::Control(version)), framed(message)].concat();
     seeds.extend(fleet::sample_messages().iter().map(control));
     seeds
+}
+
+#[test]
+fn the_relay_seeds_open_every_kind_of_connection() {
+    crate::sorts::assert_every_variant::<Hello>(crate::decoders::first_frames(&relay_seeds()));
 }

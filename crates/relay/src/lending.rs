@@ -33,7 +33,7 @@ struct Errand {
     hash: Digest,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     StillReading,
     /// The bytes follow.

@@ -37,6 +37,7 @@ use chainload_store::Store;
 use chainload_wire::{Dialer, Listener, Throttle, frame};
 pub use counters::Counter;
 use futures::future::BoxFuture;
+pub use lending::Reply as LenderReply;
 use parking_lot::Mutex;
 pub use protocol::Hello;
 use serde::{Deserialize, Serialize};
