@@ -1,9 +1,10 @@
-"""Stretches with no fault, for promise 5. Each uses new versions, which nothing gives a reason to drop."""
+"""Stretches with no fault, for promise 5. Each uses new versions, which only `thrash` gives a reason to drop."""
 
 import threading
 import time
 
 from load import PATIENCE_SECONDS, Load, finish
+from lookout import watching
 from models import MIB
 from record import wait_until
 
@@ -59,10 +60,11 @@ def thrash(cluster, rng):
     """Three nodes each keep one version, while the rest evict them from under each other's transfers."""
     versions = [cluster.models.fresh("thrash") for _ in range(3)]
     nodes = rng.sample(cluster.nodes, len(cluster.nodes))
-    keepers = [Load(node, version.ref, hold=None) for node, version in zip(nodes, versions)]
-    time.sleep(0.3)
-    arrive(nodes[3:], versions, rng)
-    finish(keepers, "with no faults")
+    with watching(nodes, versions):
+        keepers = [Load(node, version.ref, hold=None) for node, version in zip(nodes, versions)]
+        time.sleep(0.3)
+        arrive(nodes[3:], versions, rng)
+        finish(keepers, "with no faults")
     return versions
 
 

@@ -1,8 +1,11 @@
 """Shows that every check can fail: plants one lie at a time in a real record, and requires a new breach."""
 
 import json
+import types
 
 import judge
+
+HELD = {"node": "doctored", "tier": "ram", "dropped": None}
 
 
 def reader(history):
@@ -35,6 +38,34 @@ def read_again(history):
             history.of["served"] += [reads[0] for reads in judge.chunk_reads(history, calm, ref).values()]
 
 
+def excused(history, how="evicted"):
+    """From `drops.py`: a read, the repeat that promise 5 allows, and what storage saw before it answered."""
+    calm = next(calm for calm in history.of["calm"] if calm["name"] == f"the only copy is {how}")
+    _, earlier, again = next(judge.repeats(history, calm, calm["refs"][0]))
+    return types.SimpleNamespace(earlier=earlier, again=again, look=again["looks"][0], ref=calm["refs"][0])
+
+
+def drop_after_the_request(history):
+    repeat = excused(history)
+    repeat.look["since"] = repeat.look["copies"][0]["dropped"] - 0.001
+
+
+def repeat_twice_for_one_drop(history, **changes):
+    again = excused(history).again
+    history.of["served"].append({**again, "since": again["t"], **changes})
+
+
+def drop_for_a_load_of_the_same_version(history):
+    ref = excused(history, "displaced").ref
+    for load in history.loads:
+        load["asked"]["ref"] = ref
+
+
+def call_it_calm(history, where):
+    """No lie about the reads: real agents made them, and a real copy was there."""
+    history.of["calm"] += [span for span in history.of["staged_breach"] if span["name"] == f"a copy is still {where}"]
+
+
 LIES = [
     (judge.right_bytes, lambda h: reader(h)["first"]["mapped"].update({"w-4.bin": "0"})),
     (judge.right_bytes, lambda h: reader(h)["last"]["opened"].update({"w-4.bin": "0"})),
@@ -49,6 +80,19 @@ LIES = [
     (judge.errors_have_cause, lambda h: refused(h)["ended"].update(code=2)),
     (judge.errors_have_cause, lambda h: reader(h).pop("started")),
     (judge.once_per_domain, read_again),
+    (judge.once_per_domain, lambda h: excused(h).again["looks"].clear()),
+    (judge.once_per_domain, lambda h: excused(h).look.update(twin=True)),
+    (judge.once_per_domain, lambda h: excused(h).look["copies"].clear()),
+    (judge.once_per_domain, lambda h: excused(h).earlier.update(asked_end=1 << 30)),
+    (judge.once_per_domain, lambda h: excused(h).look["copies"].append(HELD)),
+    (judge.once_per_domain, lambda h: excused(h).look["copies"].append({**HELD, "dropped": 1})),
+    (judge.once_per_domain, drop_after_the_request),
+    (judge.once_per_domain, repeat_twice_for_one_drop),
+    (judge.once_per_domain, lambda h: repeat_twice_for_one_drop(h, end=excused(h).again["start"])),
+    (judge.once_per_domain, lambda h: h.of["evict"].clear()),
+    (judge.once_per_domain, drop_for_a_load_of_the_same_version),
+    (judge.once_per_domain, lambda h: call_it_calm(h, "in-memory")),
+    (judge.once_per_domain, lambda h: call_it_calm(h, "on-disk")),
     (judge.healthy_keep_pace, lambda h: reader(h).update(timed={"seconds": 0, "what": "doctored"})),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(places=["/var/cache"])),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(writable=["w-4.bin"])),

@@ -3,6 +3,8 @@
 import collections
 
 EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
+CTIME_LAG_SECONDS = 0.01  # The kernel stamps files by its last tick.
+EVICTION_LAG_SECONDS = 0.25  # An eviction that is under way as the load it is for is served or killed.
 NEVER = {"t": float("inf")}
 STEPS = ("asked", "started", "first", "released", "last", "killed", "due", "timed", "ended")
 
@@ -142,30 +144,77 @@ def has_cause(history, load):
 
 
 def chunk_reads(history, calm, ref):
-    """For each chunk, the reads in which storage sent any of it."""
+    """For each chunk, the reads in which storage sent any of it, or kept a repeat waiting while it looked."""
     version, reads = history.versions[ref], collections.defaultdict(list)
     step, prefix = version["chunk_bytes"], version["folder"] + "/"
     for served in history.of["served"]:
         if served["path"].startswith(prefix) and served["since"] <= calm["t"]:
-            for index in range(served["start"] // step, -(-served["end"] // step)):
+            sent = range(served["start"] // step, -(-served["end"] // step))
+            for index in {*sent, *(look["chunk"] for look in served["looks"])}:
                 reads[served["path"], index].append(served)
     return reads
 
 
+def repeats(history, calm, ref):
+    """(chunk, a rack's read of it, that rack's next read of it)"""
+    racks = {node["ip"]: node["rack"] for node in history.of["node"]}
+    for chunk, reads in chunk_reads(history, calm, ref).items():
+        latest = {}
+        for read in sorted(reads, key=lambda read: read["since"]):
+            rack = racks[read["ip"]]
+            if rack in latest:
+                yield chunk, latest[rack], read
+            latest[rack] = read
+
+
+def objection(history, ref, chunk, earlier, again):
+    """Why a repeat is not of a chunk that every node has dropped; None only if the record shows that it is."""
+    look = next((look for look in again["looks"] if look["chunk"] == chunk[1]), None)
+    if not look:
+        return "nothing gave a reason to drop it, or the earlier read had not ended"
+    if look["twin"]:
+        return "another chunk has the same bytes, so its copies cannot be told"
+    if earlier["end"] < earlier["asked_end"]:
+        return "the earlier read was abandoned"
+    last_drops = {}
+    for copy in look["copies"]:
+        node, dropped = copy["node"], copy["dropped"]
+        if dropped is None or dropped + CTIME_LAG_SECONDS > look["since"]:
+            return f"{node} held it in {copy['tier']}"
+        last_drops[node] = max(dropped, last_drops.get(node, 0))
+    if not any(dropped > earlier["t"] for dropped in last_drops.values()):
+        return "no node was seen to keep the earlier read"
+    for node, dropped in last_drops.items():
+        if not any(start - CTIME_LAG_SECONDS <= dropped <= end for start, end in reasons_to_drop(history, node, ref)):
+            return f"{node} dropped it at t={dropped} for no reason"
+    return None
+
+
+def reasons_to_drop(history, node, ref):
+    """(from, to) for each `evict` of the version, and each wait for another version. A cancelled load is no reason."""
+    for evict in history.of["evict"]:
+        if (evict["node"], evict["ref"], evict["code"]) == (node, ref, 0):
+            yield evict["since"], evict["t"]
+    for load in history.loads:
+        if load["asked"]["node"] == node and load["asked"]["ref"] != ref:
+            answered = min(load.get(step, NEVER)["t"] for step in ("started", "ended"))
+            yield load["asked"]["t"], answered + EVICTION_LAG_SECONDS
+
+
 def once_per_domain(history):
-    nodes = {node["ip"]: node for node in history.of["node"]}
+    names = {node["ip"]: node["name"] for node in history.of["node"]}
     for calm in history.of["calm"]:
         stall = max((s["seconds"] for s in history.of["stall"] if calm["since"] < s["t"] < calm["t"]), default=0)
         for ref in calm["refs"]:
-            repeats = [
-                (chunk, [(nodes[read["ip"]]["name"], read["since"]) for read in reads])
-                for chunk, reads in chunk_reads(history, calm, ref).items()
-                if len({nodes[read["ip"]]["rack"] for read in reads}) < len(reads)
+            forbidden = [
+                f"{chunk} by {[(names[read['ip']], read['since']) for read in reads]}: {why}"
+                for chunk, *reads in repeats(history, calm, ref)
+                if (why := objection(history, ref, chunk, *reads))
             ]
-            if repeats:
+            if forbidden:
                 yield (
-                    f"{calm['name']} (t={calm['since']}, machine stalled {stall} s): {len(repeats)} chunks of "
-                    f"{ref[:18]} read twice by one rack, such as {repeats[0]}"
+                    f"{calm['name']} (t={calm['since']}, machine stalled {stall} s): {len(forbidden)} repeated reads "
+                    f"of {ref[:18]} within a rack, such as {forbidden[0]}"
                 )
 
 
@@ -238,7 +287,14 @@ def summary(history):
         for ref in calm["refs"]
         for reads in chunk_reads(history, calm, ref).values()
     ]
+    excused = collections.Counter(
+        calm["name"]
+        for calm in history.of["calm"]
+        for ref in calm["refs"]
+        for repeat in repeats(history, calm, ref)
+        if not objection(history, ref, *repeat)
+    )
     return (
         f"{agents} agents, {len(history.of['fault'])} faults, {len(history.loads)} loads, {served} served, "
-        f"errors {dict(errors)}, {sum(reads)} reads of {len(reads)} chunks in calm"
+        f"errors {dict(errors)}, {sum(reads)} reads of {len(reads)} chunks in calm, repeats excused {dict(excused)}"
     ) + (f", slowest beside a crawler {max(wait for _, wait in waits(history)):.1f} s" if waits(history) else "")

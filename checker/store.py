@@ -22,6 +22,7 @@ class Store(http.server.ThreadingHTTPServer):
         super().__init__((STORE, 8000), Handler)
         self.root, self.record = root, record
         self.trouble = None
+        self.lookout = None
         self.bytes_sent = collections.Counter()  # By address and path.
         self.free_at = 0
         self.lock = threading.Lock()
@@ -93,6 +94,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def body(self, path, data, start, end):
         """Counts only what was written while the client was still listening."""
         store, at, since = self.server, start, self.server.record.now()
+        ip, lookout = self.client_address[0], store.lookout
+        looks = lookout.look(ip, path, start, end) if lookout else []
         stop = (start + end) // 2 if store.trouble == "cut_short" else end
         gone = select.poll()
         gone.register(self.connection, select.POLLRDHUP)
@@ -103,10 +106,11 @@ class Handler(http.server.BaseHTTPRequestHandler):
                 if gone.poll(0):
                     break
                 with store.lock:
-                    store.bytes_sent[self.client_address[0], path] += len(piece)
+                    store.bytes_sent[ip, path] += len(piece)
                 self.wfile.write(piece)
                 at += len(piece)
         finally:
             self.close_connection |= at < end
-            ip = self.client_address[0]
-            store.record.add("served", since=since, ip=ip, path=path, start=start, end=at, asked_end=end)
+            store.record.add("served", since=since, ip=ip, path=path, start=start, end=at, asked_end=end, looks=looks)
+            if lookout:
+                lookout.note_sent(ip, path, start, at)

@@ -12,6 +12,7 @@ import commands
 import contracts
 import council
 import crawl
+import drops
 import fleets
 import rollouts
 import tiers
@@ -48,6 +49,7 @@ def main(binary, out, seed, seconds, stretches):
         if name in stretches:
             cluster.models.rng = random.Random(f"{seed} {name} models")
             stretch.run(cluster, random.Random(f"{seed} {name}"))
+    drops.run(cluster, random.Random(f"{seed} drops"))  # Always, since `doctor.py` needs its record.
 
     for node in cluster.nodes + cluster.guests:
         for line in (out / f"{node.name}.log").read_text(errors="replace").splitlines():
