@@ -317,3 +317,44 @@ In principle it is still wider than it need be. Any claim that no load is fetchi
 The exact rule would ask whether there is room with those claims counted as in use. Run beside the others, it gave the same figures as 9f5f2e6.
 
 The sweep with no bug broke promise 4 in two seeds, 122983 and 183887. Both fail at 5c5b2e5 too, and neither was traced.
+
+## Seed 601: the check was wrong
+
+Promise 5 allows a second read of a chunk that every reachable node has dropped. The check allowed none.
+
+In seed 601, r0n3's reader got the right bytes at 19.51 s, when storage had sent the chunk only once, so that read was
+delivered and kept. r0n3 evicted the version from memory and disk by 19.56 s, for a waiting load, and the repeat came at 19.99 s.
+Two nodes never fetched the version. The other seven were all served within 0.1 s of the repeat and none before it, though
+storage had sent every other chunk by 19.37 s. So very likely none of them had it, and the promise was kept. That is an
+inference: the record does not show the tiers, and under the new rule too it fails, for want of evidence.
+
+The waste is real. A node may evict the only copy of a chunk that a rack-mate is waiting for, at the cost of one read and about
+half a second. The promise does not forbid that.
+
+| rule considered | verdict |
+| --- | --- |
+| excuse a repeat if anyone evicted the version between the reads | hides every needless read in `thrash`, where someone always has |
+| believe the planner's "every copy was lost" | the system would judge itself |
+| excuse it if no tier has the bytes at the repeat | hides a read that was thrown away, and a cancelled load that discards its chunks |
+| also require a copy that was kept, and dropped for a reason, since the rack's last read | chosen; [the rule](../checker/README.md#when-a-second-read-is-allowed) |
+
+It applies only in `thrash` and the new scripted case. No existing workload, limit or draw changed, and the new case runs last.
+Watching costs the checker 4 to 7 ms of CPU every 0.2 s of `thrash`. The only answers that it delays are to repeats, which used
+to fail the seed; such a request counts as a read even if the agent hangs up first.
+
+The build was again that of seed 601, and each seed ran once. **All 20 passed**, and each caught all 35 lies, 13 of them new.
+
+| seeds | what ran | `thrash` stretches | repeats within a rack in them |
+| --- | --- | --: | --- |
+| 700, 701 | calm and the first scripted cases | 2 | none |
+| 702-707 | the same, and `thrash` over and over for 270 s | 250 | one, excused |
+| 708-719 | every stretch, with 60 s of storms | 24 | none; seed 717 repeated three chunks in another rack |
+
+- **Seed 706 met seed 601's case, with the tiers in view.** r1n2 read a chunk at 303.78 s, served its readers, and dropped it at 303.95 s
+  for a waiting load; its log agrees to within 5 ms. When r1n0 asked at 304.38 s, no other node had the chunk, or had been seen with it.
+- **In every seed**, real agents read ten chunks again after the only copy was evicted or displaced, and all were excused.
+- **In every seed**, an agent in another registry read what a rack-mate still held, in memory or only on disk, just after another
+  rack-mate had evicted it. Judged as calm, both were caught.
+
+One thing the old rule caught can now pass: in `thrash`, a node that drops the last copy needlessly while a load of another version waits there.
+From outside that looks like an eviction. The stretches of cancelled loads and of a copy left on disk still excuse nothing.
