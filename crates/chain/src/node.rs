@@ -243,8 +243,8 @@ impl Node {
             }
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
             Event::Fetched(source, chunk, outcome) => {
-                if let Some(asked) = self.member.asked_for(chunk).filter(|_| outcome == Outcome::Landed) {
-                    self.echo.handle_landed(asked);
+                if outcome == Outcome::Landed {
+                    self.echo.handle_landed(|| self.member.asked_for(chunk));
                 }
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }

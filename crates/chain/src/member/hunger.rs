@@ -44,6 +44,7 @@ impl Hunger {
     pub fn begin_load(&mut self, now: Time) {
         self.claim_until = now + FIRST_CLAIM;
     }
+
     pub fn is_claiming(&self, now: Time) -> bool {
         now < self.claim_until
     }

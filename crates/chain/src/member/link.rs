@@ -149,9 +149,9 @@ impl Link {
         self.batches.clear();
     }
 
-    /// Those of `chunks` that we want from here, and that it has yet to offer.
-    pub fn awaited(&self, chunks: &ChunkSet, needs: &Needs) -> ChunkSet {
-        self.ours(chunks, needs).without(&self.offered)
+    /// What we want from here, and it has yet to offer.
+    pub fn awaited(&self, needs: &Needs) -> ChunkSet {
+        self.ours(&needs.wanted, needs).without(&self.offered)
     }
 
     pub fn set_eager(&mut self, is_eager: bool, lines: &mut Lines) {

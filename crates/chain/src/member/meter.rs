@@ -75,13 +75,13 @@ impl Meter {
             uplink_record: self.record.uplink,
             ..Gauge::default()
         };
-        let Some(Load { intake, head, needs, .. }) = load.filter(|load| load.is_running) else {
+        let Some(load @ Load { intake, needs, .. }) = load.filter(|load| load.is_running) else {
             return gauge;
         };
         gauge.mean = intake.pace.mean(lines.now);
         gauge.transit = intake.links.iter().map(|link| link.window.transit as u64).max().unwrap_or(0);
         // Large chunks can be on their way for a whole sample, and at most this much is arriving unseen.
-        let ages = intake.in_flight().chain(head.in_flight()).map(|(_, asked)| lines.now - asked);
+        let ages = load.in_flight().map(|(_, asked)| lines.now - asked);
         let unseen = ages.filter(|&age| age > SAMPLE).map(|age| intake.pace.scale.chunk / age.as_secs_f64());
         gauge.unseen = gauge.unseen.max(unseen.sum::<f64>() as u64);
         let waits = intake.links.iter().filter(|link| link.is_primary() && !link.window.is_empty());

@@ -76,7 +76,7 @@ impl Intake {
         if ahead.peek().is_none() {
             return;
         }
-        let mut awaited = link.awaited(&needs.wanted, needs);
+        let mut awaited = link.awaited(needs);
         // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
         if link.feed.in_domain {
             for import in self.links.iter().filter(|link| link.is_primary() && !link.feed.in_domain) {

@@ -24,8 +24,8 @@ impl Echo {
     }
 
     /// Those that we pinged may all have died. A chunk that we asked for since is as good as an answer.
-    pub fn handle_landed(&mut self, asked: Time) {
-        if asked >= self.sent {
+    pub fn handle_landed(&mut self, asked: impl FnOnce() -> Option<Time>) {
+        if !self.awaited.is_empty() && asked().is_some_and(|asked| asked >= self.sent) {
             self.awaited.clear();
         }
     }
