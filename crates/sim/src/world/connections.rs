@@ -1,6 +1,6 @@
 //! Control connections, as TCP gives them: in order, held up by partitions, and reset by the dead.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
 use chainload_chain::{ConnId, Event, Message};
 
@@ -16,6 +16,8 @@ pub struct Connection {
     model: ModelId,
     /// The dialler is first.
     ends: [End; 2],
+    /// The dialler gave up before it was accepted, and has had no answer since.
+    was_abandoned: bool,
 }
 
 struct End {
@@ -40,13 +42,19 @@ impl World<'_> {
             |host, state, retry| End { host, state, inbound: VecDeque::new(), is_scheduled: false, retry };
         let ends = [end(host, State::Open(id), FIRST_RETRY), end(to, State::Unaccepted, FIRST_SYN_RETRY)];
         let number = self.next_number();
-        self.connections.insert(number, Connection { model, ends });
+        self.connections.insert(number, Connection { model, ends, was_abandoned: false });
         self.transfer(host, model).connections.insert(id, (number, 0));
     }
 
     pub(super) fn send(&mut self, host: HostId, model: ModelId, id: ConnId, message: Message) {
-        self.check_message(host, model, &message);
-        let Some(&(number, side)) = self.transfer(host, model).connections.get(&id) else { return };
+        let line = self.transfer(host, model).connections.get(&id).copied();
+        // A real caller waits for the handshake, so a thawed host never hears the calls given up meanwhile.
+        let is_stale_answer = matches!(message, Message::Present)
+            && line.is_some_and(|(number, _)| mem::take(&mut self.connection(number).was_abandoned));
+        if !is_stale_answer {
+            self.check_message(host, model, &message);
+        }
+        let Some((number, side)) = line else { return };
         let to = self.connections[&number].ends[1 - side].host;
         let bytes = 1 + postcard::experimental::serialized_size(&message).expect("messages can be encoded");
         for host in [host, to] {
@@ -73,7 +81,7 @@ impl World<'_> {
     }
 
     pub(super) fn poll_connection(&mut self, number: u64, side: usize) {
-        let Some(Connection { model, ends }) = self.connections.get(&number) else { return };
+        let Some(Connection { model, ends, .. }) = self.connections.get(&number) else { return };
         let (model, now, state) = (*model, self.agenda.now, ends[side].state);
         let (to, from, dialler) = (ends[side].host, ends[1 - side].host, ends[0].host);
         let is_through = match state {
@@ -103,6 +111,7 @@ impl World<'_> {
                 let id = transfer.node.accept(now);
                 transfer.connections.insert(id, (number, side));
                 self.end(number, side).state = State::Open(id);
+                self.connection(number).was_abandoned = is_abandoned;
                 id
             }
             _ => return self.close(number, side, true),
@@ -146,6 +155,10 @@ impl World<'_> {
     }
 
     fn end(&mut self, number: u64, side: usize) -> &mut End {
-        &mut self.connections.get_mut(&number).expect("the connection has an open end").ends[side]
+        &mut self.connection(number).ends[side]
+    }
+
+    fn connection(&mut self, number: u64) -> &mut Connection {
+        self.connections.get_mut(&number).expect("the connection has an open end")
     }
 }
