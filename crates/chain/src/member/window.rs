@@ -121,16 +121,33 @@ impl Window {
         self.bytes -= u64::from(len);
         let took = now - asked;
         if has_landed {
-            self.rate = self.rate(now, scale) + f64::from(len) / self.memory(scale).as_secs_f64();
+            let faded = self.rate(now, scale);
+            // Before the rate, or a first chunk that took ages would pass for a quick source far away.
+            if f64::from(len) >= scale.chunk {
+                self.fastest = Some(self.fastest.map_or(took, |fastest| fastest.min(took)));
+            }
+            self.rate = faded + f64::from(len) / self.memory(scale).as_secs_f64();
             self.measured = now;
             self.transit = f64::from(len) / took.max(ms(1)).as_secs_f64();
 
             self.landed_bytes += u64::from(len);
             self.delivery_rate = (self.landed_bytes - landed_before) as f64 / took.max(ms(1)).as_secs_f64();
-            if f64::from(len) >= scale.chunk {
-                self.fastest = Some(self.fastest.map_or(took, |fastest| fastest.min(took)));
-            }
         }
         Some(took)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_first_chunk_that_took_ages_does_not_open_the_window() {
+        let (scale, now) = (Scale { chunk: 1000.0, memory: ms(150) }, ms(10_000));
+        let mut window = Window::default();
+        window.start(0, 1000, Time::ZERO);
+        window.end(0, true, now, scale);
+        window.start(1, 1000, now);
+        assert!(!window.has_room(1.0, now, scale));
     }
 }
