@@ -306,7 +306,8 @@ impl Node {
         let directory = self.candidates();
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
-            Message::Beat { .. } => {}
+            // A knock stays open until its election is over, and may be pinged meanwhile.
+            Message::Beat { .. } | Message::Ping(_) => {}
             Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
             Message::Probe(_) if !self.member.is_aside() => lines.send(conn, Message::Present),
             Message::Knock { .. } => lines.send(conn, Message::Present),
@@ -341,5 +342,27 @@ impl Node {
             Message::Subscribe { .. } => lines.set_role(conn, Role::Outlet),
             _ => lines.close(conn),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Budget;
+
+    #[test]
+    fn a_candidate_that_is_pinged_stays_on_the_line() {
+        let budget = Budget { readers: 1, bytes_per_second: None };
+        let mut node =
+            Node::new(Config { me: ([10, 0, 0, 1], 1).into(), stealing: true, budget }, Time::ZERO);
+        let conn = node.accept(Time::ZERO);
+        for message in [Message::Knock { level: Level::Fleet, if_leading: false }, Message::Ping(7)] {
+            node.handle(Time::ZERO, Event::Message(conn, message));
+        }
+        let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+        assert!(
+            matches!(actions[..], [Action::Send(_, Message::Present), Action::Send(_, Message::Pong(7))]),
+            "{actions:?}"
+        );
     }
 }
