@@ -17,6 +17,8 @@ use crate::{
 /// Time for the chain to deliver a chunk that a standby has, before we fetch it from the standby.
 const GRACE: Time = ms(60);
 const SILENT: Time = ms(1000);
+/// An upstream that takes longer to answer a new subscriber has a jammed link, whatever its beats suggest.
+const FIRST_WORD: Time = ms(200);
 
 pub struct Link {
     pub feed: Feed,
@@ -43,6 +45,8 @@ pub struct Link {
     /// The most that it has said it was receiving, in bytes a second.
     pub best_rate: f64,
     offered_at: Time,
+    /// When we connected, until its first offer.
+    called: Option<Time>,
     /// How long the last fetch took, and when it ended.
     pub took: Option<(Time, Time)>,
     is_eager: bool,
@@ -73,6 +77,7 @@ impl Link {
             progress: None,
             best_rate: 0.0,
             offered_at: Time::ZERO,
+            called: None,
             took: None,
             is_eager: true,
             strikes: 0,
@@ -106,6 +111,9 @@ impl Link {
 
     /// Bytes a second that it is receiving itself, if it is loading. Offers show that it still is.
     pub fn receiving(&self, now: Time, scale: Scale) -> Option<f64> {
+        if self.called.is_some_and(|at| at + FIRST_WORD < now) {
+            return Some(0.0);
+        }
         let rate = self.progress?.rate as f64;
         let gap = (3.0 * scale.chunk / self.feed.lane.share() / rate).min(10.0);
         let due =
@@ -132,7 +140,8 @@ impl Link {
             Some(conn) => lines.send(conn, subscribe),
             None if self.rest_until > lines.now => return,
             None => {
-                (self.conn, self.is_eager) = (Some(lines.open(Role::Intake, self.feed.from, subscribe)), true)
+                self.conn = Some(lines.open(Role::Intake, self.feed.from, subscribe));
+                (self.called, self.is_eager) = (Some(lines.now), true);
             }
         }
         self.review(needs);
@@ -163,7 +172,7 @@ impl Link {
 
     pub fn handle_offer(&mut self, chunks: ChunkSet, needs: &Needs, now: Time) {
         self.offered.add_all(&chunks);
-        self.offered_at = now;
+        (self.offered_at, self.called) = (now, None);
         if self.is_standby() {
             self.fresh.push_back((now, chunks));
             return;
@@ -234,5 +243,25 @@ impl Link {
             chunks.remove_all(&needs.covered);
         }
         self.feed.lane.select(&chunks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Addr, lanes::Lane};
+
+    #[test]
+    fn an_upstream_that_leaves_our_call_unanswered_is_taken_to_have_stopped() {
+        let (from, me): (Addr, Addr) = (([10, 0, 0, 1], 1).into(), ([10, 0, 0, 2], 1).into());
+        let (needs, scale) = (Needs::of_chunks(10), Scale { chunk: 1024.0, memory: ms(150) });
+        let mut link = Link::new(Feed { from, lane: Lane::ALL, in_domain: true, rank: 0 });
+        link.subscribe(&needs, &mut Lines::new(me, Time::ZERO));
+        assert_eq!(link.receiving(ms(100), scale), None);
+        assert_eq!(link.receiving(ms(300), scale), Some(0.0));
+
+        // It only holds chunks.
+        link.handle_offer(ChunkSet::default(), &needs, ms(400));
+        assert_eq!(link.receiving(ms(5000), scale), None);
     }
 }

@@ -45,3 +45,14 @@ impl Needs {
         len
     }
 }
+
+#[cfg(test)]
+impl Needs {
+    /// Of a version with this many chunks of 1 KiB.
+    pub fn of_chunks(count: usize) -> Self {
+        use chainload_model::{Digest, FileEntry};
+
+        let files = vec![FileEntry { path: "weights".to_owned(), size: (count as u64) << 10 }];
+        Self::new(Arc::new(Manifest::new(1 << 10, files, vec![Digest::of(b""); count]).unwrap()))
+    }
+}

@@ -93,9 +93,7 @@ impl Intake {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use chainload_model::{ChunkSet, Digest, FileEntry, Manifest};
+    use chainload_model::ChunkSet;
 
     use super::*;
     use crate::{
@@ -107,9 +105,7 @@ mod tests {
 
     #[test]
     fn the_ring_is_not_hurried_for_what_we_must_import() {
-        let files = vec![FileEntry { path: "weights".to_owned(), size: 200 << 10 }];
-        let mut needs =
-            Needs::new(Arc::new(Manifest::new(1 << 10, files, vec![Digest::of(b""); 200]).unwrap()));
+        let mut needs = Needs::of_chunks(200);
         (needs.have, needs.wanted, needs.covered) =
             ((0..100).collect(), (100..200).collect(), (0..150).collect());
         let addr = |host: u8| ([10, 0, 0, host], 1).into();
