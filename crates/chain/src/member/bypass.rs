@@ -53,7 +53,33 @@ impl Intake {
                 continue;
             }
             let Some(shortfall) = self.shortfall(link.feed.rank, lines) else { break };
-            let allowance = self.allowance(link, shortfall, lines);
+            let mut allowance = self.allowance(link, shortfall, lines);
+            let is_dry = self
+                .links
+                .iter()
+                .filter(|p| {
+                    p.is_primary()
+                        && (crate::k("DRY", 0.0) == 2.0
+                            || p.feed.in_domain == link.feed.in_domain
+                                && p.feed.lane.overlap(link.feed.lane).is_some())
+                })
+                .all(|p| p.ready.is_empty());
+            let transit = self.links.iter().filter_map(|link| link.window.fastest).min().unwrap_or_default();
+            let is_clear = self.links.iter().any(|l| {
+                l.took.is_some_and(|(took, at)| {
+                    at + crate::ms(500) > lines.now && took < transit.mul_f64(crate::k("CLR", 0.0))
+                })
+            });
+            if (crate::k("DRY", 0.0) == 0.0 || is_dry || is_clear)
+                && self
+                    .hunger
+                    .since
+                    .is_some_and(|since| since + crate::ms(crate::k("SW", 300.0) as u64) <= lines.now)
+            {
+                allowance.bytes_per_second = allowance
+                    .bytes_per_second
+                    .max(shortfall * (link.scav + link.welcome * crate::k("U", 0.0)));
+            }
             let (rank, kind) = (usize::from(link.feed.rank), usize::from(link.feed.in_domain));
             while let link = &self.links[place]
                 && allowance.bytes_per_second > self.pace.best * link.feed.lane.share() / 20.0
@@ -111,8 +137,11 @@ impl Intake {
         let share = self.share_of_intake(standby.feed.in_domain);
 
         if used < pace * (1.0 - SHORTFALL) {
-            let bytes_per_second =
-                if used < pace * STOPPED { f64::INFINITY } else { (pace - used * HEADROOM) * share };
+            let bytes_per_second = if used < pace * STOPPED {
+                f64::INFINITY
+            } else {
+                (pace - used * HEADROOM) * share * standby.welcome
+            };
             let around =
                 worst.map(|(place, link)| (place, link.fault.map_or("behind", |(_, reason)| reason)));
             return Allowance { bytes_per_second, around };

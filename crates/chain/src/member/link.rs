@@ -47,6 +47,8 @@ pub struct Link {
     offered_at: Time,
     /// When we connected, until its first offer.
     called: Option<Time>,
+    pub welcome: f64,
+    pub scav: f64,
     /// How long the last fetch took, and when it ended.
     pub took: Option<(Time, Time)>,
     is_eager: bool,
@@ -78,6 +80,8 @@ impl Link {
             best_rate: 0.0,
             offered_at: Time::ZERO,
             called: None,
+            welcome: 1.0,
+            scav: crate::k("S0", 0.0),
             took: None,
             is_eager: true,
             strikes: 0,

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Addr,
     lanes::Lane,
-    talk::{Exit, Feed, Plan, Route},
+    talk::{Exit, Feed, Permit, Plan, Route},
 };
 
 /// Bounds the connections into a small domain from a large one.
@@ -64,7 +64,8 @@ impl Layout {
                 add_imports(&mut feeds, import.lane, &accused, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
-            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
+            let route = Route { permit: Permit::default(), ..route.clone() };
+            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default(), route });
         }
         Self { plans, imports, exits }
     }
