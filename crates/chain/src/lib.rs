@@ -30,12 +30,3 @@ pub type Time = std::time::Duration;
 const fn ms(count: u64) -> Time {
     Time::from_millis(count)
 }
-
-pub fn k(name: &str, default: f64) -> f64 {
-    static K: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(n, v)| Some((n.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    K.iter().find(|(n, _)| n == name).map_or(default, |(_, v)| *v)
-}

@@ -330,10 +330,7 @@ impl Node {
             Message::Join { level, .. } => {
                 match level {
                     Level::Domain => {
-                        let route = || {
-                            if crate::k("RT", 0.0) > 0.0 { self.member.route() } else { Default::default() }
-                        };
-                        self.domain.get_or_insert_with(|| DomainPlanner::new(stealing, route(), lines.now));
+                        _ = self.domain.get_or_insert_with(|| DomainPlanner::new(stealing, lines.now))
                     }
                     Level::Fleet => {
                         _ = self.fleet.get_or_insert_with(|| FleetPlanner::new(stealing, lines.now))

@@ -72,7 +72,7 @@ impl Intake {
         let has_backlog = self.links.iter().any(|link| link.is_primary() && link.ready.len() > 2);
         let is_stopped = self.pace.latest() < self.hope(lines) * STOPPED * 0.75;
         let hunger = &mut self.hunger;
-        if is_hungry && has_backlog && !is_stopped && crate::k("CL", 1.0) > 0.0 {
+        if is_hungry && has_backlog && !is_stopped {
             let (since, claims) = hunger.squeezed.get_or_insert((now, 0));
             if now - *since >= memory * 2 * 4u32.pow((*claims).min(8)) {
                 (*claims, hunger.claim_until) = (*claims + 1, now + memory * 2);

@@ -97,8 +97,7 @@ impl Intake {
         jam: &mut Jam,
         now: Time,
     ) {
-        let transit =
-            self.links.iter().filter_map(|link| link.window.fastest).min().unwrap_or(Time::MAX / 100);
+        let quickest = self.quickest();
         let Some(link) = self.links.iter_mut().find(|link| link.feed.from == peer) else { return };
         let fastest = link.window.fastest;
         let Some(took) = link.window.end(chunk, *outcome == Outcome::Landed, now, self.pace.scale) else {
@@ -111,20 +110,7 @@ impl Intake {
                 let latency = *latency.insert(latency.map_or(took, |latency| (latency * 7 + took) / 8));
                 link.fault = None;
                 if link.is_standby() {
-                    let is_queued =
-                        took > transit.mul_f64(crate::k("QB", 2.0)) + ms(crate::k("QA", 15.0) as u64);
-                    if crate::k("S0", 0.0) > 0.0 {
-                        link.scav = if is_queued {
-                            (link.scav * crate::k("SMD", 0.7)).max(crate::k("SMIN", 0.1))
-                        } else {
-                            (link.scav + crate::k("SAI", 0.05)).min(1.0)
-                        };
-                    }
-                    link.welcome = if is_queued {
-                        (link.welcome * crate::k("MD", 1.0)).max(crate::k("MIN", 0.3))
-                    } else {
-                        (link.welcome + crate::k("AI", 0.05)).min(1.0)
-                    };
+                    link.tact.handle_landed(took, quickest.unwrap_or(took));
                 }
                 if !link.feed.in_domain {
                     jam.handle_landed(took, fastest);
@@ -228,6 +214,11 @@ impl Intake {
 
     pub fn rate(&self, now: Time) -> f64 {
         self.links.iter().map(|link| link.window.rate(now, self.pace.scale)).sum()
+    }
+
+    /// The least that a whole chunk has taken, from any upstream.
+    pub(super) fn quickest(&self) -> Option<Time> {
+        self.links.iter().filter_map(|link| link.window.fastest).min()
     }
 
     pub fn in_flight(&self) -> impl Iterator<Item = (ChunkId, Time)> {

@@ -7,6 +7,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::{
     needs::Needs,
     outlet::BATCH,
+    tact::Tact,
     window::{Scale, Window},
 };
 use crate::{
@@ -27,6 +28,7 @@ pub struct Link {
     pub conn: Option<ConnId>,
 
     pub window: Window,
+    pub tact: Tact,
     offered: ChunkSet,
     /// Offers that it has just read from storage. They go first, so that no chunk has one copy for long.
     pub sole: ChunkSet,
@@ -47,8 +49,6 @@ pub struct Link {
     offered_at: Time,
     /// When we connected, until its first offer.
     called: Option<Time>,
-    pub welcome: f64,
-    pub scav: f64,
     /// How long the last fetch took, and when it ended.
     pub took: Option<(Time, Time)>,
     is_eager: bool,
@@ -69,6 +69,7 @@ impl Link {
             conn: None,
 
             window: Window::default(),
+            tact: Tact::default(),
             offered: ChunkSet::default(),
             sole: ChunkSet::default(),
             aborted: ChunkSet::default(),
@@ -80,8 +81,6 @@ impl Link {
             best_rate: 0.0,
             offered_at: Time::ZERO,
             called: None,
-            welcome: 1.0,
-            scav: crate::k("S0", 0.0),
             took: None,
             is_eager: true,
             strikes: 0,

@@ -15,6 +15,7 @@ mod pace;
 mod probe;
 mod seeker;
 mod stragglers;
+mod tact;
 mod urgency;
 mod window;
 
@@ -25,7 +26,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use self::{load::Load, meter::Meter, outlet::Outlet, seeker::Seeker};
 use crate::{
     Action, Addr, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
-    talk::{ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Route, Standing},
+    talk::{ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
 };
 
 /// How long we stay off duty as an importer, after failing as one.
@@ -77,11 +78,6 @@ impl Member {
 
     pub fn is_aside(&self) -> bool {
         self.choked_ago.is_some_and(|ago| ago < ASIDE)
-    }
-
-    /// The domains that have been feeding ours, unless we have only just begun or stopped loading.
-    pub fn route(&self) -> Route {
-        if self.want == Want::Chunks { self.plan.route.clone() } else { Route::default() }
     }
 
     /// Whether it is connected to a planner and to an upstream that is someone else.
@@ -338,7 +334,7 @@ impl Member {
                 .map(|link| link.feed.from)
                 .collect(),
             cut_off: self.cut_off_until.is_some(),
-            is_choked: self.choked_ago.is_some_and(|ago| ago < ms(crate::k("CH", 5000.0) as u64)),
+            is_choked: self.choked_ago.is_some_and(|ago| ago < CHOKED),
         }
     }
 }

@@ -43,7 +43,7 @@ pub struct DomainPlanner {
 }
 
 impl DomainPlanner {
-    pub fn new(stealing: bool, route: Route, now: Time) -> Self {
+    pub fn new(stealing: bool, now: Time) -> Self {
         Self {
             roster: Roster::new(Level::Domain),
             follower: Follower::new(Level::Fleet),
@@ -51,7 +51,7 @@ impl DomainPlanner {
             uplink: Uplink::default(),
             stealing,
             born: now,
-            route,
+            route: Route::default(),
             layout: Layout::default(),
             covered: ChunkSet::default(),
             fleet_grant: ChunkSet::default(),

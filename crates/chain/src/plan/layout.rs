@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Addr,
     lanes::Lane,
-    talk::{Exit, Feed, Permit, Plan, Route},
+    talk::{Exit, Feed, Plan, Route},
 };
 
 /// Bounds the connections into a small domain from a large one.
@@ -64,8 +64,7 @@ impl Layout {
                 add_imports(&mut feeds, import.lane, &accused, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
-            let route = Route { permit: Permit::default(), ..route.clone() };
-            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default(), route });
+            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
     }

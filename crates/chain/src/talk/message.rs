@@ -192,8 +192,6 @@ pub enum Order {
 pub struct Plan {
     pub feeds: Vec<Feed>,
     pub permit: Permit,
-    /// The domain's, without its permit. A member that takes over as planner follows it until it gets another.
-    pub route: Route,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
