@@ -61,6 +61,11 @@ def drop_for_a_load_of_the_same_version(history):
         load["asked"]["ref"] = ref
 
 
+def drop_with_room_to_spare(history):
+    for copy in excused(history, "displaced").look["copies"]:
+        history.nodes[copy["node"]]["caps"][copy["tier"]] *= 4
+
+
 def call_it_calm(history, where):
     """No lie about the reads: real agents made them, and a real copy was there."""
     history.of["calm"] += [span for span in history.of["staged_breach"] if span["name"] == f"a copy is still {where}"]
@@ -85,12 +90,13 @@ LIES = [
     (judge.once_per_domain, lambda h: excused(h).look["copies"].clear()),
     (judge.once_per_domain, lambda h: excused(h).earlier.update(asked_end=1 << 30)),
     (judge.once_per_domain, lambda h: excused(h).look["copies"].append(HELD)),
-    (judge.once_per_domain, lambda h: excused(h).look["copies"].append({**HELD, "dropped": 1})),
+    (judge.once_per_domain, lambda h: excused(h).look["copies"].append({**HELD, "dropped": 1, "used": 0})),
     (judge.once_per_domain, drop_after_the_request),
     (judge.once_per_domain, repeat_twice_for_one_drop),
     (judge.once_per_domain, lambda h: repeat_twice_for_one_drop(h, end=excused(h).again["start"])),
     (judge.once_per_domain, lambda h: h.of["evict"].clear()),
     (judge.once_per_domain, drop_for_a_load_of_the_same_version),
+    (judge.once_per_domain, drop_with_room_to_spare),
     (judge.once_per_domain, lambda h: call_it_calm(h, "in-memory")),
     (judge.once_per_domain, lambda h: call_it_calm(h, "on-disk")),
     (judge.healthy_keep_pace, lambda h: reader(h).update(timed={"seconds": 0, "what": "doctored"})),

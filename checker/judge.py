@@ -5,6 +5,7 @@ import collections
 EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
 CTIME_LAG_SECONDS = 0.01  # The kernel stamps files by its last tick.
 EVICTION_LAG_SECONDS = 0.25  # An eviction that is under way as the load it is for is served or killed.
+OVERHEAD_BYTES = 256 << 10  # What a cap counts besides the files' bytes, for a tier's few versions.
 NEVER = {"t": float("inf")}
 STEPS = ("asked", "started", "first", "released", "last", "killed", "due", "timed", "ended")
 
@@ -176,29 +177,41 @@ def objection(history, ref, chunk, earlier, again):
         return "another chunk has the same bytes, so its copies cannot be told"
     if earlier["end"] < earlier["asked_end"]:
         return "the earlier read was abandoned"
-    last_drops = {}
     for copy in look["copies"]:
-        node, dropped = copy["node"], copy["dropped"]
-        if dropped is None or dropped + CTIME_LAG_SECONDS > look["since"]:
-            return f"{node} held it in {copy['tier']}"
-        last_drops[node] = max(dropped, last_drops.get(node, 0))
-    if not any(dropped > earlier["t"] for dropped in last_drops.values()):
+        if copy["dropped"] is None or copy["dropped"] + CTIME_LAG_SECONDS > look["since"]:
+            return f"{copy['node']} held it in {copy['tier']}"
+    if not any(copy["dropped"] > earlier["t"] for copy in look["copies"]):
         return "no node was seen to keep the earlier read"
-    for node, dropped in last_drops.items():
-        if not any(start - CTIME_LAG_SECONDS <= dropped <= end for start, end in reasons_to_drop(history, node, ref)):
-            return f"{node} dropped it at t={dropped} for no reason"
+    for copy in last_copies(look["copies"]):
+        if not (was_evicted_by_hand(history, ref, copy) or was_in_the_way(history, ref, copy)):
+            return f"{copy['node']} dropped it from {copy['tier']} at t={copy['dropped']} for no reason"
     return None
 
 
-def reasons_to_drop(history, node, ref):
-    """(from, to) for each `evict` of the version, and each wait for another version. A cancelled load is no reason."""
-    for evict in history.of["evict"]:
-        if (evict["node"], evict["ref"], evict["code"]) == (node, ref, 0):
-            yield evict["since"], evict["t"]
+def last_copies(copies):
+    """The last in each node's memory, and on its disk. A move between memory tiers needs no reason."""
+    in_order = sorted(copies, key=lambda copy: copy["dropped"])
+    return {(copy["node"], copy["tier"] == "disk"): copy for copy in in_order}.values()
+
+
+def was_evicted_by_hand(history, ref, copy):
+    return any(
+        (evict["node"], evict["ref"], evict["code"]) == (copy["node"], ref, 0)
+        and evict["since"] - CTIME_LAG_SECONDS <= copy["dropped"] <= evict["t"]
+        for evict in history.of["evict"]
+    )
+
+
+def was_in_the_way(history, ref, copy):
+    """Other versions were waited for, and the tier had no room for them. A cancelled load is no reason."""
+    waiting = set()
     for load in history.loads:
-        if load["asked"]["node"] == node and load["asked"]["ref"] != ref:
-            answered = min(load.get(step, NEVER)["t"] for step in ("started", "ended"))
-            yield load["asked"]["t"], answered + EVICTION_LAG_SECONDS
+        asked, answered = load["asked"], min(load.get(step, NEVER)["t"] for step in ("started", "ended"))
+        if asked["t"] - CTIME_LAG_SECONDS <= copy["dropped"] <= answered + EVICTION_LAG_SECONDS:
+            if asked["node"] == copy["node"]:
+                waiting.add(asked["ref"])
+    wanted = copy["used"] + sum(map(history.size, waiting)) + OVERHEAD_BYTES
+    return bool(waiting - {ref}) and wanted > history.nodes[copy["node"]]["caps"][copy["tier"]]
 
 
 def once_per_domain(history):

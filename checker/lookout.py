@@ -3,6 +3,7 @@
 Eviction only unlinks. So a tier's file that is kept open here still shows what it held, and its ctime when it went.
 """
 
+import collections
 import contextlib
 import os
 import threading
@@ -12,12 +13,16 @@ from cluster import TIERS
 
 SAMPLE_SECONDS = 0.2  # A file that comes and goes between two samples excuses nothing.
 LANDING_SECONDS = 0.2  # For a copy that is between two nodes. Links queue for 50 ms at most.
+TOGETHER_SECONDS = 0.25  # The files of one eviction go one by one.
+
+File = collections.namedtuple("File", "node tier handle seen")
 
 
 @contextlib.contextmanager
 def watching(nodes, versions):
     store = nodes[0].cluster.store
     store.lookout = lookout = Lookout(nodes, versions)
+    lookout.sample()
     sampler = threading.Thread(target=lookout.sample_until_done, daemon=True)
     sampler.start()
     try:
@@ -33,7 +38,6 @@ class Lookout:
         self.nodes, self.record = nodes, nodes[0].record
         self.racks = {node.ip: node.rack for node in nodes}
         self.sources = {f"{v.folder}/{path}": (v, data) for v in versions for path, data in v.files.items()}
-        self.began = time.time() - 1  # No older file can hold a new version's bytes.
         self.already_read = set()  # Of (rack, path, chunk).
         self.files = {}  # By inode; each closes with the lookout.
         self.done = threading.Event()
@@ -48,9 +52,9 @@ class Lookout:
                 for path in node.files(tier):
                     with contextlib.suppress(FileNotFoundError):
                         stat = os.stat(path)
-                        if stat.st_size and stat.st_ctime >= self.began and stat.st_ino not in self.files:
-                            file = open(path, "rb", buffering=0)
-                            self.files.setdefault(os.fstat(file.fileno()).st_ino, (node.name, tier, file))
+                        if stat.st_size and stat.st_ino not in self.files:
+                            file = File(node.name, tier, open(path, "rb", buffering=0), self.record.now())
+                            self.files.setdefault(os.fstat(file.handle.fileno()).st_ino, file)
 
     def reads(self, ip, path, start, end):
         if path not in self.sources:
@@ -78,8 +82,23 @@ class Lookout:
         return looks
 
     def copies(self, chunk):
-        for node, tier, file in list(self.files.values()):
-            if chunk in os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0):
-                stat = os.fstat(file.fileno())
-                dropped = None if stat.st_nlink else round(self.record.now() - (time.time() - stat.st_ctime), 4)
-                yield {"node": node, "tier": tier, "dropped": dropped}
+        for file in list(self.files.values()):
+            if chunk in os.pread(file.handle.fileno(), size(file), 0):
+                dropped = self.dropped(file)
+                used = dropped and self.used(file.node, file.tier, dropped)
+                yield {"node": file.node, "tier": file.tier, "dropped": dropped, "used": used}
+
+    def dropped(self, file):
+        stat = os.fstat(file.handle.fileno())
+        return None if stat.st_nlink else round(self.record.now() - (time.time() - stat.st_ctime), 4)
+
+    def used(self, node, tier, when):
+        """The bytes in a tier just before a drop, holes included."""
+        files = [file for file in list(self.files.values()) if (file.node, file.tier) == (node, tier)]
+        return sum(
+            size(file) for file in files if file.seen < when < (self.dropped(file) or when) + TOGETHER_SECONDS
+        )
+
+
+def size(file):
+    return os.fstat(file.handle.fileno()).st_size
