@@ -358,3 +358,46 @@ The build was again that of seed 601, and each seed ran once. **All 20 passed**,
 
 One thing the old rule caught can now pass: in `thrash`, a node that drops the last copy needlessly while a load of another version waits there.
 From outside that looks like an eviction. The stretches of cancelled loads and of a copy left on disk still excuse nothing.
+
+## Three changed checks, reviewed by someone else
+
+### The excused second read (cef9e5d): the old rule was wrong, and the new one was looser
+
+Promise 5 allows the read that the old rule forbade. Three bugs were planted in real agents, and each record was judged by every rule.
+The rule now also asks that the tier had no room, and judges memory and disk apart.
+
+| planted bug | repeats | excused by cef9e5d | excused now | also caught by |
+| --- | --- | --: | --: | --- |
+| a load evicts every free version | 49, in a staged case with room for both | 47 | 0 | `victims` |
+| an eviction takes the disk's copy too | 49, likewise | 47 | 0 | `left_on_disk` |
+| a cancelled load discards its chunks | 8, in 12 `thrash` stretches | 6 | 6 | `lone_canceller` |
+
+Those six were dropped from tiers that may have been full, so from outside they are evictions. In `thrash` itself the first two bugs caused
+no repeat in 11 stretches each, so the old rule missed them there too. With no bug, the new test of room accepted all 1,703 drops sampled in
+151 `thrash` stretches. Seeds 730-739 (calm, `tiers` and the drops) had no breach. Six of them first failed on the draft of a 36th lie, which
+doubled a tier and so left no clear room; it now quadruples it, and their records pass.
+
+### The flood rule (8a6f9d9): the model was wrong, and the exemption is too wide
+
+A real planner was frozen three times, for 30 to 60 s, while ten agents loaded with etcd down. 804 abandoned calls queued up, each holding only
+the 57-byte greeting, and once thawed it heard no control message at all. But a real caller goes on for a second after it hangs up (`FAREWELL`),
+so a call given up just before it is accepted *is* heard, and answered. The exemption hides those too.
+
+| planted bug, seeds that object of 300 roomy ones | before | 8a6f9d9 | exempt only if given up over 1 s ago |
+| --- | --: | --: | --: |
+| 200 answers to each knock | 118 | 118 | 118 |
+| two knocks for each answer | 29 | 29 | 29 |
+| every follower knocks and hangs up, 100 times a tick | 95 | **0** | 90 |
+| the same, 30 times | 21 | **0** | 15 |
+
+With the last column's rule and no bug, roomy seeds 33,000 to 34,999 pass, 33539 among them.
+
+### The fuzzer's harness (59e81b6): stricter, but its waiver covers a real hang
+
+The calm fleet must still finish. All 238 `fleet` seeds and 132 `relay` seeds remain; two of `frames` gave way to others of their kinds.
+Of five planted bugs the old harness caught four, and the new one all five.
+
+The waived scene stops at 13 of 15 chunks, even after 1,000 simulated seconds, because its lenders answer probes and never deliver.
+**Real agents do the same, which breaks promise 4.** A read from a directory has no timeout, so a lender whose mount hangs says "still reading"
+for ever. With FIFOs for one idle agent's files, its healthy rack-mate finished none of six loads, at d3321e3 and at 7d798b3; two were watched
+for 130 s, and the rest for 15. Two builds from before d3321e3 finished all six in 6.6 s.
