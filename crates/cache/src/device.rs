@@ -160,7 +160,9 @@ impl Window for MappedWindow {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
             self.touch_next_page();
-            self.region.populate(&self.map, &more)?;
+            if chainload_model::switch!("NP", 0) == 0 {
+                self.region.populate(&self.map, &more)?;
+            }
             self.ready_to = more.end;
         }
         Ok(())
