@@ -38,11 +38,6 @@ pub trait Window: Send {
     /// As much of the chunk's place as is ready, from its start.
     fn bytes(&mut self) -> &mut [u8];
 
-    /// How much of the chunk lies before [`Self::bytes`].
-    fn passed(&self) -> usize {
-        0
-    }
-
     /// Readies more, unless all is. A full device fails this or the flush, never a write to the bytes.
     fn grow(&mut self) -> io::Result<()> {
         Ok(())
@@ -91,18 +86,6 @@ impl Region for SharedFile {
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
         if len <= STAGED_BYTES {
             return Ok(StagedWindow::open(self.file.clone(), offset, len));
-        }
-        if chainload_model::switch!("W", 0) > 0 {
-            let buffer = match SPARE_PAGE.take() {
-                Some(buffer) => buffer,
-                None => {
-                    let buffer = memmap2::MmapMut::map_anon(HUGE_PAGE_BYTES)?;
-                    buffer.advise(Advice::HugePage)?;
-                    buffer
-                }
-            };
-            let (buffer, file, len) = (Some(buffer), self.file.clone(), len as usize);
-            return Ok(Box::new(PagedWindow { buffer, file, offset, len, passed: 0 }));
         }
         let map = self.map()?;
         let range = offset as usize..offset as usize + len as usize;
@@ -177,9 +160,7 @@ impl Window for MappedWindow {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
             self.touch_next_page();
-            if chainload_model::switch!("NP", 0) == 0 {
-                self.region.populate(&self.map, &more)?;
-            }
+            self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;
         }
         Ok(())
@@ -193,46 +174,6 @@ impl Window for MappedWindow {
 impl Drop for MappedWindow {
     fn drop(&mut self) {
         self.region.lent.lock().retain(|range| *range != self.range);
-    }
-}
-
-thread_local! {
-    static SPARE_PAGE: std::cell::Cell<Option<memmap2::MmapMut>> = const { std::cell::Cell::new(None) };
-}
-
-/// Gathers one huge page at a time and writes it whole, which spares the kernel zeroing it.
-struct PagedWindow {
-    buffer: Option<memmap2::MmapMut>,
-    file: Arc<File>,
-    offset: u64,
-    len: usize,
-    passed: usize,
-}
-
-impl Window for PagedWindow {
-    fn bytes(&mut self) -> &mut [u8] {
-        &mut self.buffer.as_mut().expect("held until dropped")[..HUGE_PAGE_BYTES.min(self.len - self.passed)]
-    }
-
-    fn passed(&self) -> usize {
-        self.passed
-    }
-
-    fn grow(&mut self) -> io::Result<()> {
-        let (file, at) = (self.file.clone(), self.offset + self.passed as u64);
-        file.write_all_at(self.bytes(), at)?;
-        self.passed += self.bytes().len();
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.grow()
-    }
-}
-
-impl Drop for PagedWindow {
-    fn drop(&mut self) {
-        SPARE_PAGE.set(self.buffer.take());
     }
 }
 

@@ -36,9 +36,7 @@ impl Alarm {
         from: &mut (impl AsyncRead + Unpin),
         buffer: &mut [u8],
     ) -> io::Result<usize> {
-        self.set(buffer.len().min(chainload_model::switch!("LW", MOST_BYTES >> 10) << 10))?;
-        let most = buffer.len().min(chainload_model::switch!("RD", 1 << 20) << 10);
-        let buffer = &mut buffer[..most];
+        self.set(buffer.len().min(MOST_BYTES))?;
         match tokio::time::timeout(SNOOZE, from.read(buffer)).await {
             Ok(read) => read,
             Err(_) => {

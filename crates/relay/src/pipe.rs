@@ -12,7 +12,7 @@ use std::{
 };
 
 use chainload_chain::Outcome;
-use chainload_model::{Digest, switch};
+use chainload_model::Digest;
 use tokio::{
     io::AsyncWriteExt,
     sync::{mpsc, oneshot},
@@ -64,13 +64,11 @@ impl Pipe {
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
         let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0));
-        let full_bytes = if bulk < switch!("P", PROVEN_STREAMS) { STREAM_BYTES } else { STREAM_BYTES / 2 };
+        let full_bytes = if bulk < PROVEN_STREAMS { STREAM_BYTES } else { STREAM_BYTES / 2 };
         let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
-            Some((place, stream)) if queued(stream) < full_bytes || bulk == switch!("N", MAX_STREAMS) => {
-                place
-            }
+            Some((place, stream)) if queued(stream) < full_bytes || bulk == MAX_STREAMS => place,
             least_busy => {
-                let stream = self.open(least_busy.is_some(), job.chunk.len, shared.clone());
+                let stream = self.open(least_busy.is_some(), shared.clone());
                 self.streams.push(stream);
                 self.streams.len() - 1
             }
@@ -79,7 +77,7 @@ impl Pipe {
         _ = self.streams[place].jobs.send(job);
     }
 
-    fn open(&self, is_bulk: bool, len: u32, shared: Arc<Shared>) -> Stream {
+    fn open(&self, is_bulk: bool, shared: Arc<Shared>) -> Stream {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (_open, aborted) = oneshot::channel();
         let queued_bytes = Arc::new(AtomicU64::new(0));
@@ -91,7 +89,7 @@ impl Pipe {
                 _ = aborted => {}
             }
         };
-        if is_bulk || (switch!("T", 0) > 0 && len >= 1 << 20) {
+        if is_bulk {
             threads::spawn("receive", run);
         } else {
             tokio::spawn(run());
@@ -108,9 +106,6 @@ async fn stream(
     shared: &Shared,
 ) -> io::Result<()> {
     let connection = step(shared.call(peer, &hello)).await?;
-    if switch!("RB", 0) > 0 {
-        rustix::net::sockopt::set_socket_recv_buffer_size(connection.tcp(), switch!("RB", 0) << 10)?;
-    }
     let mut alarm = Alarm::new(&connection)?;
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();

@@ -39,10 +39,6 @@ async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>)
         Hello::Control(version) => session::send(&shared, version, Input::Accepted(connection)),
         Hello::Chunks { version, is_bulk: false } => serve_chunks(connection, version, &shared).await?,
         Hello::Chunks { version, is_bulk: true } => {
-            if chainload_model::switch!("SB", 0) > 0 {
-                let bytes = chainload_model::switch!("SB", 0) << 10;
-                rustix::net::sockopt::set_socket_send_buffer_size(connection.tcp(), bytes)?;
-            }
             let detached = connection.detach()?;
             threads::spawn("send", move || async move {
                 serve_chunks(detached.attach()?, version, &shared).await

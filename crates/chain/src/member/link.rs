@@ -222,9 +222,6 @@ impl Link {
             return candidates.max();
         }
 
-        if chainload_model::switch!("S", 0) > 0 {
-            return candidates.iter().min_by_key(|chunk| chunk.wrapping_mul(0x9E37_79B9));
-        }
         let oldest = self.batches.iter().find(|(_, batch)| !batch.is_disjoint(candidates));
         oldest.map_or_else(|| candidates.min(), |(_, batch)| batch.common(candidates).min())
     }

@@ -79,12 +79,6 @@ impl Window {
     /// `rate` takes a young source to have been silent before we asked; this does not. At first it lets
     /// about one more chunk into flight for each that lands, as TCP's slow start does.
     fn early_rate(&self, now: Time, scale: Scale) -> f64 {
-        let age = now.saturating_sub(self.began.unwrap_or(now)).max(ms(1));
-        let opening = self.landed_bytes as f64 / age.as_secs_f64();
-        let gain = chainload_model::switch!("Q", 0);
-        if gain > 0 && self.landed_bytes >= 1 << 20 && opening >= QUICK_START_RATE && age < SLACK * 2 {
-            return opening * gain as f64;
-        }
         let rate = self.rate(now, scale);
         if rate < QUICK_START_RATE {
             return rate;
