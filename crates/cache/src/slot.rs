@@ -80,16 +80,18 @@ impl Slot {
             Some(window) => window,
             unopened => unopened.insert(self.turn.open_window()?),
         };
-        if window.bytes().len() == self.filled {
+        if window.passed() + window.bytes().len() == self.filled {
             window.grow()?;
         }
-        Ok(&mut window.bytes()[self.filled..])
+        let start = self.filled - window.passed();
+        Ok(&mut window.bytes()[start..])
     }
 
     /// Takes in the first `count` bytes of [`Self::spare`], and hashes them while the CPU has them cached.
     pub fn advance(&mut self, count: usize) -> io::Result<()> {
-        let bytes = self.window.as_mut().map(|window| window.bytes()).unwrap_or_default();
-        if count > bytes.len() - self.filled {
+        let (passed, bytes) =
+            self.window.as_mut().map(|window| (window.passed(), window.bytes())).unwrap_or_default();
+        if count > passed + bytes.len() - self.filled {
             return Err(too_many_bytes());
         }
         self.filled += count;
@@ -98,7 +100,7 @@ impl Slot {
         } else {
             self.filled / HASH_STEP_BYTES * HASH_STEP_BYTES
         };
-        self.hasher.update(&bytes[self.hasher.count() as usize..end]);
+        self.hasher.update(&bytes[self.hasher.count() as usize - passed..end - passed]);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ mod pace;
 mod probe;
 mod seeker;
 mod stragglers;
+mod stripe;
 mod tact;
 mod urgency;
 mod window;
