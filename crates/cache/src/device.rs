@@ -4,7 +4,6 @@
 //! pinned staging buffer. Reservation, checksums, leases and eviction sit above and would not change.
 
 use std::{
-    cell::Cell,
     fs::{File, OpenOptions},
     io,
     ops::Range,
@@ -13,7 +12,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use memmap2::{Advice, MmapMut, MmapRaw};
+use memmap2::{Advice, MmapRaw};
 use parking_lot::Mutex;
 use rustix::{fs::FallocateFlags, io::Errno};
 
@@ -22,18 +21,6 @@ const STAGED_BYTES: u32 = 512 << 10;
 
 /// Pages are zeroed this much at a time, so that the CPU still has them cached when they are filled.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-
-/// A write holds its file's lock, for about a fifth of a page's time. With more windows open on one file
-/// than this, waiting for that costs more than zeroing does.
-const PAGED_WINDOWS: usize = 3;
-
-thread_local! {
-    /// The thread's buffer for a [`PagedWindow`], unless one has it.
-    static SPARE_PAGE: Cell<Option<MmapMut>> = {
-        let page = MmapMut::map_anon(HUGE_PAGE_BYTES).ok();
-        Cell::new(page.inspect(|page| _ = page.advise(Advice::HugePage)))
-    };
-}
 
 pub trait Device: Send + Sync {
     /// Creates the file, or reopens it with what it holds. Reading `path` later gives what was
@@ -48,15 +35,10 @@ pub trait Region: Send + Sync {
 
 /// Where one chunk is received.
 pub trait Window: Send {
-    /// As much of the chunk's place as is ready, from [`Self::passed`] on.
+    /// As much of the chunk's place as is ready, from its start.
     fn bytes(&mut self) -> &mut [u8];
 
-    /// How much of the chunk it has stored and moved beyond, in whole huge pages or to the chunk's end.
-    fn passed(&self) -> usize {
-        0
-    }
-
-    /// Readies more, unless all is, once the bytes are full. A full device fails this or the flush, never a write to the bytes.
+    /// Readies more, unless all is. A full device fails this or the flush, never a write to the bytes.
     fn grow(&mut self) -> io::Result<()> {
         Ok(())
     }
@@ -65,7 +47,7 @@ pub trait Window: Send {
     fn flush(&mut self) -> io::Result<()>;
 }
 
-/// Files in a tmpfs, where large chunks are written by the page or through a mapping: host RAM, and the accelerator's stand-in.
+/// Files in a tmpfs, where large chunks are written through a mapping: host RAM, and the accelerator's stand-in.
 pub struct SharedMemory;
 
 struct SharedFile {
@@ -76,25 +58,12 @@ struct SharedFile {
     lent: Mutex<Vec<Range<usize>>>,
 }
 
-/// A part of a file that nothing else writes.
-struct Loan {
-    region: Arc<SharedFile>,
-    range: Range<usize>,
-}
-
 struct MappedWindow {
-    loan: Loan,
+    region: Arc<SharedFile>,
     map: Arc<MmapRaw>,
-    /// The pages of the loan exist up to here.
+    range: Range<usize>,
+    /// The pages of `range` exist up to here.
     ready_to: usize,
-}
-
-/// Gathers one huge page at a time and writes it whole, which spares the kernel zeroing it.
-struct PagedWindow {
-    loan: Loan,
-    /// Empty only once dropped.
-    page: Option<MmapMut>,
-    passed: usize,
 }
 
 /// Gathers a chunk in a buffer, and writes it to its file once it is verified.
@@ -118,20 +87,14 @@ impl Region for SharedFile {
         if len <= STAGED_BYTES {
             return Ok(StagedWindow::open(self.file.clone(), offset, len));
         }
+        let map = self.map()?;
         let range = offset as usize..offset as usize + len as usize;
+        assert!(range.end <= map.len(), "a window lies inside its file");
         let mut lent = self.lent.lock();
         assert!(lent.iter().all(|other| other.end <= range.start || range.end <= other.start));
         lent.push(range.clone());
-        let is_paged = lent.len() <= PAGED_WINDOWS
-            && [range.start, range.end].iter().all(|edge| edge.is_multiple_of(HUGE_PAGE_BYTES));
         drop(lent);
-        let loan = Loan { region: self, range };
-        if is_paged && let page @ Some(_) = SPARE_PAGE.take() {
-            return Ok(Box::new(PagedWindow { loan, page, passed: 0 }));
-        }
-        let map = loan.region.map()?;
-        assert!(loan.range.end <= map.len(), "a window lies inside its file");
-        Ok(Box::new(MappedWindow { ready_to: loan.range.start, loan, map }))
+        Ok(Box::new(MappedWindow { region: self, map, ready_to: range.start, range }))
     }
 }
 
@@ -168,9 +131,9 @@ impl MappedWindow {
     /// space, where one thread that starts or unmaps a file would wait for every writer, and they for it.
     #[allow(unsafe_code, reason = "no call faults a page in without that lock")]
     fn touch_next_page(&mut self) {
-        assert!(self.ready_to < self.loan.range.end);
+        assert!(self.ready_to < self.range.end);
         // If this fails, populating says why.
-        if rustix::fs::fallocate(&self.loan.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)
+        if rustix::fs::fallocate(&self.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)
             .is_ok()
         {
             // SAFETY: the byte is in this window, so as in `bytes`, and its page has just been allocated.
@@ -187,18 +150,17 @@ impl Window for MappedWindow {
         // reader until it is committed. Only the agent's user can write the file, and it never shrinks.
         unsafe {
             std::slice::from_raw_parts_mut(
-                self.map.as_mut_ptr().add(self.loan.range.start),
-                self.ready_to - self.loan.range.start,
+                self.map.as_mut_ptr().add(self.range.start),
+                self.ready_to - self.range.start,
             )
         }
     }
 
     fn grow(&mut self) -> io::Result<()> {
-        let more =
-            self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.loan.range.end);
+        let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
             self.touch_next_page();
-            self.loan.region.populate(&self.map, &more)?;
+            self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;
         }
         Ok(())
@@ -209,35 +171,7 @@ impl Window for MappedWindow {
     }
 }
 
-impl Window for PagedWindow {
-    fn bytes(&mut self) -> &mut [u8] {
-        let is_done = self.passed == self.loan.range.len();
-        self.page.as_deref_mut().filter(|_| !is_done).unwrap_or_default()
-    }
-
-    fn passed(&self) -> usize {
-        self.passed
-    }
-
-    fn grow(&mut self) -> io::Result<()> {
-        let (file, offset) = (self.loan.region.file.clone(), self.loan.range.start + self.passed);
-        file.write_all_at(self.bytes(), offset as u64)?;
-        self.passed += self.bytes().len();
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.grow()
-    }
-}
-
-impl Drop for PagedWindow {
-    fn drop(&mut self) {
-        _ = SPARE_PAGE.try_with(|spare| spare.set(self.page.take()));
-    }
-}
-
-impl Drop for Loan {
+impl Drop for MappedWindow {
     fn drop(&mut self) {
         self.region.lent.lock().retain(|range| *range != self.range);
     }

@@ -80,18 +80,16 @@ impl Slot {
             Some(window) => window,
             unopened => unopened.insert(self.turn.open_window()?),
         };
-        if window.passed() + window.bytes().len() == self.filled {
+        if window.bytes().len() == self.filled {
             window.grow()?;
         }
-        let start = self.filled - window.passed();
-        Ok(&mut window.bytes()[start..])
+        Ok(&mut window.bytes()[self.filled..])
     }
 
     /// Takes in the first `count` bytes of [`Self::spare`], and hashes them while the CPU has them cached.
     pub fn advance(&mut self, count: usize) -> io::Result<()> {
-        let (passed, bytes) =
-            self.window.as_mut().map(|window| (window.passed(), window.bytes())).unwrap_or_default();
-        if count > passed + bytes.len() - self.filled {
+        let bytes = self.window.as_mut().map(|window| window.bytes()).unwrap_or_default();
+        if count > bytes.len() - self.filled {
             return Err(too_many_bytes());
         }
         self.filled += count;
@@ -100,7 +98,7 @@ impl Slot {
         } else {
             self.filled / HASH_STEP_BYTES * HASH_STEP_BYTES
         };
-        self.hasher.update(&bytes[self.hasher.count() as usize - passed..end - passed]);
+        self.hasher.update(&bytes[self.hasher.count() as usize..end]);
         Ok(())
     }
 

@@ -31,8 +31,8 @@ const STREAM_BYTES: u64 = 8 << 20;
 /// Once it has needed this many, half as much will do. A window is 30 ms of whatever the streams deliver,
 /// so streams that are slow, on memory that is slow to come by, would otherwise never earn any help.
 const PROVEN_STREAMS: usize = 2;
-/// A stream receives and verifies about 1 GB/s on a shared core, so these about fill a 100 Gb/s link. More cost more CPU.
-const MAX_STREAMS: usize = 12;
+/// A stream receives and verifies about 1 GB/s on a shared core, so these nearly fill a 100 Gb/s link. More cost more CPU.
+const MAX_STREAMS: usize = 10;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.

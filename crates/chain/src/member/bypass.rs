@@ -66,7 +66,7 @@ impl Intake {
                 && link.window.has_room(if link.strikes == 0 { 2.0 } else { 1.0 }, lines.now, self.pace.scale)
                 && (link.feed.in_domain || needs.jam.has_room())
                 && self.may_try(link, lines.now)
-                && let Some(chunk) = self.pick(link, |chunks| chunks.min())
+                && let Some(chunk) = self.pick(link)
             {
                 // TCP shares a link equally whatever the windows, so holding back means spacing fetches out.
                 let cost = f64::from(self.fetch(place, chunk, needs, lines)) / allowance.bytes_per_second;

@@ -3,9 +3,9 @@
 //! An exporter's upload is full with its own ring and one lane. TCP shares it equally, so an importer
 //! that takes more than its lane starves the exporter's successor, who then passes for a slow node.
 
-use chainload_model::{ChunkId, ChunkSet};
+use chainload_model::ChunkId;
 
-use super::{intake::Intake, link::Link, needs::Needs, stripe};
+use super::{intake::Intake, link::Link, needs::Needs};
 use crate::{Time, ms, talk::Lines};
 
 /// With less than this to get on with, a ring is about to run dry.
@@ -22,8 +22,8 @@ impl Intake {
         }
     }
 
-    /// The chunk to ask the link for next. `first` chooses among those with an equal claim.
-    pub(super) fn pick(&self, link: &Link, first: impl Fn(&ChunkSet) -> Option<ChunkId>) -> Option<ChunkId> {
+    /// The chunk to ask the link for next.
+    pub(super) fn pick(&self, link: &Link) -> Option<ChunkId> {
         if let Some(chunk) = link.sole.iter().find(|&chunk| link.ready.contains(chunk)) {
             return Some(chunk);
         }
@@ -42,8 +42,8 @@ impl Intake {
                 return Some(chunk);
             }
         }
-        let urgent = self.urgency.lacks.iter().find_map(|lack| link.pick(Some(&lack.chunks), &first));
-        urgent.or_else(|| link.pick(None, &first))
+        let urgent = self.urgency.lacks.iter().find_map(|lack| link.pick(Some(&lack.chunks)));
+        urgent.or_else(|| link.pick(None))
     }
 
     fn next_from(&self, link: &Link, needs: &Needs, lines: &Lines) -> Option<ChunkId> {
@@ -54,13 +54,7 @@ impl Intake {
             && link.is_usable(lines)
             && link.window.has_room(spare_chunks, now, scale)
             && (link.feed.in_domain || needs.jam.has_room());
-        let first = |chunks: &ChunkSet| {
-            let is_striped = link.feed.in_domain
-                && needs.manifest.chunk_bytes() >= stripe::MIN_CHUNK_BYTES
-                && link.window.quick_rate(now, scale) > 0.0;
-            if is_striped { stripe::pick(chunks, &needs.manifest, needs.wanted.len()) } else { chunks.min() }
-        };
-        let chunk = is_open.then(|| self.pick(link, first))??;
+        let chunk = is_open.then(|| self.pick(link))??;
         let can_wait = self.urgency.can_wait(chunk);
         let is_our_due = link.feed.in_domain || link.credit > 0.0 || self.may_overdraw(link, can_wait, lines);
         (is_our_due && (!can_wait || link.window.is_short(now, scale))).then_some(chunk)

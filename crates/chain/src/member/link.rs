@@ -215,11 +215,7 @@ impl Link {
     /// The chain takes the oldest offer, so that chunks with far to go are not left until last.
     /// A standby takes from the other end, as a thief does from a deque, so that we and the node that
     /// we bypass ask it for different chunks.
-    pub fn pick(
-        &self,
-        among: Option<&ChunkSet>,
-        first: impl Fn(&ChunkSet) -> Option<ChunkId>,
-    ) -> Option<ChunkId> {
+    pub fn pick(&self, among: Option<&ChunkSet>) -> Option<ChunkId> {
         let narrowed = among.map(|among| self.ready.common(among));
         let candidates = narrowed.as_ref().unwrap_or(&self.ready);
         if self.is_standby() || candidates.is_empty() {
@@ -227,7 +223,7 @@ impl Link {
         }
 
         let oldest = self.batches.iter().find(|(_, batch)| !batch.is_disjoint(candidates));
-        oldest.map_or_else(|| first(candidates), |(_, batch)| first(&batch.common(candidates)))
+        oldest.map_or_else(|| candidates.min(), |(_, batch)| batch.common(candidates).min())
     }
 
     pub fn strike(&mut self, reason: &'static str, now: Time) {
