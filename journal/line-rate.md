@@ -6,7 +6,7 @@ huge pages, every byte compared. One node reads storage; then two more load from
 1.2 CPU-seconds for each GB delivered. Unless said otherwise, figures are from 32-vCPU AMD EPYC virtual machines
 (AVX2, BBR) that ran nothing else, and all runs are listed.
 
-The second pass, which is the current state, comes [last](#second-pass-the-start-of-a-load).
+The [second pass](#second-pass-the-start-of-a-load) is the current state. A [third](#third-pass-nothing-kept) kept nothing.
 
 ## Result of the first pass
 | | before (`5e182c1`) | after (`50426ec`) |
@@ -156,5 +156,83 @@ agents' own threads about 3%. The rest is TCP and the bridge, with no function a
 
 - **Gather a huge page in a buffer and `pwrite` it**, with every stream in a file of its own so that no lock is shared. The second copy costs what the zeroing did
   (0.19 s a GB). Receivers used 0.79 to 0.85 CPU-s a GB against 0.86 to 0.92, and moved 22 to 25 GB/s in all against 18 to 19, though that rival still populated under the lock.
-  It would need chunks to be fetched across files instead of in order, so it was not built.
+  It would need chunks to be fetched across files instead of in order, so it was not built until the third pass.
 - **`splice` from the socket to the file**, which would copy once and zero nothing, needs a whole huge page in the pipe. By default a pipe may be only 1 MiB, and that filled up first.
+
+## Third pass: nothing kept
+The aim was 12.5 GB/s (0.64 s) in every run, well under the CPU limit. **No design reached it.** The best took 0.66 s in the median, little better than
+two more streams do alone, and was worse on a model of four files.
+
+Builds had no link-time optimisation. Unless said otherwise the judge was changed as in the second pass, and a figure is a median with its range.
+Each table is from a machine of its own, and the same code ranged from 0.67 to 0.99 s on one of them, so compare only within a table.
+The rivals were timed on `41862e1`; `7aeaa34` and `b0fc150` hold the same switches, and `ddf0d79` removed them.
+
+### Where the time goes
+On the Intel machine, in one profile, zeroing took 27% of the streams' time, BLAKE3 27%, the copy out of the socket 20%, and the senders 12%.
+A sender gets about one acknowledgement for seven packets, so there are few to save. Of the 22 ms around a load, 5 to 10 pass before the agent starts to fetch and
+about 11 are the judge's reader starting. The 51st chunk lands after 90 to 130 ms there, because fresh memory takes 5 ms a huge page to zero instead of 0.3.
+The first few chunks are received on the agent's own thread, which meanwhile neither asks for more nor offers what has landed.
+
+### A quicker start, and socket settings
+A *quicker start* sizes the window, for a link's first 60 ms, by twice the rate seen so far. With *early threads*, even the first stream of large chunks has a thread, and
+every 4 MB queued earns another.
+
+| six runs each, in a fixed order | two hops, s | CPU-s a GB |
+| --- | --- | --- |
+| as it is | 0.74 (0.68 to 0.81) | 0.99 (0.92 to 1.05) |
+| 14 streams | 0.69 (0.62 to 0.72) | 1.09 (1.05 to 1.13) |
+| a thread for the first stream | 0.73 (0.70 to 0.76) | 0.99 (0.92 to 1.03) |
+| quicker start, early threads | 0.72 (0.68 to 0.74) | 0.98 (0.95 to 1.00) |
+| the same, by the rate seen and not twice it | 0.72 (0.67 to 0.74) | 1.00 (0.93 to 1.02) |
+| quicker start, early threads, 12 streams | 0.70 (0.66 to 0.83) | 1.06 (1.02 to 1.09) |
+| no populating after the fault | 0.72 (0.68 to 0.79) | 0.96 (0.93 to 1.02) |
+| receive buffer set to 4 MiB | 0.73 (0.68 to 0.77) | 0.97 (0.93 to 1.02) |
+| send buffer set to 1 MiB | 0.71 (0.68 to 0.80) | 1.01 (0.97 to 1.06) |
+| wake for 2 MiB | 0.75 (0.73 to 0.85) | 1.00 (0.98 to 1.07) |
+
+| 18 runs each, shuffled, on a noisy host | two hops, s | CPU-s a GB |
+| --- | --- | --- |
+| as it is | 0.81 (0.67 to 0.99) | 1.04 (0.93 to 1.08) |
+| 12 streams | 0.76 (0.71 to 0.87) | 1.09 (1.06 to 1.12) |
+| quicker start | 0.79 (0.68 to 0.85) | 1.04 (0.92 to 1.08) |
+| quicker start, early threads | 0.78 (0.72 to 0.90) | 1.05 (0.98 to 1.13) |
+| no populating after the fault | 0.80 (0.66 to 0.88) | 1.05 (0.90 to 1.12) |
+| receive buffer set to 4 MiB | 0.79 (0.70 to 0.91) | 1.04 (0.95 to 1.10) |
+| send buffer set to 1 MiB | 0.79 (0.67 to 0.95) | 1.07 (0.97 to 1.14) |
+| the last four together | 0.76 (0.65 to 0.86) | 1.07 (0.96 to 1.13) |
+| reads of 256 KiB, to hash them from L2 | 0.88 (0.69 to 0.97) | 1.14 (0.92 to 1.20) |
+
+The quicker start gained 2, 5 and 2% in this table, the one before and the next. That is 15 to 40 ms, however large the model. On the Intel machine, busy with other work, it brought the
+51st chunk forward from 79 to 67 ms (medians of twelve), and the totals were lost in noise. The four small changes together gained 4 to 6% in time and cost 2 to 4% in CPU,
+much as more streams do. Reads that fit L2 were the wrong guess: they cost a tenth more CPU, and why was not found.
+
+### Writing whole huge pages
+A stream gathers 2 MiB in a buffer, hashes it there and writes it with one `pwrite`, so nothing is zeroed. Chunks are fetched across files, since writes to one file take turns.
+
+| 21 runs each, shuffled; 16 files, 10 streams | two hops, s | CPU-s a GB |
+| --- | --- | --- |
+| as it is | 0.74 (0.68 to 0.80) | 1.00 (0.94 to 1.08) |
+| quicker start, early threads | 0.73 (0.66 to 0.80) | 1.00 (0.92 to 1.11) |
+| the four small changes | 0.71 (0.65 to 0.77) | 1.04 (0.95 to 1.11) |
+| across files, into the mapping | 0.74 (0.68 to 0.82) | 1.01 (0.91 to 1.08) |
+| across files, whole pages | 0.70 (0.66 to 0.78) | 0.93 (0.88 to 1.03) |
+| the same, quicker start, early threads | 0.69 (0.64 to 0.76) | 0.94 (0.87 to 1.02) |
+
+That is 6% of the time and 7% of the CPU, but only with many files. With the streams in one file it took 1.75 s and 1.53 CPU-s a GB (one run, Intel).
+So `292acd1` built a form meant to suit any model: whole pages while at most three chunks of a file are being written and otherwise the mapping, sixteen files in turn on a quick
+link inside a domain, and twelve streams to spend the saving. It was timed in turn with its parent, on top of `7d798b3`:
+
+| | before: s | before: CPU-s a GB | after: s | after: CPU-s a GB |
+| --- | --- | --- | --- | --- |
+| the judge unchanged | 0.726, 0.737, 0.690 | 1.01, 1.01, 0.96 | 0.688, 0.635, 0.704 | 1.05, 0.96, 1.07 |
+| 16 files, nine runs | 0.72 (0.68 to 0.81) | 0.98 (0.91 to 1.07) | 0.66 (0.62 to 0.76) | 1.00 (0.93 to 1.12) |
+| 4 files, nine runs | 0.73 (0.69 to 0.80) | 1.00 (0.91 to 1.08) | 0.73 (0.69 to 0.90) | 1.10 (1.04 to 1.31) |
+| 1 file, nine runs | 0.72 (0.66 to 0.77) | 0.96 (0.91 to 1.04) | 0.66 (0.63 to 0.74) | 1.00 (0.95 to 1.14) |
+
+With one file nearly every chunk goes through the mapping, so that row is twelve streams alone, and it gains as much as sixteen files do. With four files the new form is no faster,
+costs a tenth more CPU, and was **over the limit in three runs of nine**, all in one sitting. Probably the two kinds of writer wait for each other, since `fallocate` takes the file's lock too; that was not profiled.
+The heap grew from 6 MB to between 33 and 59 with several files. The simulator's 640 GB restart was unmoved (52.4 s in three seeds, before and after). `97ef146` removed it.
+
+### Why ten streams stay
+Twelve buy 6 to 8% of the time for 3 to 5% more CPU, and still miss 0.64 s in most runs. On the slower machine where fourteen took up to 1.29 CPU-s a GB, twelve would be near the limit (extrapolated).
+Fourteen, with 40% more threads than ten, gained 6%, so it is the one machine that holds both hops back, and a count that followed the link would only run into the same wall; that was not built.
