@@ -263,7 +263,11 @@ impl DomainPlanner {
     /// The fleet planner hears only of chunks that it granted us, and of our having them all.
     fn settle_with_fleet(&mut self) {
         let held = &self.roster.held;
-        let lost = self.fleet_credit.without(held);
+        let mut lost = self.fleet_credit.without(held);
+        if !lost.is_empty() {
+            // A member may still be about to read these, perhaps through a lender in the domain that would get them next.
+            lost.remove_all(&self.outstanding());
+        }
         let is_complete = self.roster.chunk_count().is_some_and(|count| held.len() >= count.into());
         let mut gained = self.fleet_grant.common(held);
         if is_complete {
@@ -304,5 +308,23 @@ impl DomainPlanner {
             self.follower.secede(lines);
             (self.route, self.roster.is_dirty, self.grew) = (Route::default(), true, lines.now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_fleet_hears_of_a_loss_only_once_no_member_may_be_reading_the_chunk() {
+        let (mut planner, head) = (DomainPlanner::new(true, Time::ZERO), ([10, 0, 0, 1], 1).into());
+        planner.roster.ledger.adopt(head, (0..3).collect());
+        planner.fleet_credit = (0..10).collect();
+        planner.settle_with_fleet();
+        assert_eq!(planner.follower.news.lost, (3..10).collect());
+
+        planner.roster.ledger.forget(head);
+        planner.settle_with_fleet();
+        assert_eq!(planner.follower.news.lost, (0..10).collect());
     }
 }
