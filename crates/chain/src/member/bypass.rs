@@ -65,6 +65,7 @@ impl Intake {
                 && self.hunger.paid_until[rank][kind] <= lines.now
                 && link.window.has_room(if link.strikes == 0 { 2.0 } else { 1.0 }, lines.now, self.pace.scale)
                 && (link.feed.in_domain || needs.jam.has_room())
+                && self.has_room()
                 && self.may_try(link, lines.now)
                 && let Some(chunk) = self.pick(link)
             {

@@ -52,6 +52,7 @@ impl Intake {
         let is_open = link.is_primary()
             && !link.ready.is_empty()
             && link.is_usable(lines)
+            && self.has_room()
             && link.window.has_room(spare_chunks, now, scale)
             && (link.feed.in_domain || needs.jam.has_room());
         let chunk = is_open.then(|| self.pick(link))??;

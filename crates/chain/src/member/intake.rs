@@ -23,6 +23,8 @@ use crate::{
 /// With this much to get on with, offers may come in batches.
 const WELL_FED: Time = ms(400);
 pub const AGES: Time = ms(750);
+/// Fetches in flight, from all upstreams together, while our own link is choked.
+const RATION: usize = 3;
 const ACCUSE: Time = ms(1500);
 /// The least and the most time between two words to a primary that is behind.
 const HURRY: (Time, Time) = (ms(150), ms(400));
@@ -38,13 +40,15 @@ pub struct Intake {
     pub(super) aborts: Aborts,
     /// What this node gets as a head, which its links need not supply.
     pub storage_rate: f64,
+    /// Our own link is all but dead.
+    pub is_rationed: bool,
     hurried: Time,
 }
 
 impl Intake {
     pub fn new(pace: Pace) -> Self {
         let (links, urgency, hunger, latency, aborts, hurried) = Default::default();
-        Self { links, pace, urgency, hunger, latency, aborts, storage_rate: 0.0, hurried }
+        Self { links, pace, urgency, hunger, latency, aborts, storage_rate: 0.0, is_rationed: false, hurried }
     }
 
     pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
@@ -216,6 +220,11 @@ impl Intake {
         self.links.iter().map(|link| link.window.rate(now, self.pace.scale)).sum()
     }
 
+    /// A fetch from each of many upstreams would share a choked link until every one of them stalled.
+    pub(super) fn has_room(&self) -> bool {
+        !self.is_rationed || self.in_flight().count() < RATION
+    }
+
     /// The least that a whole chunk has taken, from any upstream.
     pub(super) fn quickest(&self) -> Option<Time> {
         self.links.iter().filter_map(|link| link.window.fastest).min()
@@ -284,5 +293,30 @@ impl Intake {
         }
         link.credit = (link.credit - f64::from(len)).max(-f64::from(len));
         len
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lanes::Lane;
+
+    #[test]
+    fn a_choked_node_with_many_upstreams_asks_only_a_few() {
+        let addr = |host: u8| ([10, 0, 0, host], 1).into();
+        let feeds: Vec<_> = (1..16)
+            .map(|host| Feed { from: addr(host), lane: Lane::ALL, in_domain: true, rank: 0 })
+            .collect();
+        let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
+        needs.wanted = ChunkSet::all(100);
+        let mut intake = Intake { is_rationed: true, ..Intake::new(Pace::new(1024.0, Time::ZERO)) };
+        intake.set_feeds(&feeds, &needs, &mut lines);
+        intake.links.iter_mut().for_each(|link| link.handle_offer(ChunkSet::all(100), &needs, Time::ZERO));
+        intake.pump(&mut needs, &mut lines);
+        assert_eq!(intake.in_flight().count(), RATION);
+
+        intake.is_rationed = false;
+        intake.pump(&mut needs, &mut lines);
+        assert!(intake.in_flight().count() >= feeds.len());
     }
 }

@@ -242,7 +242,9 @@ impl Member {
         } else {
             self.follower.leave(lines);
         }
+        let is_aside = self.is_aside();
         if let Some(load) = &mut self.load {
+            load.intake.is_rationed = is_aside;
             self.follower.ask(load.pump(lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.outlet.flush(load.progress(lines.now), lines);
