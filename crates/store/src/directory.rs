@@ -1,8 +1,7 @@
 //! A store that is a directory, usually an NFS mount.
 //!
 //! Model files are walked and read directly, because `object_store` passes over broken symlinks
-//! and names like `shard#1` in silence, and a version must not lose a file that way. Reads have no
-//! timeout: a call stuck in the kernel cannot be abandoned, and a retry would strand another thread.
+//! and names like `shard#1` in silence, and a version must not lose a file that way.
 
 use std::{
     fs::File,
@@ -15,18 +14,21 @@ use std::{
 use chainload_model::Digest;
 use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
 
-use crate::{Listed, OWN_FOLDER, StoreError, blocking, parse_path};
+use crate::{Listed, OWN_FOLDER, StoreError, blocking, mount::Mount, parse_path};
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
 const HASH_BUFFER_BYTES: usize = 256 << 10;
+/// Each piece shows that the mount is alive.
+const PIECE_BYTES: u64 = 1 << 20;
 
 pub struct Directory {
     root: PathBuf,
+    mount: Mount,
 }
 
 impl Directory {
     pub fn new(root: PathBuf) -> Self {
-        Self { root }
+        Self { root, mount: Mount::new() }
     }
 
     pub fn root(&self) -> &path::Path {
@@ -41,25 +43,30 @@ impl Directory {
     }
 
     pub async fn read(&self, path: &Path, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
-        self.with_file(path, offset, move |file| {
-            // `len` may be a peer's word.
-            let mut bytes = Vec::with_capacity(file.metadata()?.len().min(len.into()) as usize);
-            if file.take(len.into()).read_to_end(&mut bytes)? < len as usize {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            Ok(bytes)
-        })
-        .await
+        let bytes = self.read_at_most(path, offset, len as usize).await?;
+        if bytes.len() < len as usize {
+            return Err(StoreError::Shrunk(path.to_string()));
+        }
+        Ok(bytes)
     }
 
-    /// The whole file, or its first `max_bytes`.
-    pub async fn read_start(&self, path: &Path, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
-        self.with_file(path, 0, move |file| {
-            let mut bytes = Vec::new();
-            file.take(max_bytes as u64).read_to_end(&mut bytes)?;
+    pub async fn read_at_most(
+        &self,
+        path: &Path,
+        offset: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, StoreError> {
+        let place = self.root.join(path.as_ref());
+        let outcome = self.mount.call(move |pulse| {
+            let mut file = open_at(place, offset)?.take(max_bytes as u64);
+            // `max_bytes` may be a peer's word.
+            let mut bytes = Vec::with_capacity(file.get_ref().metadata()?.len().min(file.limit()) as usize);
+            while file.by_ref().take(PIECE_BYTES).read_to_end(&mut bytes)? as u64 == PIECE_BYTES {
+                pulse.beat();
+            }
             Ok(bytes)
-        })
-        .await
+        });
+        outcome.await.map_err(|error| StoreError::from_io(path, error))
     }
 
     /// The hash of each chunk in `len` bytes from `offset`.
@@ -70,7 +77,9 @@ impl Directory {
         len: u32,
         chunk_bytes: u32,
     ) -> Result<Vec<Digest>, StoreError> {
-        self.with_file(path, offset, move |mut file| {
+        let place = self.root.join(path.as_ref());
+        let outcome = blocking(move || {
+            let mut file = open_at(place, offset)?;
             let mut buffer = vec![0; HASH_BUFFER_BYTES.min(len as usize)];
             let hash_chunk = |start: u32| {
                 let (mut hasher, mut left) = (blake3::Hasher::new(), chunk_bytes.min(len - start) as usize);
@@ -82,22 +91,7 @@ impl Directory {
                 }
                 Ok(hasher.finalize().into())
             };
-            (0..len).step_by(chunk_bytes as usize).map(hash_chunk).collect()
-        })
-        .await
-    }
-
-    async fn with_file<T: Send + 'static>(
-        &self,
-        path: &Path,
-        offset: u64,
-        work: impl FnOnce(File) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, StoreError> {
-        let place = self.root.join(path.as_ref());
-        let outcome = blocking(move || {
-            let mut file = File::open(place)?;
-            file.seek(SeekFrom::Start(offset))?;
-            work(file)
+            (0..len).step_by(chunk_bytes as usize).map(hash_chunk).collect::<io::Result<_>>()
         });
         outcome.await.map_err(|error| StoreError::from_io(path, error))
     }
@@ -161,6 +155,12 @@ impl Directory {
         })
         .await
     }
+}
+
+fn open_at(place: PathBuf, offset: u64) -> io::Result<File> {
+    let mut file = File::open(place)?;
+    file.seek(SeekFrom::Start(offset))?;
+    Ok(file)
 }
 
 fn utf8(path: &path::Path) -> Result<&str, StoreError> {

@@ -13,6 +13,7 @@
 mod catalog;
 mod directory;
 mod error;
+mod mount;
 mod patience;
 mod publish;
 mod remote;
@@ -108,7 +109,7 @@ impl Store {
     async fn read_whole(&self, path: &str, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
         let path = parse_path(path)?;
         let bytes = match &*self.0 {
-            Backend::Directory(directory) => directory.read_start(&path, max_bytes + 1).await?,
+            Backend::Directory(directory) => directory.read_at_most(&path, 0, max_bytes + 1).await?,
             Backend::Remote(remote) => remote.read_start(&path, max_bytes + 1).await?,
         };
         if bytes.len() > max_bytes {

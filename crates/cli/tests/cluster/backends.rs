@@ -1,12 +1,14 @@
 //! The real things that a fleet runs on: etcd, S3 and a shared directory.
 
-use std::path::Path;
+use std::{fs, os::unix::fs::symlink, path::Path};
 
 use anyhow::Result;
-use chainload_lab::{Cluster, Model, Registry, Shape, Spec};
+use chainload_lab::{Cluster, Model, Registry, Shape, Spec, wait_until};
 use hyper_util::rt::TokioIo;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use s3s::{auth::SimpleAuth, service::S3ServiceBuilder};
 use tokio::{net::TcpListener, runtime::Runtime};
+use walkdir::WalkDir;
 
 use crate::{MODEL_BYTES, all_served, assert_read_once, spec};
 
@@ -38,6 +40,31 @@ fn a_model_is_published_in_s3_and_loaded_from_it() -> Result<()> {
 fn a_model_is_loaded_from_a_shared_directory() -> Result<()> {
     let root = tempfile::tempdir()?;
     load_from(&root.path().display().to_string(), root.path(), spec(&[2, 2]))
+}
+
+/// A named pipe in a file's place blocks in the kernel as a dead mount does.
+#[test]
+fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<()> {
+    let (mut cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    symlink(cluster.store_dir().join(".chainload"), hung.path().join(".chainload"))?;
+    for entry in WalkDir::new(&model.source) {
+        let entry = entry?;
+        let twin = hung.path().join(entry.path().strip_prefix(cluster.store_dir())?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(twin)?;
+        } else {
+            mkfifoat(CWD, twin, Mode::RWXU)?;
+        }
+    }
+    cluster.nodes[1..].iter_mut().for_each(|node| node.store_url = hung.path().display().to_string());
+    cluster.start_agents(cluster.all())?;
+
+    let stuck = cluster.load(1, &model)?;
+    wait_until("it is reading storage", || cluster.nodes[1].log().contains("missing_chunks"))?;
+    all_served(&[cluster.load(0, &model)?, stuck])?;
+    assert!(cluster.nodes[1].log().contains("the store's directory hangs"));
+    Ok(())
 }
 
 /// `store` is how agents name what lies in `root`.
