@@ -9,6 +9,8 @@ use crate::{HostId, ModelId, Time, ms, network::Payload};
 
 const FIRST_RETRY: Time = ms(200);
 const FIRST_SYN_RETRY: Time = ms(1000);
+/// A real caller goes on trying for this long after it hangs up.
+const FAREWELL: Time = ms(1000);
 /// Then TCP gives up.
 const LAST_RETRY: Time = ms(60_000);
 
@@ -16,7 +18,7 @@ pub struct Connection {
     model: ModelId,
     /// The dialler is first.
     ends: [End; 2],
-    /// The dialler gave up before it was accepted, and has had no answer since.
+    /// The dialler gave up well before it was accepted, and has had no answer since.
     was_abandoned: bool,
 }
 
@@ -111,7 +113,9 @@ impl World<'_> {
                 let id = transfer.node.accept(now);
                 transfer.connections.insert(id, (number, side));
                 self.end(number, side).state = State::Open(id);
-                self.connection(number).was_abandoned = is_abandoned;
+                let hung_up = self.end(number, side).inbound.back().filter(|(_, message)| message.is_none());
+                let was_abandoned = hung_up.is_some_and(|&(at, _)| at + FAREWELL < now);
+                self.connection(number).was_abandoned = was_abandoned;
                 id
             }
             _ => return self.close(number, side, true),
