@@ -13,15 +13,13 @@ use super::{
     needs::Needs,
     window::SLACK,
 };
-use crate::{Node, Note, Time, ms, talk::Lines};
+use crate::{Node, Note, Time, talk::Lines};
 
 /// We leave a node this much more than it is using. If it was slow only because of us, or has
 /// recovered, it speeds up, and we give way further.
 const HEADROOM: f64 = 1.05;
 /// Fetches in flight from standbys that have not lately delivered, in our domain and outside it.
 const TRIALS: usize = 2;
-/// Every load is hungry for less than this at its start and at its end.
-const DRY: Time = ms(800);
 
 /// What we may take from one standby.
 struct Allowance {
@@ -55,10 +53,7 @@ impl Intake {
                 continue;
             }
             let Some(shortfall) = self.shortfall(link.feed.rank, lines) else { break };
-            let mut allowance = self.allowance(link, shortfall, lines);
-            if self.has_run_dry(lines.now) {
-                allowance.bytes_per_second = allowance.bytes_per_second.max(shortfall * link.tact.spare);
-            }
+            let allowance = self.allowance(link, shortfall, lines);
             let (rank, kind) = (usize::from(link.feed.rank), usize::from(link.feed.in_domain));
             while let link = &self.links[place]
                 && allowance.bytes_per_second > self.pace.best * link.feed.lane.share() / 20.0
@@ -81,12 +76,6 @@ impl Intake {
                 }
             }
         }
-    }
-
-    /// Then our own link is not the hold-up, and the chain is busy with chunks that we have already.
-    fn has_run_dry(&self, now: Time) -> bool {
-        self.hunger.since.is_some_and(|since| since + DRY <= now)
-            && self.links.iter().all(|link| !link.is_primary() || link.ready.is_empty())
     }
 
     /// Behind a jammed uplink every standby looks better than the chain, until it is tried.
@@ -123,20 +112,16 @@ impl Intake {
         let share = self.share_of_intake(standby.feed.in_domain);
 
         if used < pace * (1.0 - SHORTFALL) {
-            let bytes_per_second = if used < pace * STOPPED {
-                f64::INFINITY
-            } else {
-                (pace - used * HEADROOM) * share * standby.tact.vacated
-            };
+            let bytes_per_second =
+                if used < pace * STOPPED { f64::INFINITY } else { (pace - used * HEADROOM) * share };
             let around =
                 worst.map(|(place, link)| (place, link.fault.map_or("behind", |(_, reason)| reason)));
             return Allowance { bytes_per_second, around };
         }
         // A node that receives well but sends slowly frees no upload, so we can take only a little.
         // If our own link were the slow one, the standby would take as long.
-        let usual = SLACK
-            + self.quickest().unwrap_or_default()
-            + Time::from_secs_f64((2.0 * scale.chunk / pace).min(10.0));
+        let transit = self.links.iter().filter_map(|link| link.window.fastest).min().unwrap_or_default();
+        let usual = SLACK + transit + Time::from_secs_f64((2.0 * scale.chunk / pace).min(10.0));
         let slow = (usual * 3).max(standby.latency(now) * 2);
         let around =
             primaries().find(|(_, link)| link.latency(now) > slow).map(|(place, _)| (place, "slow to send"));

@@ -101,7 +101,6 @@ impl Intake {
         jam: &mut Jam,
         now: Time,
     ) {
-        let quickest = self.quickest();
         let Some(link) = self.links.iter_mut().find(|link| link.feed.from == peer) else { return };
         let fastest = link.window.fastest;
         let Some(took) = link.window.end(chunk, *outcome == Outcome::Landed, now, self.pace.scale) else {
@@ -113,9 +112,6 @@ impl Intake {
                 let latency = &mut self.latency[usize::from(link.feed.in_domain)];
                 let latency = *latency.insert(latency.map_or(took, |latency| (latency * 7 + took) / 8));
                 link.fault = None;
-                if link.is_standby() {
-                    link.tact.handle_landed(took, quickest.unwrap_or(took));
-                }
                 if !link.feed.in_domain {
                     jam.handle_landed(took, fastest);
                 }
@@ -223,11 +219,6 @@ impl Intake {
     /// A fetch from each of many upstreams would share a choked link until every one of them stalled.
     pub(super) fn has_room(&self) -> bool {
         !self.is_rationed || self.in_flight().count() < RATION
-    }
-
-    /// The least that a whole chunk has taken, from any upstream.
-    pub(super) fn quickest(&self) -> Option<Time> {
-        self.links.iter().filter_map(|link| link.window.fastest).min()
     }
 
     pub fn in_flight(&self) -> impl Iterator<Item = (ChunkId, Time)> {

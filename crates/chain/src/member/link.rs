@@ -7,7 +7,6 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::{
     needs::Needs,
     outlet::BATCH,
-    tact::Tact,
     window::{Scale, Window},
 };
 use crate::{
@@ -28,7 +27,6 @@ pub struct Link {
     pub conn: Option<ConnId>,
 
     pub window: Window,
-    pub tact: Tact,
     offered: ChunkSet,
     /// Offers that it has just read from storage. They go first, so that no chunk has one copy for long.
     pub sole: ChunkSet,
@@ -69,7 +67,6 @@ impl Link {
             conn: None,
 
             window: Window::default(),
-            tact: Tact::default(),
             offered: ChunkSet::default(),
             sole: ChunkSet::default(),
             aborted: ChunkSet::default(),

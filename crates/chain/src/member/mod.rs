@@ -15,7 +15,6 @@ mod pace;
 mod probe;
 mod seeker;
 mod stragglers;
-mod tact;
 mod urgency;
 mod window;
 
