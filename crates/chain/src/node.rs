@@ -302,8 +302,11 @@ impl Node {
         {
             return self.lines.close(conn);
         }
-        let is_leading = matches!(*first, Message::Knock { level, .. } | Message::Summon { level, .. } if self.is_leading(level));
-        let directory = self.candidates();
+        let is_leading = match *first {
+            Message::Knock { level, .. } | Message::Summon { level, .. } => self.is_leading(level),
+            _ => false,
+        };
+        let directory = matches!(first, Message::Summon { .. }).then(|| self.candidates()).flatten();
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             // A knock stays open until its election is over, and may be pinged meanwhile.
