@@ -133,8 +133,7 @@ impl Head {
     /// Takes reads back from lenders that are far behind our own link, and do not answer.
     pub fn abort_stragglers(&mut self, is_running: bool, lines: &mut Lines) {
         let own = self.channels.get(&Source::Storage).filter(|own| is_running && own.window.is_empty());
-        let patience =
-            own.and_then(|own| own.window.fastest).map(|fastest| LENDER_PATIENCE.max(fastest * 20));
+        let patience = own.and_then(|own| own.window.fastest).map(|fastest| LENDER_PATIENCE.max(fastest * 5));
         for (&source, channel) in &mut self.channels {
             let Source::Lender(lender) = source else { continue };
             let is_late = patience.is_some_and(|patience| {
