@@ -14,6 +14,7 @@ import council
 import crawl
 import drops
 import fleets
+import mounts
 import rollouts
 import tiers
 from cluster import Cluster
@@ -24,7 +25,7 @@ from storm import Storm
 STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
-DIRECTED = {module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets, council)}
+DIRECTED = {module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets, council, mounts)}
 STRETCHES = ["storms", *DIRECTED]
 
 

@@ -1,0 +1,85 @@
+"""One node's store directory hangs, and comes back. Its files are FIFOs meanwhile, so opening one never returns."""
+
+import contextlib
+import os
+import pathlib
+import shutil
+import time
+
+from contracts import expect, expect_at_most
+from fleets import own_registry
+from load import Load, await_answers, finish
+from record import wait_until
+
+GIVE_UP_SECONDS, RETRY_SECONDS = 12, 30  # From docs/stores.md.
+LOAD_SECONDS = 10  # As beside a crawler: for a load that takes one.
+
+
+def run(cluster, rng):
+    endings = rng.sample([True, False], 2)
+    for role, calls_end in zip((idle_lender, fellow_loader), endings):
+        case(cluster, role, rng.choice([8, 9]), calls_end)
+
+
+def case(cluster, role, rack, calls_end):
+    first, second, third = (cluster.models.fresh("mounted") for _ in range(3))
+    mount = Mount(cluster.store.root, cluster.work / f"mount-{len(cluster.guests)}", [first, second, third])
+    flags = own_registry(cluster, f"{mount.root.name}-registry")
+    what = f"a hung {role.__name__} in {'its' if rack == 9 else 'another'} rack"
+    with cluster.guest(rack=rack, store=mount.root, **flags) as hung:
+        with cluster.guest(**flags) as healthy:
+            cluster.wait_until_whole([hung, healthy])
+            cluster.wait_until_whole([healthy, hung])
+            served_within(GIVE_UP_SECONDS + LOAD_SECONDS, role(hung, healthy, first), f"beside {what}")
+            expect(hung, f"{what} was given something to read", True, is_stuck(hung))
+            served_within(LOAD_SECONDS, role(hung, healthy, second), f"again beside {what}")
+        mount.come_back(calls_end)
+        why = f"alone once its directory is back, its stuck calls {'ended' if calls_end else 'still stuck'}"
+        served_within(LOAD_SECONDS + (0 if calls_end else RETRY_SECONDS), [Load(hung, third.ref)], why)
+
+
+def idle_lender(hung, healthy, version):
+    return [Load(healthy, version.ref)]
+
+
+def fellow_loader(hung, healthy, version):
+    early = Load(hung, version.ref)
+    wait_until(lambda: is_stuck(hung), LOAD_SECONDS)
+    return [early, Load(healthy, version.ref)]
+
+
+def served_within(seconds, loads, why):
+    """The limit is for the last load. A hung node's need only finish."""
+    timed, since = loads[-1], time.monotonic()
+    await_answers([timed], why)
+    expect_at_most(timed.node, f"seconds to be served {why}", seconds, round(time.monotonic() - since, 1))
+    finish(loads, why)
+    expect(timed.node, f"served {why}", True, all(load.holding for load in loads))
+
+
+def is_stuck(node):
+    for thread in pathlib.Path(f"/proc/{node.agent.pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if (thread / "wchan").read_text() in ("wait_for_partner", "fifo_open"):
+                return True
+    return False
+
+
+class Mount:
+    """A copy of the store's index, with a FIFO for each file of these versions."""
+
+    def __init__(self, source, root, versions):
+        self.source, self.root = source, root
+        self.paths = [f"{version.folder}/{path}" for version in versions for path in version.files]
+        shutil.copytree(source / ".chainload", root / ".chainload")
+        for path in self.paths:
+            (root / path).parent.mkdir(parents=True, exist_ok=True)
+            os.mkfifo(root / path)
+
+    def come_back(self, calls_end):
+        for path in self.paths:
+            fifo = (self.root / path).rename(self.root / "fifo")
+            os.link(self.source / path, self.root / path)
+            if calls_end:
+                with contextlib.suppress(OSError):  # Nobody waits on this one.
+                    os.close(os.open(fifo, os.O_WRONLY | os.O_NONBLOCK))
