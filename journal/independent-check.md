@@ -401,3 +401,54 @@ The waived scene stops at 13 of 15 chunks, even after 1,000 simulated seconds, b
 **Real agents do the same, which breaks promise 4.** A read from a directory has no timeout, so a lender whose mount hangs says "still reading"
 for ever. With FIFOs for one idle agent's files, its healthy rack-mate finished none of six loads, at d3321e3 and at 7d798b3; two were watched
 for 130 s, and the rest for 15. Two builds from before d3321e3 finished all six in 6.6 s.
+
+## After this round's last fixes (27aa609)
+
+The unchanged checker ran 24 seeds, once each and all at once: 601 and 800-810 with every stretch, and 811-822 with only
+`crawl`. **All 24 passed**, and every planted lie was caught. Seed 601's repeat did not come up again, so its pass says nothing about that race.
+
+| promise | what the record shows, through 956 faults and 11,752 loads |
+| --- | --- |
+| 1 and 2: right bytes, one version | 9,913 loads served; no wrong byte and no mix |
+| 3: leases and caps | none of 9,460 leases broken; none of 10,094 samples over a cap |
+| 4: loads finish | none stuck; every error had a cause |
+| 5: once for each domain | in calm, 45,975 chunks took 46,215 reads; the 240 repeats are the staged ones, of chunks whose only copy had gone |
+| a slow node holds up nobody | none of 480 healthy loads waited over 10 s; median 2.9 s, 90th percentile 4.4 s, most 7.3 s, 369 over 2 s |
+| the interface and the documents | all 9,557 scripted expectations held; no agent died unasked |
+| the council | at most 1.11 copies from storage while a councillor lived; the slowest load took 4.0 s |
+
+### A store directory that hangs
+
+The documents now promise that it is given up after 12 s. The new [`mounts.py`](../checker/mounts.py) puts FIFOs in place of one
+node's files, and checks that the node really is stuck in one. Seeds 823-825 ran it alone and 826 with every other stretch, once each.
+**All four passed.** On d3321e3 both roles fail, with the healthy node still waiting after 120 s.
+
+| a load that takes 1 s | cases | wait, s |
+| --- | --: | --- |
+| beside a hung idle lender | 4 | 12.4 |
+| the next version, beside it | 4 | 1.0 to 1.1 |
+| beside a hung fellow loader | 4 | 12.3 |
+| the next version, beside it in another rack | 1 | 1.1 |
+| the same, in its rack | 3 | **6.1** |
+| on that node alone, once the directory is back and its stuck calls have ended | 4 | 0.1 |
+| the same, with those calls stuck for good | 4 | 22.4 to 30.0 |
+
+So the promise holds, but such a node costs 11 s the first time, and **a hung fellow loader costs its rack-mate 5 s again on the next version**.
+The hung node asks first and is the rack's planner; the healthy one reads the manifest from storage only after 5 s. The hung node itself
+took 9.5 s. The draft held it too to 10 s, and passed; no document promises that, so now it need only finish.
+A trial in which the manifests hung as well also passed. Only opening a file hangs here, and no real NFS mount was tried.
+
+### The other new promises
+
+Tried once by hand, and not in the checker: the 512th connection to the socket was answered at once, and the 513th after 30.0 s, when
+509 idle ones were closed. A queued load and one between `ready` and `leased` outlived that. `status` listed every node of seven, and
+`elections_total` appeared. **Nothing here checks** what prefetches do on a hanging disk, `secessions_total` or `verdicts_total`.
+
+### The test of room (3b96c42), reviewed by someone else
+
+**It is stricter than cef9e5d.** The old rule asked for a reason for each node's last drop. That drop is still among those judged, with the
+same time limits, and the new rule only adds conditions. The lookout now also watches older files, which can only show more copies.
+Both rules judged the 480 staged repeats of the 24 seeds alike. With those copies' times, tiers, nodes and sizes altered at random 48,000
+times, only the old rule excused 223, and only the new one none. The 35 older lies remain, one with a field added.
+
+"No room" is still generous: it counts files that went up to 0.25 s earlier, and 256 KiB more. The checker's README now says so.
