@@ -164,3 +164,23 @@ longest queue was 0.1 s. All 480 loads matched the source.
 | three nodes at 5% and three frozen, for 20 s | 54.0 | 73.0 | 1.000 |
 | eight domains and one etcd member cut off for 20 s | 54.8 | 53.4 | 1.319 |
 | a domain and four machines lose power | 54.8 | 77.4 | 1.001 |
+
+## 96 machines in 24 domains, again (27aa609)
+
+The same layout, links and struck positions, on new machines, with a new model for each run.
+All 672 loads matched the source. Replayed at 25 MB/s, no uplink's queue reached 0.1 s.
+
+| run | slowest healthy, s | slowest struck | copies from storage |
+| --- | --: | --: | --: |
+| no faults | **53.3**\*, 52.8, 52.5 | | 0.997\*, 1.000, 1.000 |
+| three nodes at 5% and three frozen, for 20 s | 52.9 | 72.3 | 1.000 |
+| eight domains and one etcd member cut off for 20 s, from storage too | 54.4 | 71.7 | 1.055 |
+| the same, with both sides reaching storage | 52.7 | 53.7 | 1.291 |
+| a domain and four machines lose power | 55.5 | 72.7 | 1.000 |
+
+\* Our start signal reached every machine 0.6 to 0.9 s late. That counts in the waits, and storage's recorder missed the first reads.
+
+- **The partitions** ran from about 14 s to 34 s. In the first we put storage on the larger side by mistake, so the other had no source
+  and lost the whole 20 s. We then added the second, which is the one to compare with d3321e3.
+- **The power** went at 17 s, and the machines were back with nothing at 21 s. At d3321e3 they were back at 24 s, which explains most of
+  the struck machines' gain. The slowest healthy wait is 0.7 s worse than then, in one run of each.
