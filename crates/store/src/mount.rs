@@ -1,11 +1,16 @@
-//! Reading from a mount that may hang. A call stuck in the kernel cannot be called back, so it has a thread
-//! of its own, and we stop waiting for it. Other nodes can then read the chunk, and this one can load from them.
+//! Reading from a mount that may hang. A call stuck in the kernel cannot be called back, so it runs on a thread
+//! that nothing else needs, and we stop waiting. Other nodes then read the chunk, and this one loads from them.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, oneshot, watch},
+    runtime::{Builder, Runtime},
+    sync::{Semaphore, watch},
     time::Instant,
 };
 
@@ -15,6 +20,10 @@ use crate::patience::Patience;
 const MAX_CALLS: usize = 24;
 /// Stuck calls end when a mount comes back. In case these never do, another is made this often.
 const TRIAL: Duration = Duration::from_secs(30);
+
+/// Only for its pool of blocking threads.
+static POOL: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_current_thread().thread_name("mount").build().expect("it opens nothing"));
 
 pub struct Mount {
     threads: Arc<Semaphore>,
@@ -80,14 +89,14 @@ impl Mount {
     ) -> impl Future<Output = io::Result<T>> + use<T, W> {
         let (threads, pulse) = (self.threads.clone(), self.pulse.clone());
         async move {
-            let (permit, (reply, answer)) = (threads.acquire_owned().await, oneshot::channel());
-            thread::Builder::new().name("mount".into()).spawn(move || {
+            let permit = threads.acquire_owned().await;
+            let call = POOL.spawn_blocking(move || {
                 let outcome = work(&pulse);
                 drop(permit);
                 pulse.beat();
-                _ = reply.send(outcome);
-            })?;
-            answer.await.map_err(io::Error::other)?
+                outcome
+            });
+            call.await.map_err(io::Error::other)?
         }
     }
 }
