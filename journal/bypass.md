@@ -136,4 +136,5 @@ Going around a crawling exit before the ring runs short (3812eab, removed in 631
 - A node that receives well but sends slowly frees no upload, so its successor gets only a third of its shortfall.
 - An uplink at 5% costs other racks more than it did before aborts grew patient (below).
 
-A node that paces everyone, with nobody to go around it to, has [a page of its own](slow-holders.md).
+A node that paces everyone, with nobody to go around it to, has [a page of its own](slow-holders.md). So do [the bugs behind
+many of these jams](crawling-nodes.md), whose cure took the slow rack back to 1.06.

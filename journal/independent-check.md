@@ -390,7 +390,7 @@ so a call given up just before it is accepted *is* heard, and answered. The exem
 | every follower knocks and hangs up, 100 times a tick | 95 | **0** | 90 |
 | the same, 30 times | 21 | **0** | 15 |
 
-With the last column's rule and no bug, roomy seeds 33,000 to 34,999 pass, 33539 among them.
+With the last column's rule and no bug, roomy seeds 33,000 to 34,999 pass, 33539 among them. e069010 adopted that rule.
 
 ### The fuzzer's harness (59e81b6): stricter, but its waiver covers a real hang
 
@@ -400,7 +400,8 @@ Of five planted bugs the old harness caught four, and the new one all five.
 The waived scene stops at 13 of 15 chunks, even after 1,000 simulated seconds, because its lenders answer probes and never deliver.
 **Real agents do the same, which breaks promise 4.** A read from a directory has no timeout, so a lender whose mount hangs says "still reading"
 for ever. With FIFOs for one idle agent's files, its healthy rack-mate finished none of six loads, at d3321e3 and at 7d798b3; two were watched
-for 130 s, and the rest for 15. Two builds from before d3321e3 finished all six in 6.6 s.
+for 130 s, and the rest for 15. Two builds from before d3321e3 finished all six in 6.6 s. [a899c94 cures it](reading-storage.md#a-directory-that-hangs)
+in the store, so the scene, which has no store, keeps its waiver.
 
 ## After this round's last fixes (27aa609)
 

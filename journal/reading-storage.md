@@ -57,3 +57,22 @@ and one stream got no byte for 3 s, we suppose while TCP backed off after losses
 It now calls the lender afresh, and goes on waiting if that is answered (8f817c5). Of the next 192 loads, three stalled
 so and none read twice. The price is the wait: the slowest of them took 8.0 s, where 5 is usual. A lender that kept its
 last chunk for a second try would avoid both, for memory that it does not have to spare; that was not built.
+
+## A directory that hangs
+
+Reads from a directory had no limit, because a call stuck in the kernel cannot be called back. A [review](independent-check.md) showed the price: with one
+idle agent's mount hung, its healthy rack-mate finished none of six loads. The lender passed every probe, and said "still reading". A fellow loader
+with a hung mount was worse, and always had been, since nobody takes back a read in flight. Both broke promise 4.
+
+| option | why not |
+| --- | --- |
+| Limit the lender's read | Leaves the fellow loader |
+| Limit each read, and try again | Each retry waits out a doubled limit and strands one of the eight threads that the cache needs too |
+| **Stop waiting when the whole mount is silent, and then fail at once** | Kept (a899c94, `store/src/mount.rs`). The others were not built |
+
+Reads run on a pool of their own, at most 24 at once. We first started a thread for each, and loading 6.3 GB from a directory in memory took 2.7 to 3.3 s
+against 2.2 to 2.5 s before; with the pool (1206294) it takes 2.2 to 2.6 s (four runs each, in turn).
+
+A hung mount now costs its fleet 12 s, as an unreachable HTTP store does.
+The new cluster test, with one hung loader and one
+hung lender, passes in 12.6 s, and was still waiting after 120 s without the fix. Named pipes stand in for the mount; NFS itself has not been run.

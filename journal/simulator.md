@@ -61,6 +61,9 @@ The tests play seeds 0 to 999 of each family. Each fix deals every seed anew, so
 | 5d3d88c | 0 | 3 | the jammed lender; two refusals just after a kill, which the check now judges by the poll before |
 | 6cde65c | 1 | 1 | a thawed node answering three minutes of knocks at once; a ping on a closed connection |
 | d3321e3 | **1** | 0 | roomy 33539, the thawed node again: its answers break the rule against floods, though no promise. 10,000 wide seeds passed |
+| 7d798b3 | 1 | 0 | a chunk granted to a second domain while the first could still read it, after its holder's eviction (168b820). 33539 was [the model's fault](independent-check.md#three-changed-checks-reviewed-by-someone-else) |
+| f26884d | 0 | 1 | the jammed lender, probed too late |
+| 27aa609 | 0 | 0 | 10,000 wide seeds passed too |
 
 Other seeds would probably fail at about one in 100,000. A rack that shares an uplink on which one chunk takes 15 s cannot
 always give every load a chunk each minute. We were tempted to scale the limit with the chunk, and did not;

@@ -92,7 +92,8 @@ Taking a node's word made an old bug matter: pings on connections that were then
 A read was taken back from a lender after 10 s, which is longer than the check allows a load. We tried 7 s, and a seed read a chunk twice with
 nothing failed; then multiples of our own read time, and other seeds starved. The timeout itself was the mistake. It cannot tell a failed lender from one
 busy with its own huge chunks, and had been breaking promise 5 all along in fleets that the seeds do not draw. Now a lender that is 4 s late is sent 16 kB,
-and given up only if it does not answer in 1.3 s (`member/probe.rs`, d3321e3). A bare knock was not enough: a link at 4 kB/s passed it.
+and given up only if it does not answer in 1.3 s (`member/probe.rs`, d3321e3). "Late" was also at least twenty of our own reads, until a seed waited 37 s
+for its probe; it is now five (27aa609). A bare knock was not enough: a link at 4 kB/s passed it.
 
 | simulated healthy fleets of 600 that read a chunk twice | mixed chunk sizes | slow storage | narrow uplinks | all at once |
 | --- | --: | --: | --: | --: |
@@ -107,7 +108,11 @@ and given up only if it does not answer in 1.3 s (`member/probe.rs`, d3321e3). A
   anything has failed.
 - Records live in memory. A holder that has just restarted, and is slow from then on, is waited for. So is a rack none of whose agents has planned a load through its uplink.
 - A healthy node with a tenth of its fellow loaders' link is treated as failed, and a few chunks may be read twice
-  (20 of 600 such simulated fleets, at 108a7df). So do the four fleets in the last row above, for reasons that we have not found.
-  In 26 of the fleets with every hardship at once, some load goes a minute without a chunk; that was 23 at b292663.
+  (20 of 600 such simulated fleets, at 108a7df).
+- **Promise 5 is still broken, rarely, when versions with very different chunks share links:** in 6 of 1,500 simulated fleets that mix
+  chunks of 16 kB to 16 MB, and 8 of 1,500 with every hardship at once (27aa609). In the three that we traced, a chunk waited over 750 ms behind another
+  version's, which takes the link 1.3 s, and the node took itself for choked. The simulator queues whole chunks where TCP would share, so it may overstate this.
+  Counting what the node sends, and not comparing it with a finished upstream, left 5 and 6, and was not kept.
+- The 26 fleets in which a load goes a minute without a chunk all have 16 MB chunks on uplinks that need 13 to 26 s for one. Given longer, none stalls.
 - If a slow loader recovers during the three seconds in which its healthy holder is on trial, the holder stays out. We infer
   this from one simulated run, in which a rack imported 1.8 copies.
