@@ -453,3 +453,34 @@ Both rules judged the 480 staged repeats of the 24 seeds alike. With those copie
 times, only the old rule excused 223, and only the new one none. The 35 older lies remain, one with a field added.
 
 "No room" is still generous: it counts files that went up to 0.25 s earlier, and 256 KiB more. The checker's README now says so.
+
+## After reusing the directory's threads (1206294)
+
+The unchanged checker ran 24 seeds, once each and all at once: 830-841 with every stretch, and 842-853 with only `crawl`.
+**23 passed, and seed 834 failed with one breach.** It was not run again. Every planted lie was caught.
+
+| promise | what the record shows, through 984 faults and 11,738 loads |
+| --- | --- |
+| 1 and 2: right bytes, one version | 9,824 loads served; no wrong byte and no mix |
+| 3: leases and caps | none of 9,429 leases broken; none of 10,465 samples over a cap |
+| 4: loads finish | none stuck; every error had a cause |
+| 5: once for each domain | in calm, 45,468 chunks took 45,708 reads; the 240 repeats are the staged ones |
+| a slow node holds up nobody | none of 480 healthy loads waited over 10 s; median 3.0 s, 90th percentile 4.4 s, most 7.5 s, 382 over 2 s |
+| the interface and the documents | **one of 9,826 scripted expectations failed**; no agent died unasked |
+| the council | at most 1.06 copies from storage while a councillor lived, and 3.65 with none; the slowest load took 3.6 s |
+| a store directory that hangs | as before in all 24 cases: 12.3 to 12.4 s beside it, then 1.0 to 6.1 s; back within 30.1 s |
+
+The checker's table still covers the five promises, and no promise has changed since 27aa609. Two lesser clauses of the README have no
+check of their own: that a node keeps no copy of what it reads for another, and the figure of 15%.
+
+### Seed 834: etcd had no leader
+
+Seven seconds after one of three etcd members was killed, `prefetch` exited with 1 in 2.3 s, and no node staged the version.
+The other 47 such rollouts worked. The checker wakes member 2 from 8 s of freezing and kills member 0 in the same instant. Here member 0
+was the leader, and member 2 had not caught up (index 24 against 31). It stood for election eight times, in terms 4 to 11. Member 1
+refused each time and never stood itself, so **etcd had no leader from the kill to the end of the case, 11 s later**. All three agents
+logged "etcdserver: no leader". The record does not keep what `prefetch` printed.
+
+So no rollout could have been stored at that moment, and the case overlapped two faults where it means to test one. It uses an HTTP
+store, not a directory. But `prefetch` gave up with 57 of its 60 s left, and one that waited for etcd might have succeeded.
+**The failure stands:** neither the system nor the check has been changed for it.
