@@ -36,6 +36,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// About as long as etcd takes to replace its leader.
 const ELECTION: Duration = Duration::from_secs(1);
+/// A member with an old log can spoil election after election.
+const MOST_ELECTIONS: u32 = 30;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
@@ -156,22 +158,27 @@ impl Etcd {
     {
         let failed = |status: Status| RegistryError::Etcd(describe(&status));
         let (mut first, mut tries_left) = (self.favourite.load(Relaxed), self.endpoints.len());
+        let mut elections_left = MOST_ELECTIONS;
         loop {
             let (mut client, at) = Client::connect(&self.endpoints, first, PATIENCE).await.map_err(failed)?;
             let ask = async {
                 client.log_in(self.login.as_ref()).await?;
                 client.call(method, question.clone()).await
             };
-            (first, tries_left) = (at + 1, tries_left - 1);
             match ask.await {
+                Err(status) if elections_left > 0 && status.message().ends_with("no leader") => {
+                    elections_left -= 1
+                }
                 Err(status)
-                    if tries_left > 0
+                    if tries_left > 1
                         && matches!(status.code(), Code::DeadlineExceeded | Code::Unavailable) =>
                 {
-                    tokio::time::sleep(ELECTION).await
+                    tries_left -= 1
                 }
                 answer => return answer.map_err(failed),
             }
+            first = at + 1;
+            tokio::time::sleep(ELECTION).await;
         }
     }
 }

@@ -118,6 +118,26 @@ async fn a_request_gets_past_any_one_frozen_member() {
     }
 }
 
+#[tokio::test]
+async fn a_request_outlasts_a_long_election() {
+    let mut cluster = Etcd::cluster(3).await;
+    let a1 = join(&backend(&cluster), "a1").await;
+    cluster[0].kill();
+    cluster[1].kill();
+    let (put, ()) = tokio::join!(
+        async {
+            // By now the survivor knows that it has no leader, and says so at once.
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            a1.put_rollout("m", &json!(1)).await
+        },
+        async {
+            tokio::time::sleep(Duration::from_secs(12)).await;
+            cluster[1].spawn("http", &[]);
+        }
+    );
+    put.unwrap();
+}
+
 async fn forward(listener: tokio::net::TcpListener, to: SocketAddr) {
     while let Ok((mut near, _)) = listener.accept().await {
         let mut far = tokio::net::TcpStream::connect(to).await.unwrap();
