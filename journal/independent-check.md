@@ -484,3 +484,28 @@ logged "etcdserver: no leader". The record does not keep what `prefetch` printed
 So no rollout could have been stored at that moment, and the case overlapped two faults where it means to test one. It uses an HTTP
 store, not a directory. But `prefetch` gave up with 57 of its 60 s left, and one that waited for etcd might have succeeded.
 **The failure stands:** neither the system nor the check has been changed for it.
+
+## After waiting out elections (5b8a047)
+
+The system was changed for seed 834, and the checker was not. It ran 24 seeds, once each and all at once: 834 and 860-870 with every
+stretch, and 871-882 with only `crawl`. **All 24 passed, with no breach**, through 1,043 faults and 11,597 loads, of which 9,723 were served.
+All 9,787 scripted expectations held, among them the 48 rollouts with an etcd member frozen or killed. Every planted lie was caught.
+Beside a crawler, 480 healthy loads waited 2.9 s at the median, 4.5 s at the 90th percentile and 7.1 s at most.
+
+Seed 834 did not meet a long election this time, so its pass says nothing of the fix. That was tried by hand, on three agents and three
+etcd members, by cutting the members off from each other or by killing two, and undoing it 15 s after the leader was lost.
+
+| while etcd has no leader | 1206294, two runs | 5b8a047, three runs |
+| --- | --- | --- |
+| `prefetch` | exit 1 after 2 to 3 s; nothing staged | exit 0 after 17 to 19 s; staged on all three |
+| `prefetch --cancel` | exit 1 after 2 to 3 s | exit 0 after 16 to 17 s |
+| a cold load on every node, 1.1 to 1.2 s in calm | 1.1 s | 1.1 to 1.2 s; right bytes |
+| `status`, 0.01 s in calm | 2.0 to 3.5 s | **5.0 s** |
+
+So **`status` does not wait for the election, but it is slower than before**. It still warns that it may show only part of the fleet, but
+now says "the registry does not answer" where it said "no leader".
+
+A first draft of the case asked for `status` node by node before healing, which stretched the outage to 34 s; one more run meant to last 45 s.
+In the three runs with members cut off, both requests failed after 32.1 s with "no leader", as documented, and nothing was staged in the
+10 s after etcd came back. In the one with two members killed they held on, and succeeded after 40 and 42 s: "about 30 s" is not a strict limit.
+**The checker has no case of its own for an etcd with no leader.**
