@@ -189,16 +189,22 @@ async fn a_pin_holds_in_memory_while_the_disk_hangs_and_says_so() {
     cache.evict(model.digest()).unwrap();
 }
 
+/// Returns the file that it hangs on.
+async fn load_until_backup_hangs(node: &Node, cache: &Cache, model: &Model) -> std::path::PathBuf {
+    let fill = model.admit(cache).await;
+    wait_until(|| files_under(&node.root(Tier::Disk)).iter().any(|path| path.ends_with("record")));
+    let marks = disk_file(node, "marks");
+    hang(&marks);
+    model.finish(fill).await;
+    wait_until(|| marks.with_file_name("data").metadata().is_ok_and(|data| data.len() > 0));
+    marks
+}
+
 #[tokio::test]
 async fn evicting_a_version_whose_backup_hangs_frees_its_memory_and_says_what_is_left() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
     let cache = node.open();
-    let fill = model.admit(&cache).await;
-    wait_until(|| files_under(&node.root(Tier::Disk)).iter().any(|path| path.ends_with("record")));
-    let marks = disk_file(&node, "marks");
-    hang(&marks);
-    model.finish(fill).await;
-    wait_until(|| marks.with_file_name("data").metadata().is_ok_and(|data| data.len() > 0));
+    let marks = load_until_backup_hangs(&node, &cache, &model).await;
 
     let error = cache.evict(model.digest()).unwrap_err().to_string();
     assert!(error.contains("slow or hangs"), "{error}");
@@ -264,12 +270,7 @@ async fn a_prefetch_that_copies_from_memory_to_a_hanging_disk_fails() {
 async fn a_prefetch_does_not_wait_for_a_backup_that_hangs() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
     let cache = node.open();
-    let fill = model.admit(&cache).await;
-    wait_until(|| files_under(&node.root(Tier::Disk)).iter().any(|path| path.ends_with("record")));
-    let marks = disk_file(&node, "marks");
-    hang(&marks);
-    model.finish(fill).await;
-    wait_until(|| marks.with_file_name("data").metadata().is_ok_and(|data| data.len() > 0));
+    load_until_backup_hangs(&node, &cache, &model).await;
 
     let prefetch = prefetch_to_disk(&cache, &model).await.unwrap();
     prefetch.writers_gone().await;
