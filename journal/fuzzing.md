@@ -1,6 +1,6 @@
 # Fuzzing the decoders, and what lies behind them
 
-`scripts/fuzz [SECONDS [TARGET...]]` runs libFuzzer on the targets in `crates/hostile`, with overflow checks on.
+`scripts/fuzz [SECONDS [TARGET...]]` runs libFuzzer on the targets in `testing/hostile`, with overflow checks on.
 The test suite runs the same targets on their seeds, on past findings and on 500 blind mutations each.
 
 libFuzzer's own allocation limit needs a sanitizer, and so a nightly compiler. Instead, the targets' allocator aborts

@@ -1,7 +1,7 @@
 # Real machines
 
 One machine hides what separate ones do, so we ran the target at 1/1000 on 400 virtual machines, and the whole
-fleet on 150. The drivers are in [bench/machines](../bench/machines/README.md). Every run used new random bytes
+fleet on 150. The drivers are in [testing/machines](../testing/machines/README.md). Every run used new random bytes
 and a three-member etcd (one member, to test the fix below), and every load was checked with SHA-256 against the
 source. **None got a wrong byte**, and all finished but seven that we timed out while testing that fix.
 Every run is below, the bad ones too.

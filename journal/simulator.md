@@ -1,6 +1,6 @@
 # The simulator
 
-`crates/sim` runs the shipped `chain::Node`s, one for each agent and version, and the cache's shipped ledger and queue,
+`testing/sim` runs the shipped `chain::Node`s, one for each agent and version, and the cache's shipped ledger and queue,
 on a virtual clock. Every figure here is simulated unless its column says "real".
 
     cargo run --release -p chainload-sim -- seeds 10000          # random fleets and faults

@@ -13,7 +13,7 @@ from hosts import Fleet
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="bench/machines", description=__doc__)
+    parser = argparse.ArgumentParser(prog="testing/machines", description=__doc__)
     parser.add_argument("--hosts", type=Path, required=True, help="the file that lists every machine")
     parser.add_argument("--me", metavar="ADDRESS", help="this machine's address in that file")
     parser.add_argument("--work", type=Path, default="/var/tmp/chainload-bench", help="a folder on disk")
