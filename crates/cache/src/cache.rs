@@ -12,14 +12,14 @@ use tokio::sync::broadcast;
 use crate::{
     Config, Counters, Device, Extent, Holder, ManageError, Obstacle, OpenError, SharedMemory, Tier,
     TierUsage, VersionStatus,
-    admission::POLL_INTERVAL,
-    ledger::Ledger,
+    admission::ticket::POLL_INTERVAL,
+    ledger::{
+        Ledger,
+        version::{Entry, Version, held_by},
+    },
     policy::{Policy, ReuseGap},
-    recovery::rehearse,
-    replica::Replica,
-    tier::{Space, Tiers},
-    version::{Entry, Version, held_by},
-    watchdog::Watchdog,
+    recovery::restart::rehearse,
+    tiers::{Space, Tiers, replica::Replica, watchdog::Watchdog},
 };
 
 /// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.

@@ -1,9 +1,11 @@
 use super::rig::*;
 use crate::{
     Placement::Memory,
-    layout::Shape,
-    plan::{Hold, Plan, Resident, Step},
-    tier::Space,
+    ledger::{
+        layout::Shape,
+        plan::{Hold, Plan, Resident, Step},
+    },
+    tiers::Space,
     *,
 };
 

@@ -6,9 +6,11 @@ use proptest::{collection::vec, prelude::*, sample::select};
 
 use super::rig::*;
 use crate::{
-    layout::Shape,
-    plan::{Hold, Plan, Resident, Step},
-    tier::Space,
+    ledger::{
+        layout::Shape,
+        plan::{Hold, Plan, Resident, Step},
+    },
+    tiers::Space,
     *,
 };
 

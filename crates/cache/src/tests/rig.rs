@@ -13,7 +13,7 @@ use std::{
 use chainload_model::{ChunkId, Digest, FileEntry, Manifest};
 use tempfile::TempDir;
 
-use crate::{backup::Backup, removal::measure, *};
+use crate::{load::backup::Backup, tiers::removal::measure, *};
 
 pub const CHUNK: usize = 16 << 10;
 /// Room for one [`Model::new`] with its bookkeeping, and less than one more of its files.

@@ -14,7 +14,7 @@ use chainload_model::ChunkId;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use crate::{Cache, replica::Replica};
+use crate::{Cache, tiers::replica::Replica};
 
 /// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);

@@ -5,7 +5,12 @@ use std::sync::{Arc, Weak};
 use chainload_model::{ChunkSet, Manifest, ModelRef};
 use tokio::sync::watch;
 
-use crate::{Obstacle, Tier, backup::Backup, medium::Stored, plan::Hold, replica::Replica, tier::Space};
+use crate::{
+    Obstacle, Tier,
+    ledger::{medium::Stored, plan::Hold},
+    load::backup::Backup,
+    tiers::{Space, replica::Replica},
+};
 
 /// Always has a replica: at most one on disk, and more than one in memory only while it moves.
 pub(crate) struct Version<R: Stored = Replica> {

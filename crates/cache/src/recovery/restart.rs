@@ -11,14 +11,15 @@ use chainload_model::{ChunkSet, Digest, Manifest};
 
 use crate::{
     Tier,
-    contents::Contents,
-    layout::Shape,
-    ledger::Ledger,
-    record::{BOOT, Record},
-    removal::{Removal, measure},
-    replica::{MARKS, RECORD, Replica},
-    tier::{Space, make_dirs, open_own, probe_granule, root_in},
-    watchdog::{Helper, Unheard, Watchdog},
+    ledger::{Ledger, contents::Contents, layout::Shape},
+    tiers::{
+        Space, make_dirs, open_own, probe_granule,
+        record::{BOOT, Record},
+        removal::{Removal, measure},
+        replica::{MARKS, RECORD, Replica},
+        root_in,
+        watchdog::{Helper, Unheard, Watchdog},
+    },
 };
 
 impl Ledger {

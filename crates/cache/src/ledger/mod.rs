@@ -1,6 +1,12 @@
 //! Every replica, what it is charged, and who is using it. All of this is under the cache's one lock,
 //! which is never held while bytes are copied, hashed or freed. No I/O: that is the [`Medium`]'s.
 
+pub(crate) mod contents;
+pub(crate) mod layout;
+pub(crate) mod medium;
+pub(crate) mod plan;
+pub(crate) mod version;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use chainload_model::{ChunkSet, Digest, Manifest};
@@ -8,16 +14,20 @@ use tokio::sync::{broadcast, watch};
 
 use crate::{
     Counters, Obstacle, Tier,
-    backup::Backup,
-    contents::Contents,
-    layout::{Layout, Shape},
-    medium::{Medium, Remains, Stored},
-    plan::{Hold, Plan, Resident},
+    admission::queue::Queue,
+    ledger::{
+        contents::Contents,
+        layout::{Layout, Shape},
+        medium::{Medium, Remains, Stored},
+        plan::{Hold, Plan, Resident},
+        version::{Claim, Entry, Purpose, Version, held_by},
+    },
+    load::backup::Backup,
     policy::Policy,
-    queue::Queue,
-    replica::{Replica, ReplicaId},
-    tier::{Space, Tiers},
-    version::{Claim, Entry, Purpose, Version, held_by},
+    tiers::{
+        Space, Tiers,
+        replica::{Replica, ReplicaId},
+    },
 };
 
 /// Losses not yet heard. A receiver that lags is told so, and should look at every version again.

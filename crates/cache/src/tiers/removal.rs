@@ -13,11 +13,14 @@ use std::{
 
 use crate::{
     Tier, crash,
-    extent::{LINGER_PATIENCE, OpenFiles},
-    lease::Leases,
-    medium::Remains,
-    replica::RECORD,
-    tier::{Space, occupied},
+    leases::Leases,
+    ledger::medium::Remains,
+    tiers::{
+        Space,
+        extent::{LINGER_PATIENCE, OpenFiles},
+        occupied,
+        replica::RECORD,
+    },
 };
 
 pub struct Removal {

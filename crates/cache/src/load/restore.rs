@@ -16,10 +16,12 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
     Cache, CommitError, Slot, SlotError,
-    disk_prefetch::await_backup,
-    replica::{RECORD, Replica},
-    version::Claim,
-    watchdog::Helper,
+    ledger::version::Claim,
+    load::disk_prefetch::await_backup,
+    tiers::{
+        replica::{RECORD, Replica},
+        watchdog::Helper,
+    },
 };
 
 /// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.

@@ -8,8 +8,10 @@ use parking_lot::MutexGuard;
 
 use crate::{
     Cache,
-    replica::{DATA, Replica},
-    watchdog::{Helper, PATIENCE, hangs},
+    tiers::{
+        replica::{DATA, Replica},
+        watchdog::{Helper, PATIENCE, hangs},
+    },
 };
 
 /// For one piece: 128 MiB / 20 s = 7 MB/s, as for reads. A busy disk may take seconds to sync even a small file.

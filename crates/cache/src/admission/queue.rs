@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use chainload_model::{Digest, ModelRef};
 
-use crate::{Placement, Priority, Request, WaitingFor, drain::Drains, tier::Space};
+use crate::{Placement, Priority, Request, WaitingFor, admission::drain::Drains, tiers::Space};
 
 #[derive(Default)]
 pub(crate) struct Queue {

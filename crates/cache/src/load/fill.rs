@@ -15,11 +15,10 @@ use tokio::sync::watch;
 
 use crate::{
     AdmitError, Cache, Request, Slot, SlotError, Tier, WaitingFor,
-    admission::{POLL_INTERVAL, Ticket, Verdict},
-    replica::Replica,
-    restore::Pace,
-    version::Claim,
-    watchdog::PATIENCE,
+    admission::ticket::{POLL_INTERVAL, Ticket, Verdict},
+    ledger::version::Claim,
+    load::restore::Pace,
+    tiers::{replica::Replica, watchdog::PATIENCE},
 };
 
 /// What admission counts its time from.

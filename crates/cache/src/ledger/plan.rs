@@ -6,9 +6,8 @@
 use crate::{
     Obstacle, Placement,
     Tier::{Accel, Ram},
-    layout::{Layout, Shape},
-    replica::ReplicaId,
-    tier::Space,
+    ledger::layout::{Layout, Shape},
+    tiers::{Space, replica::ReplicaId},
 };
 
 #[derive(Clone, Debug)]

@@ -13,13 +13,15 @@ use chainload_model::Digest;
 
 use crate::{
     Cache, Placement, Tier,
-    admission::POLL_INTERVAL,
-    layout::Shape,
-    ledger::{Demotion, Ledger},
-    plan::Step,
-    replica::ReplicaId,
-    restore::Pace,
-    version::{Claim, Entry, Purpose, Version, held_by},
+    admission::ticket::POLL_INTERVAL,
+    ledger::{
+        Demotion, Ledger,
+        layout::Shape,
+        plan::Step,
+        version::{Claim, Entry, Purpose, Version, held_by},
+    },
+    load::restore::Pace,
+    tiers::replica::ReplicaId,
 };
 
 /// Whether a thread is writing a version to disk.

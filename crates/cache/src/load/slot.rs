@@ -10,9 +10,11 @@ use chainload_model::{ChunkId, Digest};
 
 use crate::{
     Cache, Window, crash,
-    device::{StagedWindow, open_for_writing},
-    version::Claim,
-    watchdog::hangs,
+    ledger::version::Claim,
+    tiers::{
+        device::{StagedWindow, open_for_writing},
+        watchdog::hangs,
+    },
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.

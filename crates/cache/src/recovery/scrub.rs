@@ -9,7 +9,10 @@ use std::{
 
 use chainload_model::{ChunkId, Digest, VerifiedChunk};
 
-use crate::{Cache, replica::Replica, watchdog::Helper};
+use crate::{
+    Cache,
+    tiers::{replica::Replica, watchdog::Helper},
+};
 
 impl Cache {
     /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten.

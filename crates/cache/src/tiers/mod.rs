@@ -1,5 +1,12 @@
 //! Space in the three tiers, and the directory that an agent owns in each.
 
+pub(crate) mod device;
+pub(crate) mod extent;
+pub(crate) mod record;
+pub(crate) mod removal;
+pub(crate) mod replica;
+pub(crate) mod watchdog;
+
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
     io,
@@ -11,7 +18,10 @@ use std::{
 
 pub use chainload_model::Tier;
 
-use crate::{contents::Contents, device::Device, medium::Medium, replica::Replica, watchdog::Watchdog};
+use crate::{
+    ledger::{contents::Contents, medium::Medium},
+    tiers::{device::Device, replica::Replica, watchdog::Watchdog},
+};
 
 /// A tier that is `None`, or whose cap is 0, is off.
 #[derive(Clone, Debug, Default)]

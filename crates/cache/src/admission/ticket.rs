@@ -1,7 +1,7 @@
 //! Lets loads in. A load gets its whole reservation or none of it, so loads cannot deadlock. No I/O.
 //!
 //! A load that needs no new space does not wait for its turn: a restarting server must not wait behind
-//! a load that is waiting for it. Only a [drain](crate::drain) holds it back, and not for good.
+//! a load that is waiting for it. Only a [drain](super::drain) holds it back, and not for good.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,13 +9,15 @@ use tokio::sync::watch;
 
 use crate::{
     AdmitError, Obstacle, Placement, Priority, Request, Tier, WaitingFor,
-    layout::Shape,
-    ledger::{Demotion, Ledger},
-    medium::{Medium, Stored},
-    plan::{Hold, Plan, Step},
-    queue::{Delay, Place, Standing},
-    replica::ReplicaId,
-    version::{Claim, Entry, Purpose},
+    admission::queue::{Delay, Place, Standing},
+    ledger::{
+        Demotion, Ledger,
+        layout::Shape,
+        medium::{Medium, Stored},
+        plan::{Hold, Plan, Step},
+        version::{Claim, Entry, Purpose},
+    },
+    tiers::replica::ReplicaId,
 };
 
 /// The kernel announces no end of an `flock`, so waiting loads look again this often.

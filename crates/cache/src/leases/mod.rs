@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::{Holder, crash, device::open_for_writing};
+use crate::{Holder, crash, tiers::device::open_for_writing};
 
 const LOCK: &str = "lease";
 const TIE_PREFIX: &str = "tied-";

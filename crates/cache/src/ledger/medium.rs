@@ -3,7 +3,7 @@
 
 use std::ops::Deref;
 
-use crate::{contents::Contents, tier::Space};
+use crate::{ledger::contents::Contents, tiers::Space};
 
 /// The tiers of one node.
 pub trait Medium {

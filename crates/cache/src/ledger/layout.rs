@@ -7,8 +7,7 @@ use chainload_model::Manifest;
 use crate::{
     Placement,
     Tier::{self, Accel, Disk, Ram},
-    record,
-    tier::Space,
+    tiers::{Space, record},
 };
 
 /// On disk a version is one file, in which each of its files starts at a multiple of this.

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
 use parking_lot::Mutex;
 
-use crate::{Tier, layout::Layout, replica::ReplicaId, tier::Space};
+use crate::{
+    Tier,
+    ledger::layout::Layout,
+    tiers::{Space, replica::ReplicaId},
+};
 
 pub struct Contents {
     pub id: ReplicaId,

@@ -24,18 +24,18 @@ use chainload_model::{ChunkId, ChunkSet};
 use parking_lot::Mutex;
 
 use crate::{
-    Device, Extent, Region, SharedMemory, Tier,
-    contents::Contents,
-    crash,
-    device::open_for_writing,
-    extent::OpenFiles,
-    layout::DISK_ALIGN_BYTES,
-    lease::Leases,
-    medium::Stored,
-    record::{BOOT, Record},
-    removal::{Removal, measure},
-    tier::{Space, Tiers, make_dirs},
-    watchdog::Watchdog,
+    Device, Extent, Region, SharedMemory, Tier, crash,
+    leases::Leases,
+    ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, medium::Stored},
+    tiers::{
+        Space, Tiers,
+        device::open_for_writing,
+        extent::OpenFiles,
+        make_dirs,
+        record::{BOOT, Record},
+        removal::{Removal, measure},
+        watchdog::Watchdog,
+    },
 };
 
 /// Unfinished files kept open between chunks, for each replica being filled. Chunks come roughly in order.

@@ -1,0 +1,7 @@
+//! How bytes get into a tier: from a peer or storage, or from another tier.
+
+pub(crate) mod backup;
+pub(crate) mod disk_prefetch;
+pub(crate) mod fill;
+pub(crate) mod restore;
+pub(crate) mod slot;

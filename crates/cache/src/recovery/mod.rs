@@ -1,0 +1,4 @@
+//! Getting back to a sound state, after a restart and after bytes have rotted.
+
+pub(crate) mod restart;
+pub(crate) mod scrub;
