@@ -94,6 +94,9 @@ pub struct Stock {
     /// What peers can fetch from us. While we want chunks, what the load already has.
     pub have: ChunkSet,
     pub want: Want,
+    /// Set while a reader takes files as they land. It needs these chunks first, and then the rest in
+    /// chunk order, which is the order of the files' names.
+    pub first: Option<ChunkSet>,
     /// Wall-clock milliseconds, which order chains by arrival. Skew only changes that order.
     pub wall_ms: u64,
 }

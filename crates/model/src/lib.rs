@@ -6,6 +6,7 @@ mod manifest;
 mod reference;
 mod tier;
 mod verified;
+mod weights;
 
 pub use chunk_set::ChunkSet;
 pub use digest::{BadDigest, Digest};

@@ -9,6 +9,7 @@ mod counters;
 mod job;
 mod lending;
 mod manifests;
+mod order;
 mod pacing;
 mod pipe;
 mod protocol;
@@ -38,6 +39,7 @@ use chainload_wire::{Dialer, Listener, Throttle, frame};
 pub use counters::Counter;
 use futures::future::BoxFuture;
 pub use lending::Reply as LenderReply;
+pub use order::InOrder;
 use parking_lot::Mutex;
 pub use protocol::Hello;
 use serde::{Deserialize, Serialize};
@@ -102,6 +104,8 @@ struct Shared {
     store: Store,
     view: watch::Receiver<Option<View>>,
     sessions: Mutex<HashMap<Digest, Handle>>,
+    /// One entry for each [`InOrder`].
+    in_order: Mutex<Vec<Digest>>,
     send_throttle: Throttle,
     lending_bytes: Semaphore,
     counters: Counters,
@@ -129,6 +133,7 @@ impl Relay {
             store,
             view,
             sessions: Mutex::default(),
+            in_order: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             counters: Counters::default(),
             peaks: Peaks::default(),

@@ -35,12 +35,18 @@ pub type Inbox = mpsc::UnboundedSender<Input>;
 
 pub enum Input {
     Event(Event),
-    Heard { conn: ConnId, message: Message, _backlog: Backlog },
+    Heard {
+        conn: ConnId,
+        message: Message,
+        _backlog: Backlog,
+    },
     Accepted(Connection),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
     Manifest(Manifest),
     Fail(RelayError),
+    /// What local loads want has changed.
+    Restock,
 }
 
 /// What the rest of the agent sees of a session.
@@ -60,6 +66,14 @@ pub fn send(shared: &Arc<Shared>, version: Digest, input: Input) {
         Handle { inbox, manifest: None, status: None, is_granting: false }
     });
     _ = handle.inbox.send(input);
+}
+
+impl Shared {
+    pub fn tell_if_running(&self, version: Digest, input: Input) {
+        if let Some(handle) = self.sessions.lock().get(&version) {
+            _ = handle.inbox.send(input);
+        }
+    }
 }
 
 struct Session {
@@ -186,6 +200,7 @@ impl Session {
             }
             Input::Manifest(manifest) => _ = self.manifest.get_or_insert_with(|| manifest.into()),
             Input::Fail(error) => self.waiters.fail(&error),
+            Input::Restock => {}
         }
         self.restock();
     }
@@ -218,10 +233,13 @@ impl Session {
         let want = self.waiters.want();
         self.status.loading = want != Want::Nothing;
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let is_in_order = self.shared.in_order.lock().contains(&version);
+        let first = self.manifest.as_deref().filter(|_| is_in_order).map(Manifest::chunks_besides_weights);
         self.tell(Event::Stock(Stock {
             manifest: self.manifest.clone(),
             have: self.have.clone(),
             want,
+            first,
             wall_ms,
         }));
         self.publish_status();

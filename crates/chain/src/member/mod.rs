@@ -100,7 +100,7 @@ impl Member {
         })
     }
 
-    pub fn handle_stock(&mut self, Stock { manifest, have, want, wall_ms }: Stock, lines: &mut Lines) {
+    pub fn handle_stock(&mut self, Stock { manifest, have, want, wall_ms, .. }: Stock, lines: &mut Lines) {
         if want == Want::Manifest && self.want != Want::Manifest {
             self.seeker = Seeker::new(lines.now);
         }

@@ -1,0 +1,32 @@
+//! Which versions have a reader that takes their files as they land.
+
+use std::sync::Arc;
+
+use chainload_model::Digest;
+
+use crate::{Relay, Shared, session::Input};
+
+/// While it lives, its version is fetched in the order that an engine reads it.
+pub struct InOrder {
+    shared: Arc<Shared>,
+    version: Digest,
+}
+
+impl Relay {
+    /// Holds for a transfer that is under way too, whoever began it.
+    pub fn in_order(&self, version: Digest) -> InOrder {
+        self.0.in_order.lock().push(version);
+        self.0.tell_if_running(version, Input::Restock);
+        InOrder { shared: self.0.clone(), version }
+    }
+}
+
+impl Drop for InOrder {
+    fn drop(&mut self) {
+        let mut versions = self.shared.in_order.lock();
+        let at = versions.iter().position(|&version| version == self.version);
+        versions.swap_remove(at.expect("each guard has its entry"));
+        drop(versions);
+        self.shared.tell_if_running(self.version, Input::Restock);
+    }
+}
