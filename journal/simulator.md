@@ -31,6 +31,13 @@ supplies the other side: folders and locks that outlive the agent, and unlinking
 the real `flock` and files, the disk tier, chunks shared between versions, and caps lowered at a restart; the cache's
 own tests and `chainload chaos` have real files.
 
+The **uneven** one (`--family uneven`) has the roomy one's loads, and in half of the seeds its faults, on a fleet as
+people have them. It draws the scale, from the target's own 100 Gb/s and 4 MiB chunks down to a ten-thousandth; queues
+of 2 ms to 1 s, in which small messages and requests wait or do not; nodes and uplinks at a half, a quarter or a tenth,
+from the start or for a while; and models whose chunks differ in size by a factor of 32, from each other and within
+one model. Promise 5 is checked until the first true failure, and a slower link is none unless it has carried
+something and then falls to a twentieth. The core of 7e4c547 broke promise 5 on 8 of the first 1,000.
+
 | checked | how |
 | --- | --- |
 | promises 1 and 2 | only what the state machines owe: never offer an unverified chunk, never fetch one that is held, coming or not in the version. A crowded reader's folder is whole and in the tier it asked for. Bytes are the cache's business |

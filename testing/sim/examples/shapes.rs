@@ -1,4 +1,4 @@
-//! The slowest healthy wait over the floor, for many shapes of fleet and fault. All simulated.
+//! The slowest healthy wait over its host's own floor, for many shapes of fleet and fault. All simulated.
 //! Run it before and after changing how chunks are scheduled: `cargo run --release --example shapes`.
 //! Part of a name chooses shapes. A whole name and a seed trace that run.
 
@@ -38,6 +38,16 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
     let pair = || load(fleet(&[16; 2]), 30, 0.1, seed);
     let held_by_rack = load(fleet(&[4, 16, 16]).at(0.0, Step::Hold(Who::Rack(0), 0, 1.0)), 4, 0.1, seed);
     let some = Who::Hosts([5, 20, 21, 40].map(|host| host + seed as usize % 8).to_vec());
+    // One host in three is slower, from the start.
+    let mixed = |speeds: &[f64], mut scenario: Scenario| {
+        let speed = |host: usize| {
+            if (host + seed as usize).is_multiple_of(3) { speeds[host / 3 % speeds.len()] } else { 1.0 }
+        };
+        scenario.fleet.node_speeds = (0..scenario.fleet.hosts()).map(speed).collect();
+        scenario
+    };
+    let plain = |scenario| with(|fleet| fleet.set_queues(Time::from_millis(250), false), scenario);
+    let small_racks = [12, 8, 3, 3, 3, 2, 2, 2, 2, 1, 1, 1];
     vec![
         ("one rack", together(&[16])),
         ("four racks", together(&[16; 4])),
@@ -52,6 +62,13 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
         ("arrivals over 6 s", load(fleet(&[16; 6]), 0, 6.0, seed)),
         ("arrivals over 25 s", load(fleet(&[16; 4]), 0, 25.0, seed)),
         ("arrivals, scattered", load(fleet(&scattered), 0, 25.0, seed)),
+        ("mixed: half", mixed(&[0.5], together(&small_racks))),
+        ("mixed: quarter, tenth", mixed(&[0.25, 0.25, 0.1], together(&small_racks))),
+        ("mixed: uplinks", with(|fleet| fleet.uplink_speeds = vec![1.0, 0.25, 0.1], together(&[8; 6]))),
+        ("mixed: holder at half", with(|fleet| fleet.node_speeds = vec![0.5], seeded(&small_racks))),
+        ("mixed: chunk sizes", Scenario { skewed_files: true, ..together(&small_racks) }),
+        ("plain queues", plain(together(&[8, 7, 4, 3, 2]))),
+        ("plain queues, quarter", plain(mixed(&[0.25], together(&[8, 7, 4, 3, 2])))),
         ("5% node", strike(&[16], Who::Host(5), Fault::Slow(0.05))),
         ("50% node", strike(&[16], Who::Host(5), Fault::Slow(0.5))),
         ("frozen node", strike(&[16], Who::Host(5), Fault::Freeze)),
@@ -95,7 +112,7 @@ fn main() {
         let play = |seed| {
             let (_, scenario) = &shapes(seed)[shape];
             let report = run(scenario, false).map_err(|violation| format!("seed {seed}: {violation}"))?;
-            Ok([report.slowest(false) / scenario.floor(), report.storage_copies, report.uplink_copies])
+            Ok([report.over_floor(scenario), report.storage_copies, report.uplink_copies])
         };
         let figures = (0..SEEDS).map(play).collect::<Result<Vec<_>, String>>().map(|runs| {
             let mean = runs.iter().map(|run| run[0]).sum::<f64>() / SEEDS as f64;

@@ -22,7 +22,7 @@ pub fn draw_crowded(seed: u64) -> Scenario {
     let (accel, ram) =
         pick(rng, [(1.1, 0.0), (0.0, 1.1), (0.0, 2.2), (1.1, 1.1), (1.1, 1.1), (0.7, 0.7), (1.6, 0.6)]);
     let memory = Some(Memory { accel_bytes: (bytes * accel) as u64, ram_bytes: (bytes * ram) as u64 });
-    let mut scenario = Scenario { seed, fleet, memory, models, script: Vec::new() };
+    let mut scenario = Scenario { seed, memory, models, ..Scenario::empty(fleet) };
 
     let (hosts, models) = (scenario.fleet.hosts(), scenario.models.len());
     for _ in 0..rng.usize(2..=6) {

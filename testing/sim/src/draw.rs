@@ -21,7 +21,7 @@ pub fn draw_wide(seed: u64) -> Scenario {
 
 fn populate(rng: &mut Rng, seed: u64, fleet: Fleet) -> Scenario {
     let models = (0..pick(rng, [1, 1, 1, 1, 2, 3])).map(|_| model(rng, &fleet)).collect();
-    let mut scenario = Scenario { seed, fleet, memory: None, models, script: Vec::new() };
+    let mut scenario = Scenario { seed, models, ..Scenario::empty(fleet) };
     for model in 0..scenario.models.len() {
         add_loads(rng, &mut scenario, model);
     }
@@ -59,7 +59,7 @@ fn model(rng: &mut Rng, fleet: &Fleet) -> Model {
     Model { bytes, files: rng.u64(1..=chunks / 4 + 1), chunk_bytes: (bytes / chunks) as u32 }
 }
 
-fn add_loads(rng: &mut Rng, scenario: &mut Scenario, model: usize) {
+pub fn add_loads(rng: &mut Rng, scenario: &mut Scenario, model: usize) {
     let (loaders, spread) = (pick(rng, [1.0, 1.0, 0.6, 0.2]), pick(rng, [0.0, 0.0, 0.3, 3.0, 10.0]));
     let (holders, quitters) = (pick(rng, [0.0, 0.0, 0.0, 0.1, 0.4]), pick(rng, [0.0, 0.0, 0.2, 0.7]));
     let (hosts, floor) = (scenario.fleet.hosts(), scenario.floor());

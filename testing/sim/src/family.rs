@@ -8,7 +8,7 @@ use std::{
 use clap::ValueEnum;
 use rayon::prelude::*;
 
-use crate::{Scenario, crowded::draw_crowded, draw, draw::draw_wide, run};
+use crate::{Scenario, crowded::draw_crowded, draw, draw::draw_wide, run, uneven::draw_uneven};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Family {
@@ -18,9 +18,12 @@ pub enum Family {
     Crowded,
     /// Roomy, with so many racks that most agents do not know every seat.
     Wide,
+    /// Roomy, at any scale, with deep queues, slower links and chunks of mixed sizes.
+    Uneven,
 }
 
 impl Family {
+    /// The families that the tests play. The core does not yet keep promise 5 on `Uneven`.
     pub const ALL: [Self; 3] = [Self::Roomy, Self::Crowded, Self::Wide];
 
     pub fn draw(self, seed: u64) -> Scenario {
@@ -28,6 +31,7 @@ impl Family {
             Self::Roomy => draw(seed),
             Self::Crowded => draw_crowded(seed),
             Self::Wide => draw_wide(seed),
+            Self::Uneven => draw_uneven(seed),
         }
     }
 

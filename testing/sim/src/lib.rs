@@ -16,6 +16,7 @@ mod report;
 mod room;
 mod scenario;
 mod tmpfs;
+mod uneven;
 mod world;
 
 pub use chainload_chain::Time;

@@ -9,9 +9,8 @@ use crate::Time;
 
 /// Headers and acknowledgements, for each byte of a chunk, with 9,000-byte packets.
 const OVERHEAD: f64 = 1.012;
-/// A link's buffer holds this much, or this long, whichever is more.
+/// A link's buffer holds at least this much, however short its time.
 pub const BUFFER_BYTES: usize = 512 << 10;
-const BUFFER: Time = Time::from_millis(100);
 /// Flows among which a jammed link is taken to be shared.
 const SHARERS: u64 = 64;
 
@@ -20,6 +19,7 @@ type Position = u64;
 #[derive(Clone)]
 pub struct Link {
     rate: f64,
+    buffer: Time,
     share: f64,
     /// When the share last changed, and the position then.
     changed: (Time, Position),
@@ -40,8 +40,8 @@ pub struct Turn {
 }
 
 impl Link {
-    pub fn new(rate: f64) -> Self {
-        Self { rate, share: 1.0, changed: (Time::ZERO, 0), tail: 0, refunds: Vec::new() }
+    pub fn new(rate: f64, buffer: Time) -> Self {
+        Self { rate, buffer, share: 1.0, changed: (Time::ZERO, 0), tail: 0, refunds: Vec::new() }
     }
 
     pub fn set_share(&mut self, share: f64, now: Time) {
@@ -57,9 +57,14 @@ impl Link {
 
     /// Waits only for what the buffer holds, not for all that others have yet to send.
     pub fn cut_in(&mut self, bytes: usize, headers: usize, now: Time) -> Turn {
-        let buffer = self.work(BUFFER_BYTES).max((BUFFER.as_nanos() as f64 * self.share) as u64);
-        let latest = self.position(now) + buffer + self.work(bytes) * SHARERS;
+        let latest = self.position(now) + self.buffer_work() + self.work(bytes) * SHARERS;
         Turn { latest, ..self.queue(bytes + headers, now) }
+    }
+
+    /// How long a packet that came now would wait.
+    pub fn wait(&self, now: Time) -> Time {
+        let work = self.tail.saturating_sub(self.position(now)).min(self.buffer_work());
+        Time::from_nanos((work as f64 / self.share) as u64)
     }
 
     /// When its last byte is through, unless the link changes again.
@@ -93,6 +98,10 @@ impl Link {
     fn position(&self, now: Time) -> Position {
         let (since, position) = self.changed;
         position + ((now - since).as_nanos() as u64 as f64 * self.share) as u64
+    }
+
+    fn buffer_work(&self) -> u64 {
+        self.work(BUFFER_BYTES).max((self.buffer.as_nanos() as f64 * self.share) as u64)
     }
 
     fn work(&self, bytes: usize) -> u64 {

@@ -11,11 +11,12 @@ use crate::{
 
 /// Headers of a control packet and of its acknowledgement.
 const PACKET_BYTES: usize = 132;
-/// Control messages up to this size do not wait behind chunks.
+/// Where small messages go first, those up to this size do not wait behind chunks.
 const SMALL_BYTES: usize = 190;
 
 pub struct Network {
     pub rack_of: Vec<usize>,
+    small_first: bool,
     links: Vec<Link>,
     nodes: Vec<Duplex>,
     uplinks: Vec<Duplex>,
@@ -44,6 +45,8 @@ pub enum Payload {
 pub struct Passage {
     payload: Payload,
     start: Time,
+    /// What the request for a chunk lost in the queues of the way back.
+    lag: Time,
     turns: [Option<(LinkId, Turn)>; 4],
 }
 
@@ -51,26 +54,29 @@ impl Network {
     pub fn new(fleet: &Fleet) -> Self {
         let mut links = Vec::new();
         let mut link = |rate| {
-            links.push(Link::new(rate));
+            links.push(Link::new(rate, fleet.queue));
             links.len() - 1
         };
         let mut duplex = |rate| Duplex { out: link(rate), inward: link(rate) };
         Self {
             rack_of: fleet.racks.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]).collect(),
-            nodes: (0..fleet.hosts()).map(|_| duplex(fleet.link)).collect(),
-            uplinks: fleet.racks.iter().map(|_| duplex(fleet.uplink)).collect(),
+            nodes: (0..fleet.hosts()).map(|host| duplex(fleet.link_of(host))).collect(),
+            uplinks: (0..fleet.racks.len()).map(|rack| duplex(fleet.uplink_of(rack))).collect(),
             storage: link(fleet.storage),
             storage_per_node: (0..fleet.hosts()).map(|_| link(fleet.storage_per_node)).collect(),
+            small_first: fleet.small_first,
             links,
             cuts: Vec::new(),
         }
     }
 
     pub fn carry(&mut self, from: HostId, to: HostId, payload: Payload, now: Time) -> Passage {
-        let (from_rack, to_rack) = (self.rack_of[from], self.rack_of[to]);
-        let uplink = |link| (from_rack != to_rack).then_some(link);
-        let (up, down) = (uplink(self.uplinks[from_rack].out), uplink(self.uplinks[to_rack].inward));
-        self.queue([Some(self.nodes[from].out), up, down, Some(self.nodes[to].inward)], payload, now)
+        let mut passage = self.queue(self.path(from, to), payload, now);
+        if !self.small_first && matches!(payload, Payload::Chunk(_)) {
+            let waits = self.path(to, from).into_iter().flatten().map(|link| self.links[link].wait(now));
+            passage.lag = waits.max().unwrap_or_default();
+        }
+        passage
     }
 
     pub fn carry_from_storage(&mut self, to: HostId, payload: Payload, now: Time) -> Passage {
@@ -80,11 +86,11 @@ impl Network {
 
     /// When the last byte is through, as the links stand. New shares and refunds move it.
     pub fn due(&self, passage: &Passage) -> Time {
-        if matches!(passage.payload, Payload::Message(..=SMALL_BYTES)) {
+        if self.small_first && matches!(passage.payload, Payload::Message(..=SMALL_BYTES)) {
             return passage.start;
         }
         let turns = passage.turns.iter().flatten();
-        turns.map(|(link, turn)| self.links[*link].due(turn)).fold(passage.start, Time::max)
+        turns.map(|(link, turn)| self.links[*link].due(turn)).fold(passage.start, Time::max) + passage.lag
     }
 
     /// Takes back the bytes that will never be sent, because their connection was closed, and counts them.
@@ -128,12 +134,19 @@ impl Network {
         self.passes(dialler, to, dialler) && self.passes(to, dialler, dialler)
     }
 
+    fn path(&self, from: HostId, to: HostId) -> [Option<LinkId>; 4] {
+        let (from_rack, to_rack) = (self.rack_of[from], self.rack_of[to]);
+        let uplink = |link| (from_rack != to_rack).then_some(link);
+        let (up, down) = (uplink(self.uplinks[from_rack].out), uplink(self.uplinks[to_rack].inward));
+        [Some(self.nodes[from].out), up, down, Some(self.nodes[to].inward)]
+    }
+
     fn queue(&mut self, path: [Option<LinkId>; 4], payload: Payload, now: Time) -> Passage {
         let mut queue = |link: LinkId| match payload {
             Payload::Chunk(bytes) => (link, self.links[link].queue(bytes, now)),
             Payload::Message(bytes) => (link, self.links[link].cut_in(bytes, PACKET_BYTES, now)),
         };
-        Passage { payload, start: now, turns: path.map(|link| link.map(&mut queue)) }
+        Passage { payload, start: now, lag: Time::ZERO, turns: path.map(|link| link.map(&mut queue)) }
     }
 }
 
@@ -147,9 +160,13 @@ mod tests {
     const CHUNK: Payload = Payload::Chunk(BYTES);
 
     fn network() -> Network {
+        Network::new(&fleet())
+    }
+
+    fn fleet() -> Fleet {
         let rate = BYTES as f64 * 1.012;
         let fleet = Fleet::larkspur(vec![2, 2], 1.0);
-        Network::new(&Fleet { link: rate, uplink: rate, storage: rate, storage_per_node: rate, ..fleet })
+        Fleet { link: rate, uplink: rate, storage: rate, storage_per_node: rate, ..fleet }
     }
 
     fn due_ms(network: &Network, passage: &Passage) -> f64 {
@@ -191,6 +208,27 @@ mod tests {
         assert_eq!(network.refund(first, ms(1500)), 0);
         assert!(network.refund(second, ms(1500)).abs_diff(BYTES / 2 - BUFFER_BYTES) <= 1);
         assert_eq!(due_ms(&network, &third), 2552.0);
+    }
+
+    #[test]
+    fn a_chunk_takes_as_long_as_the_slowest_link_on_its_way() {
+        let fleet = Fleet { node_speeds: vec![1.0, 0.5], uplink_speeds: vec![1.0, 0.25], ..fleet() };
+        for (to, expected_ms) in [(1, 2000.0), (2, 4000.0)] {
+            let mut network = Network::new(&fleet);
+            let chunk = network.carry(0, to, CHUNK, ms(0));
+            assert_eq!(due_ms(&network, &chunk), expected_ms);
+        }
+    }
+
+    #[test]
+    fn in_a_plain_queue_small_messages_and_requests_wait_for_the_buffer() {
+        for (small_first, wait_ms) in [(true, 0.0), (false, 250.0)] {
+            let mut network = Network::new(&Fleet { small_first, queue: ms(250), ..fleet() });
+            network.carry(0, 1, CHUNK, ms(0));
+            let message = network.carry(0, 2, Payload::Message(20), ms(0));
+            let asked_for = network.carry(3, 0, CHUNK, ms(0));
+            assert_eq!([message, asked_for].map(|it| due_ms(&network, &it)), [wait_ms, 1000.0 + wait_ms]);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use chainload_chain::{Failure, Message};
 use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
-    Fault, HostId, ModelId, Step, Time, Violation, ms,
+    Fault, HostId, Model, ModelId, Step, Time, Violation, ms,
     world::{World, addr_of},
 };
 
@@ -17,8 +17,13 @@ const STARVED: Time = ms(60_000);
 /// Long enough for everyone to have heard of a chunk, or of a host's recovery.
 const SETTLED: Time = ms(3000);
 
+/// A link has failed if it falls to this share of what it carried.
+const FAILED_SHARE: f64 = 0.05;
+
 /// Messages from one host in 100 ms, besides those that more racks and more chunks account for.
 const BURST: usize = 1000;
+/// A link that carries hundreds of chunks in that time may have this many for each instead.
+const BURST_PER_CHUNK: usize = 8;
 
 /// What has moved where, for one model.
 #[derive(Clone, Default)]
@@ -42,7 +47,11 @@ impl World<'_> {
         let (now, racks) = (self.agenda.now, self.uplink_bytes.len());
         let (since, count) = &mut self.hosts[host].burst;
         (*since, *count) = if *since + ms(100) < now { (now, 1) } else { (*since, *count + 1) };
-        if *count > BURST + 20 * racks + self.manifests[model].chunk_count() as usize / 10 {
+        let (chunks, link) = (self.manifests[model].chunk_count() as usize, self.scenario.fleet.link);
+        let carried = |it: &Model| (it.bytes.min((link / 10.0) as u64) / u64::from(it.chunk_bytes)) as usize;
+        let most_carried = || self.scenario.models.iter().map(carried).max().unwrap_or(0);
+        let besides = 20 * racks + chunks / 10;
+        if *count > BURST + besides && *count > BURST_PER_CHUNK * most_carried() + besides {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
         }
         if let Message::Offer { chunks, .. } = message
@@ -83,6 +92,23 @@ impl World<'_> {
             .is_some_and(|&bad| at <= bad.max(self.hosts[host].woke_to_verdict) + STARVED / 4)
     }
 
+    /// Whether this fault, about to strike this host, is a failure in the words of promise 5.
+    pub fn is_failure(&self, host: HostId, fault: Fault) -> bool {
+        let has_carried = |host: HostId| {
+            self.hosts[host].copies.iter().any(|copy| copy.has_manifest)
+                || self.hosts[host].sent_bytes + self.hosts[host].landed_bytes > 0
+                || self.hosts[host].read_storage_at.is_some()
+        };
+        let rack_of = &self.network.rack_of;
+        let mut rack = (0..self.hosts.len()).filter(|&other| rack_of[other] == rack_of[host]);
+        match fault {
+            Fault::Starve(_) => false,
+            Fault::Slow(share) => share <= FAILED_SHARE && has_carried(host),
+            Fault::SlowUplink(share) => share <= FAILED_SHARE && rack.any(has_carried),
+            _ => true,
+        }
+    }
+
     /// `reader` is `host`, or a lender who reads for it.
     pub fn check_read(&mut self, host: HostId, reader: HostId, model: ModelId, chunk: ChunkId) {
         let (now, rack) = (self.agenda.now, self.network.rack_of[reader]);
@@ -95,7 +121,9 @@ impl World<'_> {
         let account = &mut self.accounts[model];
         account.read_bytes += bytes;
         account.needless_bytes += bytes * u64::from(is_needless);
-        if !account.read_by[rack].insert(chunk) && !self.has_failures {
+        let is_reread = !account.read_by[rack].insert(chunk);
+        self.report.rereads += u64::from(is_reread);
+        if is_reread && !self.has_failures {
             self.violate("promise 5", format!("rack {rack} read chunk {chunk} again, for host {host}"));
         }
     }

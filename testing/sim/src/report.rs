@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use crate::{HostId, ModelId, Time};
+use crate::{HostId, ModelId, Scenario, Time};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
@@ -13,6 +13,8 @@ pub struct Report {
     pub storage_copies: f64,
     /// The same for reads of what a well and reachable host had held for some seconds, whole even if cut short.
     pub needless_copies: f64,
+    /// Reads of a chunk that the same rack had read before, and that someone still held.
+    pub rereads: u64,
     /// Bytes that the busiest uplink took in for its own rack, over the bytes of the models.
     pub uplink_copies: f64,
     /// Bytes that hosts took in, over the bytes that they kept.
@@ -53,6 +55,12 @@ impl Report {
         let waits = self.waits.iter().filter(|wait| wait.was_struck == was_struck);
         waits.map(|wait| wait.took).max().unwrap_or_default().as_secs_f64()
     }
+
+    /// The worst wait of a host that no fault struck, over that host's own floor.
+    pub fn over_floor(&self, scenario: &Scenario) -> f64 {
+        let ratio = |wait: &Wait| wait.took.as_secs_f64() / scenario.floor_of(wait.host, wait.model);
+        self.waits.iter().filter(|wait| !wait.was_struck).map(ratio).fold(0.0, f64::max)
+    }
 }
 
 impl fmt::Display for Report {
@@ -61,7 +69,11 @@ impl fmt::Display for Report {
         traffic.sort();
         let (median, busiest) = (traffic[traffic.len() / 2], traffic[traffic.len() - 1]);
         writeln!(f, "slowest   {:.2} s healthy, {:.2} s struck", self.slowest(false), self.slowest(true))?;
-        writeln!(f, "storage   {:.3} copies, {:.3} needless", self.storage_copies, self.needless_copies)?;
+        writeln!(
+            f,
+            "storage   {:.3} copies, {:.3} needless, {} chunks twice in a rack",
+            self.storage_copies, self.needless_copies, self.rereads
+        )?;
         writeln!(
             f,
             "moved     {:.3} copies a node, {:.3} on the busiest uplink",

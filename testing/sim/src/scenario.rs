@@ -13,6 +13,11 @@ pub struct Scenario {
     /// With `None` everything fits, and the cache is not in the loop.
     pub memory: Option<Memory>,
     pub models: Vec<Model>,
+    /// A few large files among many that are smaller than a chunk, instead of equal ones.
+    pub skewed_files: bool,
+    /// Holds the run to promise 5 until its first true failure. Without this, any fault anywhere in the
+    /// script excuses it, because the core still takes some slower links for failed ones.
+    pub is_strict: bool,
     pub script: Vec<(When, Step)>,
 }
 
@@ -22,6 +27,16 @@ pub struct Fleet {
     pub racks: Vec<usize>,
     pub link: f64,
     pub uplink: f64,
+    /// By host: the share of `link` that it has had from the start. Those not listed have all of it.
+    pub node_speeds: Vec<f64>,
+    /// The same by rack, of `uplink`.
+    pub uplink_speeds: Vec<f64>,
+    /// How long a packet can wait in a link's buffer.
+    pub queue: Time,
+    /// Whether small messages and requests pass what waits in that buffer.
+    pub small_first: bool,
+    /// A stream may have this many bytes on their way, or four chunks if that is more.
+    pub window_bytes: usize,
     pub storage: f64,
     pub storage_per_node: f64,
     /// One way, between any two hosts.
@@ -146,7 +161,19 @@ pub enum Cut {
 
 impl Scenario {
     pub fn new(fleet: Fleet, model: Model) -> Self {
-        Self { seed: 0, fleet, memory: None, models: vec![model], script: Vec::new() }
+        Self { models: vec![model], ..Self::empty(fleet) }
+    }
+
+    pub(crate) fn empty(fleet: Fleet) -> Self {
+        Self {
+            seed: 0,
+            fleet,
+            memory: None,
+            models: Vec::new(),
+            skewed_files: false,
+            is_strict: false,
+            script: Vec::new(),
+        }
     }
 
     pub fn at(mut self, seconds: f64, step: Step) -> Self {
@@ -158,6 +185,13 @@ impl Scenario {
     pub fn floor(&self) -> f64 {
         let Fleet { link, uplink, storage, .. } = self.fleet;
         self.models[0].bytes as f64 / link.min(uplink).min(storage)
+    }
+
+    /// Seconds for a model to cross the tightest link between storage and this host.
+    pub fn floor_of(&self, host: HostId, model: ModelId) -> f64 {
+        let fleet = &self.fleet;
+        let rate = fleet.link_of(host).min(fleet.uplink_of(fleet.rack_of(host))).min(fleet.storage);
+        self.models[model].bytes as f64 / rate
     }
 
     pub(crate) fn has_fault(&self, is_it: impl Fn(Fault) -> bool) -> bool {
@@ -172,6 +206,11 @@ impl Fleet {
             racks,
             link: 12.5e9 / scale,
             uplink: 25e9 / scale,
+            node_speeds: Vec::new(),
+            uplink_speeds: Vec::new(),
+            queue: Time::from_millis(100),
+            small_first: true,
+            window_bytes: 0,
             storage: 40e9 / scale,
             storage_per_node: 2e9 / scale,
             latency: Time::from_micros(200),
@@ -184,6 +223,28 @@ impl Fleet {
 
     pub fn hosts(&self) -> usize {
         self.racks.iter().sum()
+    }
+
+    /// Streams fill these queues if they are asked for enough, as TCP does. Set the latency and rates first.
+    pub fn set_queues(&mut self, queue: Time, small_first: bool) {
+        (self.queue, self.small_first) = (queue, small_first);
+        self.window_bytes = (self.link * ((self.latency + queue) * 2).as_secs_f64()) as usize;
+    }
+
+    pub fn link_of(&self, host: HostId) -> f64 {
+        self.link * self.node_speeds.get(host).unwrap_or(&1.0)
+    }
+
+    pub fn uplink_of(&self, rack: usize) -> f64 {
+        self.uplink * self.uplink_speeds.get(rack).unwrap_or(&1.0)
+    }
+
+    pub fn rack_of(&self, host: HostId) -> usize {
+        let ends = self.racks.iter().scan(0, |end, size| {
+            *end += size;
+            Some(*end)
+        });
+        ends.take_while(|&end| end <= host).count()
     }
 }
 
@@ -204,10 +265,17 @@ impl Reader {
 }
 
 impl Model {
-    pub(crate) fn manifest(self, id: ModelId) -> Manifest {
-        let size = self.bytes / self.files;
-        let files = (0..self.files).map(|number| FileEntry { path: format!("{number:06}"), size }).collect();
-        let chunks = size.div_ceil(self.chunk_bytes.into()) * self.files;
+    pub(crate) fn manifest(self, id: ModelId, is_skewed: bool) -> Manifest {
+        // With a skew, the first five files of every six are from a half to a thirtieth of a chunk.
+        let small = |number: u64| {
+            let is_small = is_skewed && number % 6 < 5 && number + 1 < self.files;
+            is_small.then(|| (u64::from(self.chunk_bytes) >> (number % 6 + 1)).min(self.bytes / self.files))
+        };
+        let smalls: Vec<_> = (0..self.files).filter_map(small).collect();
+        let large = (self.bytes - smalls.iter().sum::<u64>()) / (self.files - smalls.len() as u64);
+        let file = |number| FileEntry { path: format!("{number:06}"), size: small(number).unwrap_or(large) };
+        let files: Vec<_> = (0..self.files).map(file).collect();
+        let chunks: u64 = files.iter().map(|file| file.size.div_ceil(self.chunk_bytes.into())).sum();
         Manifest::new(self.chunk_bytes, files, vec![Digest::of(&id.to_le_bytes()); chunks as usize])
             .expect("the model has a usable chunk size")
     }

@@ -111,8 +111,8 @@ impl World<'_> {
         let count = self.manifests[model].chunk_count();
         let first = self.rng.u32(..count);
         let fleet = &self.scenario.fleet;
-        self.hosts[host].logbook.record =
-            Record { link: fleet.link as u64, uplink: fleet.link.min(fleet.uplink) as u64 };
+        let (link, uplink) = (fleet.link_of(host), fleet.uplink_of(fleet.rack_of(host)));
+        self.hosts[host].logbook.record = Record { link: link as u64, uplink: link.min(uplink) as u64 };
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
         for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {

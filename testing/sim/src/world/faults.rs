@@ -52,6 +52,7 @@ impl World<'_> {
         }
         let is_local = hosts.len() < self.hosts.len();
         for id in hosts {
+            self.has_failures |= self.is_failure(id, fault);
             self.hosts[id].faults.push((step, fault));
             self.hosts[id].was_struck |= is_local;
             match fault {

@@ -49,6 +49,7 @@ pub struct World<'a> {
     /// The steps whose faults are in force, and whom they struck.
     strikes: Vec<(usize, Vec<HostId>)>,
     last_waited: Time,
+    /// Whether anything has happened yet that frees the fleet from promise 5.
     pub has_failures: bool,
     /// Chunks that storage has served wrong, and when such a read last began or landed.
     pub bad_reads: FxHashMap<ChunkId, Time>,
@@ -119,8 +120,12 @@ pub fn run(scenario: &Scenario, is_traced: bool) -> Result<Report, Violation> {
 impl<'a> World<'a> {
     fn new(scenario: &'a Scenario, is_traced: bool) -> Self {
         let (fleet, racks) = (&scenario.fleet, scenario.fleet.racks.len());
-        let manifests: Vec<_> =
-            scenario.models.iter().enumerate().map(|(id, model)| Arc::new(model.manifest(id))).collect();
+        let manifests: Vec<_> = scenario
+            .models
+            .iter()
+            .enumerate()
+            .map(|(id, model)| Arc::new(model.manifest(id, scenario.skewed_files)))
+            .collect();
         let account = |manifest: &Arc<Manifest>| Account {
             read_by: vec![Default::default(); racks],
             in_rack: vec![Default::default(); racks],
@@ -144,8 +149,8 @@ impl<'a> World<'a> {
             steps_left: 0,
             strikes: Vec::new(),
             last_waited: Time::ZERO,
-            has_failures: scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
-
+            has_failures: !scenario.is_strict
+                && scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
             bad_reads: FxHashMap::default(),
             uplink_bytes: vec![0; racks],
             dropped_bytes: vec![0; racks],

@@ -177,8 +177,14 @@ impl World<'_> {
     fn launch(&mut self, number: u64) {
         loop {
             let stream = &self.streams[&number];
-            let is_far_off = |flight| self.due(flight) > self.agenda.now + BUFFER;
-            let is_full = || stream.flying.len() >= QUEUED || stream.flying.back().is_some_and(is_far_off);
+            let fleet = &self.scenario.fleet;
+            let is_far_off = |flight| self.due(flight) > self.agenda.now + BUFFER.max(fleet.queue * 2);
+            let fills_window =
+                || stream.flying.iter().map(|it| it.bytes).sum::<usize>() >= fleet.window_bytes;
+            let is_full = || {
+                (stream.flying.len() >= QUEUED && fills_window())
+                    || stream.flying.back().is_some_and(is_far_off)
+            };
             let is_awake = stream.from.is_none_or(|from| self.hosts[from].pauses == 0);
             if stream.waiting.is_empty() || is_full() || !is_awake || !self.is_path_open(stream) {
                 break;
