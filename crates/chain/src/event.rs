@@ -37,6 +37,8 @@ pub enum Event {
     Closed(ConnId),
     /// Exactly one answers each [`Action::Fetch`].
     Fetched(Source, ChunkId, Outcome),
+    /// One of [`Stock::restoring`] has landed, from our own disk.
+    Restored(ChunkId),
     /// A permanent failure ends the load. Success arrives as [`Event::Stock`].
     ManifestFailed(Option<Failure>),
 }
@@ -93,6 +95,8 @@ pub struct Stock {
     pub manifest: Option<Arc<Manifest>>,
     /// What peers can fetch from us. While we want chunks, what the load already has.
     pub have: ChunkSet,
+    /// What the load lacks, and our own disk is bringing. Peers may be quicker, but storage is not read for it.
+    pub restoring: ChunkSet,
     pub want: Want,
     /// Set while a reader takes files as they land. It needs these chunks first, and then the rest in
     /// chunk order, which is the order of the files' names.

@@ -248,6 +248,7 @@ impl Node {
                 }
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }
+            Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
             Event::ManifestFailed(failure) => self.member.handle_manifest_failed(failure, lines),
         }
         self.due.member = true;

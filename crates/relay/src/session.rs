@@ -238,6 +238,7 @@ impl Session {
         self.tell(Event::Stock(Stock {
             manifest: self.manifest.clone(),
             have: self.have.clone(),
+            restoring: ChunkSet::default(),
             want,
             first,
             wall_ms,

@@ -25,7 +25,7 @@ use crate::tls::channel_binding;
 use crate::{Connection, Security, WireError};
 
 /// Raise this when any message between agents changes its meaning or its encoding.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 const MAGIC: [u8; 6] = *b"CHAINL";
 const NO_PROOF: [u8; 32] = [0; 32];

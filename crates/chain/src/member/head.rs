@@ -111,7 +111,10 @@ impl Head {
         self.returned.add_all(&self.granted.common(&needs.have));
         self.granted.remove_all(&needs.have);
         while needs.jam.has_room()
-            && let Some(chunk) = self.granted.iter().find(|&chunk| needs.wanted.contains(chunk))
+            && let Some(chunk) = self
+                .granted
+                .iter()
+                .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
             let use_lenders = use_lenders && !self.doubted.contains(chunk);
             let Some(source) = self.free_channel(use_lenders, rate, scale, now) else { break };

@@ -100,7 +100,8 @@ impl Member {
         })
     }
 
-    pub fn handle_stock(&mut self, Stock { manifest, have, want, wall_ms, .. }: Stock, lines: &mut Lines) {
+    pub fn handle_stock(&mut self, stock: Stock, lines: &mut Lines) {
+        let Stock { manifest, have, restoring, want, wall_ms, .. } = stock;
         if want == Want::Manifest && self.want != Want::Manifest {
             self.seeker = Seeker::new(lines.now);
         }
@@ -122,6 +123,7 @@ impl Member {
         news.lost.remove_all(&gained);
         news.gained.add_all(&gained);
         news.lost.add_all(&lost);
+        load.needs.restoring = restoring;
         load.restock(have, want == Want::Chunks, lines);
         load.follow(&self.plan, lines);
         self.want = if load.is_running { Want::Chunks } else { Want::Nothing };
@@ -146,6 +148,20 @@ impl Member {
         }
         if let Some(failure) = failure {
             self.announce(failure, lines);
+        }
+    }
+
+    pub fn handle_restored(&mut self, chunk: ChunkId, lines: &mut Lines) {
+        let Some(load) = self.load.as_mut().filter(|load| load.is_running) else { return };
+        load.needs.have.insert(chunk);
+        load.needs.wanted.remove(chunk);
+        load.intake.withdraw(chunk);
+        self.outlet.offer(chunk, false);
+        self.follower.news.gained.insert(chunk);
+        self.follower.news.lost.remove(chunk);
+        if load.needs.is_complete() {
+            load.stop(lines);
+            self.want = Want::Nothing;
         }
     }
 
@@ -326,6 +342,7 @@ impl Member {
             since: self.since,
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
             manifest_at: load.map(|_| lines.me),
+            restoring: running.map(|load| load.needs.restoring.clone()).unwrap_or_default(),
             loaders: running.iter().count() as u32,
             lenders: if self.want == Want::Nothing && !self.is_aside() { vec![lines.me] } else { Vec::new() },
             storage_failures: running.map_or(0, |load| load.head.own_failures()),

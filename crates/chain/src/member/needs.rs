@@ -14,14 +14,16 @@ pub struct Needs {
     pub wanted: ChunkSet,
     /// In our domain already, so not to be fetched from another.
     pub covered: ChunkSet,
+    /// Coming from our own disk, so not to be read from storage.
+    pub restoring: ChunkSet,
     pub jam: Jam,
 }
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (have, wanted, covered) = Default::default();
+        let (have, wanted, covered, restoring) = Default::default();
         let jam = Jam::new(manifest.chunk_bytes());
-        Self { manifest, have, wanted, covered, jam }
+        Self { manifest, have, wanted, covered, restoring, jam }
     }
 
     pub fn left(&self) -> u32 {

@@ -140,7 +140,10 @@ impl Roster {
         self.ledger.pool.remove_range(count..);
         if mem::take(&mut self.must_recount) {
             self.lost.add_all(&mem::take(&mut self.held));
-            self.entries.values().for_each(|entry| entry.count(&entry.have, &mut self.held));
+            for entry in self.entries.values() {
+                entry.count(&entry.have, &mut self.held);
+                entry.count(&entry.standing.restoring, &mut self.held);
+            }
             self.lost.remove_all(&self.held);
             self.lost.remove_all(&self.ledger.granted());
             self.ledger.pool.remove_all(&self.held);
@@ -208,6 +211,7 @@ impl Roster {
         self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);
         let was_loading = entry.is_loading();
         if let Some(standing) = report.standing {
+            self.must_recount |= standing.restoring != entry.standing.restoring;
             entry.standing = standing;
         }
         let has_begun = entry.is_loading() && !was_loading;

@@ -1,5 +1,7 @@
 //! A domain as the fleet planner sees it: one follower, summed up from its members.
 
+use chainload_model::ChunkSet;
+
 use super::domain::DomainPlanner;
 use crate::{
     Addr, Want,
@@ -68,6 +70,8 @@ impl DomainPlanner {
             since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
             manifest_at: members().find_map(|standing| standing.manifest_at),
+            // These reach the fleet planner as chunks that we hold.
+            restoring: ChunkSet::default(),
             loaders: loaders().count() as u32,
             lenders: members()
                 .filter(|s| s.since.is_none())

@@ -100,6 +100,8 @@ pub struct Standing {
     pub since: Option<u64>,
     pub chunk_count: Option<u32>,
     pub manifest_at: Option<Addr>,
+    /// What its own disk is bringing it, which nobody need read from storage.
+    pub restoring: ChunkSet,
     /// Loading nodes, each of which can read storage.
     pub loaders: u32,
     /// Idle nodes, which can read storage for others.

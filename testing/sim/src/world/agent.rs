@@ -298,13 +298,8 @@ impl World<'_> {
             _ => Want::Nothing,
         };
         let manifest = copy.has_manifest.then(|| self.manifests[model].clone());
-        Stock {
-            manifest,
-            have: copy.have.clone(),
-            want,
-            first: None,
-            wall_ms: self.agenda.now.as_millis() as u64,
-        }
+        let wall_ms = self.agenda.now.as_millis() as u64;
+        Stock { manifest, have: copy.have.clone(), want, wall_ms, ..Stock::default() }
     }
 }
 
