@@ -25,6 +25,8 @@ pub struct Config {
     pub registry: Backend,
     pub state_dir: PathBuf,
     pub tiers: chainload_cache::Config,
+    /// Off, a version that is on disk is restored with no network.
+    pub restore_from_peers: bool,
     pub relay: RelayConfig,
 }
 

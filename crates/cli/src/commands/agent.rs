@@ -111,6 +111,9 @@ struct Transfers {
     #[arg(long, env = "CHAINLOAD_STORAGE_READERS", value_name = "N", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     storage_readers: u32,
+    /// Take a version that is on this node's disk from peers as well, whichever is quicker for each chunk
+    #[arg(long, env = "CHAINLOAD_RESTORE_FROM_PEERS", value_parser = BoolishValueParser::new())]
+    restore_from_peers: bool,
     /// Whether idle chains take over the unread ranges of slow ones
     #[arg(long, env = "CHAINLOAD_STEALING", value_name = "BOOL", action = ArgAction::Set, default_value_t = true)]
     stealing: bool,
@@ -192,6 +195,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         registry: args.membership.backend()?,
         state_dir,
         tiers: tiers.config()?,
+        restore_from_peers: transfers.restore_from_peers,
         relay: RelayConfig {
             max_send_rate: transfers.max_send_rate,
             max_storage_rate: transfers.max_storage_rate,
