@@ -1,12 +1,7 @@
 //! One file for each subcommand.
 
 mod agent;
-mod bench;
-mod chaos;
-mod cluster;
 mod completions;
-mod demo;
-mod lab_flags;
 mod ls;
 mod prefetch;
 mod publish;
@@ -49,14 +44,6 @@ pub enum Command {
     ///
     /// It must be neither leased nor pinned.
     Evict(VersionOnNode),
-    /// Watch a few racks of agents load a model on this machine
-    Demo(demo::Args),
-    /// Start a cluster on this machine, and leave it running to try commands on
-    Cluster(cluster::Args),
-    /// Time a mass restart on a cluster on this machine
-    Bench(bench::Args),
-    /// Strike a loaded cluster on this machine at random, and check every promise
-    Chaos(chaos::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -76,10 +63,6 @@ impl Command {
             Self::Pin(it) => Ok(it.socket.client().pin(&it.model)?),
             Self::Unpin(it) => Ok(it.socket.client().unpin(&it.model)?),
             Self::Evict(it) => Ok(it.socket.client().evict(&it.model)?),
-            Self::Demo(args) => demo::run(args),
-            Self::Cluster(args) => cluster::run(args),
-            Self::Bench(args) => bench::run(args),
-            Self::Chaos(args) => chaos::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

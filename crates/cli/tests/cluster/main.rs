@@ -8,7 +8,6 @@ mod bad_input;
 mod catalog;
 mod cli;
 mod hanging_disk;
-mod lab_commands;
 mod monitoring;
 mod node_faults;
 mod pressure;

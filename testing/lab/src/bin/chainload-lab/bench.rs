@@ -7,8 +7,7 @@ use chainload_lab::{
 };
 use clap::builder::BoolishValueParser;
 
-use super::lab_flags::{LabFlags, at_least_one, describe};
-use crate::{output, units};
+use crate::lab_flags::{LabFlags, at_least_one, describe, size};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +22,7 @@ pub struct Args {
     faults: Vec<Planned>,
     /// Fail if a node still waits after this long
     #[arg(long, env = "CHAINLOAD_TIMEOUT", value_name = "TIME", default_value = "10m")]
-    #[arg(value_parser = units::parse_duration)]
+    #[arg(value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Print one line of JSON
     #[arg(long, env = "CHAINLOAD_JSON", value_parser = BoolishValueParser::new())]
@@ -58,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (nodes, loaders) = (spec.node_count(), args.loaders.unwrap_or(spec.node_count()));
     ensure!(loaders <= nodes, "--loaders is {loaders}, but there are only {nodes} nodes");
     ensure!(args.mode != Mode::Direct || args.faults.is_empty(), "--mode direct takes no --fault");
-    output::note(describe(&spec));
+    eprintln!("{}", describe(&spec));
     let cluster =
         if args.mode == Mode::Direct { Cluster::without_agents(spec) } else { Cluster::start(spec) }?;
     let model = cluster.publish("bench", args.lab.shape())?;
@@ -79,19 +78,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     if args.json {
-        return Ok(output::json(&Json {
-            mode: args.mode,
-            agent_flags: &cluster.spec.agent_args,
-            report: &report,
-        })?);
+        let json = Json { mode: args.mode, agent_flags: &cluster.spec.agent_args, report: &report };
+        println!("{}", serde_json::to_string(&json)?);
+        return Ok(());
     }
-    Ok(output::line(summary(&report))?)
+    println!("{}", summary(&report));
+    Ok(())
 }
 
 fn summary(report: &Report) -> String {
     let Report { loading_nodes, storage_copies, rack_rereads, median_seconds, slowest_seconds, .. } = report;
     let mut lines = vec![
-        format!("loaded {} on {loading_nodes} nodes, every byte checked", units::size(report.model_bytes)),
+        format!("loaded {} on {loading_nodes} nodes, every byte checked", size(report.model_bytes)),
         format!(
             "storage served {storage_copies:.3} copies, {rack_rereads:.3} of them to a rack that had one"
         ),

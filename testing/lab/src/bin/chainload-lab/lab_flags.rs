@@ -4,10 +4,11 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use bytesize::ByteSize;
 use chainload_lab::{Rates, Registry, Shape, Spec, Tiers};
 use clap::builder::{BoolishValueParser, RangedU64ValueParser};
 
-use crate::units::{parse_size, size};
+use crate::product;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The cluster")]
@@ -49,7 +50,7 @@ pub struct LabFlags {
     /// Start the etcd on the PATH, in place of the embedded registry
     #[arg(long, env = "CHAINLOAD_REAL_ETCD", value_parser = BoolishValueParser::new())]
     real_etcd: bool,
-    /// The chainload that agents run [default: this one]
+    /// The chainload that agents run [default: the one beside this program]
     #[arg(long, env = "CHAINLOAD_BINARY", value_name = "PATH")]
     binary: Option<PathBuf>,
     /// Keep the agents' logs under this folder
@@ -66,7 +67,7 @@ impl LabFlags {
         ensure!(self.model_size > 0, "--model-size must be at least one byte");
         let racks = self.racks.min(self.nodes);
         let even: Vec<_> = (0..racks).map(|rack| (self.nodes + racks - 1 - rack) / racks).collect();
-        let binary = self.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        let binary = self.binary.clone().map_or_else(product::binary, Ok)?;
         let limit = |rate| (rate > 0 && !self.unthrottled).then_some(rate);
         // Each file is rounded up to whole pages, and each chunk has its hash.
         let room = self.model_size + self.model_size / 10 + (self.files as u64) * 4096 + (2 << 20);
@@ -100,6 +101,14 @@ pub fn describe(spec: &Spec) -> String {
         "{} agents in {racks}. Node links {node}, uplinks {uplink}, storage {storage} ({each} to one node).",
         spec.node_count()
     )
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    text.parse().map(|size: ByteSize| size.0)
 }
 
 pub fn at_least_one() -> RangedU64ValueParser<usize> {

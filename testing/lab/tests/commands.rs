@@ -2,7 +2,7 @@
 
 use std::{
     io::{BufRead, BufReader},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
@@ -10,18 +10,25 @@ use anyhow::Result;
 use chainload_lab::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::BINARY;
-
+const LAB: &str = env!("CARGO_BIN_EXE_chainload-lab");
 const SMALL: &str = "--nodes 4 --racks 2 --model-size 4MB --files 5";
 
-fn chainload(args: &str) -> Command {
-    let mut command = Command::new(BINARY);
+fn product() -> PathBuf {
+    Path::new(LAB).with_file_name("chainload")
+}
+
+fn lab(args: &str) -> Command {
+    let mut command = Command::new(LAB);
     command.args(args.split(' '));
+    // Testing the whole workspace builds the product, and the lab need not build it again.
+    if product().exists() {
+        command.env("CHAINLOAD_BINARY", product());
+    }
     command
 }
 
 fn printed_by(args: &str) -> Result<String> {
-    let output = chainload(args).output()?;
+    let output = lab(args).output()?;
     let stdout = String::from_utf8(output.stdout)?;
     assert!(output.status.success(), "{stdout}{}", String::from_utf8_lossy(&output.stderr));
     Ok(stdout)
@@ -67,12 +74,12 @@ fn every_promise_holds_under_chaos() -> Result<()> {
 
 #[test]
 fn a_cluster_serves_the_model_it_names_and_leaves_nothing_after_ctrl_c() -> Result<()> {
-    let mut cluster = chainload(&format!("cluster {SMALL}")).stdout(Stdio::piped()).spawn()?;
+    let mut cluster = lab(&format!("cluster {SMALL}")).stdout(Stdio::piped()).spawn()?;
     let lines = BufReader::new(cluster.stdout.take().expect("it was piped")).lines().map_while(Result::ok);
     let advice: Vec<_> = lines.take_while(|line| !line.starts_with("Ctrl-C")).collect();
     let value = |name| advice.iter().find_map(|line| Some(line.split_once(name)?.1)).expect("it is printed");
     let (socket, store, model) = (value("CHAINLOAD_SOCKET="), value("CHAINLOAD_STORE="), value("MODEL="));
-    let listing = chainload(&format!("run {model} --socket {socket} -- ls {{}}")).output();
+    let listing = Command::new(product()).args(["run", model, "--socket", socket, "--", "ls", "{}"]).output();
 
     kill_process(Pid::from_child(&cluster), Signal::INT)?;
     cluster.wait()?;

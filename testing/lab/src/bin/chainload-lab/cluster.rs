@@ -2,8 +2,7 @@ use std::time::Duration;
 
 use chainload_lab::Cluster;
 
-use super::lab_flags::{LabFlags, describe};
-use crate::{output, units::size};
+use crate::lab_flags::{LabFlags, describe, size};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,7 +17,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let model = cluster.publish("demo", args.lab.shape())?;
     let (first, last) = (&cluster.nodes[0], &cluster.nodes[cluster.nodes.len() - 1]);
     let binary = std::path::absolute(&cluster.spec.binary)?;
-    output::line(format_args!(
+    println!(
         "{about} A model of {size} is published.
 
 In another terminal:
@@ -45,13 +44,13 @@ Ctrl-C stops the cluster and removes its files.",
         other = last.socket.display(),
         room = size(cluster.spec.tiers.accel + cluster.spec.tiers.ram),
         logs = cluster.log_dir.display(),
-    ))?;
+    );
     // People kill agents to see what happens, so that is news and no error.
     loop {
         std::thread::sleep(Duration::from_secs(1));
         for (id, node) in cluster.nodes.iter().enumerate() {
             if let Some(status) = node.exit_status() {
-                output::note(format_args!("The agent of {} ended ({status}); restarting it.", node.name));
+                eprintln!("The agent of {} ended ({status}); restarting it.", node.name);
                 cluster.start_agents([id])?;
             }
         }

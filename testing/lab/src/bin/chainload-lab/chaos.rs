@@ -3,8 +3,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, ensure};
 use chainload_lab::chaos::{Chaos, Got, Round};
 
-use super::lab_flags::{LabFlags, describe};
-use crate::output;
+use crate::lab_flags::{LabFlags, describe};
 
 #[derive(clap::Args)]
 #[command(mut_arg("nodes", |nodes| nodes.default_value("9")))]
@@ -26,21 +25,22 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (spec, seed) = (args.lab.spec(1)?, args.seed.unwrap_or_else(|| fastrand::u32(..).into()));
     ensure!(spec.rates.node.is_some(), "chaos needs throttled links, to slow and cut them");
-    output::note(format_args!("{} Seed {seed}.", describe(&spec)));
+    eprintln!("{} Seed {seed}.", describe(&spec));
     let record = Chaos { spec, shape: args.lab.shape(), seed, rounds: args.rounds }.run(show)?;
     if let Some(path) = &args.record {
         fs::write(path, serde_json::to_vec(&record)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let violations = record.violations();
-    violations.iter().try_for_each(output::line)?;
+    violations.iter().for_each(|violation| println!("{violation}"));
     ensure!(
         violations.is_empty(),
         "promises were broken; repeat with --seed {seed}, and --log-dir for the logs"
     );
     let requests: usize = record.rounds.iter().map(|round| round.requests.len()).sum();
     let faults: usize = record.rounds.iter().map(|round| round.faults.len()).sum();
-    Ok(output::line(format_args!("all five promises held, over {requests} requests and {faults} faults"))?)
+    println!("all five promises held, over {requests} requests and {faults} faults");
+    Ok(())
 }
 
 fn show(number: usize, round: &Round) {
@@ -50,7 +50,5 @@ fn show(number: usize, round: &Round) {
     let faults: String =
         round.faults.iter().map(|blow| format!(", {:?} {:?}", blow.fault, blow.nodes)).collect();
     let faults = faults.replace(" []", "");
-    output::note(format_args!(
-        "round {number}: {seconds:.1} s, {served} served, {cancelled} cancelled{faults}"
-    ));
+    eprintln!("round {number}: {seconds:.1} s, {served} served, {cancelled} cancelled{faults}");
 }

@@ -6,8 +6,7 @@ use std::{
 use chainload_lab::{Cluster, Fault, Model, NodeId, PATIENCE, bench::Restart};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 
-use super::lab_flags::{LabFlags, describe};
-use crate::{output, units::size};
+use crate::lab_flags::{LabFlags, describe, size};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,40 +16,36 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let spec = args.lab.spec(1)?;
-    anyhow::ensure!(spec.rates.node.is_some(), "the demo needs throttled links; `chainload bench` does not");
-    output::line(describe(&spec))?;
+    anyhow::ensure!(spec.rates.node.is_some(), "the demo needs throttled links; `bench` does not");
+    println!("{}", describe(&spec));
     let cluster = Cluster::start(spec)?;
     let model = cluster.publish("demo", args.lab.shape())?;
     let (nodes, spec) = (cluster.nodes.len(), &cluster.spec);
-    output::line(format_args!("Published {} of random bytes as {}", size(model.bytes), model.reference))?;
+    println!("Published {} of random bytes as {}", size(model.bytes), model.reference);
 
-    output::line(format_args!("\nCold restart: all {nodes} servers ask for it at once."))?;
+    println!("\nCold restart: all {nodes} servers ask for it at once.");
     let floor = spec.floor_seconds(model.bytes).expect("node links are throttled");
     let timeout = PATIENCE + Duration::from_secs_f64(floor * nodes as f64);
     let restart = Restart { cluster: &cluster, model: &model, nodes: cluster.all().collect(), timeout };
     let mut board = Board::new(&cluster, &model);
     let cold = restart.with_agents(Vec::new(), |ready| board.show(ready))?;
     let (slowest, copies) = (cold.slowest_seconds, cold.storage_copies);
-    output::line(format_args!(
-        "  slowest wait   {slowest:.2} s, {:.2} times the floor of {floor:.2} s",
-        slowest / floor
-    ))?;
-    output::line(format_args!("  from storage   {copies:.2} copies, for {nodes} servers"))?;
-    output::line("  checked        every byte on every server")?;
+    println!("  slowest wait   {slowest:.2} s, {:.2} times the floor of {floor:.2} s", slowest / floor);
+    println!("  from storage   {copies:.2} copies, for {nodes} servers");
+    println!("  checked        every byte on every server");
     let direct_rates = [spec.rates.storage.map(|rate| rate / nodes as u64), spec.rates.storage_per_node];
     if let Some(rate) = direct_rates.into_iter().flatten().min() {
         let seconds = model.bytes as f64 / rate as f64;
-        output::line(format_args!("  Reading storage directly, they would need at least {seconds:.1} s."))?;
+        println!("  Reading storage directly, they would need at least {seconds:.1} s.");
     }
 
-    output::line("\nWarm restart: they ask again, with every network cable pulled.")?;
+    println!("\nWarm restart: they ask again, with every network cable pulled.");
     let _unplugged = cluster.strike(Fault::Unplug, &restart.nodes)?;
     let warm = restart.with_agents(Vec::new(), |_| ())?;
-    output::line(format_args!("  slowest wait   {:.2} s", warm.slowest_seconds))?;
-    output::line("  checked        every byte on every server")?;
-    Ok(output::line(
-        "\nTo try commands on such a cluster yourself, start it with `cluster` in place of `demo`.",
-    )?)
+    println!("  slowest wait   {:.2} s", warm.slowest_seconds);
+    println!("  checked        every byte on every server");
+    println!("\nTo try commands on such a cluster yourself, start it with `cluster` in place of `demo`.",);
+    Ok(())
 }
 
 /// A bar for each rack on a terminal, and a line a second elsewhere.
@@ -97,7 +92,7 @@ impl<'c> Board<'c> {
         if !io::stderr().is_terminal() && self.last_line.elapsed() >= Duration::from_secs(1) {
             self.last_line = Instant::now();
             let least = cluster.all().map(|node| held(&node)).min().unwrap_or(0);
-            output::note(format_args!("  the slowest has {} of {}", size(least), size(total)));
+            eprintln!("  the slowest has {} of {}", size(least), size(total));
         }
     }
 }
