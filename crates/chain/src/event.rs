@@ -39,8 +39,10 @@ pub enum Event {
     Fetched(Source, ChunkId, Outcome),
     /// One of [`Stock::restoring`] has landed, from our own disk.
     Restored(ChunkId),
-    /// A permanent failure ends the load. Success arrives as [`Event::Stock`].
+    /// With a failure if our own storage gave one. Success arrives as [`Event::Stock`].
     ManifestFailed(Option<Failure>),
+    /// Our own storage gave this when we read it for another node.
+    LendingFailed(Failure),
 }
 
 /// The whole agent's, for all versions together.
@@ -130,16 +132,23 @@ pub enum Outcome {
     Failed,
     /// A peer or lender sent bytes that do not match.
     Corrupt,
-    /// Storage does not hold what was published.
-    BadSource(String),
+    /// Our own storage does not show us what was published.
+    BadSource(Failure),
 }
 
-/// Why every load of a version must fail.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What one node's storage gave it in place of the version. Trying again would give the same.
+#[derive(Clone, Debug, PartialEq)]
 pub enum Failure {
     UnknownVersion(String),
     BadManifest(String),
     BadSource(ChunkId, String),
+}
+
+impl Failure {
+    pub fn cause(&self) -> &str {
+        let (Self::UnknownVersion(cause) | Self::BadManifest(cause) | Self::BadSource(_, cause)) = self;
+        cause
+    }
 }
 
 #[derive(Debug)]
@@ -154,7 +163,7 @@ pub enum Action {
     Abort(Source),
     /// Replaces any earlier manifest fetch.
     FetchManifest(Source),
-    /// The local load has failed. Answer with a [`Stock`] that wants nothing.
+    /// Our own storage gave this, and no other node can help. Answer with a [`Stock`] that wants nothing.
     Fail(Failure),
     Note(Note),
 }
@@ -180,6 +189,8 @@ pub enum Note {
         chunks: u64,
         reason: &'static str,
     },
+    /// We have stopped reading this version from our own storage.
+    Blamed(Failure),
     /// A planner changed its opinion of a follower.
     Judged {
         level: Level,

@@ -250,6 +250,7 @@ impl Node {
             }
             Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
             Event::ManifestFailed(failure) => self.member.handle_manifest_failed(failure, lines),
+            Event::LendingFailed(failure) => self.member.handle_lending_failed(failure, lines),
         }
         self.due.member = true;
     }

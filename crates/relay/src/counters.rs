@@ -54,6 +54,14 @@ impl Counters {
                 warn!(?version, chunks, reason, "reading from storage again");
                 self.add("storage_rereads", reason, chunks)
             }
+            Note::Blamed(failure) => {
+                warn!(
+                    ?version,
+                    cause = failure.cause(),
+                    "this node's storage fails; leaving the reads to others"
+                );
+                self.add("storage_faults", "", 1)
+            }
             Note::Judged { level, peer, verdict } => {
                 info!(?version, scope = name(level), %peer, verdict, "judged a follower");
                 self.add("verdicts", verdict, 1)

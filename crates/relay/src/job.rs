@@ -63,7 +63,7 @@ impl Job {
         Ok(())
     }
 
-    pub fn fail_load(&self, error: RelayError) {
+    fn fail_load(&self, error: RelayError) {
         _ = self.inbox.send(Input::Fail(error));
     }
 

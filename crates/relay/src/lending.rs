@@ -1,10 +1,10 @@
 //! An idle agent lends its link to storage: it reads a chunk, verifies it, passes it on and forgets
-//! it. It needs no manifest and no room in any tier.
+//! it. It needs no manifest and no room in any tier, and nothing from the borrower's view of storage.
 
-use std::{collections::HashMap, io, net::SocketAddr, time::Duration};
+use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use chainload_chain::Outcome;
-use chainload_model::{Digest, Manifest, VerifiedChunk};
+use chainload_chain::{Event, Failure};
+use chainload_model::{ChunkId, Digest, Manifest, ModelRef, VerifiedChunk};
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,8 @@ use crate::{
     alarm::Alarm,
     job::Job,
     protocol::{Hello, step},
-    storage::{outcome_of, wrong_bytes},
+    session::{self, Input},
+    storage::{failure_of, path_in, wrong_bytes},
 };
 
 /// All that lending may hold at once, but for a single larger chunk: eight of the default size.
@@ -27,7 +28,9 @@ const CALL: Duration = Duration::from_millis(1500);
 
 #[derive(Serialize, Deserialize)]
 struct Errand {
-    path: String,
+    model: ModelRef,
+    file: String,
+    id: ChunkId,
     offset: u64,
     len: u32,
     hash: Digest,
@@ -39,7 +42,6 @@ pub enum Reply {
     /// The bytes follow.
     Read,
     Failed,
-    BadSource(String),
 }
 
 /// Connections to lenders, between errands.
@@ -50,7 +52,8 @@ impl Lenders {
     pub async fn borrow(
         &self,
         lender: SocketAddr,
-        path: String,
+        model: &ModelRef,
+        file: String,
         job: &mut Job,
         shared: &Shared,
     ) -> io::Result<()> {
@@ -59,14 +62,14 @@ impl Lenders {
             Some(connection) => connection,
             None => step(shared.call(lender, &Hello::Lend)).await?,
         };
-        let errand = Errand { path, offset: job.chunk.offset, len: job.chunk.len, hash: job.chunk.hash };
+        let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
+        let errand = Errand { model: model.clone(), file, id: job.id, offset, len, hash };
         step(frame::write(&mut connection, &errand)).await?;
         loop {
             match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
                 Reply::StillReading => continue,
                 Reply::Read => receive(&mut connection, lender, job, shared).await?,
                 Reply::Failed => {}
-                Reply::BadSource(why) => job.outcome = Outcome::BadSource(why),
             }
             self.0.lock().entry(lender).or_default().push(connection);
             return Ok(());
@@ -94,18 +97,35 @@ async fn receive(
     alarm.set(1)
 }
 
-/// Runs one errand.
-pub async fn lend(connection: &mut Connection, shared: &Shared) -> io::Result<()> {
-    let Errand { path, offset, len, hash } = frame::read(connection, MAX_FRAME_BYTES).await?;
+/// After a failure that would come again, the planner has to find another lender.
+pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Arc<Shared>) {
+    if let Some(failure) = failure {
+        session::send(shared, model.digest, Input::Event(Event::LendingFailed(failure)));
+    }
+}
+
+/// Runs one errand. `folder` remembers where the last one's version lies.
+pub async fn lend(
+    connection: &mut Connection,
+    folder: &mut Option<(ModelRef, String)>,
+    shared: &Arc<Shared>,
+) -> io::Result<()> {
+    let Errand { model, file, id, offset, len, hash } = frame::read(connection, MAX_FRAME_BYTES).await?;
     if len > Manifest::MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
     }
     shared.peaks.begin_chunk(len);
     let mut read = std::pin::pin!(async {
+        let failed = |error| failure_of(&error, id);
+        let known = match folder.take().filter(|(known, _)| *known == model) {
+            Some(known) => known,
+            None => (model.clone(), shared.store.locate(&model).await.map_err(failed)?),
+        };
+        let path = path_in(&folder.insert(known).1, &file);
         let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
-        let bytes = shared.store.read(&path, offset, len).await.map_err(|error| outcome_of(&error))?;
+        let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
         shared.counters.add("lent_bytes", "", len.into());
-        Ok((VerifiedChunk::check(bytes, hash).map_err(|_| wrong_bytes(&path, offset))?, room))
+        Ok((VerifiedChunk::check(bytes, hash).map_err(|_| wrong_bytes(&path, offset, id))?, room))
     });
     loop {
         let reply = match tokio::time::timeout(STILL_READING, &mut read).await {
@@ -113,8 +133,10 @@ pub async fn lend(connection: &mut Connection, shared: &Shared) -> io::Result<()
                 frame::write(connection, &Reply::Read).await?;
                 return shared.send_bytes(connection, chunk.bytes()).await;
             }
-            Ok(Err(Outcome::BadSource(why))) => Reply::BadSource(why),
-            Ok(Err(_)) => Reply::Failed,
+            Ok(Err(failure)) => {
+                stop_lending(&model, failure, shared);
+                Reply::Failed
+            }
             Err(_) => Reply::StillReading,
         };
         frame::write(connection, &reply).await?;

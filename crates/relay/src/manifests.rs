@@ -17,9 +17,15 @@ pub async fn fetch_manifest(
     model: &ModelRef,
     shared: &Shared,
 ) -> Result<Manifest, Option<Failure>> {
-    if let Source::Peer(peer) = source {
-        return manifest_from_peer(peer, model.digest, shared).await.map_err(|_| None);
-    }
+    let (peer, hello) = match source {
+        Source::Peer(peer) => (peer, Hello::Manifest(model.digest)),
+        Source::Lender(lender) => (lender, Hello::LendManifest(model.clone())),
+        Source::Storage => return manifest_from_storage(model, shared).await,
+    };
+    manifest_from_peer(peer, &hello, model.digest, shared).await.map_err(|_| None)
+}
+
+pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
     shared.store.manifest(model).await.map_err(|error| match error.to_string() {
         why if error.is_not_found() => Some(Failure::UnknownVersion(why)),
         why if error.is_permanent() => Some(Failure::BadManifest(why)),
@@ -27,8 +33,13 @@ pub async fn fetch_manifest(
     })
 }
 
-async fn manifest_from_peer(peer: SocketAddr, version: Digest, shared: &Shared) -> io::Result<Manifest> {
-    let mut connection = step(shared.call(peer, &Hello::Manifest(version))).await?;
+async fn manifest_from_peer(
+    peer: SocketAddr,
+    hello: &Hello,
+    version: Digest,
+    shared: &Shared,
+) -> io::Result<Manifest> {
+    let mut connection = step(shared.call(peer, hello)).await?;
     let len = step(connection.read_u32_le()).await?.min(Manifest::MAX_ENCODED_BYTES as u32);
     let (mut body, mut bytes) = (connection.take(len.into()), Vec::new());
     while step(body.read_buf(&mut bytes)).await? > 0 {}

@@ -3,7 +3,7 @@
 use std::{future::Future, io, net::SocketAddr};
 
 use chainload_chain::Node;
-use chainload_model::Digest;
+use chainload_model::{Digest, ModelRef};
 use chainload_wire::{Connection, WireError, frame};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub enum Hello {
     Lend,
     /// Answered by one frame.
     Ask(Vec<u8>),
+    /// Like `Manifest`, but read from storage on the caller's behalf.
+    LendManifest(ModelRef),
 }
 
 impl Shared {

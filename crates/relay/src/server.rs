@@ -4,12 +4,13 @@
 use std::{io, net::IpAddr, sync::Arc};
 
 use chainload_cache::Extent;
-use chainload_model::{ChunkId, Digest};
+use chainload_model::{ChunkId, Digest, Manifest};
 use chainload_wire::{Connection, Listener, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 use crate::{
     Shared, lending,
+    manifests::manifest_from_storage,
     pacing::Pacing,
     protocol::{Hello, MAX_MESSAGE_BYTES, step},
     session::{self, Input},
@@ -47,14 +48,19 @@ async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>)
         Hello::Manifest(version) => {
             let in_session = shared.sessions.lock().get(&version).and_then(|handle| handle.manifest.clone());
             if let Some(manifest) = in_session.or_else(|| shared.cache.manifest(version)) {
-                let bytes = manifest.encode();
-                let bytes = [&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat();
-                unless_abandoned(shared.send_bytes(&mut connection, &bytes)).await?;
+                send_manifest(&mut connection, &manifest, &shared).await?;
             }
         }
-        Hello::Lend => loop {
-            unless_abandoned(lending::lend(&mut connection, &shared)).await?;
+        Hello::LendManifest(model) => match manifest_from_storage(&model, &shared).await {
+            Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
+            Err(failure) => lending::stop_lending(&model, failure, &shared),
         },
+        Hello::Lend => {
+            let mut folder = None;
+            loop {
+                unless_abandoned(lending::lend(&mut connection, &mut folder, &shared)).await?;
+            }
+        }
         Hello::Ask(question) => {
             if let Some(answerer) = shared.answerer.get() {
                 unless_abandoned(frame::write(&mut connection, &answerer(question).await)).await?;
@@ -62,6 +68,12 @@ async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>)
         }
     }
     Ok(())
+}
+
+async fn send_manifest(connection: &mut Connection, manifest: &Manifest, shared: &Shared) -> io::Result<()> {
+    let bytes = manifest.encode();
+    let bytes = [&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat();
+    unless_abandoned(shared.send_bytes(connection, &bytes)).await
 }
 
 async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {

@@ -10,15 +10,15 @@ use std::{
     time::Duration,
 };
 
-use chainload_chain::{Outcome, Source};
-use chainload_model::ModelRef;
+use chainload_chain::{Failure, Outcome, Source};
+use chainload_model::{ChunkId, ModelRef};
 use chainload_store::{Store, StoreError};
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
 };
 
-use crate::{RelayError, Shared, job::Job, lending::Lenders, threads};
+use crate::{Shared, job::Job, lending::Lenders, threads};
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;
@@ -130,32 +130,42 @@ impl Reader {
     }
 
     async fn read(&self, source: Source, file: String, job: &mut Job) {
-        let path = match self.folder.get_or_try_init(|| self.store.locate(&self.model)).await {
-            Ok(folder) if folder.is_empty() => file,
-            Ok(folder) => format!("{folder}/{file}"),
-            // The name may be this reader's own mistake, so other loads of the version go on.
-            Err(error) if error.is_not_found() => {
-                return job.fail_load(RelayError::UnknownVersion(error.to_string()));
-            }
-            Err(error) => return job.outcome = outcome_of(&error),
-        };
         if let Source::Lender(lender) = source {
-            if let Err(error) = self.lenders.borrow(lender, path, job, &self.shared).await {
+            if let Err(error) = self.lenders.borrow(lender, &self.model, file, job, &self.shared).await {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
-        } else if let Err(error) = job.read(&self.store, &path).await {
-            job.outcome = outcome_of(&error);
-        } else if job.outcome == Outcome::Corrupt {
-            job.outcome = wrong_bytes(&path, job.chunk.offset);
+        } else if let Err(failure) = self.read_own(&file, job).await {
+            job.outcome = failure.map_or(Outcome::Failed, Outcome::BadSource);
+        }
+    }
+
+    async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
+        let id = job.id;
+        let folder = self.folder.get_or_try_init(|| self.store.locate(&self.model)).await;
+        let path = path_in(folder.map_err(|error| failure_of(&error, id))?, file);
+        job.read(&self.store, &path).await.map_err(|error| failure_of(&error, id))?;
+        if job.outcome == Outcome::Corrupt {
+            Err(Some(wrong_bytes(&path, job.chunk.offset, id)))
+        } else {
+            Ok(())
         }
     }
 }
 
-pub fn outcome_of(error: &StoreError) -> Outcome {
-    tracing::warn!("{error}");
-    if error.is_permanent() { Outcome::BadSource(error.to_string()) } else { Outcome::Failed }
+pub fn path_in(folder: &str, file: &str) -> String {
+    if folder.is_empty() { file.to_owned() } else { format!("{folder}/{file}") }
 }
 
-pub fn wrong_bytes(path: &str, offset: u64) -> Outcome {
-    Outcome::BadSource(format!("{path} has changed since it was published (in the chunk at byte {offset})"))
+/// `None` is worth another try.
+pub fn failure_of(error: &StoreError, chunk: ChunkId) -> Option<Failure> {
+    tracing::warn!("{error}");
+    match error {
+        StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(error.to_string())),
+        _ => error.is_permanent().then(|| Failure::BadSource(chunk, error.to_string())),
+    }
+}
+
+pub fn wrong_bytes(path: &str, offset: u64, chunk: ChunkId) -> Failure {
+    let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
+    Failure::BadSource(chunk, cause)
 }

@@ -73,6 +73,7 @@ pub fn framed(message: &impl Serialize) -> Vec<u8> {
 fn frame_seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<_> = fleet::sample_messages().iter().map(framed).collect();
     seeds.extend(blanks::<Hello>().iter().map(framed));
+    seeds.push(framed(&Hello::LendManifest(crate::sample::lent_model())));
     seeds.extend(blanks::<LenderReply>().iter().map(framed));
     seeds.extend(blanks::<Vec<NodeStatus>>().iter().map(framed));
     seeds

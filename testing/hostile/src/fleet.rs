@@ -264,20 +264,18 @@ pub fn sample_messages() -> Vec<Message> {
 #[test]
 fn the_seeds_include_messages_that_a_calm_load_seldom_sends() {
     let all = format!("{:?}", sample_messages());
-    for sort in ["Ping(", "Pong(", "Fail(", "Census(", "Some(Speed", "waiting_on: Some"] {
+    for sort in ["Ping(", "Pong(", "GiveUp", "Census(", "Some(Speed", "waiting_on: Some"] {
         assert!(all.contains(sort), "no {sort}");
     }
 }
 
 #[test]
-fn the_seeds_have_every_message_order_and_failure() {
+fn the_seeds_have_every_message_and_order() {
     use crate::sorts::assert_every_variant;
     let messages = || CALM.forgeries().filter_map(|forgery| forgery.message);
     let order = |message| if let Message::Order(order) = message { Some(order) } else { None };
-    let failure = |message| if let Message::Fail(failure) = message { Some(failure) } else { None };
     assert_every_variant(messages());
     assert_every_variant(messages().filter_map(order));
-    assert_every_variant(messages().filter_map(failure));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use chainload_cache::{Cache, Config, Placement, Priority, Request, Tier, TierConfig};
-use chainload_model::{Digest, FileEntry, Manifest};
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 
 pub const CHUNK_BYTES: usize = 4;
 pub const FILES: [(&str, &[u8]); 3] = [
@@ -16,6 +16,12 @@ pub fn manifest() -> Arc<Manifest> {
     let files = FILES.map(|(path, bytes)| FileEntry { path: path.into(), size: bytes.len() as u64 });
     let hashes = chunks().map(Digest::of).collect();
     Arc::new(Manifest::new(CHUNK_BYTES as u32, files.into(), hashes).expect("the sample is sound"))
+}
+
+/// The one version in the relay's store.
+pub fn lent_model() -> ModelRef {
+    let manifest = Manifest::new(4, vec![FileEntry { path: "a".into(), size: 4 }], vec![Digest::of(b"lent")]);
+    ModelRef { name: "m".into(), digest: manifest.expect("the sample is sound").digest() }
 }
 
 pub fn chunks() -> impl Iterator<Item = &'static [u8]> {

@@ -60,6 +60,7 @@ impl Rig {
                 .and_then(|()| std::fs::write(stored.join("a"), b"lent"))
                 .expect("room");
             let store = Store::open(&stored.to_string_lossy()).expect("a directory");
+            store.publish("a", "m", 4, |_, _| {}).await.expect("a writable store");
             let listener = bind();
             let relay = listener.local_addr();
             let config = RelayConfig {
@@ -127,12 +128,16 @@ fn relay(bytes: &[u8]) -> bool {
 fn relay_seeds() -> Vec<Vec<u8>> {
     let version = sample::manifest().digest();
     let numbers = [0u32, 14, 15].map(u32::to_le_bytes).concat();
-    let errand = |len: u32| [framed(&Hello::Lend), framed(&("a", 0u64, len, Digest::of(b"lent")))].concat();
+    let model = sample::lent_model();
+    let errand = |len: u32| {
+        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent")))].concat()
+    };
     let mut seeds = vec![
         framed(&Hello::Manifest(version)),
         [framed(&Hello::Chunks { version, is_bulk: false }), numbers.clone()].concat(),
         [framed(&Hello::Chunks { version, is_bulk: true }), numbers].concat(),
         framed(&Hello::Ask(vec![1, 2, 3])),
+        framed(&Hello::LendManifest(model.clone())),
         errand(4),
         errand(200 << 20),
     ];

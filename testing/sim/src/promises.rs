@@ -74,22 +74,14 @@ impl World<'_> {
         }
     }
 
-    pub fn check_failure(&mut self, host: HostId, failure: &Failure) {
-        let now = self.agenda.now;
-        if !matches!(*failure, Failure::BadSource(chunk, _) if self.is_verdict_fresh(host, chunk, now)) {
+    /// One node's trouble is its own, so a load may fail only on what its own host has seen.
+    pub fn check_failure(&mut self, host: HostId, model: ModelId, failure: &Failure) {
+        if !self.hosts[host].copies[model].saw_bad_source {
             self.violate(
                 "promise 4",
-                format!("host {host} failed with {failure:?}, though the source is good"),
+                format!("host {host} failed with {failure:?}, though its storage is good"),
             );
         }
-    }
-
-    /// Whether the chunk was read wrong, and word of it could still be on its way to the host,
-    /// which hears nothing while frozen.
-    pub fn is_verdict_fresh(&self, host: HostId, chunk: ChunkId, at: Time) -> bool {
-        self.bad_reads
-            .get(&chunk)
-            .is_some_and(|&bad| at <= bad.max(self.hosts[host].woke_to_verdict) + STARVED / 4)
     }
 
     /// Whether this fault, about to strike this host, is a failure in the words of promise 5.

@@ -137,8 +137,10 @@ pub enum Fault {
     NoStorage,
     /// This share of storage reads fail.
     StorageErrors(f64),
-    /// Storage has wrong bytes for one chunk in this many, for everyone.
+    /// Storage gives the struck hosts wrong bytes for one chunk in this many.
     BadSource(u32),
+    /// Storage gives them nothing, not even a manifest, as with a bad credential or a missing mount.
+    Denied,
     NoEtcd,
     /// Every registration is lost, for everyone.
     EtcdEmptied,

@@ -34,8 +34,10 @@ pub struct Head {
     /// Given up, which the planner has yet to hear.
     pub returned: ChunkSet,
     channels: BTreeMap<Source, Channel>,
-    /// Chunks that failed their checksum once. One more, from storage itself, fails the load.
+    /// Chunks that our own storage has failed to give us once. The second time, it is blamed.
     doubted: ChunkSet,
+    /// Our own storage is blamed, so we read only through lenders.
+    pub only_borrows: bool,
     /// How long the last read took.
     pub latency: Time,
 }
@@ -110,13 +112,15 @@ impl Head {
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
         self.returned.add_all(&self.granted.common(&needs.have));
         self.granted.remove_all(&needs.have);
+        if self.only_borrows && self.permit.lenders.is_empty() {
+            self.give_back(usize::MAX);
+        }
         while needs.jam.has_room()
             && let Some(chunk) = self
                 .granted
                 .iter()
                 .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
-            let use_lenders = use_lenders && !self.doubted.contains(chunk);
             let Some(source) = self.free_channel(use_lenders, rate, scale, now) else { break };
             let channel = self.channels.entry(source).or_default();
             self.granted.remove(chunk);
@@ -172,12 +176,9 @@ impl Head {
             return None;
         }
         self.granted.insert(chunk);
-        if let Outcome::BadSource(why) = outcome {
-            if !self.doubted.insert(chunk) && source == Source::Storage {
-                return Some(Failure::BadSource(chunk, why.clone()));
-            }
+        if let Outcome::BadSource(failure) = outcome {
             lines.note(Note::Reread { chunks: 1, reason: "source looked wrong" });
-            return None;
+            return (!self.doubted.insert(chunk)).then(|| failure.clone());
         }
         lines.note(Note::Reread { chunks: 1, reason: "read failed" });
         if channel.rest_until <= lines.now {
@@ -186,8 +187,7 @@ impl Head {
                 lines.now + ms((100 << channel.failures.min(3)) + u64::from(chunk * 37 % 100));
             channel.failures += 1;
         }
-        // Lenders are no help with a doubted chunk.
-        if self.failures() > 0 || self.doubted.contains(chunk) || self.permit.heads == 0 {
+        if self.failures() > 0 || self.permit.heads == 0 {
             self.give_back(usize::MAX);
         }
         None
@@ -196,7 +196,7 @@ impl Head {
     fn may_use(&self, source: Source, use_lenders: bool) -> bool {
         match source {
             Source::Lender(addr) => use_lenders && self.permit.lenders.contains(&addr),
-            _ => true,
+            _ => !self.only_borrows,
         }
     }
 

@@ -24,8 +24,8 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use self::{load::Load, meter::Meter, outlet::Outlet, seeker::Seeker};
 use crate::{
-    Action, Addr, Directory, Failure, Outcome, Source, Status, Stock, Time, Want, ms,
-    talk::{ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
+    Action, Addr, Directory, Failure, Note, Outcome, Source, Status, Stock, Time, Want, ms,
+    talk::{Blame, ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
 };
 
 /// How long we stay off duty as an importer, after failing as one.
@@ -48,6 +48,8 @@ pub struct Member {
     outlet: Outlet,
     plan: Plan,
     seeker: Seeker,
+    /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
+    blame: Option<Failure>,
     cut_off_until: Option<Time>,
     /// A node whose link is choked hears its followers late and misjudges them, so it stands aside.
     pub choked_ago: Option<Time>,
@@ -66,6 +68,7 @@ impl Member {
             outlet: Outlet::default(),
             plan: Plan::default(),
             seeker: Seeker::default(),
+            blame: None,
             cut_off_until: None,
             choked_ago: None,
         }
@@ -102,6 +105,9 @@ impl Member {
 
     pub fn handle_stock(&mut self, stock: Stock, lines: &mut Lines) {
         let Stock { manifest, have, restoring, want, wall_ms, .. } = stock;
+        if want > self.want {
+            self.blame = None;
+        }
         if want == Want::Manifest && self.want != Want::Manifest {
             self.seeker = Seeker::new(lines.now);
         }
@@ -147,7 +153,7 @@ impl Member {
             self.follower.news.lost.remove(chunk);
         }
         if let Some(failure) = failure {
-            self.announce(failure, lines);
+            self.blame_storage(failure, lines);
         }
     }
 
@@ -166,9 +172,16 @@ impl Member {
     }
 
     pub fn handle_manifest_failed(&mut self, failure: Option<Failure>, lines: &mut Lines) {
-        self.seeker.handle_failed(lines.now);
-        if let Some(failure) = failure {
-            self.announce(failure, lines);
+        self.seeker.handle_failed(failure.is_some(), lines.now);
+        if let Some(failure) = failure.filter(|_| self.want == Want::Manifest) {
+            self.blame_storage(failure, lines);
+        }
+    }
+
+    /// A node that wants the version goes by its own reads, since the other may have named it wrongly.
+    pub fn handle_lending_failed(&mut self, failure: Failure, lines: &mut Lines) {
+        if self.want == Want::Nothing {
+            self.blame_storage(failure, lines);
         }
     }
 
@@ -188,10 +201,8 @@ impl Member {
     }
 
     pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        match self.follower.handle_message(conn, message) {
-            Some(Message::Order(order)) => self.obey(order, lines),
-            Some(Message::Fail(failure)) => self.fail(failure, lines),
-            _ => {}
+        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message) {
+            self.obey(order, lines);
         }
     }
 
@@ -260,6 +271,7 @@ impl Member {
         let is_aside = self.is_aside();
         if let Some(load) = &mut self.load {
             load.intake.is_rationed = is_aside;
+            load.head.only_borrows = self.blame.is_some();
             self.follower.ask(load.pump(lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.outlet.flush(load.progress(lines.now), lines);
@@ -274,6 +286,7 @@ impl Member {
             (Want::Nothing, _) => None,
             (_, Some(load)) if load.is_fetching() && load.head.failures() == 0 => None,
             _ if self.follower.planner().is_none() => Some("a planner"),
+            _ if self.blame.is_some() => Some("other nodes, because storage fails this one"),
             (_, None) => Some("the manifest"),
             (_, Some(load)) if load.head.failures() > 0 => Some("storage, which is failing"),
             _ => Some("upstream nodes to have more"),
@@ -296,6 +309,7 @@ impl Member {
             (Order::Dismiss, _) => {
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;
+                self.blame.take_if(|_| !self.is_enlisted);
                 self.since = self.since.filter(|_| self.is_enlisted);
             }
             (Order::Plan(plan), load) => {
@@ -309,43 +323,54 @@ impl Member {
                     load.head.give_back(usize::MAX);
                 }
             }
+            (Order::Check(chunk), Some(load))
+                if load.is_running && self.blame.is_none() && load.needs.wanted.contains(chunk) =>
+            {
+                load.head.grant(&[chunk].into_iter().collect());
+            }
+            (Order::GiveUp, load) => {
+                let Some(failure) = self.blame.take().filter(|_| self.want != Want::Nothing) else { return };
+                load.iter_mut().for_each(|load| load.stop(lines));
+                self.want = Want::Nothing;
+                lines.act(Action::Fail(failure));
+            }
             (Order::Revoke(count), Some(load)) => load.head.give_back(count as usize),
             (Order::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
         }
     }
 
-    fn announce(&mut self, failure: Failure, lines: &mut Lines) {
-        self.follower.send(Message::Fail(failure.clone()), lines);
-        self.fail(failure, lines);
-    }
-
-    fn fail(&mut self, failure: Failure, lines: &mut Lines) {
-        match (&failure, &mut self.load) {
-            (Failure::BadSource(chunk, _), Some(load))
-                if load.is_running && !load.needs.have.contains(*chunk) =>
-            {
-                load.stop(lines);
-            }
-            (Failure::UnknownVersion(_) | Failure::BadManifest(_), None) if self.want == Want::Manifest => {}
-            _ => return,
+    fn blame_storage(&mut self, failure: Failure, lines: &mut Lines) {
+        if self.blame.is_none() {
+            lines.note(Note::Blamed(failure.clone()));
+            self.blame = Some(failure);
         }
-        self.want = Want::Nothing;
-        lines.act(Action::Fail(failure));
     }
 
     fn standing(&self, lines: &Lines) -> Standing {
         let load = self.load.as_ref();
         let running = load.filter(|load| load.is_running);
+        let is_blaming = self.blame.is_some() && self.want != Want::Nothing;
+        let chunk = match (&self.blame, running) {
+            (&Some(Failure::BadSource(chunk, _)), Some(load)) if !load.needs.have.contains(chunk) => {
+                Some(chunk)
+            }
+            _ => None,
+        };
+        let can_lend = self.want == Want::Nothing && self.blame.is_none() && !self.is_aside();
         Standing {
             want: self.want,
             since: self.since,
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
             manifest_at: load.map(|_| lines.me),
             restoring: running.map(|load| load.needs.restoring.clone()).unwrap_or_default(),
-            loaders: running.iter().count() as u32,
-            lenders: if self.want == Want::Nothing && !self.is_aside() { vec![lines.me] } else { Vec::new() },
-            storage_failures: running.map_or(0, |load| load.head.own_failures()),
+            loaders: u32::from(running.is_some() && !is_blaming),
+            lenders: if can_lend { vec![lines.me] } else { Vec::new() },
+            storage_failures: match self.want {
+                Want::Manifest => self.seeker.failures(),
+                _ => running.map_or(0, |load| load.head.own_failures()),
+            },
+            blame: Blame { by_any: is_blaming, by_all: is_blaming, chunk },
             accused: running
                 .iter()
                 .flat_map(|l| l.intake.accused(lines.now))

@@ -14,6 +14,7 @@ pub struct Seeker {
     /// When to ask storage unbidden.
     fallback: Time,
     fallbacks: u32,
+    failures: u32,
 }
 
 impl Seeker {
@@ -28,8 +29,14 @@ impl Seeker {
         }
     }
 
-    pub fn handle_failed(&mut self, now: Time) {
-        (self.source, self.fallback) = (None, now + AFTER_FAILURE);
+    /// Of our own storage.
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    pub fn handle_failed(&mut self, is_permanent: bool, now: Time) {
+        self.failures += u32::from(self.source.take() == Some(Source::Storage));
+        self.fallback = now + if is_permanent { PATIENCE } else { AFTER_FAILURE };
     }
 
     pub fn tick(&mut self, lines: &mut Lines) {

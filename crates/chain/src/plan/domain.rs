@@ -66,10 +66,6 @@ impl DomainPlanner {
     }
 
     pub fn handle_member(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Message::Fail(_) = message {
-            self.roster.tell_all(&message, lines);
-            return self.follower.send(message, lines);
-        }
         let is_return = matches!(&message, Message::Report(report) if !report.returned.is_empty());
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
@@ -82,10 +78,8 @@ impl DomainPlanner {
     }
 
     pub fn handle_fleet(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        match self.follower.handle_message(conn, message) {
-            Some(Message::Order(order)) => self.obey(order, lines),
-            Some(message @ Message::Fail(_)) => self.roster.tell_all(&message, lines),
-            _ => {}
+        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message) {
+            self.obey(order, lines);
         }
     }
 
@@ -177,6 +171,7 @@ impl DomainPlanner {
                 self.follower.leave(lines);
                 self.is_dismissed = true;
             }
+            Order::Check(_) | Order::GiveUp => self.roster.tell_all(&Message::Order(order), lines),
             Order::Plan(_) | Order::Covered { .. } => {}
         }
     }

@@ -3,9 +3,15 @@
 
 use std::{collections::BTreeMap, mem};
 
-use chainload_model::ChunkSet;
+use chainload_model::{ChunkSet, MAX_CHUNKS};
 
-use super::{entry::Health, permits, ring::Ring, roster::Roster};
+use super::{
+    entry::Health,
+    inquiry::{Hope, Inquiry, Missing},
+    permits,
+    ring::Ring,
+    roster::Roster,
+};
 use crate::{
     Addr, Budget, Note, Source, Time, Want, ms,
     talk::{ConnId, Level, Lines, Message, Order, Permit, Route},
@@ -21,6 +27,7 @@ pub struct FleetPlanner {
     lends_across_domains: bool,
     /// Chunks under a census.
     doubtful: ChunkSet,
+    inquiry: Inquiry,
     last_wanted: Time,
 }
 
@@ -32,6 +39,7 @@ impl FleetPlanner {
             routes: BTreeMap::new(),
             lends_across_domains: false,
             doubtful: ChunkSet::default(),
+            inquiry: Inquiry::default(),
             last_wanted: now,
         }
     }
@@ -43,9 +51,7 @@ impl FleetPlanner {
     }
 
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Message::Fail(_) = message {
-            self.roster.tell_all(&message, lines);
-        } else if let Some(joined) = self.roster.handle_message(conn, message, lines) {
+        if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.routes.remove(&joined);
         }
     }
@@ -77,8 +83,9 @@ impl FleetPlanner {
             self.reroute(budget, lines);
         }
         if is_dirty || is_tick {
-            self.roster.spread_manifest((Source::Storage, budget.readers.div_ceil(2) as usize), lines);
+            self.roster.spread_manifest(self.manifest_source(budget), lines);
             self.refill_pool();
+            self.inquire(lines);
         }
         let may_read = |addr| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0);
         let held_by =
@@ -90,6 +97,49 @@ impl FleetPlanner {
             self.roster.ledger.unrepeatable.add_all(&self.roster.ledger.granted());
         }
         true
+    }
+
+    /// Idle nodes that might read storage. Those of a domain where it is blamed come last.
+    fn lenders(&self) -> impl Iterator<Item = Addr> {
+        let mut domains: Vec<_> = self.roster.present().map(|entry| &entry.standing).collect();
+        domains.sort_by_key(|domain| domain.blame.by_any);
+        domains.into_iter().flat_map(|domain| domain.lenders.iter().copied())
+    }
+
+    /// Where seekers get a manifest that no node has, and how many may go there at once.
+    fn manifest_source(&self, budget: Budget) -> (Source, usize) {
+        match self.lenders().next() {
+            Some(lender) if self.roster.unblamed().all(|domain| domain.storage_failures > 0) => {
+                (Source::Lender(lender), 1)
+            }
+            _ => (Source::Storage, budget.readers.div_ceil(2) as usize),
+        }
+    }
+
+    fn inquire(&mut self, lines: &mut Lines) {
+        let hope = match (self.roster.unblamed().next(), self.lenders().next()) {
+            (Some(_), _) => Hope::Loaders,
+            (None, Some(_)) => Hope::Lenders,
+            (None, None) => Hope::Nobody,
+        };
+        if let Some(order) = self.inquiry.poll(self.missing(hope), hope, lines.now) {
+            self.roster.tell_all(&Message::Order(order), lines);
+        }
+    }
+
+    /// What those who blame their storage are stuck on.
+    fn missing(&self, hope: Hope) -> Option<Missing> {
+        let domains = || self.roster.present().map(|entry| &entry.standing);
+        if !domains().any(|domain| domain.blame.by_any) || self.roster.awaits_census() {
+            return None;
+        }
+        let Some(count) = domains().find_map(|domain| domain.chunk_count) else {
+            return Some(Missing::Manifest);
+        };
+        let mut lacking = ChunkSet::all(count.min(MAX_CHUNKS));
+        self.roster.present().for_each(|entry| lacking.remove_all(&entry.have));
+        let blamed = domains().filter_map(|domain| domain.blame.chunk).filter(|&c| lacking.contains(c)).min();
+        blamed.or(lacking.min().filter(|_| hope != Hope::Loaders)).map(Missing::Chunk)
     }
 
     fn poll_census(&mut self, lines: &mut Lines) {
@@ -121,7 +171,7 @@ impl FleetPlanner {
             .present()
             .filter(|entry| entry.health == Health::Good && entry.forgone.is_empty())
             .collect();
-        lending.sort_by_key(|entry| !entry.is_loading());
+        lending.sort_by_key(|entry| (entry.standing.blame.by_any, !entry.is_loading()));
         // Lenders in other domains cost uplink, so they only make up half of the budget.
         let near: usize =
             lending.iter().filter(|entry| entry.is_loading()).map(|entry| entry.standing.lenders.len()).sum();
@@ -131,7 +181,8 @@ impl FleetPlanner {
         let lenders: Vec<_> = lenders.take(count).collect();
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
-        let mut permits = permits::deal(&Permit { heads, lenders, bytes_per_second }, loaders);
+        // If every loader blames its storage, one of them still has to borrow.
+        let mut permits = permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders);
         self.lends_across_domains = permits.iter().any(|(addr, permit)| {
             permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
         });

@@ -20,16 +20,24 @@ struct Errand {
 
 impl Herald {
     /// Pairs seekers with free holders, and up to `from_outside` of them with `outside`.
+    /// Each seeker comes with whether it blames its storage, and those that do come last.
     pub fn poll(
         &mut self,
-        seekers: &[Addr],
+        seekers: &[(Addr, bool)],
         holders: &[Addr],
         (outside, from_outside): (Source, usize),
         now: Time,
     ) -> Vec<(Addr, Source)> {
-        self.errands.retain(|seeker, _| seekers.contains(seeker));
+        let is_of_use = |source, is_blamed: bool| match source {
+            Source::Peer(_) => true,
+            Source::Storage => !is_blamed,
+            Source::Lender(_) => source == outside,
+        };
+        self.errands.retain(|addr, errand| {
+            seekers.iter().any(|(seeker, is_blamed)| seeker == addr && is_of_use(errand.source, *is_blamed))
+        });
         let mut sent = Vec::new();
-        for &seeker in seekers {
+        for &(seeker, is_blamed) in seekers {
             let last = self.errands.get(&seeker);
             if last.is_some_and(|errand| errand.deadline > now) {
                 continue;
@@ -46,7 +54,8 @@ impl Herald {
             } else {
                 from_outside * usize::from(holders.is_empty())
             };
-            let outside = Some(outside).filter(|&source| users(source) < places);
+            let outside =
+                Some(outside).filter(|&source| is_of_use(source, is_blamed) && users(source) < places);
             let Some(source) = holder.into_iter().chain(outside).min_by_key(|&source| has_failed(source))
             else {
                 break;

@@ -7,6 +7,7 @@ mod domain;
 mod entry;
 mod fleet;
 mod herald;
+mod inquiry;
 mod layout;
 mod ledger;
 mod permits;

@@ -13,6 +13,10 @@ const UNABLE: u32 = 3;
 
 /// Deals `whole` among `loaders`, one reader at a time.
 pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> {
+    // One that blames its storage can still read through lenders, which is worth it only if all do.
+    let has_unblamed = loaders.iter().any(|entry| entry.standing.loaders > 0);
+    let readers = |entry: &Entry| if has_unblamed { entry.standing.loaders } else { 1 };
+    loaders.retain(|entry| readers(entry) > 0);
     let able = loaders.iter().filter(|entry| entry.standing.storage_failures < UNABLE);
     let best = able.map(|entry| entry.health.max(Health::Halved)).min();
     loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
@@ -22,9 +26,9 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> 
 
     let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
     let mut permits = vec![empty; loaders.len()];
-    let most = loaders.iter().map(|entry| entry.standing.loaders).max().unwrap_or(0).min(whole.heads);
+    let most = loaders.iter().map(|entry| readers(entry)).max().unwrap_or(0).min(whole.heads);
     let turns = (0..most).flat_map(|round| {
-        loaders.iter().enumerate().filter(move |(_, entry)| entry.standing.loaders > round).map(|(n, _)| n)
+        loaders.iter().enumerate().filter(move |(_, entry)| readers(entry) > round).map(|(n, _)| n)
     });
     turns.take(whole.heads as usize).for_each(|n| permits[n].heads += 1);
 

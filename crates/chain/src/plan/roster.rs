@@ -61,6 +61,12 @@ impl Roster {
         self.entries.values().filter(|entry| entry.health != Health::Silent)
     }
 
+    /// Those who want the version, and might still get it from their own storage.
+    pub fn unblamed(&self) -> impl Iterator<Item = &Standing> {
+        let standings = self.present().map(|entry| &entry.standing);
+        standings.filter(|standing| standing.want != Want::Nothing && !standing.blame.by_all)
+    }
+
     pub fn chunk_count(&self) -> Option<u32> {
         self.entries.values().find_map(|entry| entry.standing.chunk_count).map(|count| count.min(MAX_CHUNKS))
     }
@@ -165,7 +171,9 @@ impl Roster {
     pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
         let is_seeking =
             |standing: &Standing| standing.want == Want::Manifest && standing.manifest_at.is_none();
-        let seekers: Vec<_> = self.present().filter(|e| is_seeking(&e.standing)).map(|e| e.addr).collect();
+        let seekers = self.present().filter(|entry| is_seeking(&entry.standing));
+        let mut seekers: Vec<_> = seekers.map(|entry| (entry.addr, entry.standing.blame.by_all)).collect();
+        seekers.sort_by_key(|&(_, is_blamed)| is_blamed);
         let able = self.present().filter(|entry| entry.is_able());
         let holders: Vec<_> = able.filter_map(|entry| entry.standing.manifest_at).collect();
         for (seeker, source) in self.herald.poll(&seekers, &holders, outside, lines.now) {

@@ -5,7 +5,7 @@ use chainload_model::ChunkSet;
 use super::domain::DomainPlanner;
 use crate::{
     Addr, Want,
-    talk::{Gauge, Lines, Speed, Standing},
+    talk::{Blame, Gauge, Lines, Speed, Standing},
 };
 
 /// Enough to fill a link, when each lends a sixteenth of one.
@@ -44,8 +44,18 @@ impl DomainPlanner {
     }
 
     pub(super) fn storage_failures(&self) -> u32 {
-        let loaders = self.roster.present().filter(|entry| entry.is_loading());
-        loaders.map(|entry| entry.standing.storage_failures).min().unwrap_or(0)
+        let readers = self.roster.unblamed().filter(|standing| standing.want == self.want());
+        readers.map(|standing| standing.storage_failures).min().unwrap_or(0)
+    }
+
+    fn blame(&self) -> Blame {
+        let blames = || self.roster.present().map(|entry| entry.standing.blame);
+        let by_any = blames().any(|blame| blame.by_any);
+        Blame {
+            by_any,
+            by_all: by_any && self.roster.roll_call.is_over() && self.roster.unblamed().next().is_none(),
+            chunk: blames().filter_map(|blame| blame.chunk).filter(|&c| !self.roster.held.contains(c)).min(),
+        }
     }
 
     pub(super) fn want(&self) -> Want {
@@ -72,13 +82,14 @@ impl DomainPlanner {
             manifest_at: members().find_map(|standing| standing.manifest_at),
             // These reach the fleet planner as chunks that we hold.
             restoring: ChunkSet::default(),
-            loaders: loaders().count() as u32,
+            loaders: loaders().filter(|standing| standing.loaders > 0).count() as u32,
             lenders: members()
                 .filter(|s| s.since.is_none())
                 .flat_map(|s| s.lenders.clone())
                 .take(MAX_LENDERS)
                 .collect(),
             storage_failures: self.storage_failures(),
+            blame: self.blame(),
             accused,
             cut_off: false,
             is_choked: involved().next().is_some() && involved().all(|entry| entry.standing.is_choked),

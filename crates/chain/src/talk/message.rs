@@ -1,10 +1,10 @@
 //! Each connection is one conversation, named by its first message. State lasts as long as the
 //! connection, so a node that returns on an old address cannot be mistaken for its former self.
 
-use chainload_model::ChunkSet;
+use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Failure, Source, Want, lanes::Lane};
+use crate::{Addr, Source, Want, lanes::Lane};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +51,6 @@ pub enum Message {
     },
     Report(Box<Report>),
     Order(Order),
-    /// Travels up to the fleet planner, and from there to everyone.
-    Fail(Failure),
 
     /// From a domain planner, to the planner of a domain that feeds it.
     WatchExits,
@@ -102,18 +100,28 @@ pub struct Standing {
     pub manifest_at: Option<Addr>,
     /// What its own disk is bringing it, which nobody need read from storage.
     pub restoring: ChunkSet,
-    /// Loading nodes, each of which can read storage.
+    /// Loading nodes that do not blame their storage, and so can read it.
     pub loaders: u32,
     /// Idle nodes, which can read storage for others.
     pub lenders: Vec<Addr>,
     /// Failed storage reads since the last good one.
     pub storage_failures: u32,
+    pub blame: Blame,
     /// Upstreams that stay unreachable or send garbage.
     pub accused: Vec<Addr>,
     /// It gets nothing from other domains.
     pub cut_off: bool,
     /// It has found its own link all but dead.
     pub is_choked: bool,
+}
+
+/// Of a follower's nodes that want the version, whether their storage has refused it or served it wrong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Blame {
+    pub by_any: bool,
+    pub by_all: bool,
+    /// A chunk that one of them could not read, and that none holds.
+    pub chunk: Option<ChunkId>,
 }
 
 /// What has changed since a follower last spoke.
@@ -187,6 +195,11 @@ pub enum Order {
     },
 
     Route(Route),
+
+    /// Another node could not read this chunk. Read it yourself, if you lack it.
+    Check(ChunkId),
+    /// Nobody can supply the version. Fail your load if your own storage has failed it too.
+    GiveUp,
 }
 
 /// A member's place in its domain.

@@ -10,8 +10,8 @@ pub use echo::Echo;
 pub use follower::Follower;
 pub use lines::{ConnId, Lines, Role};
 pub use message::{
-    Exit, Feed, Gauge, Lack, Level, Message, Order, Permit, Plan, Progress, Report, Route, Speed, Standing,
-    TRICKLE,
+    Blame, Exit, Feed, Gauge, Lack, Level, Message, Order, Permit, Plan, Progress, Report, Route, Speed,
+    Standing, TRICKLE,
 };
 
 use crate::{Time, ms};

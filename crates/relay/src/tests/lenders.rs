@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::{Outcome, Source};
-use chainload_model::{Digest, FileEntry, Manifest};
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 use chainload_wire::{Connection, Listener, frame};
 use tempfile::TempDir;
 use tokio::{io::AsyncWriteExt, sync::mpsc, time::timeout};
@@ -30,6 +30,7 @@ async fn borrow(then: impl AsyncFnOnce(&mut Listener, &mut Connection)) -> Outco
 
     let (addr, lenders) = (lender.local_addr(), Lenders::default());
     let mut job = Job::new(Source::Lender(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
+    let model = ModelRef { name: "m".into(), digest: Digest::of(b"m") };
     let lend = async {
         let mut stream = lender.accept().await;
         frame::write(&mut stream, &Reply::Read).await.unwrap();
@@ -38,7 +39,7 @@ async fn borrow(then: impl AsyncFnOnce(&mut Listener, &mut Connection)) -> Outco
         std::future::pending().await
     };
     tokio::select! {
-        ended = timeout(Duration::from_secs(60), lenders.borrow(addr, "a".into(), &mut job, &relay)) => {
+        ended = timeout(Duration::from_secs(60), lenders.borrow(addr, &model, "a".into(), &mut job, &relay)) => {
             _ = ended.expect("it does not wait for ever");
         }
         () = lend => {}

@@ -26,9 +26,6 @@ pub struct Host {
     pub off_turns: Vec<usize>,
     pub was_struck: bool,
     pub well_since: Time,
-    pub paused_at: Time,
-    /// When it last woke from a pause that may have kept it from hearing of a bad source.
-    pub woke_to_verdict: Time,
     /// Remembered across restarts.
     pub view: Option<Arc<Directory>>,
     pub has_view: bool,
@@ -54,6 +51,8 @@ pub struct Copy {
     pub asked: Option<Time>,
     pub is_admitted: bool,
     pub must_evict: bool,
+    /// Its own storage has failed it since the load began.
+    pub saw_bad_source: bool,
     pub progressed: Time,
     pub transfer: Option<Transfer>,
 }
@@ -153,7 +152,9 @@ impl World<'_> {
     pub(super) fn tell_stock(&mut self, host: HostId, model: ModelId) {
         let copy = &self.hosts[host].copies[model];
         if copy.transfer.is_some() {
-            self.tell(host, model, Event::Stock(self.stock(host, model)));
+            let stock = self.stock(host, model);
+            self.hosts[host].copies[model].saw_bad_source &= stock.want != Want::Nothing;
+            self.tell(host, model, Event::Stock(stock));
         } else if copy.asked.is_some() {
             self.wake(host, model);
         }
@@ -272,7 +273,7 @@ impl World<'_> {
                 Action::Abort(source) => self.abort(host, model, source),
                 Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
                 Action::Fail(failure) => {
-                    self.check_failure(host, &failure);
+                    self.check_failure(host, model, &failure);
                     self.report.failed_loads += 1;
                     self.end_loads(host, model, |process| matches!(process.stage, Stage::Fetching(_)));
                     self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
@@ -309,6 +310,7 @@ fn kind_of(note: &Note) -> String {
         Note::Bypass { reason, .. } => format!("bypass: {reason}"),
         Note::Steal { level, .. } => format!("{level:?} steal"),
         Note::Reread { reason, .. } => format!("reread: {reason}"),
+        Note::Blamed(_) => "blame".to_owned(),
         Note::Judged { level, verdict, .. } => format!("{level:?} verdict: {verdict}"),
         Note::Seceded { level } => format!("{level:?} secession"),
     }

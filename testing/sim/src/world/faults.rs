@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use chainload_chain::Status;
+use chainload_chain::{Failure, Status};
 use chainload_model::ChunkId;
 
 use super::{Due, World, host_of};
-use crate::{Fault, HostId, Step, Time, Who};
+use crate::{Fault, HostId, Time, Who};
 
 impl World<'_> {
     pub(super) fn find(&self, who: &Who) -> Vec<HostId> {
@@ -76,10 +76,6 @@ impl World<'_> {
             self.hosts[id].faults.retain(|(other, _)| *other != step);
             self.hosts[id].well_since = self.agenda.now;
             self.reshape(id);
-            let is_fresh = |&chunk| self.is_verdict_fresh(id, chunk, self.hosts[id].paused_at);
-            if self.hosts[id].pauses > 0 && self.bad_reads.keys().any(is_fresh) {
-                self.hosts[id].woke_to_verdict = self.agenda.now;
-            }
             self.end_pause(step, id);
             if was_down && !self.is_down(id) {
                 self.start(id);
@@ -95,9 +91,6 @@ impl World<'_> {
         if !self.end_pause(step, id) && self.hosts[id].is_running {
             self.hosts[id].off_turns.push(step);
             self.hosts[id].pauses += 1;
-            if self.hosts[id].pauses == 1 {
-                self.hosts[id].paused_at = self.agenda.now;
-            }
         }
         if let Fault::Flap(longest) | Fault::Starve(longest) = fault {
             let turn = self.up_to(longest);
@@ -124,8 +117,14 @@ impl World<'_> {
         !self.has_fault(host, |fault| fault == Fault::NoStorage)
     }
 
-    pub fn is_rotten(&self, chunk: ChunkId) -> bool {
-        self.strikes.iter().any(|(step, _)| rots(&self.scenario.script[*step].1, chunk))
+    /// What the host's own storage gives it in place of this chunk, or of the manifest.
+    pub(super) fn storage_failure(&self, host: HostId, chunk: Option<ChunkId>) -> Option<Failure> {
+        if self.has_fault(host, |fault| fault == Fault::Denied) {
+            return Some(Failure::UnknownVersion("denied".into()));
+        }
+        let chunk = chunk?;
+        self.has_fault(host, |fault| matches!(fault, Fault::BadSource(n) if chunk % n == n / 2))
+            .then(|| Failure::BadSource(chunk, "wrong checksum".into()))
     }
 
     pub(super) fn has_fault(&self, host: HostId, is_it: impl Fn(Fault) -> bool) -> bool {
@@ -175,8 +174,4 @@ impl World<'_> {
             self.note_loss(model);
         }
     }
-}
-
-fn rots(step: &Step, chunk: ChunkId) -> bool {
-    matches!(*step, Step::Strike(_, Fault::BadSource(n), _) if chunk % n == n / 2)
 }

@@ -10,8 +10,8 @@ mod streams;
 
 use std::{mem, net::IpAddr, sync::Arc};
 
-use chainload_chain::Addr;
-use chainload_model::{ChunkId, Manifest};
+use chainload_chain::{Addr, Event, Failure};
+use chainload_model::Manifest;
 use rustc_hash::FxHashMap;
 
 use self::{agent::Host, cache::Order, connections::Connection, readers::Act, streams::Stream};
@@ -51,8 +51,6 @@ pub struct World<'a> {
     last_waited: Time,
     /// Whether anything has happened yet that frees the fleet from promise 5.
     pub has_failures: bool,
-    /// Chunks that storage has served wrong, and when such a read last began or landed.
-    pub bad_reads: FxHashMap<ChunkId, Time>,
     pub accounts: Vec<Account>,
     pub uplink_bytes: Vec<u64>,
     /// By rack: of chunks that it had, and lost every copy of.
@@ -92,6 +90,8 @@ pub enum Task {
         side: usize,
     },
     Stream(u64),
+    /// Its storage has failed it on another's errand.
+    LendingFailed(ModelId),
 }
 
 /// Plays the scenario to its end. With `is_traced`, prints what every node hears and does.
@@ -151,7 +151,6 @@ impl<'a> World<'a> {
             last_waited: Time::ZERO,
             has_failures: !scenario.is_strict
                 && scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
-            bad_reads: FxHashMap::default(),
             uplink_bytes: vec![0; racks],
             dropped_bytes: vec![0; racks],
             received_bytes: 0,
@@ -236,6 +235,11 @@ impl<'a> World<'a> {
             Task::View => self.adopt_view(host),
             Task::Connection { number, side } => self.poll_connection(number, side),
             Task::Stream(number) => self.poll_stream(number),
+            Task::LendingFailed(model) if self.hosts[host].is_running => {
+                self.wake(host, model);
+                self.tell(host, model, Event::LendingFailed(Failure::UnknownVersion("lending".into())));
+            }
+            Task::LendingFailed(_) => {}
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use chainload_chain::{Event, Node, Outcome, Source};
+use chainload_chain::{Event, Failure, Node, Outcome, Source};
 use chainload_model::ChunkId;
 
 use super::{Due, Task, World, agent::key_of};
@@ -99,11 +99,11 @@ impl World<'_> {
             return self.break_stream(number);
         }
         self.launch(number);
+        if arrived.as_ref().is_some_and(|flight| matches!(flight.outcome, Outcome::BadSource(_))) {
+            self.hosts[to].copies[model].saw_bad_source = true;
+        }
         match arrived.map(|flight| (flight.cargo, flight.outcome)) {
             Some((Cargo::Chunk(chunk), outcome)) => {
-                if matches!(outcome, Outcome::BadSource(_)) {
-                    self.bad_reads.insert(chunk, now);
-                }
                 self.hosts[to].copies[model].coming.remove(chunk);
                 if let Some(cache) = &mut self.hosts[to].cache {
                     cache.close_slot(model, chunk, outcome == Outcome::Landed);
@@ -116,6 +116,9 @@ impl World<'_> {
             Some((Cargo::Manifest, Outcome::Landed)) => {
                 self.hosts[to].copies[model].has_manifest = true;
                 self.restock(to, model);
+            }
+            Some((Cargo::Manifest, Outcome::BadSource(failure))) => {
+                self.tell(to, model, Event::ManifestFailed(Some(failure)))
             }
             Some((Cargo::Manifest, _)) => self.tell(to, model, Event::ManifestFailed(None)),
             None => {}
@@ -241,8 +244,21 @@ impl World<'_> {
             return Flight::failed(cargo, now + fleet.latency * 2);
         }
 
+        let failure = self.storage_failure(reader, chunk).filter(|_| reads_storage);
+        let mut outcome = match (&failure, from) {
+            (None, _) => Outcome::Landed,
+            (Some(failure), None) => Outcome::BadSource(failure.clone()),
+            (Some(_), Some(lender)) => {
+                self.agenda.after(fleet.storage_latency, Due::Agent(lender, Task::LendingFailed(model)));
+                Outcome::Failed
+            }
+        };
+        if let Some(Failure::UnknownVersion(_)) = failure {
+            return Flight { outcome, ..Flight::failed(cargo, now + fleet.storage_latency) };
+        }
+
         let payload = if chunk.is_some() { Payload::Chunk(bytes) } else { Payload::Message(bytes) };
-        let (mut read, mut hop, mut outcome) = (None, None, Outcome::Landed);
+        let (mut read, mut hop) = (None, None);
         for end in [to, reader].into_iter().filter(|_| chunk.is_some()) {
             self.hosts[end].logbook.begin_chunk(bytes as u32, now);
         }
@@ -253,13 +269,9 @@ impl World<'_> {
                 self.hosts[reader].read_storage_at = Some(now);
                 let rack = self.network.rack_of[to];
                 self.uplink_bytes[rack] += bytes as u64 * u64::from(self.network.rack_of[reader] == rack);
-                if self.is_rotten(chunk) {
-                    self.bad_reads.insert(chunk, now);
-                    outcome = Outcome::BadSource("wrong checksum".into());
-                }
             }
         }
-        if let Some(from) = from {
+        if let Some(from) = from.filter(|_| failure.is_none()) {
             hop = Some(self.network.carry(from, to, payload, now));
             self.hosts[from].sent_bytes += bytes as u64;
             if self.network.rack_of[from] != self.network.rack_of[to] && chunk.is_some() {

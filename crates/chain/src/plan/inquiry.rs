@@ -1,0 +1,96 @@
+//! Telling a bad source from a node's bad view of it.
+//!
+//! A node whose storage refuses a version, or serves it wrong, blames only its own storage and stops
+//! reading it. Others then read its chunks, and usually that is the end of it. If nobody can supply a
+//! chunk that one node found wrong, every loader tries that one chunk, so even a single sound reader is
+//! heard. Only then are loads given up, and only on the nodes that have seen the fault for themselves.
+
+use chainload_model::ChunkId;
+
+use crate::{Time, ms, talk::Order};
+
+/// A returned chunk waits for the next grant, and heads ask for one every second.
+const BEFORE_CHECK: Time = ms(2000);
+/// Orders are repeated for those who arrive meanwhile.
+const REPEAT: Time = ms(500);
+/// Bounds the wait for loaders that cannot reach storage at all, and for thousands of lenders to take turns.
+const PATIENCE: Time = ms(10_000);
+/// The same when only lenders are left to try the manifest, as they are after every mistyped digest.
+const MANIFEST_PATIENCE: Time = ms(3000);
+
+/// What the fleet lacks, and some node could not read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Missing {
+    Manifest,
+    Chunk(ChunkId),
+}
+
+/// Who has yet to blame its storage.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Hope {
+    /// Some node that wants the version.
+    Loaders,
+    /// Only idle nodes.
+    Lenders,
+    Nobody,
+}
+
+#[derive(Default)]
+pub struct Inquiry {
+    /// And since when.
+    missing: Option<(Missing, Time)>,
+    quiet_until: Time,
+}
+
+impl Inquiry {
+    /// Returns an order for every node.
+    pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Order> {
+        let known = self.missing.filter(|&(known, _)| Some(known) == missing);
+        self.missing = known.or(missing.map(|missing| (missing, now)));
+        let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
+        let order = match (missing, hope, now - since) {
+            (_, Hope::Nobody, _) => Order::GiveUp,
+            (_, _, waited) if waited >= PATIENCE => Order::GiveUp,
+            (Missing::Manifest, Hope::Lenders, waited) if waited >= MANIFEST_PATIENCE => Order::GiveUp,
+            (Missing::Chunk(chunk), Hope::Loaders, waited) if waited >= BEFORE_CHECK => Order::Check(chunk),
+            _ => return None,
+        };
+        if matches!(order, Order::GiveUp) {
+            self.missing = None;
+        }
+        self.quiet_until = now + REPEAT;
+        Some(order)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first order that comes, and after how many milliseconds.
+    fn first_order(missing: impl Fn(u64) -> Option<Missing>, hope: Hope) -> Option<(u64, String)> {
+        let mut inquiry = Inquiry::default();
+        let poll = |at| Some((at, format!("{:?}", inquiry.poll(missing(at), hope, ms(at))?)));
+        (0..60_000).step_by(50).find_map(poll)
+    }
+
+    #[test]
+    fn loads_are_given_up_at_once_only_if_nobody_is_left_to_try() {
+        let chunk = |_| Some(Missing::Chunk(7));
+        assert_eq!(first_order(chunk, Hope::Nobody), Some((0, "GiveUp".into())));
+        assert_eq!(first_order(chunk, Hope::Lenders), Some((10_000, "GiveUp".into())));
+        assert_eq!(first_order(chunk, Hope::Loaders), Some((2000, "Check(7)".into())));
+        assert_eq!(first_order(|_| None, Hope::Nobody), None);
+    }
+
+    #[test]
+    fn nothing_is_ordered_while_others_keep_supplying_what_is_missing() {
+        let moving_on = |at| Some(Missing::Chunk(at as u32 / 1500));
+        assert_eq!(first_order(moving_on, Hope::Loaders), None);
+    }
+
+    #[test]
+    fn a_loader_that_never_reaches_storage_does_not_hold_up_the_rest_for_ever() {
+        assert_eq!(first_order(|_| Some(Missing::Manifest), Hope::Loaders), Some((10_000, "GiveUp".into())));
+    }
+}

@@ -1,0 +1,56 @@
+//! Storage is sound, but some hosts see it wrongly.
+
+use super::*;
+
+const VIEWS: [Fault; 3] = [Fault::Denied, Fault::BadSource(1), Fault::BadSource(50)];
+
+#[track_caller]
+fn assert_all_finish(loads: usize, copies: f64, scenario: Scenario) {
+    for report in play(scenario) {
+        assert!(report.waits.len() == loads && report.storage_copies <= copies, "{report}");
+    }
+}
+
+#[test]
+fn hosts_whose_storage_fails_them_load_from_their_peers() {
+    for view in VIEWS {
+        for who in [Who::Hosts(vec![0, 9]), Who::Rack(1)] {
+            assert_all_finish(16, 1.2, racks(&[8, 6, 2]).at(0.0, for_good(who, view)).at(0.1, LOAD_ALL));
+        }
+    }
+}
+
+#[test]
+fn one_sound_reader_is_not_outvoted_by_more_than_may_read_at_once() {
+    for view in VIEWS {
+        let others = Who::Hosts((0..48).filter(|&host| host != 21).collect());
+        assert_all_finish(48, 1.7, racks(&[16, 16, 16]).at(0.0, for_good(others, view)).at(0.1, LOAD_ALL));
+    }
+}
+
+#[test]
+fn a_lone_loader_gets_everything_through_the_one_idle_host_that_can_read_it() {
+    for view in VIEWS.into_iter().chain([Fault::StorageErrors(1.0)]) {
+        let others =
+            if view == Fault::StorageErrors(1.0) { Who::Host(0) } else { Who::Hosts((0..23).collect()) };
+        assert_all_finish(1, 1.3, racks(&[12, 12]).at(0.0, for_good(others, view)).at(0.1, load(0)));
+    }
+}
+
+#[test]
+fn each_new_load_tries_storage_again() {
+    for view in VIEWS {
+        let mended = racks(&[4, 4]).at(0.0, for_seconds(8.0, Who::All, view));
+        for report in play(mended.at(0.1, LOAD_ALL).at(8.1, LOAD_ALL)) {
+            assert_eq!((report.failed_loads, report.waits.len()), (8, 8), "{report}");
+        }
+    }
+}
+
+#[test]
+fn one_bad_chunk_fails_hundreds_of_loads_in_seconds() {
+    let rotten = racks(&[16; 12]).at(0.0, for_seconds(6.0, Who::All, Fault::BadSource(400)));
+    for report in play(rotten.at(0.1, LOAD_ALL)) {
+        assert!(report.failed_loads == 192 && report.storage_copies < 2.0, "{report}");
+    }
+}
