@@ -97,14 +97,12 @@ pub fn render(agent: &Agent) -> String {
         scrape.counter(name, help, [(Vec::new(), value)]);
     }
     let mut relay = BTreeMap::<_, Vec<_>>::new();
-    for counter in agent.relay.counters() {
-        let key = if counter.name == "received_bytes" { "source" } else { "reason" };
-        let labels =
-            if counter.label.is_empty() { Vec::new() } else { vec![(key, counter.label.to_owned())] };
-        relay.entry(counter.name).or_default().push((labels, counter.value));
+    for (count, value) in agent.relay.counts() {
+        let labels = count.label().into_iter().map(|(key, label)| (key, label.to_owned())).collect();
+        relay.entry(count.describe()).or_default().push((labels, value));
     }
-    for (name, series) in relay {
-        scrape.counter(name, &format!("The relay's {}", name.replace('_', " ")), series);
+    for ((name, help), series) in relay {
+        scrape.counter(name, help, series);
     }
 
     let mut text = String::new();

@@ -15,7 +15,7 @@ use chainload_client::{
     status::{FleetStatus, LoadStatus, Member, NodeStatus, Sources, Targets, TierUsage, Upstream},
 };
 use chainload_registry::Peer;
-use chainload_relay::TransferStatus;
+use chainload_relay::{Count, Supplier, TransferStatus};
 use futures::{
     FutureExt, StreamExt, TryFutureExt,
     future::{join, join_all, select_ok},
@@ -100,14 +100,7 @@ impl Agent {
     }
 
     pub fn node_status(&self) -> NodeStatus {
-        let counters = self.relay.counters();
-        let received = |source| {
-            counters
-                .iter()
-                .filter(|it| it.name == "received_bytes" && it.label == source)
-                .map(|it| it.value)
-                .sum()
-        };
+        let received = |supplier| self.relay.count(Count::ReceivedBytes(supplier));
         let tiers = self.cache.usage().into_iter();
         NodeStatus {
             member: self.me.clone(),
@@ -117,9 +110,9 @@ impl Agent {
             loads: by_version(self.loads.states(), &self.relay.transfers()),
             received: Sources {
                 tier: self.cache.counters().restored_bytes,
-                domain: received("domain"),
-                fleet: received("fleet"),
-                storage: received("storage"),
+                domain: received(Supplier::Domain),
+                fleet: received(Supplier::Fleet),
+                storage: received(Supplier::Storage),
             },
             staging: self.rollouts.staging(),
         }

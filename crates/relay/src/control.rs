@@ -12,7 +12,7 @@ use tokio::{
 use tokio_util::io::InspectReader;
 
 use crate::{
-    Shared,
+    Count, Shared,
     protocol::MAX_MESSAGE_BYTES,
     session::{Inbox, Input},
 };
@@ -78,9 +78,9 @@ async fn converse(
     let speak = async move {
         let (mut messages, mut bytes) = (Vec::new(), Vec::new());
         while queued.recv_many(&mut messages, 64).await > 0 {
-            shared.counters.add("control_messages", "", messages.len() as u64);
+            shared.counters.add(Count::ControlMessages, messages.len() as u64);
             messages.drain(..).for_each(|(message, _)| frame::encode(&message, &mut bytes));
-            shared.counters.add("control_bytes", "", bytes.len() as u64);
+            shared.counters.add(Count::ControlBytes, bytes.len() as u64);
             writer.write_all(&bytes).await?;
             writer.flush().await?;
             bytes.clear();
@@ -88,10 +88,10 @@ async fn converse(
         writer.shutdown().await
     };
     let listen = async {
-        let count = |bytes: &[u8]| _ = shared.counters.add("control_bytes_received", "", bytes.len() as u64);
+        let count = |bytes: &[u8]| _ = shared.counters.add(Count::ControlBytesReceived, bytes.len() as u64);
         let mut reader = BufReader::with_capacity(2048, InspectReader::new(reader, count));
         while let Ok(message) = frame::read(&mut reader, MAX_MESSAGE_BYTES).await {
-            shared.counters.add("control_messages_received", "", 1);
+            shared.counters.add(Count::ControlMessagesReceived, 1);
             _ = inbox.send(Input::Heard { conn: id, message, _backlog: backlog.clone() });
             while Arc::strong_count(backlog) >= MAX_BACKLOG {
                 tokio::time::sleep(PAUSE).await;

@@ -1,3 +1,5 @@
+//! What the relay counts. Each count is a Prometheus counter.
+
 use std::collections::BTreeMap;
 
 use chainload_chain::{Level, Note};
@@ -5,30 +7,101 @@ use chainload_model::Digest;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
-#[derive(Clone, Debug)]
-pub struct Counter {
-    pub name: &'static str,
-    /// A source or a reason, or empty.
-    pub label: &'static str,
-    pub value: u64,
+/// A string is the reason, which becomes a label.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Count {
+    ReceivedBytes(Supplier),
+    SentBytes,
+    LentBytes,
+    CorruptChunks,
+    ControlMessages,
+    ControlBytes,
+    ControlMessagesReceived,
+    ControlBytesReceived,
+    RefusedHandshakes,
+    Elections(&'static str),
+    Bypasses(&'static str),
+    Steals(&'static str),
+    Verdicts(&'static str),
+    Secessions(&'static str),
+    StorageRereads(&'static str),
+    StorageErrors(&'static str),
+    StorageBlames,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Supplier {
+    Domain,
+    /// Another domain.
+    Fleet,
+    Storage,
+}
+
+impl Count {
+    /// The metric's name and help.
+    pub fn describe(self) -> (&'static str, &'static str) {
+        match self {
+            Self::ReceivedBytes(_) => ("received_bytes", "Verified chunks, by where they came from"),
+            Self::SentBytes => ("sent_bytes", "Chunks and manifests sent to peers"),
+            Self::LentBytes => ("lent_bytes", "Read from storage for other nodes"),
+            Self::CorruptChunks => ("corrupt_chunks", "Chunks from peers that failed their checksum"),
+            Self::ControlMessages => ("control_messages", "Control messages sent"),
+            Self::ControlBytes => ("control_bytes", "Size of the control messages sent"),
+            Self::ControlMessagesReceived => ("control_messages_received", "Control messages received"),
+            Self::ControlBytesReceived => ("control_bytes_received", "Size of the control messages received"),
+            Self::RefusedHandshakes => ("refused_handshakes", "Calls to peers that are set up differently"),
+            Self::Elections(_) => ("elections", "Times that this node chose a planner"),
+            Self::Bypasses(_) => ("bypasses", "Upstreams that this node went around"),
+            Self::Steals(_) => ("steals", "Storage reads moved to a faster reader"),
+            Self::Verdicts(_) => ("verdicts", "Changes in a planner's opinion of a follower"),
+            Self::Secessions(_) => ("secessions", "Times that this node went on without its planner"),
+            Self::StorageRereads(_) => ("storage_rereads", "Chunks that must be read from storage again"),
+            Self::StorageErrors(_) => ("storage_errors", "This node's failed reads of storage"),
+            Self::StorageBlames => {
+                ("storage_blames", "Times that this node left a version's reads to others")
+            }
+        }
+    }
+
+    /// A key and its value.
+    pub fn label(self) -> Option<(&'static str, &'static str)> {
+        match self {
+            Self::ReceivedBytes(Supplier::Domain) => Some(("source", "domain")),
+            Self::ReceivedBytes(Supplier::Fleet) => Some(("source", "fleet")),
+            Self::ReceivedBytes(Supplier::Storage) => Some(("source", "storage")),
+            Self::Elections(reason)
+            | Self::Bypasses(reason)
+            | Self::Steals(reason)
+            | Self::Verdicts(reason)
+            | Self::Secessions(reason)
+            | Self::StorageRereads(reason)
+            | Self::StorageErrors(reason) => Some(("reason", reason)),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Default)]
-pub struct Counters(Mutex<BTreeMap<(&'static str, &'static str), u64>>);
+pub struct Counters(Mutex<BTreeMap<Count, u64>>);
 
 impl Counters {
     /// Returns the new total.
-    pub fn add(&self, name: &'static str, label: &'static str, amount: u64) -> u64 {
-        *self.0.lock().entry((name, label)).and_modify(|value| *value += amount).or_insert(amount)
+    pub fn add(&self, count: Count, amount: u64) -> u64 {
+        *self.0.lock().entry(count).and_modify(|value| *value += amount).or_insert(amount)
     }
 
-    /// Over all labels.
-    pub fn total(&self, name: &str) -> u64 {
-        self.0.lock().iter().filter(|((other, _), _)| *other == name).map(|(_, value)| value).sum()
+    pub fn get(&self, count: Count) -> u64 {
+        self.0.lock().get(&count).copied().unwrap_or(0)
     }
 
-    pub fn list(&self) -> Vec<Counter> {
-        self.0.lock().iter().map(|(&(name, label), &value)| Counter { name, label, value }).collect()
+    /// From all suppliers.
+    pub fn received_bytes(&self) -> u64 {
+        let counts = self.0.lock();
+        counts.iter().filter(|(count, _)| matches!(count, Count::ReceivedBytes(_))).map(|(_, n)| n).sum()
+    }
+
+    pub fn list(&self) -> Vec<(Count, u64)> {
+        self.0.lock().iter().map(|(&count, &value)| (count, value)).collect()
     }
 
     /// Logs and counts a decision.
@@ -40,19 +113,19 @@ impl Counters {
         match note {
             Note::Following { level, planner } => {
                 info!(?version, scope = name(level), %planner, "following a planner");
-                self.add("elections", name(level), 1)
+                self.add(Count::Elections(name(level)), 1)
             }
             Note::Bypass { peer, reason } => {
                 info!(?version, %peer, reason, "bypassing an upstream");
-                self.add("bypasses", reason, 1)
+                self.add(Count::Bypasses(reason), 1)
             }
             Note::Steal { level, victim, chunks } => {
                 info!(?version, scope = name(level), %victim, chunks, reason = "would finish last", "stole chunks");
-                self.add("steals", name(level), 1)
+                self.add(Count::Steals(name(level)), 1)
             }
             Note::Reread { chunks, reason } => {
                 warn!(?version, chunks, reason, "reading from storage again");
-                self.add("storage_rereads", reason, chunks)
+                self.add(Count::StorageRereads(reason), chunks)
             }
             Note::Blamed(failure) => {
                 warn!(
@@ -60,11 +133,11 @@ impl Counters {
                     cause = failure.cause(),
                     "this node's storage fails; leaving the reads to others"
                 );
-                self.add("storage_faults", "", 1)
+                self.add(Count::StorageBlames, 1)
             }
             Note::Judged { level, peer, verdict } => {
                 info!(?version, scope = name(level), %peer, verdict, "judged a follower");
-                self.add("verdicts", verdict, 1)
+                self.add(Count::Verdicts(verdict), 1)
             }
             Note::Seceded { level } => {
                 warn!(
@@ -72,7 +145,7 @@ impl Counters {
                     scope = name(level),
                     "the planner's peers cannot be reached; going on without it"
                 );
-                self.add("secessions", name(level), 1)
+                self.add(Count::Secessions(name(level)), 1)
             }
         };
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Shared,
+    Count, Shared,
     alarm::Alarm,
     job::Job,
     protocol::{Hello, step},
@@ -124,7 +124,7 @@ pub async fn lend(
         let path = path_in(&folder.insert(known).1, &file);
         let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
         let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
-        shared.counters.add("lent_bytes", "", len.into());
+        shared.counters.add(Count::LentBytes, len.into());
         Ok((VerifiedChunk::check(bytes, hash).map_err(|_| wrong_bytes(&path, offset, id))?, room))
     });
     loop {

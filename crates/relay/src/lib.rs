@@ -36,7 +36,7 @@ use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::View;
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener, Throttle, frame};
-pub use counters::Counter;
+pub use counters::{Count, Supplier};
 use futures::future::BoxFuture;
 pub use lending::Reply as LenderReply;
 pub use order::InOrder;
@@ -161,7 +161,12 @@ impl Relay {
         self.0.sessions.lock().values().filter_map(|handle| handle.status.clone()).collect()
     }
 
-    pub fn counters(&self) -> Vec<Counter> {
+    pub fn count(&self, count: Count) -> u64 {
+        self.0.counters.get(count)
+    }
+
+    /// Those that have ever been counted.
+    pub fn counts(&self) -> Vec<(Count, u64)> {
         self.0.counters.list()
     }
 

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    Shared,
+    Count, Shared,
     alarm::Alarm,
     job::Job,
     protocol::{Hello, step},
@@ -125,7 +125,7 @@ async fn stream(
             queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
             if job.outcome == Outcome::Corrupt {
                 tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");
-                shared.counters.add("corrupt_chunks", "", 1);
+                shared.counters.add(Count::CorruptChunks, 1);
             }
         }
         Ok(())

@@ -7,7 +7,7 @@ use chainload_model::{Digest, ModelRef};
 use chainload_wire::{Connection, WireError, frame};
 use serde::{Deserialize, Serialize};
 
-use crate::Shared;
+use crate::{Count, Shared};
 
 /// The worst chunk set of the largest version is 4 MiB, and a report has three.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -36,7 +36,7 @@ impl Shared {
             WireError::Io(error) => error,
             // An operator has to fix these, and each retry would repeat the line.
             refusal => {
-                if self.counters.add("refused_handshakes", "", 1).is_power_of_two() {
+                if self.counters.add(Count::RefusedHandshakes, 1).is_power_of_two() {
                     tracing::warn!(%peer, "cannot talk to a peer: {refusal}");
                 }
                 io::Error::other(refusal)

@@ -9,7 +9,7 @@ use chainload_wire::{Connection, Listener, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 use crate::{
-    Shared, lending,
+    Count, Shared, lending,
     manifests::manifest_from_storage,
     pacing::Pacing,
     protocol::{Hello, MAX_MESSAGE_BYTES, step},
@@ -163,6 +163,6 @@ impl Shared {
 
     async fn pay(&self, bytes: usize) {
         self.send_throttle.take(bytes).await;
-        self.counters.add("sent_bytes", "", bytes as u64);
+        self.counters.add(Count::SentBytes, bytes as u64);
     }
 }

@@ -18,7 +18,7 @@ use chainload_wire::Connection;
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
-    RelayError, Shared, TransferStatus,
+    Count, RelayError, Shared, Supplier, TransferStatus,
     control::{Backlog, Control},
     job::Job,
     manifests::fetch_manifest,
@@ -313,15 +313,15 @@ impl Session {
         if self.have.insert(chunk) {
             status.held_bytes += bytes;
         }
-        let (label, total) = match source {
+        let (supplier, total) = match source {
             Source::Peer(peer) if self.directory.members.contains(&peer) => {
-                ("domain", &mut status.bytes_from_domain)
+                (Supplier::Domain, &mut status.bytes_from_domain)
             }
-            Source::Peer(_) => ("fleet", &mut status.bytes_from_fleet),
-            Source::Storage | Source::Lender(_) => ("storage", &mut status.bytes_from_storage),
+            Source::Peer(_) => (Supplier::Fleet, &mut status.bytes_from_fleet),
+            Source::Storage | Source::Lender(_) => (Supplier::Storage, &mut status.bytes_from_storage),
         };
         *total += bytes;
-        self.shared.counters.add("received_bytes", label, bytes);
+        self.shared.counters.add(Count::ReceivedBytes(supplier), bytes);
     }
 
     /// Returns false if the session has ended.

@@ -11,7 +11,7 @@ use std::{
 use chainload_chain::{Logbook, Node, Traffic};
 use parking_lot::Mutex;
 
-use crate::Shared;
+use crate::{Count, Shared};
 
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
@@ -39,7 +39,7 @@ impl Peaks {
 impl Shared {
     pub(crate) fn traffic(&self, node: &mut Node) -> Traffic {
         let mut logbook = self.peaks.logbook.lock();
-        let bytes = (self.counters.total("sent_bytes"), self.counters.total("received_bytes"));
+        let bytes = (self.counters.get(Count::SentBytes), self.counters.received_bytes());
         Traffic {
             sent_from_disk: self.peaks.sent_from_disk.load(Relaxed),
             send_cap: self.config.max_send_rate,

@@ -14,7 +14,7 @@ use tokio::{
 
 use super::{listener, relay};
 use crate::{
-    Shared,
+    Count, Shared,
     control::MAX_BACKLOG,
     session::{self, Input},
 };
@@ -47,7 +47,7 @@ async fn flood(mut to: impl AsyncWrite + Unpin) {
 async fn watch_backlog(relay: &Shared) {
     loop {
         let [heard, said] =
-            ["control_messages_received", "control_messages"].map(|it| relay.counters.total(it));
+            [Count::ControlMessagesReceived, Count::ControlMessages].map(|it| relay.counters.get(it));
         // The greetings get no answer.
         assert!(heard <= said + MAX_BACKLOG as u64 + 2, "it has heard {heard} and said {said}");
         sleep(Duration::from_millis(1)).await;
@@ -72,8 +72,8 @@ async fn a_peer_that_reads_late_gets_every_answer() {
     let (reader, writer) = tokio::io::split(join(&relay, u16::MAX).await);
     let catch_up = async {
         let (mut reader, mut heard) = (BufReader::new(reader), 0);
-        while heard == 0 || heard < relay.counters.total("control_messages_received") {
-            heard = relay.counters.total("control_messages_received");
+        while heard == 0 || heard < relay.counters.get(Count::ControlMessagesReceived) {
+            heard = relay.counters.get(Count::ControlMessagesReceived);
             sleep(Duration::from_millis(500)).await;
         }
         let mut answered = 0;
