@@ -22,6 +22,8 @@ pub struct Config {
     pub socket_group: Option<String>,
     pub admin_group: Option<String>,
     pub store: String,
+    /// The hubs and registries that versions may be read from. `None` allows any.
+    pub sources: Option<Vec<String>>,
     pub registry: Backend,
     pub state_dir: PathBuf,
     pub tiers: chainload_cache::Config,

@@ -83,7 +83,10 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 
 fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
     let access = Access::new(config.admin_group.as_deref())?;
-    let store = Store::open(&config.store)?;
+    let mut store = Store::open(&config.store)?;
+    if let Some(prefixes) = &config.sources {
+        store = store.with_only_sources(prefixes);
+    }
     let cache = Cache::open(config.tiers.clone())?;
     let listener = Listener::bind(config.listen, config.security.clone())
         .with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;

@@ -37,10 +37,12 @@ fn code(error: &anyhow::Error) -> u8 {
     if let Some(error) = error.downcast_ref() {
         return match error {
             StoreError::Invalid(_) => BAD_REQUEST,
-            StoreError::UnknownVersion(_) | StoreError::UnknownTag(_) => NO_SUCH_VERSION,
+            StoreError::UnknownVersion(_) | StoreError::UnknownTag(_) | StoreError::NotAtSource(_) => {
+                NO_SUCH_VERSION
+            }
             StoreError::Missing(_) | StoreError::Shrunk(_) | StoreError::Damaged { .. } => BAD_DATA,
             StoreError::Denied { .. } => DENIED,
-            StoreError::Unavailable { .. } => FAILED,
+            StoreError::Unavailable { .. } | StoreError::RateLimited { .. } => FAILED,
         };
     }
     if error.is::<BadReference>() {

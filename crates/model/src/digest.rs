@@ -11,13 +11,15 @@ pub struct Digest(pub [u8; 32]);
 pub struct BadDigest;
 
 impl Digest {
+    pub const SHORT_DIGITS: usize = 12;
+
     pub fn of(bytes: &[u8]) -> Self {
         blake3::hash(bytes).into()
     }
 
     /// Enough digits to tell versions apart in a log or a table.
     pub fn short(&self) -> String {
-        self.to_string()[..12].to_owned()
+        self.to_string()[..Self::SHORT_DIGITS].to_owned()
     }
 }
 

@@ -11,7 +11,7 @@ mod weights;
 pub use chunk_set::ChunkSet;
 pub use digest::{BadDigest, Digest};
 pub use manifest::{Chunk, FileEntry, Manifest, ManifestError};
-pub use reference::{BadReference, ModelRef, check_name};
+pub use reference::{BadReference, ModelRef, ShortRef, check_name};
 pub use tier::Tier;
 pub use verified::{Mismatch, VerifiedChunk};
 

@@ -5,6 +5,7 @@ use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_chain::{Event, Failure};
 use chainload_model::{ChunkId, Digest, Manifest, ModelRef, VerifiedChunk};
+use chainload_store::Location;
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::{
     job::Job,
     protocol::{Hello, step},
     session::{self, Input},
-    storage::{failure_of, path_in, wrong_bytes},
+    storage::{failure_of, wrong_bytes},
 };
 
 /// All that lending may hold at once, but for a single larger chunk: eight of the default size.
@@ -107,7 +108,7 @@ pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Arc<Sha
 /// Runs one errand. `folder` remembers where the last one's version lies.
 pub async fn lend(
     connection: &mut Connection,
-    folder: &mut Option<(ModelRef, String)>,
+    folder: &mut Option<(ModelRef, Location)>,
     shared: &Arc<Shared>,
 ) -> io::Result<()> {
     let Errand { model, file, id, offset, len, hash } = frame::read(connection, MAX_FRAME_BYTES).await?;
@@ -121,7 +122,7 @@ pub async fn lend(
             Some(known) => known,
             None => (model.clone(), shared.store.locate(&model).await.map_err(failed)?),
         };
-        let path = path_in(&folder.insert(known).1, &file);
+        let path = folder.insert(known).1.path_of(&file);
         let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
         let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
         shared.counters.add(Count::LentBytes, len.into());

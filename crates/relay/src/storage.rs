@@ -12,7 +12,7 @@ use std::{
 
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_model::{ChunkId, ModelRef};
-use chainload_store::{Store, StoreError};
+use chainload_store::{Location, Store, StoreError};
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
@@ -37,7 +37,7 @@ pub struct Origin {
 /// Belongs to one runtime, as its connections do.
 struct Reader {
     model: ModelRef,
-    folder: Arc<OnceCell<String>>,
+    folder: Arc<OnceCell<Location>>,
     store: Store,
     lenders: Lenders,
     queued_bytes: Arc<AtomicU64>,
@@ -142,7 +142,7 @@ impl Reader {
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
         let id = job.id;
         let folder = self.folder.get_or_try_init(|| self.store.locate(&self.model)).await;
-        let path = path_in(folder.map_err(|error| failure_of(&error, id))?, file);
+        let path = folder.map_err(|error| failure_of(&error, id))?.path_of(file);
         job.read(&self.store, &path).await.map_err(|error| failure_of(&error, id))?;
         if job.outcome == Outcome::Corrupt {
             Err(Some(wrong_bytes(&path, job.chunk.offset, id)))
@@ -150,10 +150,6 @@ impl Reader {
             Ok(())
         }
     }
-}
-
-pub fn path_in(folder: &str, file: &str) -> String {
-    if folder.is_empty() { file.to_owned() } else { format!("{folder}/{file}") }
 }
 
 /// `None` is worth another try.

@@ -17,7 +17,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (manifest, folder) = (store.manifest(&model).await?, store.locate(&model).await?);
     let read = async |id| -> Result<(), Box<dyn Error>> {
         let chunk = manifest.chunk(id);
-        let path = format!("{folder}/{}", manifest.files()[chunk.file].path);
+        let path = folder.path_of(&manifest.files()[chunk.file].path);
         let bytes = store.read(&path, chunk.offset, chunk.len).await?;
         let hash = tokio::task::spawn_blocking(move || Digest::of(&bytes)).await?;
         if hash == chunk.hash { Ok(()) } else { Err(format!("{path} has changed").into()) }

@@ -1,27 +1,46 @@
 //! What a store says about itself: manifests, version records and tags.
 
-use std::{collections::BTreeMap, fmt, str::FromStr, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    str::FromStr,
+    time::{Duration, SystemTime},
+};
 
-use chainload_model::{Digest, Manifest, ModelRef, check_name};
+use chainload_model::{Digest, Manifest, ModelRef, ShortRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{OWN_FOLDER, Store, StoreError, parse_path};
+use crate::{Backend, OWN_FOLDER, Store, StoreError, is_source, parse_path};
 
-const MAX_RECORD_BYTES: usize = 16 << 10;
+/// About 200 bytes for each file of an OCI artifact.
+const MAX_RECORD_BYTES: usize = 4 << 20;
+const MAX_FOLDER_BYTES: usize = 4096;
 const RECORDS_IN_FLIGHT: usize = 16;
 /// Pauses of 0.1 s, doubling: about 6 s in all before a person is told.
 const RETRIES: u32 = 6;
+/// The hub counts requests in windows of five minutes.
+const MAX_RATE_LIMIT_WAIT: Duration = Duration::from_secs(600);
 
 /// Writing this is what publishes a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// A file of the version is at `{folder}/{path}`. Empty for the store's root.
-    pub folder: String,
+    #[serde(flatten)]
+    pub location: Location,
     pub files: usize,
     pub bytes: u64,
     pub published_unix_seconds: u64,
+}
+
+/// Where a version's files lie.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// A folder of the store, empty for its root; or one commit or digest at a source.
+    pub folder: String,
+    /// The files that are not at `{folder}/{file}`, because a registry knows them by digest.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub elsewhere: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -47,9 +66,9 @@ impl Store {
         Manifest::decode(&bytes, model.digest).map_err(|cause| StoreError::damaged(path, cause))
     }
 
-    /// The folder that holds the version's files. One attempt, like [`Self::read`].
-    pub async fn locate(&self, model: &ModelRef) -> Result<String, StoreError> {
-        Ok(self.record(model).await?.folder)
+    /// One attempt, like [`Self::read`].
+    pub async fn locate(&self, model: &ModelRef) -> Result<Location, StoreError> {
+        Ok(self.record(model).await?.location)
     }
 
     async fn record(&self, model: &ModelRef) -> Result<Record, StoreError> {
@@ -61,12 +80,38 @@ impl Store {
     /// The manifest goes first, so an interruption leaves at most a manifest that no record names.
     pub(crate) async fn enter(
         &self,
-        model: &ModelRef,
+        name: &str,
         manifest: &Manifest,
-        record: &Record,
-    ) -> Result<(), StoreError> {
+        location: Location,
+    ) -> Result<ModelRef, StoreError> {
+        let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
+        let record = Record {
+            location,
+            files: manifest.files().len(),
+            bytes: manifest.total_bytes(),
+            published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        };
+        let record = serde_json::to_vec(&record).expect("a record is plain data");
+        if record.len() > MAX_RECORD_BYTES {
+            return Err(StoreError::Invalid(
+                "the artifact has too many files; publish a part with --include".into(),
+            ));
+        }
         self.write(&manifest_path(model.digest), manifest.encode()).await?;
-        self.write(&record_path(model), serde_json::to_vec(record).expect("a record is plain data")).await
+        self.write(&record_path(&model), record).await?;
+        Ok(model)
+    }
+
+    /// The published versions that `short` could mean. One attempt, and it takes a store that can be listed.
+    pub async fn candidates(&self, short: &ShortRef) -> Result<Vec<ModelRef>, StoreError> {
+        let parent = short.name().rfind('/').map_or("", |at| &short.name()[..=at]);
+        let folder = parse_path(&format!("{OWN_FOLDER}/versions/{parent}"))?;
+        let names = match &*self.backend {
+            Backend::Directory(directory) => directory.names_in(&folder).await?,
+            Backend::Remote(remote) => remote.names_in(&folder).await?,
+        };
+        let models = names.into_iter().filter_map(|name| format!("{parent}{name}").parse().ok());
+        Ok(models.filter(|model| short.matches(model)).collect())
     }
 
     /// Every published version, or those of one name: by name, and newest first.
@@ -143,9 +188,25 @@ impl Store {
 impl Record {
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let record: Self = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
-        match parse_path(&record.folder) {
-            Ok(folder) if folder.as_ref() == record.folder => Ok(record),
-            _ => Err(format!("its folder {:?} is not inside the store", record.folder)),
+        let Location { folder, elsewhere } = &record.location;
+        if folder.len() > MAX_FOLDER_BYTES {
+            return Err("its folder's name is too long".to_owned());
+        }
+        let is_inside = parse_path(folder).is_ok_and(|parsed| parsed.as_ref() == folder);
+        if !(is_inside || is_source(folder)) || !elsewhere.values().all(|place| is_source(place)) {
+            return Err(format!("its folder {folder:?} is not inside the store"));
+        }
+        Ok(record)
+    }
+}
+
+impl Location {
+    /// What to give [`Store::read`] for a file of the manifest.
+    pub fn path_of(&self, file: &str) -> String {
+        match self.elsewhere.get(file) {
+            Some(place) => place.clone(),
+            None if self.folder.is_empty() => file.to_owned(),
+            None => format!("{}/{file}", self.folder),
         }
     }
 }
@@ -185,6 +246,10 @@ where
 {
     for retry in 0..RETRIES {
         match attempt().await {
+            Err(error @ StoreError::RateLimited { wait, .. }) if wait > MAX_RATE_LIMIT_WAIT => {
+                return Err(error);
+            }
+            Err(StoreError::RateLimited { wait, .. }) => tokio::time::sleep(wait).await,
             Err(error) if !error.is_permanent() => {
                 tokio::time::sleep(Duration::from_millis(100 << retry)).await
             }

@@ -14,7 +14,7 @@ use std::{
 use chainload_model::Digest;
 use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
 
-use crate::{Listed, OWN_FOLDER, StoreError, blocking, mount::Mount, parse_path};
+use crate::{Listed, OWN_FOLDER, Selection, StoreError, blocking, mount::Mount, parse_path};
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
 const HASH_BUFFER_BYTES: usize = 256 << 10;
@@ -128,15 +128,36 @@ impl Directory {
         below_root(path::absolute(given).ok()?).or_else(|| below_root(given.canonicalize().ok()?))
     }
 
-    /// Every file under `start`, or `start` itself if it is a file. Follows symlinks.
-    pub async fn list(&self, start: &Path) -> Result<Vec<Listed>, StoreError> {
-        let root = self.root.clone();
+    pub async fn names_in(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
+        let place = self.root.join(folder.as_ref());
+        let names = self.mount.call(move |_| {
+            std::fs::read_dir(place)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        });
+        match names.await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            names => names.map_err(|error| StoreError::from_io(folder, error)),
+        }
+    }
+
+    /// Every file under `start`, or `start` itself if it is a file. Follows symlinks, and does not look
+    /// at what `selection` rules out.
+    pub async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<Listed>, StoreError> {
+        let (root, selection) = (self.root.clone(), selection.clone());
         let top = if start.is_root() { root.clone() } else { root.join(start.as_ref()) };
         blocking(move || {
             let unreadable = |error: walkdir::Error| StoreError::Invalid(format!("cannot index: {error}"));
-            let walk = walkdir::WalkDir::new(top).follow_links(true).into_iter();
+            let walk = walkdir::WalkDir::new(&top).follow_links(true).into_iter();
+            let is_ruled_out = |place: &path::Path| {
+                let below = place.strip_prefix(&top).ok().filter(|below| !below.as_os_str().is_empty());
+                below.is_some_and(|below| selection.rules_out(&below.to_string_lossy()))
+            };
             let mut files = Vec::new();
-            for entry in walk.filter_entry(|entry| entry.file_name() != OWN_FOLDER) {
+            for entry in
+                walk.filter_entry(|entry| entry.file_name() != OWN_FOLDER && !is_ruled_out(entry.path()))
+            {
+                if entry.as_ref().is_err_and(|error| error.path().is_some_and(is_ruled_out)) {
+                    continue;
+                }
                 let entry = entry.map_err(unreadable)?;
                 if entry.file_type().is_dir() {
                     continue;

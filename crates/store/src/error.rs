@@ -1,4 +1,4 @@
-use std::{error::Error, fmt::Display, io};
+use std::{error::Error, fmt::Display, io, time::Duration};
 
 use chainload_model::ModelRef;
 
@@ -16,6 +16,11 @@ pub enum StoreError {
     Denied { path: String, cause: String },
     #[error("{path} is damaged; publishing the version again mends it: {cause}")]
     Damaged { path: String, cause: String },
+    /// A hub or a registry lacks it.
+    #[error("{0}")]
+    NotAtSource(String),
+    #[error("{host} limits our rate, and asks for no more requests for {wait:.0?}")]
+    RateLimited { host: String, wait: Duration },
     /// The request or the configuration is wrong.
     #[error("{0}")]
     Invalid(String),
@@ -26,7 +31,7 @@ pub enum StoreError {
 impl StoreError {
     /// Whether trying again is pointless until a person has acted.
     pub fn is_permanent(&self) -> bool {
-        !matches!(self, Self::Unavailable { .. })
+        !matches!(self, Self::Unavailable { .. } | Self::RateLimited { .. })
     }
 
     pub fn is_not_found(&self) -> bool {

@@ -11,26 +11,34 @@
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
 
 mod catalog;
+mod credentials;
 mod directory;
 mod error;
 mod mount;
 mod patience;
 mod publish;
 mod remote;
+mod selection;
+mod source;
 
 use std::{fmt, path::PathBuf, sync::Arc};
 
-pub use catalog::{Record, Tag, Version};
+pub use catalog::{Location, Record, Tag, Version};
 pub use error::StoreError;
 use object_store::{ObjectStore, path::Path};
 pub use publish::DEFAULT_CHUNK_BYTES;
+pub use selection::Selection;
+pub use source::is_source;
 
-use crate::{directory::Directory, remote::Remote};
+use crate::{credentials::Credential, directory::Directory, remote::Remote, source::Sources};
 
 const OWN_FOLDER: &str = ".chainload";
 
 #[derive(Clone)]
-pub struct Store(Arc<Backend>);
+pub struct Store {
+    backend: Arc<Backend>,
+    sources: Sources,
+}
 
 enum Backend {
     Directory(Directory),
@@ -50,7 +58,11 @@ impl Store {
     /// not contacted, and need not be up.
     pub fn open(location: &str) -> Result<Self, StoreError> {
         let invalid = |cause: String| StoreError::Invalid(format!("cannot use the store: {cause}"));
-        let backend = if location.contains("://") {
+        let backend = if is_source(location) {
+            return Err(invalid(
+                "a hub or a registry is given to `publish`, beside a store of your own".into(),
+            ));
+        } else if location.contains("://") {
             let url = url::Url::parse(location).map_err(|cause| invalid(format!("bad URL: {cause}")))?;
             if url.scheme() == "file" {
                 let root = url.to_file_path().map_err(|()| invalid(format!("{url} is not on this host")))?;
@@ -63,13 +75,24 @@ impl Store {
         } else {
             Backend::Directory(Directory::new(PathBuf::from(location)))
         };
-        Ok(Self(Arc::new(backend)))
+        if matches!(backend, Backend::Directory(_)) {
+            Credential::find(None).map_err(invalid)?;
+        }
+        Ok(Self { backend: backend.into(), sources: Sources::default() })
+    }
+
+    /// Reads from no hub or registry but those under these prefixes, such as `hf://our-org`.
+    pub fn with_only_sources(self, prefixes: &[String]) -> Self {
+        Self { sources: self.sources.only(prefixes), ..self }
     }
 
     /// Exactly `len` bytes of a file, in one attempt: the caller decides when to try again.
     pub async fn read(&self, path: &str, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
+        if is_source(path) {
+            return self.sources.read_to_vec(path, offset, len).await;
+        }
         let path = parse_path(path)?;
-        match &*self.0 {
+        match &*self.backend {
             Backend::Directory(directory) => directory.read(&path, offset, len).await,
             Backend::Remote(remote) => {
                 // `len` may be a peer's word.
@@ -88,8 +111,11 @@ impl Store {
         len: u32,
         mut take: impl FnMut(&[u8]),
     ) -> Result<(), StoreError> {
+        if is_source(path) {
+            return self.sources.read(path, offset, len, take).await;
+        }
         let path = parse_path(path)?;
-        match &*self.0 {
+        match &*self.backend {
             Backend::Directory(directory) => {
                 directory.read(&path, offset, len).await.map(|bytes| take(&bytes))
             }
@@ -100,15 +126,16 @@ impl Store {
     /// The same store, with connections of its own. A connection is driven by the runtime that made
     /// it, so each runtime should have its own handle.
     pub fn reopen(&self) -> Result<Self, StoreError> {
-        match &*self.0 {
-            Backend::Directory(_) => Ok(self.clone()),
-            Backend::Remote(remote) => Self::open(remote.url().as_str()),
-        }
+        let backend = match &*self.backend {
+            Backend::Directory(_) => self.backend.clone(),
+            Backend::Remote(remote) => Self::open(remote.url().as_str())?.backend,
+        };
+        Ok(Self { backend, sources: self.sources.reopen() })
     }
 
     async fn read_whole(&self, path: &str, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
         let path = parse_path(path)?;
-        let bytes = match &*self.0 {
+        let bytes = match &*self.backend {
             Backend::Directory(directory) => directory.read_at_most(&path, 0, max_bytes + 1).await?,
             Backend::Remote(remote) => remote.read_start(&path, max_bytes + 1).await?,
         };
@@ -120,7 +147,7 @@ impl Store {
 
     /// For listing and for atomic, durable writes, which agents never need.
     fn objects(&self) -> Result<Arc<dyn ObjectStore>, StoreError> {
-        match &*self.0 {
+        match &*self.backend {
             Backend::Directory(directory) => directory.objects(),
             Backend::Remote(remote) => remote.objects(),
         }
@@ -130,7 +157,7 @@ impl Store {
 /// Never shows credentials.
 impl fmt::Display for Store {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &*self.0 {
+        match &*self.backend {
             Backend::Directory(directory) => directory.root().display().fmt(f),
             Backend::Remote(remote) => remote.name().fmt(f),
         }

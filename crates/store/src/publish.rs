@@ -1,13 +1,12 @@
 //! Indexes a checkpoint where it lies. Nothing is written until every byte has been hashed.
 
-use std::time::SystemTime;
-
 use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use crate::{
-    Backend, Listed, OWN_FOLDER, Record, Store, StoreError, blocking, catalog::retrying, parse_path,
+    Backend, Listed, Location, OWN_FOLDER, Selection, Store, StoreError, blocking, catalog::retrying,
+    is_source, parse_path,
 };
 
 /// A third of a millisecond on a 100 Gbit/s link, and a manifest of 5 MB for 640 GB.
@@ -28,37 +27,51 @@ struct Span<'a> {
 }
 
 impl Store {
-    /// Publishes the folder (or the one file) at `path` as a version of `name`.
+    /// Publishes the folder (or the one file) at `path` as a version of `name`. `path` may also be
+    /// an `hf://` or `oci://` URL.
     /// `progress` is told the bytes hashed so far, and the bytes in all.
     pub async fn publish(
         &self,
         path: &str,
         name: &str,
+        selection: &Selection,
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
         // Fail now, not after the hashing, if the store cannot be written at all.
         self.objects()?;
-        let start = match &*self.0 {
+        if is_source(path) {
+            return self.publish_from_source(path, name, selection, chunk_bytes, progress).await;
+        }
+        let start = match &*self.backend {
             Backend::Directory(directory) => directory.find(path)?,
             Backend::Remote(remote) => {
                 let path = path.strip_prefix(remote.name()).unwrap_or(path);
                 parse_path(if path == "." { "" } else { path })?
             }
         };
-        let listed = self.list(&start).await?;
+        let listed = self.list(&start, selection).await?;
         let folder = match &listed[..] {
-            [] => return Err(StoreError::Invalid(format!("there are no files under {path} in {self}"))),
+            [] => {
+                return Err(StoreError::Invalid(format!(
+                    "there are no files under {path} in {self} to take"
+                )));
+            }
             [only] if only.path == start.as_ref() => {
                 only.path.rsplit_once('/').map_or("", |(folder, _)| folder)
             }
             _ => start.as_ref(),
         };
-        check_chunk_size(&listed, chunk_bytes)?;
+        let entry = |file: &Listed| FileEntry {
+            path: file.path[folder.len()..].trim_start_matches('/').to_owned(),
+            size: file.size,
+        };
+        let files: Vec<_> = listed.iter().map(entry).collect();
+        check(&files, selection, chunk_bytes)?;
 
         let hashes = self.hash_files(&listed, chunk_bytes, progress).await?;
-        let now = self.list(&start).await?;
+        let now = self.list(&start, selection).await?;
         let differs = listed.iter().zip(&now).find(|(before, after)| before != after);
         if differs.is_some() || listed.len() != now.len() {
             let changed = differs.map_or(path, |(before, after)| &before.min(after).path);
@@ -67,29 +80,41 @@ impl Store {
             )));
         }
 
-        let entry = |file: &Listed| FileEntry {
-            path: file.path[folder.len()..].trim_start_matches('/').to_owned(),
-            size: file.size,
-        };
-        let manifest = Manifest::new(chunk_bytes, listed.iter().map(entry).collect(), hashes)
+        let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
-        let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
-        let record = Record {
-            folder: folder.to_owned(),
-            files: listed.len(),
-            bytes: manifest.total_bytes(),
-            published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-        };
-        self.enter(&model, &manifest, &record).await?;
-        Ok(model)
+        self.enter(name, &manifest, Location { folder: folder.to_owned(), ..Location::default() }).await
     }
 
-    async fn list(&self, start: &Path) -> Result<Vec<Listed>, StoreError> {
-        let mut files = match &*self.0 {
-            Backend::Directory(directory) => directory.list(start).await?,
+    async fn publish_from_source(
+        &self,
+        url: &str,
+        name: &str,
+        selection: &Selection,
+        chunk_bytes: u32,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<ModelRef, StoreError> {
+        let listing = self.sources.list(url, selection).await?;
+        let (files, location) = (listing.files(), listing.location());
+        if files.is_empty() {
+            return Err(StoreError::Invalid(format!("there are no files to take in {url}")));
+        }
+        check(&files, selection, chunk_bytes)?;
+        let hashes = self.sources.hash(&listing, chunk_bytes, progress).await?;
+        let manifest = Manifest::new(chunk_bytes, files, hashes)
+            .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
+        self.enter(name, &manifest, location).await
+    }
+
+    async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<Listed>, StoreError> {
+        let mut files = match &*self.backend {
+            Backend::Directory(directory) => directory.list(start, selection).await?,
             Backend::Remote(remote) => retrying(|| remote.list(start)).await?,
         };
         files.retain(|file| file.path.split('/').all(|part| part != OWN_FOLDER));
+        files.retain(|file| match file.path[start.as_ref().len()..].trim_start_matches('/') {
+            "" => true,
+            below => selection.takes(below),
+        });
         files.sort();
         Ok(files)
     }
@@ -108,7 +133,7 @@ impl Store {
             }
         }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let in_flight = match &*self.0 {
+        let in_flight = match &*self.backend {
             Backend::Directory(_) => cores.max(LEAST_SPANS_IN_FLIGHT),
             Backend::Remote(_) => LEAST_SPANS_IN_FLIGHT.min(MAX_BYTES_IN_FLIGHT / span_bytes as usize),
         };
@@ -131,7 +156,7 @@ impl Store {
 
     async fn hash_span(&self, span: &Span<'_>, chunk_bytes: u32) -> Result<Vec<Digest>, StoreError> {
         let path = parse_path(&span.file.path)?;
-        match &*self.0 {
+        match &*self.backend {
             Backend::Directory(directory) => directory.hash(&path, span.offset, span.len, chunk_bytes).await,
             Backend::Remote(_) => {
                 let bytes = self.read(&span.file.path, span.offset, span.len).await?;
@@ -141,7 +166,8 @@ impl Store {
     }
 }
 
-fn check_chunk_size(files: &[Listed], chunk_bytes: u32) -> Result<(), StoreError> {
+fn check(files: &[FileEntry], selection: &Selection, chunk_bytes: u32) -> Result<(), StoreError> {
+    selection.check(files.iter().map(|file| file.path.as_str()))?;
     if !(1..=Manifest::MAX_CHUNK_BYTES).contains(&chunk_bytes) {
         return Err(StoreError::Invalid("the chunk size must be between 1 byte and 256 MiB".to_owned()));
     }

@@ -14,7 +14,7 @@ use object_store::{
 };
 use url::Url;
 
-use crate::{Listed, StoreError, patience::Patience};
+use crate::{Listed, StoreError, credentials::Credential, patience::Patience};
 
 /// Shorter than the least patience, so that a store that is down is not taken for a slow one.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,7 +33,8 @@ pub struct Remote {
 impl Remote {
     pub fn open(url: Url) -> Result<Self, String> {
         let read_only = matches!(url.scheme(), "http" | "https");
-        let objects = if read_only { open_http(&url) } else { open_bucket(&url) };
+        let credential = Credential::find(Some(&url))?;
+        let objects = if read_only { open_http(&url, credential) } else { open_bucket(&url) };
         let name =
             format!("{}://{}", url.scheme(), &url[url::Position::BeforeHost..url::Position::AfterPath]);
         let objects = objects.map_err(|cause| format!("{name}: {cause}"))?;
@@ -122,6 +123,12 @@ impl Remote {
         answer.err().is_none_or(|error| StoreError::from_objects(path, error).is_permanent())
     }
 
+    pub async fn names_in(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
+        let found = self.objects()?.list_with_delimiter(Some(folder)).await;
+        let found = found.map_err(|error| StoreError::from_objects(folder, error))?.objects;
+        Ok(found.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
+    }
+
     /// Every file under `start`, or `start` itself if it is a file.
     pub async fn list(&self, start: &Path) -> Result<Vec<Listed>, StoreError> {
         use object_store::ObjectStoreExt;
@@ -153,7 +160,7 @@ fn one_attempt() -> RetryConfig {
     RetryConfig { max_retries: 0, ..RetryConfig::default() }
 }
 
-fn open_http(url: &Url) -> Opened {
+fn open_http(url: &Url, credential: Option<Credential>) -> Opened {
     let plain = url.scheme() == "http";
     let options = ClientOptions::new()
         .with_allow_http(plain)
@@ -162,7 +169,11 @@ fn open_http(url: &Url) -> Opened {
         .with_connect_timeout(if plain { CONNECT_TIMEOUT } else { TLS_CONNECT_TIMEOUT });
     let mut url = url.clone();
     url.path_segments_mut().map_err(|()| "it has no host")?.pop_if_empty();
-    let builder = HttpBuilder::new().with_url(url).with_client_options(options);
+    _ = (url.set_username(""), url.set_password(None));
+    let mut builder = HttpBuilder::new().with_url(url).with_client_options(options);
+    if let Some(credential) = credential {
+        builder = builder.with_http_connector(credential);
+    }
     Ok(Arc::new(builder.with_retry(one_attempt()).build()?))
 }
 

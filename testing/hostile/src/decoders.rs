@@ -11,7 +11,7 @@ use chainload_client::{
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
 use chainload_relay::{Hello, LenderReply};
-use chainload_store::{Record, Tag};
+use chainload_store::{Location, Record, Tag, is_source};
 use chainload_wire::frame;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
@@ -113,14 +113,21 @@ fn socket_seeds() -> Vec<Vec<u8>> {
 
 fn catalog(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes);
-    let record = Record::decode(bytes).inspect(|record| assert!(stays_inside(&record.folder)));
+    let record = Record::decode(bytes).inspect(|record| {
+        assert!(is_source(&record.location.folder) || stays_inside(&record.location.folder))
+    });
     let model = text.parse::<ModelRef>().inspect(|model| assert!(stays_inside(&model.to_string())));
     let tag = text.parse::<Tag>().inspect(|tag| assert!(stays_inside(&text) && tag.to_string() == text));
     record.is_ok() || model.is_ok() || tag.is_ok()
 }
 
 fn catalog_seeds() -> Vec<Vec<u8>> {
-    let record = Record { folder: "a/b".into(), files: 1, bytes: 2, published_unix_seconds: 3 };
+    let record = Record {
+        location: Location { folder: "a/b".into(), ..Location::default() },
+        files: 1,
+        bytes: 2,
+        published_unix_seconds: 3,
+    };
     [json!(record).to_string(), format!("org/m@{}", Digest::of(b"")), "org/m:prod".into()]
         .map(Vec::from)
         .into()

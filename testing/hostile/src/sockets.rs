@@ -60,7 +60,7 @@ impl Rig {
                 .and_then(|()| std::fs::write(stored.join("a"), b"lent"))
                 .expect("room");
             let store = Store::open(&stored.to_string_lossy()).expect("a directory");
-            store.publish("a", "m", 4, |_, _| {}).await.expect("a writable store");
+            store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.expect("a writable store");
             let listener = bind();
             let relay = listener.local_addr();
             let config = RelayConfig {

@@ -25,6 +25,9 @@ pub struct Args {
     domain: String,
     #[command(flatten)]
     store: StoreLocation,
+    /// The hubs and registries that it may read, such as hf://our-org,oci://ghcr.io/our-org [default: any]
+    #[arg(long, env = "CHAINLOAD_SOURCES", value_name = "PREFIXES", value_delimiter = ',')]
+    sources: Option<Vec<String>>,
     /// Where to listen for peers
     #[arg(long, env = "CHAINLOAD_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     listen: SocketAddr,
@@ -192,6 +195,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         socket_group: access.socket_group.clone(),
         admin_group: access.admin_group.clone(),
         store: args.store.store,
+        sources: args.sources,
         registry: args.membership.backend()?,
         state_dir,
         tiers: tiers.config()?,

@@ -1,7 +1,7 @@
 use std::time::Instant;
 
 use chainload_model::Manifest;
-use chainload_store::DEFAULT_CHUNK_BYTES;
+use chainload_store::{DEFAULT_CHUNK_BYTES, Selection};
 
 use super::StoreLocation;
 use crate::{
@@ -12,27 +12,39 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The checkpoint's folder, or its one file, inside the store
+    /// The checkpoint's folder, or its one file, inside the store; or hf://ORG/REPO@REVISION, or oci://REGISTRY/REPO@DIGEST
     path: String,
     #[command(flatten)]
     store: StoreLocation,
     /// The model's name, such as meta/llama-3.1-8b
     #[arg(long, env = "CHAINLOAD_NAME")]
     name: String,
+    /// Take only files that match, such as '*.safetensors'; may be repeated
+    #[arg(long, env = "CHAINLOAD_INCLUDE", value_name = "GLOBS", value_delimiter = ',')]
+    include: Vec<String>,
+    /// Leave out files that match, besides .cache and .git; may be repeated
+    #[arg(long, env = "CHAINLOAD_EXCLUDE", value_name = "GLOBS", value_delimiter = ',')]
+    exclude: Vec<String>,
     /// The unit that is checked and relayed; part of the version [default: 4MiB]
     #[arg(long, env = "CHAINLOAD_CHUNK_SIZE", value_name = "SIZE", value_parser = parse_chunk_size)]
     chunk_size: Option<u32>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let selection = Selection::new(&args.include, &args.exclude)?;
+    // Says why nothing happens while a source's rate limit is waited out.
+    let warnings =
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(tracing::Level::WARN);
+    warnings.without_time().with_target(false).init();
     let (mut meter, started) = (Meter::new(&args.name), Instant::now());
     let progress = |done, total| {
         let rate = done as f64 / started.elapsed().as_secs_f64();
         meter.show(done, total, &format!("hashing at {}/s", size(rate as u64)));
     };
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
-    let model =
-        args.store.with(async |store| store.publish(&args.path, &args.name, chunk_bytes, progress).await)?;
+    let model = args
+        .store
+        .with(async |store| store.publish(&args.path, &args.name, &selection, chunk_bytes, progress).await)?;
     meter.finish("published");
     Ok(output::line(model)?)
 }

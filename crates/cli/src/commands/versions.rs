@@ -33,6 +33,6 @@ fn row(Version { model, tags, record }: &Version) -> String {
     let tags = if tags.is_empty() { "-".into() } else { tags.join(",") };
     let since_epoch = Duration::from_secs(record.published_unix_seconds.min(LATEST_UNIX_SECONDS));
     let published = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_epoch);
-    let folder = if record.folder.is_empty() { "." } else { &record.folder };
+    let folder = if record.location.folder.is_empty() { "." } else { &record.location.folder };
     format!("{model}\t{tags}\t{}\t{}\t{published}\t{folder}", size(record.bytes), record.files)
 }

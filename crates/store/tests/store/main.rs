@@ -6,7 +6,7 @@ mod s3;
 use std::{fs, path::Path};
 
 use chainload_model::{Digest, ModelRef};
-use chainload_store::Store;
+use chainload_store::{Selection, Store};
 
 const CHUNK_BYTES: u32 = 1000;
 
@@ -40,7 +40,7 @@ fn open(root: &Path) -> Store {
 }
 
 async fn publish(store: &Store, path: &str, name: &str) -> ModelRef {
-    store.publish(path, name, CHUNK_BYTES, |_, _| {}).await.unwrap()
+    store.publish(path, name, &Selection::default(), CHUNK_BYTES, |_, _| {}).await.unwrap()
 }
 
 /// Loads a version as an agent would, and compares it with `files`.
@@ -49,7 +49,7 @@ async fn assert_holds(store: &Store, model: &ModelRef, files: &[(&str, Vec<u8>)]
     let mut loaded: Vec<_> = manifest.files().iter().map(|file| (file.path.as_str(), Vec::new())).collect();
     for chunk in (0..manifest.chunk_count()).map(|id| manifest.chunk(id)) {
         let (path, so_far) = &mut loaded[chunk.file];
-        let bytes = store.read(&format!("{folder}/{path}"), chunk.offset, chunk.len).await.unwrap();
+        let bytes = store.read(&folder.path_of(path), chunk.offset, chunk.len).await.unwrap();
         assert_eq!(Digest::of(&bytes), chunk.hash, "{path} at {}", chunk.offset);
         so_far.extend(bytes);
     }

@@ -5,7 +5,7 @@ use chainload_store::StoreError;
 use crate::*;
 
 async fn refusal(store: &Store, path: &str) -> String {
-    store.publish(path, "m", CHUNK_BYTES, |_, _| {}).await.unwrap_err().to_string()
+    store.publish(path, "m", &Selection::default(), CHUNK_BYTES, |_, _| {}).await.unwrap_err().to_string()
 }
 
 #[tokio::test]
@@ -46,7 +46,9 @@ async fn one_large_file_is_hashed_in_order_and_reports_progress() {
     write(&root.path().join("many"), &files);
     write(&root.path().join("many"), &checkpoint());
     let (store, mut told) = (open(root.path()), Vec::new());
-    let model = store.publish("many/model.gguf", "m", 700_001, |done, all| told.push((done, all))).await;
+    let model = store
+        .publish("many/model.gguf", "m", &Selection::default(), 700_001, |done, all| told.push((done, all)))
+        .await;
     assert_holds(&store, &model.unwrap(), &files).await;
     assert!(told.len() > 2 && told.is_sorted() && told.last() == Some(&(20_000_003, 20_000_003)));
 }
@@ -87,8 +89,8 @@ async fn what_cannot_be_published_is_named_and_leaves_nothing() {
         let refusal = refusal(&store, path).await;
         assert!(refusal.contains(expected), "{path}: {refusal}");
     }
-    assert!(store.publish("loop/a", "../m", 1, |_, _| {}).await.is_err());
-    assert!(store.publish("loop/a", "m", 0, |_, _| {}).await.is_err());
+    assert!(store.publish("loop/a", "../m", &Selection::default(), 1, |_, _| {}).await.is_err());
+    assert!(store.publish("loop/a", "m", &Selection::default(), 0, |_, _| {}).await.is_err());
     assert!(!root.path().join(".chainload").exists());
 }
 
@@ -97,7 +99,8 @@ async fn a_file_that_grows_while_it_is_hashed_publishes_nothing() {
     let root = tempfile::tempdir().unwrap();
     write(root.path(), &[("m/a", vec![1; 10])]);
     let grow = |done, _| write(root.path(), &[("m/a", vec![1; 10 + done as usize])]);
-    let error = open(root.path()).publish("m", "m", CHUNK_BYTES, grow).await.unwrap_err();
+    let error =
+        open(root.path()).publish("m", "m", &Selection::default(), CHUNK_BYTES, grow).await.unwrap_err();
     assert!(error.to_string().contains("m/a changed"), "{error}");
     assert!(!root.path().join(".chainload").exists());
 }
@@ -107,7 +110,7 @@ async fn a_version_whose_manifest_could_not_be_written_does_not_exist() {
     let root = tempfile::tempdir().unwrap();
     write(root.path(), &[("m/a", vec![1]), (".chainload/manifests", vec![])]);
     let store = open(root.path());
-    assert!(store.publish("m", "m", CHUNK_BYTES, |_, _| {}).await.is_err());
+    assert!(store.publish("m", "m", &Selection::default(), CHUNK_BYTES, |_, _| {}).await.is_err());
     assert!(store.versions(None).await.unwrap().is_empty());
 }
 

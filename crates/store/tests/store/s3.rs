@@ -45,7 +45,13 @@ async fn a_bucket_publishes_lists_tags_and_loads_like_a_directory() {
     assert!(matches!(store.read("m/gone", 0, 1).await, Err(StoreError::Missing(_))));
     assert!(matches!(store.read("m2/only", 5, 6).await, Err(StoreError::Shrunk(_))));
     assert!(matches!(store.read("m2/only", 50, 6).await, Err(StoreError::Shrunk(_))));
-    assert!(store.publish("nowhere", "m", CHUNK_BYTES, |_, _| {}).await.unwrap_err().is_permanent());
+    assert!(
+        store
+            .publish("nowhere", "m", &Selection::default(), CHUNK_BYTES, |_, _| {})
+            .await
+            .unwrap_err()
+            .is_permanent()
+    );
 }
 
 #[tokio::test]
@@ -54,6 +60,6 @@ async fn a_wrong_key_is_denied() {
     write(&root.path().join("bucket/models/m"), &[("a", vec![1])]);
     let store = Store::open(&(serve(root.path()).await + "wrong")).unwrap();
     assert!(matches!(store.read("m/a", 0, 1).await, Err(StoreError::Denied { .. })));
-    let published = store.publish("m", "m", CHUNK_BYTES, |_, _| {}).await;
+    let published = store.publish("m", "m", &Selection::default(), CHUNK_BYTES, |_, _| {}).await;
     assert!(matches!(published, Err(StoreError::Denied { .. })), "{published:?}");
 }

@@ -1,0 +1,78 @@
+//! Which of a checkpoint's files belong to the version.
+
+use glob::Pattern;
+
+use crate::StoreError;
+
+/// What downloaders leave beside a model. It differs from one download to the next.
+const LEFTOVERS: [&str; 2] = [".cache", ".git"];
+
+/// Patterns are matched as `hf download` matches them: against the path within the checkpoint, where `*`
+/// crosses folders. One that matches a folder covers all that is in it.
+#[derive(Clone, Debug, Default)]
+pub struct Selection {
+    include: Vec<Pattern>,
+    exclude: Vec<Pattern>,
+}
+
+impl Selection {
+    /// With no `include`, everything is included. `exclude` wins.
+    pub fn new(include: &[String], exclude: &[String]) -> Result<Self, StoreError> {
+        let parse = |text: &String| {
+            Pattern::new(text.trim_start_matches("./").trim_end_matches('/'))
+                .map_err(|cause| StoreError::Invalid(format!("`{text}` is not a pattern: {}", cause.msg)))
+        };
+        Ok(Self {
+            include: include.iter().map(parse).collect::<Result<_, _>>()?,
+            exclude: exclude.iter().map(parse).collect::<Result<_, _>>()?,
+        })
+    }
+
+    pub fn takes(&self, file: &str) -> bool {
+        !self.rules_out(file) && (self.include.is_empty() || covers(&self.include, file))
+    }
+
+    /// Whether nothing at or under `path` is taken, so that a walk need not look there.
+    pub fn rules_out(&self, path: &str) -> bool {
+        let is_asked_for =
+            |name| self.include.iter().any(|it| it.as_str().split('/').any(|part| part == name));
+        path.split('/').any(|part| LEFTOVERS.contains(&part) && !is_asked_for(part))
+            || covers(&self.exclude, path)
+    }
+
+    /// An `include` that finds nothing is probably mistyped, and the version would lack its weights.
+    pub fn check<'a>(&self, taken: impl Iterator<Item = &'a str> + Clone) -> Result<(), StoreError> {
+        let finds = |pattern| taken.clone().any(|file| covers(std::slice::from_ref(pattern), file));
+        match self.include.iter().find(|pattern| !finds(pattern)) {
+            Some(idle) => {
+                Err(StoreError::Invalid(format!("--include '{idle}' adds no file; mend it or leave it out")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+fn covers(patterns: &[Pattern], path: &str) -> bool {
+    let mut places = path.match_indices('/').map(|(at, _)| &path[..at]).chain([path]);
+    places.any(|place| patterns.iter().any(|pattern| pattern.matches(place)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn taken(include: &[&str], exclude: &[&str]) -> String {
+        let owned = |patterns: &[&str]| patterns.iter().map(ToString::to_string).collect::<Vec<_>>();
+        let selection = Selection::new(&owned(include), &owned(exclude)).unwrap();
+        let files = [".cache/x.json", ".gitattributes", "a.json", "old/.git/HEAD", "old/b.json", "w.bin"];
+        files.into_iter().filter(|file| selection.takes(file)).collect::<Vec<_>>().join(" ")
+    }
+
+    #[test]
+    fn leftovers_stay_out_unless_named_and_exclude_wins() {
+        assert_eq!(taken(&[], &[]), ".gitattributes a.json old/b.json w.bin");
+        assert_eq!(taken(&["*.json"], &[]), "a.json old/b.json");
+        assert_eq!(taken(&["*.json", "w.bin"], &["old/"]), "a.json w.bin");
+        assert_eq!(taken(&["*", ".cache"], &["old"]), ".cache/x.json .gitattributes a.json w.bin");
+    }
+}

@@ -1,0 +1,232 @@
+//! `hf://ORG/REPO@REVISION`, with the variables and the token file that `huggingface_hub` uses.
+
+use std::{env, fmt, fs, path::PathBuf, str::FromStr};
+
+use reqwest::{Method, Response};
+use serde::Deserialize;
+use url::Url;
+
+use super::{
+    import::{Blob, Checksum, Listing},
+    is_hex, is_plain,
+    web::{self, Login, Request, Web},
+};
+use crate::{StoreError, catalog::retrying};
+
+const DEFAULT_ENDPOINT: &str = "https://huggingface.co";
+const COMMIT_DIGITS: usize = 40;
+
+/// A repository at a branch, a tag or a commit.
+#[derive(Clone)]
+pub struct Revision {
+    endpoint: Url,
+    repo: String,
+    name: String,
+}
+
+/// `hf://ORG/REPO@COMMIT/PATH`.
+pub struct HubFile {
+    commit: Revision,
+    path: String,
+}
+
+#[derive(Deserialize)]
+struct Info {
+    sha: String,
+}
+
+#[derive(Deserialize)]
+struct Entry {
+    r#type: String,
+    path: String,
+    #[serde(default)]
+    size: u64,
+    oid: String,
+    lfs: Option<LargeFile>,
+}
+
+#[derive(Deserialize)]
+struct LargeFile {
+    oid: String,
+}
+
+impl Revision {
+    /// The revision is looked up once, so a branch that moves meanwhile cannot give a mix.
+    pub async fn list(&self, web: &Web) -> Result<Listing, StoreError> {
+        let (info, _) = retrying(|| self.describe(web, self.api("revision"))).await?;
+        let commit = Self { name: web::parse::<Info>(self, &info)?.sha, ..self.clone() };
+        commit.confirm(self.is_commit().then_some(&self.name))?;
+
+        let mut first = commit.api("tree");
+        first.set_query(Some("recursive=true"));
+        let (mut blobs, mut page) = (Vec::new(), Some(first));
+        while let Some(url) = page {
+            let entries;
+            (entries, page) = retrying(|| commit.describe(web, url.clone())).await?;
+            let entries = web::parse::<Vec<Entry>>(self, &entries)?.into_iter();
+            blobs.extend(entries.filter(|entry| entry.r#type == "file").map(|entry| {
+                let checksum = entry.lfs.map_or(Checksum::Git(entry.oid), |lfs| Checksum::Sha256(lfs.oid));
+                Blob::of_one_file(format!("{commit}/{}", entry.path), entry.path, entry.size, checksum)
+            }));
+        }
+        Ok(Listing { folder: commit.to_string(), blobs })
+    }
+
+    /// One page of an answer, and where the next one is.
+    async fn describe(&self, web: &Web, url: Url) -> Result<(Vec<u8>, Option<Url>), StoreError> {
+        let answer = self.send(web, Request::get(url), self).await?;
+        let next = web::text(&answer, "link").and_then(|links| {
+            let link = links.split(',').find(|link| link.contains(r#"rel="next""#))?;
+            answer.url().join(link.split_once('<')?.1.split_once('>')?.0).ok()
+        });
+        Ok((web::document(self, answer).await?, next))
+    }
+
+    async fn send(
+        &self,
+        web: &Web,
+        request: Request,
+        what: impl fmt::Display,
+    ) -> Result<Response, StoreError> {
+        let login =
+            Login { home: self.endpoint.origin(), value: token()?.map(|token| format!("Bearer {token}")) };
+        let answer = web.send(request, &login).await?;
+        let Self { repo, name, .. } = self;
+        let denied = |cause: String| Err(StoreError::Denied { path: format!("hf://{repo}"), cause });
+        let absent = |message: String| Err(StoreError::NotAtSource(message));
+        let access = match login.value {
+            Some(_) => "the token's account has no access",
+            None => "there is no token; set HF_TOKEN, or run `hf auth login`",
+        };
+        let is_unauthorized = answer.status() == 401 && answer.url().origin() == login.home;
+        match web::text(&answer, "x-error-code") {
+            _ if is_unauthorized && login.value.is_some() => {
+                denied("the hub does not accept the token; check HF_TOKEN, or run `hf auth login`".to_owned())
+            }
+            Some("GatedRepo") => denied(format!(
+                "the repository is gated, and {access}; its terms are accepted at {}",
+                self.url([repo.as_str()])
+            )),
+            Some("RevisionNotFound") if self.is_commit() => absent(format!(
+                "hf://{repo} does not have commit {name}; if it did, its history has been rewritten, \
+                 so publish a current revision"
+            )),
+            Some("RevisionNotFound") => absent(format!("hf://{repo} has no branch, tag or commit `{name}`")),
+            // The hub does not tell a stranger which of the two it is.
+            code if code == Some("RepoNotFound") || is_unauthorized => {
+                absent(format!("hf://{repo} does not exist, or it is private and {access}"))
+            }
+            _ => web::unless_refused(what, answer),
+        }
+    }
+
+    fn confirm(&self, expected: Option<&str>) -> Result<(), StoreError> {
+        match expected.filter(|&expected| expected != self.name) {
+            None => Ok(()),
+            Some(expected) => Err(StoreError::NotAtSource(format!(
+                "the revision has moved: {} answers for commit {expected} of hf://{} with {}; \
+                 use an endpoint that keeps old commits, or publish the new one",
+                self.endpoint, self.repo, self.name
+            ))),
+        }
+    }
+
+    fn is_commit(&self) -> bool {
+        is_hex(&self.name, COMMIT_DIGITS)
+    }
+
+    fn api(&self, verb: &str) -> Url {
+        let mut url = self.url(["api/models", &self.repo, verb]);
+        // A branch such as `refs/pr/1` is one segment.
+        url.path_segments_mut().expect("it is an HTTP URL").push(&self.name);
+        url
+    }
+
+    fn url<'a>(&self, paths: impl IntoIterator<Item = &'a str>) -> Url {
+        let (mut url, segments) = (self.endpoint.clone(), paths.into_iter().flat_map(|path| path.split('/')));
+        url.path_segments_mut().expect("it is an HTTP URL").pop_if_empty().extend(segments);
+        url
+    }
+}
+
+impl HubFile {
+    pub fn url(&self) -> Url {
+        self.commit.url([&self.commit.repo, "resolve", &self.commit.name, &self.path])
+    }
+
+    pub async fn link(&self, web: &Web) -> Result<Url, StoreError> {
+        let request = Request { method: Method::HEAD, stays_home: true, ..Request::get(self.url()) };
+        let answer = self.commit.send(web, request, self).await?;
+        if let Some(served) = web::text(&answer, "x-repo-commit") {
+            Revision { name: served.to_owned(), ..self.commit.clone() }.confirm(Some(&self.commit.name))?;
+        }
+        Ok(web::destination(&answer))
+    }
+
+    pub async fn get(&self, web: &Web, link: Url, range: &str) -> Result<Response, StoreError> {
+        self.commit.send(web, Request::range(link, range), self).await
+    }
+}
+
+impl FromStr for Revision {
+    type Err = StoreError;
+
+    fn from_str(text: &str) -> Result<Self, StoreError> {
+        let rest = text.strip_prefix("hf://").unwrap_or_default();
+        let (repo, name) = rest.split_once('@').unwrap_or((rest, "main"));
+        if repo.split('/').count() > 2 || !repo.split('/').all(is_plain) || matches!(name, "" | "." | "..") {
+            return Err(StoreError::Invalid(format!("`{text}` is not of the form hf://ORG/REPO@REVISION")));
+        }
+        let endpoint = Url::parse(variable("HF_ENDPOINT").as_deref().unwrap_or(DEFAULT_ENDPOINT)).ok();
+        let endpoint =
+            endpoint.filter(|url| matches!(url.scheme(), "http" | "https") && url.password().is_none());
+        let invalid =
+            || StoreError::Invalid("HF_ENDPOINT must be an http or https URL with no password".into());
+        Ok(Self { endpoint: endpoint.ok_or_else(invalid)?, repo: repo.to_owned(), name: name.to_owned() })
+    }
+}
+
+impl FromStr for HubFile {
+    type Err = StoreError;
+
+    fn from_str(text: &str) -> Result<Self, StoreError> {
+        let invalid = || StoreError::Invalid(format!("`{text}` is not a file of one commit"));
+        let end = text.find('@').ok_or_else(invalid)? + 1 + COMMIT_DIGITS;
+        let (commit, path) = text.split_at_checked(end).ok_or_else(invalid)?;
+        let (commit, path) = (commit.parse::<Revision>()?, path.strip_prefix('/').ok_or_else(invalid)?);
+        crate::parse_path(path)?;
+        commit.is_commit().then(|| Self { commit, path: path.to_owned() }).ok_or_else(invalid)
+    }
+}
+
+impl fmt::Display for Revision {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "hf://{}@{}", self.repo, self.name)
+    }
+}
+
+impl fmt::Display for HubFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.commit, self.path)
+    }
+}
+
+/// Read for each request, so that a new token needs no restart.
+fn token() -> Result<Option<String>, StoreError> {
+    if let Some(token) = variable("HF_TOKEN").or_else(|| variable("HUGGING_FACE_HUB_TOKEN")) {
+        return Ok(Some(token));
+    }
+    if let Some(path) = variable("HF_TOKEN_PATH") {
+        return crate::credentials::read_token(path.as_ref()).map(Some);
+    }
+    let place = |name, below| variable(name).map(|dir| PathBuf::from(dir).join(below));
+    let path = place("HF_HOME", "token")
+        .or_else(|| place("XDG_CACHE_HOME", "huggingface/token"))
+        .or_else(|| place("HOME", ".cache/huggingface/token"));
+    let token = path.and_then(|path| fs::read_to_string(path).ok());
+    Ok(token.map(|token| token.trim().to_owned()).filter(|token| !token.is_empty()))
+}
+
+fn variable(name: &str) -> Option<String> {
+    Some(env::var(name).ok()?.trim().to_owned()).filter(|value| !value.is_empty())
+}

@@ -1,0 +1,174 @@
+//! Reads a model once from its source, and keeps only hashes. The source's own checksums are verified on
+//! the way, or a bad byte from a CDN would become part of the version.
+
+use std::collections::BTreeMap;
+
+use aws_lc_rs::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
+use chainload_model::{Digest, FileEntry};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Sources, hex, hub::Revision, oci::Artifact};
+use crate::{Location, Selection, StoreError, blocking, catalog::retrying};
+
+/// A CDN gives about 90 MB/s to a request, and one core hashes about 1.5 GB/s. Together they hold 256 MiB.
+const SPAN_BYTES: u64 = 16 << 20;
+const SPANS_IN_FLIGHT: usize = 16;
+
+/// What one commit or digest holds.
+pub struct Listing {
+    pub folder: String,
+    pub blobs: Vec<Blob>,
+}
+
+/// What a source has one checksum for: a file, or an archive of them.
+pub struct Blob {
+    pub path: String,
+    pub size: u64,
+    pub checksum: Checksum,
+    pub files: Vec<Member>,
+}
+
+pub struct Member {
+    pub name: String,
+    pub start: u64,
+    pub size: u64,
+}
+
+/// In hexadecimal.
+pub enum Checksum {
+    Sha256(String),
+    /// The SHA-1 of a Git object, which is all that the hub has for a small file.
+    Git(String),
+}
+
+impl Sources {
+    pub async fn list(&self, url: &str, selection: &Selection) -> Result<Listing, StoreError> {
+        let mut listing = match url.starts_with("hf://") {
+            true => url.parse::<Revision>()?.list(&self.web).await?,
+            false => url.parse::<Artifact>()?.list(self, selection).await?,
+        };
+        listing.blobs.retain_mut(|blob| {
+            blob.files.retain(|file| selection.takes(&file.name));
+            !blob.files.is_empty()
+        });
+        Ok(listing)
+    }
+
+    /// The hashes of the chunks of [`Listing::files`].
+    pub async fn hash(
+        &self,
+        listing: &Listing,
+        chunk_bytes: u32,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<Vec<Digest>, StoreError> {
+        let starts = |blob: &Blob| (0..blob.size).step_by(SPAN_BYTES as usize);
+        let spans = listing.blobs.iter().flat_map(|blob| starts(blob).map(move |start| (blob, start)));
+        let mut spans = stream::iter(spans)
+            .map(|(blob, start)| {
+                retrying(move || {
+                    self.read_to_vec(&blob.path, start, SPAN_BYTES.min(blob.size - start) as u32)
+                })
+            })
+            .buffered(SPANS_IN_FLIGHT);
+
+        let (mut done, total) = (0, listing.blobs.iter().map(|blob| blob.size).sum());
+        progress(done, total);
+        let mut hashes = BTreeMap::new();
+        for blob in &listing.blobs {
+            let mut hasher = BlobHasher::new(blob, chunk_bytes);
+            for start in starts(blob) {
+                let bytes = spans.try_next().await?.expect("every span was asked for");
+                done += bytes.len() as u64;
+                hasher = blocking(move || hasher.update(start, &bytes)).await;
+                progress(done, total);
+            }
+            hashes.extend(blob.files.iter().map(|file| &file.name).zip(hasher.finish(blob)?));
+        }
+        Ok(hashes.into_values().flatten().collect())
+    }
+}
+
+impl Listing {
+    /// Sorted, as a manifest wants them.
+    pub fn files(&self) -> Vec<FileEntry> {
+        let members = self.blobs.iter().flat_map(|blob| &blob.files);
+        let mut files: Vec<_> =
+            members.map(|it| FileEntry { path: it.name.clone(), size: it.size }).collect();
+        files.sort_by(|a, b| a.path.cmp(&b.path));
+        files
+    }
+
+    pub fn location(&self) -> Location {
+        let places = self.blobs.iter().flat_map(|blob| {
+            blob.files.iter().map(|file| match file.start {
+                0 => (file.name.clone(), blob.path.clone()),
+                start => (file.name.clone(), format!("{}+{start}", blob.path)),
+            })
+        });
+        let elsewhere = places.filter(|(name, place)| *place != format!("{}/{name}", self.folder));
+        Location { folder: self.folder.clone(), elsewhere: elsewhere.collect() }
+    }
+}
+
+impl Blob {
+    pub fn of_one_file(path: String, name: String, size: u64, checksum: Checksum) -> Self {
+        Self { path, size, checksum, files: vec![Member { name, start: 0, size }] }
+    }
+}
+
+/// Is given all of a blob's bytes, in order.
+struct BlobHasher {
+    whole: Context,
+    chunk_bytes: u64,
+    files: Vec<FileHasher>,
+}
+
+struct FileHasher {
+    /// What is still to come, as offsets in the blob.
+    rest: std::ops::Range<u64>,
+    chunk: blake3::Hasher,
+    hashes: Vec<Digest>,
+}
+
+impl BlobHasher {
+    fn new(blob: &Blob, chunk_bytes: u32) -> Self {
+        let whole = match blob.checksum {
+            Checksum::Sha256(_) => Context::new(&SHA256),
+            Checksum::Git(_) => {
+                let mut whole = Context::new(&SHA1_FOR_LEGACY_USE_ONLY);
+                whole.update(format!("blob {}\0", blob.size).as_bytes());
+                whole
+            }
+        };
+        let files = blob.files.iter().map(|file| FileHasher {
+            rest: file.start..file.start + file.size,
+            chunk: blake3::Hasher::new(),
+            hashes: Vec::new(),
+        });
+        Self { whole, chunk_bytes: chunk_bytes.into(), files: files.collect() }
+    }
+
+    fn update(mut self, start: u64, bytes: &[u8]) -> Self {
+        self.whole.update(bytes);
+        let end = start + bytes.len() as u64;
+        for FileHasher { rest, chunk, hashes } in &mut self.files {
+            while rest.start < rest.end.min(end) {
+                let len = (rest.end.min(end) - rest.start).min(self.chunk_bytes - chunk.count());
+                chunk.update(&bytes[(rest.start - start) as usize..][..len as usize]);
+                rest.start += len;
+                if chunk.count() == self.chunk_bytes || rest.is_empty() {
+                    hashes.push(std::mem::take(chunk).finalize().into());
+                }
+            }
+        }
+        self
+    }
+
+    fn finish(self, blob: &Blob) -> Result<impl Iterator<Item = Vec<Digest>> + use<>, StoreError> {
+        let (Checksum::Sha256(expected) | Checksum::Git(expected)) = &blob.checksum;
+        if hex(self.whole.finish().as_ref()) != *expected {
+            return Err(StoreError::damaged(&blob.path, "its bytes do not match the source's own checksum"));
+        }
+        Ok(self.files.into_iter().map(|file| file.hashes))
+    }
+}

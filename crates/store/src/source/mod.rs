@@ -1,0 +1,187 @@
+//! Where models are kept outside the store: the Hugging Face hub, and OCI registries.
+//!
+//! We cannot write there, so the manifest goes into the fleet's own store, with a record that names one
+//! commit or digest at the source. Agents then read ranges from the source as they would from the store.
+
+mod hub;
+mod import;
+mod oci;
+mod renewable;
+mod web;
+
+use std::{sync::Arc, time::Duration};
+
+use reqwest::{Response, StatusCode};
+use url::Url;
+
+use self::{hub::HubFile, oci::Layer, renewable::Renewables, web::Web};
+use crate::StoreError;
+
+const SCHEMES: [&str; 3] = ["hf://", "oci://", "oci+http://"];
+/// For a login, a redirect and the head of the answer together.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub fn is_source(path: &str) -> bool {
+    SCHEMES.iter().any(|scheme| path.starts_with(scheme))
+}
+
+/// Holds no connection, certificate or thread until it is first used.
+#[derive(Clone, Default)]
+pub struct Sources {
+    web: Web,
+    /// Where each file's bytes are, usually a signed link to a CDN. A hub allows a few thousand lookups
+    /// in five minutes, and 640 GB are 150,000 chunks.
+    links: Renewables<Url>,
+    /// The `Authorization` for each OCI repository.
+    logins: Renewables<String>,
+    /// `None` allows every source.
+    allowed: Option<Arc<[String]>>,
+}
+
+/// What a path at a source leads to.
+enum Place {
+    Hub(HubFile),
+    Oci(Layer),
+}
+
+impl Sources {
+    /// Each prefix is a scheme, a registry, an organisation or a repository.
+    pub fn only(self, prefixes: &[String]) -> Self {
+        Self { allowed: Some(prefixes.into()), ..self }
+    }
+
+    /// Shares links, logins and rate limits with `self`, but no connection.
+    pub fn reopen(&self) -> Self {
+        Self { web: self.web.reopen(), ..self.clone() }
+    }
+
+    /// Exactly `len` bytes, in one attempt.
+    pub async fn read(
+        &self,
+        path: &str,
+        offset: u64,
+        len: u32,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), StoreError> {
+        let place = self.place(path)?;
+        if len == 0 {
+            return Ok(());
+        }
+        let first = offset.saturating_add(place.start());
+        let range = format!("bytes={first}-{}", first.saturating_add(u64::from(len) - 1));
+        let answer = tokio::time::timeout(ANSWER_TIMEOUT, self.open(&place, &range)).await;
+        let mut answer = answer.map_err(|_| web::unavailable(path, "no answer came in 30s"))??;
+        let is_whole_file = first == 0 && answer.content_length() == Some(len.into());
+        if answer.status() != StatusCode::PARTIAL_CONTENT && !is_whole_file {
+            return Err(StoreError::Invalid(format!("the server of {path} does not support `Range`")));
+        }
+        let mut room = len as usize;
+        while let Some(piece) = answer.chunk().await.map_err(|error| web::broken(path, error))? {
+            room = room
+                .checked_sub(piece.len())
+                .ok_or_else(|| web::unavailable(path, "the answer is too long"))?;
+            take(&piece);
+        }
+        if room > 0 { Err(StoreError::Shrunk(path.to_owned())) } else { Ok(()) }
+    }
+
+    pub async fn read_to_vec(&self, path: &str, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
+        // `len` may be a peer's word.
+        let mut bytes = Vec::with_capacity(len.min(crate::DEFAULT_CHUNK_BYTES) as usize);
+        self.read(path, offset, len, |piece| bytes.extend_from_slice(piece)).await.map(|()| bytes)
+    }
+
+    async fn open(&self, place: &Place, range: &str) -> Result<Response, StoreError> {
+        let link = self.links.of(place.url().as_str());
+        let known = link.get().await;
+        if let Some(url) = &known {
+            match place.get(self, url.clone(), range).await {
+                // Links expire, and the source knows best why one has stopped working.
+                Err(error) if !matches!(error, StoreError::RateLimited { .. }) => {}
+                outcome => return outcome,
+            }
+        }
+        place.get(self, link.renew(known, place.link(self)).await?, range).await
+    }
+
+    fn place(&self, path: &str) -> Result<Place, StoreError> {
+        let place =
+            if path.starts_with("hf://") { Place::Hub(path.parse()?) } else { Place::Oci(path.parse()?) };
+        if self.allowed.as_ref().is_some_and(|allowed| !allowed.iter().any(|prefix| is_under(path, prefix))) {
+            let cause = "this agent's --sources does not list it".to_owned();
+            return Err(StoreError::Denied { path: path.to_owned(), cause });
+        }
+        Ok(place)
+    }
+}
+
+impl Place {
+    fn url(&self) -> Url {
+        match self {
+            Self::Hub(file) => file.url(),
+            Self::Oci(layer) => layer.url(),
+        }
+    }
+
+    fn start(&self) -> u64 {
+        match self {
+            Self::Hub(_) => 0,
+            Self::Oci(layer) => layer.start,
+        }
+    }
+
+    async fn link(&self, sources: &Sources) -> Result<Url, StoreError> {
+        match self {
+            Self::Hub(file) => file.link(&sources.web).await,
+            Self::Oci(layer) => layer.link(sources).await,
+        }
+    }
+
+    async fn get(&self, sources: &Sources, link: Url, range: &str) -> Result<Response, StoreError> {
+        match self {
+            Self::Hub(file) => file.get(&sources.web, link, range).await,
+            Self::Oci(layer) => layer.get(sources, link, range).await,
+        }
+    }
+}
+
+fn is_under(path: &str, prefix: &str) -> bool {
+    path.strip_prefix(prefix).is_some_and(|rest| prefix.ends_with('/') || rest.starts_with(['/', '@']))
+}
+
+/// Whether `part` can go into a URL's path and stay where it was put.
+fn is_plain(part: &str) -> bool {
+    !matches!(part, "" | "." | "..") && part.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+}
+
+fn is_hex(text: &str, digits: usize) -> bool {
+    text.len() == digits && text.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_cannot_leave_the_sources_that_are_allowed() {
+        let sources = Sources::default().only(&["hf://ours".into(), "oci://registry.example/models/".into()]);
+        let (commit, digest) = ("a".repeat(40), format!("sha256:{}", "b".repeat(64)));
+        let is_allowed = |path: String| sources.place(&path).is_ok();
+        assert!(is_allowed(format!("hf://ours/llama@{commit}/sub/w.bin")));
+        assert!(is_allowed(format!("oci://registry.example/models/llama@{digest}+512")));
+        for path in [
+            format!("hf://ours-not/llama@{commit}/w.bin"),
+            format!("hf://ours/llama@{commit}/../../../../theirs/secret/resolve/main/w.bin"),
+            format!("hf://ours/../theirs@{commit}/w.bin"),
+            "hf://ours/llama@main/w.bin".to_owned(),
+            format!("oci://registry.example/models/../secret@{digest}"),
+            format!("oci://registry.example.evil/models/llama@{digest}"),
+        ] {
+            assert!(!is_allowed(path.clone()), "{path}");
+        }
+    }
+}
