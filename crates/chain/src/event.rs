@@ -83,12 +83,14 @@ pub struct Directory {
     pub members: Vec<Addr>,
     /// The senior agent of each domain.
     pub seats: Vec<Addr>,
+    /// The names of the sites that our domain lies in, outermost first.
+    pub site: Vec<String>,
 }
 
 impl Directory {
     pub(crate) fn without(&self, addr: Addr) -> Self {
         let others = |all: &[Addr]| all.iter().copied().filter(|&other| other != addr).collect();
-        Self { members: others(&self.members), seats: others(&self.seats) }
+        Self { members: others(&self.members), seats: others(&self.seats), site: self.site.clone() }
     }
 }
 

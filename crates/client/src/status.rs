@@ -91,7 +91,7 @@ pub struct Rollout {
     pub expires_unix_seconds: u64,
 }
 
-/// The nodes that are named, and those of the named domains. If both are empty, the whole fleet.
+/// The nodes that are named, and those of the named domains and sites. If both are empty, the whole fleet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Targets {
@@ -110,7 +110,17 @@ pub enum Staging {
 
 impl Targets {
     pub fn include(&self, member: &Member) -> bool {
-        *self == Self::default() || self.domains.contains(&member.domain) || self.nodes.contains(&member.node)
+        *self == Self::default()
+            || self.domains.iter().any(|domain| member.is_within(domain))
+            || self.nodes.contains(&member.node)
+    }
+}
+
+impl Member {
+    /// Whether `path` names its domain, or a site that its domain lies in.
+    pub fn is_within(&self, path: &str) -> bool {
+        let rest = self.domain.strip_prefix(path);
+        rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/') || path.ends_with('/'))
     }
 }
 

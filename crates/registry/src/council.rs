@@ -1,6 +1,9 @@
 //! The council is the few seats that every agent knows, and so the fleet's candidates for planner.
 //! Only its members follow the list of all seats.
 //!
+//! Each site has a council of its own, whose members follow the seats of that site. They stand after the
+//! fleet's, so that the domains of a site that is cut off still choose one planner, who knows them all.
+//!
 //! Vacancies go to whoever claims them first, which in a new fleet is the oldest agents. An upgrade
 //! may take those together, so the first councillor spreads the others over seats of every age.
 

@@ -35,7 +35,7 @@ pub struct View {
     /// This agent's domain, always including the agent itself.
     pub members: Vec<Peer>,
     /// Each domain's senior member, in the order in which they stand for fleet planner. Most agents know
-    /// only the first few.
+    /// only the councils: the fleet's, and then those of their own sites.
     pub seats: Vec<Peer>,
 }
 
@@ -192,6 +192,18 @@ impl Drop for Inner {
         if let Some(task) = &self.membership {
             task.abort();
         }
+    }
+}
+
+impl Peer {
+    /// A domain's name is a path, as in `zone-a/rack-17`. These are its parts but the last.
+    pub fn site(&self) -> Vec<String> {
+        self.domain.rsplit_once('/').iter().flat_map(|(site, _)| site.split('/')).map(str::to_owned).collect()
+    }
+
+    /// What the names of all domains begin with, in the fleet and then in each site that this peer lies in.
+    fn scopes(&self) -> impl Iterator<Item = &str> {
+        [""].into_iter().chain(self.domain.match_indices('/').map(|(at, _)| &self.domain[..=at]))
     }
 }
 

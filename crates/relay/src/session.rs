@@ -209,7 +209,8 @@ impl Session {
         let Some(view) = view else { return };
         let addrs = |peers: &[Peer]| peers.iter().map(|peer| peer.addr).collect();
         let seats = if self.shared.config.cross_domain { addrs(&view.seats) } else { Vec::new() };
-        self.directory = Arc::new(Directory { members: addrs(&view.members), seats });
+        let site = view.members.first().map(Peer::site).unwrap_or_default();
+        self.directory = Arc::new(Directory { members: addrs(&view.members), seats, site });
         self.tell(Event::Directory(self.directory.clone()));
     }
 

@@ -78,7 +78,7 @@ impl Fleet {
             let want = if node < scene.loaders { Want::Manifest } else { Want::Nothing };
             let stock = Stock { want, wall_ms: node as u64, ..Stock::default() };
             let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
-            let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)] });
+            let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)], site: Vec::new() });
             underway.extend([(node, Event::Directory(directory)), (node, Event::Stock(stock.clone()))]);
             nodes.push((Node::new(Config { me: addr(node), stealing: true, budget }, Time::ZERO), stock));
         }

@@ -360,6 +360,7 @@ impl Member {
         let can_lend = self.want == Want::Nothing && self.blame.is_none() && !self.is_aside();
         Standing {
             want: self.want,
+            site: Vec::new(),
             since: self.since,
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
             manifest_at: load.map(|_| lines.me),

@@ -115,7 +115,7 @@ impl DomainPlanner {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
             self.censuses.clear();
             self.follower.join(
-                self.standing(lines),
+                self.standing(&directory.site, lines),
                 self.fleet_credit.clone(),
                 self.fleet_grant.clone(),
                 lines,
@@ -133,7 +133,7 @@ impl DomainPlanner {
         }
         if is_dirty || is_tick {
             self.roster.spread_manifest(self.manifest_from, lines);
-            let standing = self.standing(lines);
+            let standing = self.standing(&directory.site, lines);
             self.secede_if_stuck(&standing.accused, lines);
             self.follower.set_standing(standing);
         }

@@ -1,7 +1,7 @@
 //! The fleet planner orders domains into a ring, and shares one read of storage among them. It
 //! talks only to domain planners, and hears of chunks only in batches, as they leave storage.
 
-use std::{collections::BTreeMap, mem};
+use std::{cmp::Reverse, collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
@@ -11,6 +11,7 @@ use super::{
     permits,
     ring::Ring,
     roster::Roster,
+    sites,
 };
 use crate::{
     Addr, Budget, Note, Source, Time, Want, ms,
@@ -171,7 +172,11 @@ impl FleetPlanner {
             .present()
             .filter(|entry| entry.health == Health::Good && entry.forgone.is_empty())
             .collect();
-        lending.sort_by_key(|entry| (entry.standing.blame.by_any, !entry.is_loading()));
+        lending.sort_by_cached_key(|entry| {
+            let nearest =
+                loaders.iter().take(budget.readers as usize).map(|to| sites::closeness(entry, to)).max();
+            (entry.standing.blame.by_any, !entry.is_loading(), Reverse(nearest))
+        });
         // Lenders in other domains cost uplink, so they only make up half of the budget.
         let near: usize =
             lending.iter().filter(|entry| entry.is_loading()).map(|entry| entry.standing.lenders.len()).sum();
@@ -182,13 +187,15 @@ impl FleetPlanner {
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         // If every loader blames its storage, one of them still has to borrow.
-        let mut permits = permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders);
+        let mut permits =
+            permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
         self.lends_across_domains = permits.iter().any(|(addr, permit)| {
             permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
         });
 
         let old = mem::take(&mut self.routes);
-        for (addr, mut upstreams) in ring.upstreams() {
+        let is_reader = |addr| permits.contains_key(&addr);
+        for (addr, mut upstreams) in sites::upstreams(self.roster.entries.values(), is_reader) {
             upstreams.standbys.truncate(2);
             let permit = permits.remove(&addr).unwrap_or_default();
             let route = Route { primaries: upstreams.primaries, standbys: upstreams.standbys, permit };

@@ -32,7 +32,7 @@ pub struct Layout {
 impl Layout {
     pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
         let ring = Ring::new(roster.entries.values());
-        let mut permits = permits::deal(&route.permit, ring.loaders());
+        let mut permits = permits::deal(&route.permit, ring.loaders(), roster);
         let upstreams = ring.upstreams();
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
         let imports = deal_lanes(importers.collect());

@@ -14,6 +14,7 @@ mod permits;
 mod ring;
 mod roll_call;
 mod roster;
+mod sites;
 mod summary;
 mod uplink;
 mod verdicts;

@@ -1,10 +1,12 @@
 //! Sharing out the storage budget: to loaders first, and to idle lenders only if some is left.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{
     entry::{Entry, Health},
     ledger::Ledger,
+    roster::Roster,
+    sites::closeness,
 };
 use crate::{Addr, talk::Permit};
 
@@ -12,7 +14,7 @@ use crate::{Addr, talk::Permit};
 const UNABLE: u32 = 3;
 
 /// Deals `whole` among `loaders`, one reader at a time.
-pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> {
+pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeMap<Addr, Permit> {
     // One that blames its storage can still read through lenders, which is worth it only if all do.
     let has_unblamed = loaders.iter().any(|entry| entry.standing.loaders > 0);
     let readers = |entry: &Entry| if has_unblamed { entry.standing.loaders } else { 1 };
@@ -33,10 +35,13 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>) -> BTreeMap<Addr, Permit> 
     turns.take(whole.heads as usize).for_each(|n| permits[n].heads += 1);
 
     let with_heads = permits.iter().take_while(|permit| permit.heads > 0).count();
-    for (number, lender) in whole.lenders.iter().enumerate().filter(|_| with_heads > 0) {
-        let neighbour =
-            loaders[..with_heads].iter().position(|entry| entry.standing.lenders.contains(lender));
-        permits[neighbour.unwrap_or(number % with_heads)].lenders.push(*lender);
+    // Each lender goes to the nearest head, so that what it reads crosses no link for nothing.
+    for lender in &whole.lenders {
+        let home = roster.entries.values().find(|entry| entry.standing.lenders.contains(lender));
+        let distance = |to: &Entry| Reverse(home.map(|home| (home.addr == to.addr, closeness(home, to))));
+        if let Some(n) = (0..with_heads).min_by_key(|&n| (distance(loaders[n]), permits[n].lenders.len())) {
+            permits[n].lenders.push(*lender);
+        }
     }
     loaders.iter().map(|entry| entry.addr).zip(permits).take(with_heads).collect()
 }

@@ -62,7 +62,7 @@ impl DomainPlanner {
         self.roster.present().map(|entry| entry.standing.want).max().unwrap_or_default()
     }
 
-    pub(super) fn standing(&self, lines: &Lines) -> Standing {
+    pub(super) fn standing(&self, site: &[String], lines: &Lines) -> Standing {
         let members = || self.roster.present().map(|entry| &entry.standing);
         let loaders = || members().filter(|standing| standing.want == Want::Chunks);
         let involved = || self.roster.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
@@ -77,6 +77,7 @@ impl DomainPlanner {
         accused.dedup();
         Standing {
             want: self.want(),
+            site: site.into(),
             since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
             manifest_at: members().find_map(|standing| standing.manifest_at),

@@ -94,6 +94,8 @@ pub struct Progress {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub want: Want,
+    /// The sites that a domain lies in, outermost first. Empty for a member.
+    pub site: Vec<String>,
     /// When it began to load. `None` for one that only holds.
     pub since: Option<u64>,
     pub chunk_count: Option<u32>,

@@ -20,8 +20,8 @@ pub struct Args {
     /// This node's name [default: the host name]
     #[arg(long, env = "CHAINLOAD_NODE", value_name = "NAME")]
     node: Option<String>,
-    /// Its affinity domain: the nodes that share an uplink, such as a rack
-    #[arg(long, env = "CHAINLOAD_DOMAIN", value_name = "NAME", default_value = "default")]
+    /// Its affinity domain: the nodes that share an uplink, such as rack-17 or zone-a/rack-17
+    #[arg(long, env = "CHAINLOAD_DOMAIN", value_name = "PATH", default_value = "default")]
     domain: String,
     #[command(flatten)]
     store: StoreLocation,

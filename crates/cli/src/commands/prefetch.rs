@@ -87,7 +87,7 @@ fn watch(client: &Client, rollout: &Rollout, timeout: Option<Duration>) -> anyho
 
 fn absent(targets: &Targets, fleet: &FleetStatus) -> Vec<String> {
     let members = || fleet.nodes.iter().map(|node| &node.member);
-    let domains = targets.domains.iter().filter(|&name| members().all(|member| member.domain != *name));
+    let domains = targets.domains.iter().filter(|&name| members().all(|member| !member.is_within(name)));
     let nodes = targets.nodes.iter().filter(|&name| members().all(|member| member.node != *name));
     domains.map(|name| format!("domain `{name}`")).chain(nodes.map(|name| format!("node `{name}`"))).collect()
 }

@@ -4,6 +4,7 @@
 //! /chainload/members/DOMAIN/NODE    ADDRESS                under the agent's lease
 //! /chainload/seats/DOMAIN           ADDRESS NODE           under the lease of the domain's senior member
 //! /chainload/council/NUMBER         ADDRESS DOMAIN/NODE    under the lease of a seat's holder
+//! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
 //! /chainload/rollouts/ID            JSON
 //! ```
 //!
@@ -13,8 +14,9 @@ use super::messages::{KeyValue, Put};
 use crate::{Peer, escape, unescape};
 
 pub const MEMBERS: &str = "/chainload/members/";
-pub const SEATS: &str = "/chainload/seats/";
-pub const COUNCIL: &str = "/chainload/council/";
+const SEATS: &str = "/chainload/seats/";
+const COUNCIL: &str = "/chainload/council/";
+const SITES: &str = "/chainload/sites/";
 pub const ROLLOUTS: &str = "/chainload/rollouts/";
 
 pub fn domain_prefix(domain: &str) -> String {
@@ -33,8 +35,17 @@ pub fn put_seat(peer: &Peer, lease: i64) -> Put {
     }
 }
 
-pub fn chair(number: usize) -> String {
-    format!("{COUNCIL}{number}")
+/// A scope is what the names of some domains begin with: nothing, or a site's path and a slash.
+pub fn seats_prefix(scope: &str) -> String {
+    format!("{SEATS}{}", escape(scope))
+}
+
+pub fn council_prefix(scope: &str) -> String {
+    scope.strip_suffix('/').map_or(COUNCIL.to_owned(), |site| format!("{SITES}{}/", escape(site)))
+}
+
+pub fn chair(scope: &str, number: usize) -> String {
+    format!("{}{number}", council_prefix(scope))
 }
 
 pub fn put_councillor(chair: String, peer: &Peer, lease: i64) -> Put {
@@ -54,7 +65,7 @@ pub fn seat(entry: &KeyValue) -> Option<Peer> {
 }
 
 pub fn councillor(entry: &KeyValue) -> Option<Peer> {
-    let (addr, name) = text(entry, COUNCIL)?.1.split_once(' ')?;
+    let (addr, name) = text(entry, COUNCIL).or_else(|| text(entry, SITES))?.1.split_once(' ')?;
     let (domain, node) = name.split_once('/')?;
     Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }

@@ -248,8 +248,7 @@ pub struct Authenticated {
     pub token: String,
 }
 
-/// Every prefix ends in `/`, and `0` is the next character.
+/// Keys are UTF-8, in which no byte is as high as 0xFF.
 fn bounds(prefix: &str) -> (Vec<u8>, Vec<u8>) {
-    let stem = prefix.strip_suffix('/').expect("a prefix ends in a slash");
-    (prefix.into(), format!("{stem}0").into())
+    (prefix.into(), [prefix.as_bytes(), &[0xFF]].concat())
 }

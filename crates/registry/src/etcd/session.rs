@@ -15,7 +15,7 @@ use tonic::{Code, Status, Streaming};
 use super::{
     PATIENCE,
     client::{Client, GRANT, RANGE, RENEW, TXN, WATCH, within},
-    keys::{self, COUNCIL, ROLLOUTS, SEATS},
+    keys::{self, ROLLOUTS},
     messages::*,
 };
 use crate::{
@@ -38,7 +38,7 @@ pub struct Session<'a> {
     client: &'a Client,
     me: &'a Peer,
     lease: i64,
-    /// Our domain's members, the council, the rollouts and, if we are on the council, the seats, by key.
+    /// Our domain's members, the councils, the rollouts and, if we are on a council, its seats, by key.
     mirror: BTreeMap<Vec<u8>, KeyValue>,
     has_seat: bool,
 }
@@ -85,8 +85,8 @@ impl<'a> Session<'a> {
         let domain = keys::domain_prefix(&self.me.domain);
         let join = Step::from(keys::put_member(self.me, self.lease));
         let seat = keys::put_seat(self.me, self.lease).into();
-        let chair = self.claim(keys::chair(fastrand::usize(..council::SIZE)), 0).into();
-        let lists = [&domain, COUNCIL, ROLLOUTS].map(|prefix| Step::from(Range::under(prefix)));
+        let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
+        let lists: Vec<_> = self.prefixes().map(|prefix| Step::from(Range::under(&prefix))).collect();
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
             then: [&[join.clone(), seat, chair], &lists[..]].concat(),
@@ -99,19 +99,23 @@ impl<'a> Session<'a> {
         Ok(done.header.unwrap_or_default().revision)
     }
 
-    /// Returns if we are moved off the council, which ends our watch on the seats.
+    /// What every agent of our domain follows.
+    fn prefixes(&self) -> impl Iterator<Item = String> {
+        let councils = self.me.scopes().map(keys::council_prefix);
+        councils.chain([keys::domain_prefix(&self.me.domain), ROLLOUTS.to_owned()])
+    }
+
+    /// Returns when we should be watching other seats than we are.
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<(), Status> {
         let (watches, requests) = unbounded();
-        for prefix in [&keys::domain_prefix(&self.me.domain), COUNCIL, ROLLOUTS] {
-            ask(&watches, Watch::under(prefix, revision));
-        }
-        let mut watching_seats = self.take_office(false, &watches).await?;
+        self.prefixes().for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
+        let mut watched = self.take_office(None, &watches).await?;
         self.report(reporter);
 
         let mut changes: Streaming<Watched> = self.client.stream(WATCH, requests).await?;
         let mut move_at = Instant::now() + MOVE_EVERY;
         loop {
-            let next_move = self.next_move();
+            let next_move = self.me.scopes().find_map(|scope| self.next_move(scope));
             tokio::select! {
                 change = changes.message() => {
                     self.apply(change?)?;
@@ -128,21 +132,21 @@ impl<'a> Session<'a> {
             if self.own_entry().is_none() {
                 return Err(Status::not_found("our entry is gone"));
             }
-            if watching_seats && !self.is_councillor() {
+            watched = self.take_office(watched, &watches).await?;
+            if watched != self.widest_office() {
                 return Ok(());
             }
-            watching_seats = self.take_office(watching_seats, &watches).await?;
             self.report(reporter);
         }
     }
 
-    /// Takes the seat and the chair that are due to us. A councillor may be chosen to plan as soon as it
-    /// has a view, so it lists the seats first. Returns whether we are watching them.
+    /// Takes the seat and the chairs that are due to us. A councillor may be chosen to plan as soon as it
+    /// has a view, so it lists the seats first. Returns the scope whose seats we are watching.
     async fn take_office(
         &mut self,
-        watching_seats: bool,
+        watched: Option<&'a str>,
         watches: &UnboundedSender<Watch>,
-    ) -> Result<bool, Status> {
+    ) -> Result<Option<&'a str>, Status> {
         let is_senior = self.rank() == 0 && self.own_entry().is_some_and(|entry| entry.lease == self.lease);
         if is_senior && !self.has_seat {
             // A seat shares its holder's lease, so it goes when the holder's membership does.
@@ -150,26 +154,28 @@ impl<'a> Session<'a> {
             let take = Txn::only_if(is_member, vec![keys::put_seat(self.me, self.lease).into()]);
             self.has_seat = self.client.call::<_, TxnDone>(TXN, take).await?.succeeded;
         }
-        if is_senior && let Some(mut claim) = self.next_claim() {
+        for scope in self.me.scopes().filter(|_| is_senior) {
+            let Some(mut claim) = self.next_claim(scope) else { continue };
             // If another is quicker, the watch says so, and we come here again.
-            claim.then.push(Range::under(COUNCIL).into());
+            claim.then.push(Range::under(&keys::council_prefix(scope)).into());
             let done: TxnDone = self.client.call(TXN, claim).await?;
             done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.copy(list.kvs));
         }
-        if !watching_seats && self.is_councillor() {
-            let seats: Ranged = self.client.call(RANGE, Range::under(SEATS)).await?;
-            ask(watches, Watch::under(SEATS, seats.header.unwrap_or_default().revision));
-            self.copy(seats.kvs);
-        }
-        Ok(self.is_councillor())
+        let Some(scope) = self.widest_office().filter(|_| watched.is_none()) else { return Ok(watched) };
+        let prefix = keys::seats_prefix(scope);
+        let seats: Ranged = self.client.call(RANGE, Range::under(&prefix)).await?;
+        ask(watches, Watch::under(&prefix, seats.header.unwrap_or_default().revision));
+        self.copy(seats.kvs);
+        Ok(Some(scope))
     }
 
     /// For the chair of our earlier life, or else any that is vacant.
-    fn next_claim(&self) -> Option<Txn> {
-        if self.is_councillor() {
+    fn next_claim(&self, scope: &str) -> Option<Txn> {
+        if self.is_councillor(scope) {
             return None;
         }
-        let chairs = (0..council::SIZE).map(keys::chair).map(|key| (self.mirror.get(key.as_bytes()), key));
+        let chairs = (0..council::SIZE).map(|number| keys::chair(scope, number));
+        let chairs = chairs.map(|key| (self.mirror.get(key.as_bytes()), key));
         let (taken, vacant): (Vec<_>, Vec<_>) = chairs.partition(|(entry, _)| entry.is_some());
         let is_ours = |peer: Peer| peer.domain == self.me.domain;
         let earlier =
@@ -184,10 +190,10 @@ impl<'a> Session<'a> {
     }
 
     /// The first councillor's duty. A chair that is written over keeps its place in the order.
-    fn next_move(&self) -> Option<Txn> {
-        let council = self.by_seniority(keys::councillor);
+    fn next_move(&self, scope: &str) -> Option<Txn> {
+        let council = self.council(scope);
         council.first().filter(|(_, entry)| entry.lease == self.lease)?;
-        let seats = self.by_seniority(keys::seat);
+        let seats = self.by_seniority(&keys::seats_prefix(scope), keys::seat);
         let leases = |list: &[(Peer, &KeyValue)]| Vec::from_iter(list.iter().map(|(_, entry)| entry.lease));
         let Move { place, seat } = council::next_move(&leases(&council), &leases(&seats))?;
         let (chair, (peer, seat)) = (String::from_utf8(council[place].1.key.clone()).ok()?, &seats[seat]);
@@ -219,8 +225,17 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn is_councillor(&self) -> bool {
-        self.by_seniority(keys::councillor).iter().any(|(_, entry)| entry.lease == self.lease)
+    fn council(&self, scope: &str) -> Vec<(Peer, &KeyValue)> {
+        self.by_seniority(&keys::council_prefix(scope), keys::councillor)
+    }
+
+    fn is_councillor(&self, scope: &str) -> bool {
+        self.council(scope).iter().any(|(_, entry)| entry.lease == self.lease)
+    }
+
+    /// The widest scope on whose council we sit. Its seats include those of the narrower ones.
+    fn widest_office(&self) -> Option<&'a str> {
+        self.me.scopes().find(|scope| self.is_councillor(scope))
     }
 
     fn own_entry(&self) -> Option<&KeyValue> {
@@ -229,20 +244,21 @@ impl<'a> Session<'a> {
 
     /// How many members are senior to us.
     fn rank(&self) -> usize {
-        self.by_seniority(keys::member).iter().take_while(|(peer, _)| peer.node != self.me.node).count()
+        self.by_seniority("", keys::member).iter().take_while(|(peer, _)| peer.node != self.me.node).count()
     }
 
-    fn by_seniority(&self, parse: Parse) -> Vec<(Peer, &KeyValue)> {
-        let mut peers: Vec<_> =
-            self.mirror.values().filter_map(|entry| Some((parse(entry)?, entry))).collect();
+    fn by_seniority(&self, prefix: &str, parse: Parse) -> Vec<(Peer, &KeyValue)> {
+        let entries = self.mirror.values().filter(|entry| entry.key.starts_with(prefix.as_bytes()));
+        let mut peers: Vec<_> = entries.filter_map(|entry| Some((parse(entry)?, entry))).collect();
         peers.sort_by_key(|(_, entry)| entry.create_revision);
         peers
     }
 
     fn report(&self, reporter: &Reporter) {
-        let peers = |parse: Parse| self.by_seniority(parse).into_iter().map(|(peer, _)| peer);
+        let peers = |parse: Parse| self.by_seniority("", parse).into_iter().map(|(peer, _)| peer);
         // The publisher drops the second mention of each councillor.
-        let seats = peers(keys::councillor).chain(peers(keys::seat)).collect();
+        let councils = self.me.scopes().flat_map(|scope| self.council(scope)).map(|(peer, _)| peer);
+        let seats = councils.chain(peers(keys::seat)).collect();
         let view = View { members: peers(keys::member).collect(), seats };
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
         reporter.listed(view, Term { lease: self.lease, entry });

@@ -1,0 +1,122 @@
+//! Rings within rings. A site is a set of domains, or of smaller sites, behind one narrower link.
+//!
+//! The parts of a site form a ring, and the site takes one place in the ring around it. Chunks enter
+//! it only at its *gateway*, the domain that has been loading longest, and leave from the domain before
+//! that. A gateway fetches each chunk once, so one copy enters, however late the others come.
+//!
+//! What a site reads from storage has crossed its link already. The gateway takes that straight from the
+//! readers, who offer it before it can have been round the other sites.
+
+use std::{collections::BTreeMap, mem};
+
+use super::{
+    entry::{Entry, Health},
+    ring::{Ring, Upstreams},
+};
+use crate::Addr;
+
+/// The upstreams of each loading domain.
+pub fn upstreams<'a>(
+    domains: impl Iterator<Item = &'a Entry>,
+    is_reader: impl Fn(Addr) -> bool,
+) -> BTreeMap<Addr, Upstreams> {
+    let mut rings = Rings { upstreams: BTreeMap::new(), is_reader };
+    rings.lay(domains.collect());
+    rings.upstreams
+}
+
+/// How many levels of sites two domains share.
+pub fn closeness(one: &Entry, other: &Entry) -> usize {
+    one.standing.site.iter().zip(&other.standing.site).take_while(|(one, other)| one == other).count()
+}
+
+struct Rings<F> {
+    upstreams: BTreeMap<Addr, Upstreams>,
+    is_reader: F,
+}
+
+/// A domain or a site, as the ring around it sees it.
+struct Part<'a> {
+    /// Stands for it in that ring. If the site has a seed, this is the seed, and so the site imports nothing.
+    gateway: &'a Entry,
+    /// The domains to fetch from, best first. Never empty.
+    exits: Vec<Addr>,
+    domains: Vec<Addr>,
+}
+
+impl<F: Fn(Addr) -> bool> Rings<F> {
+    /// Joins the domains of one site in rings, and returns what is seen of them from outside.
+    fn lay<'a>(&mut self, domains: Vec<&'a Entry>) -> Vec<Part<'a>> {
+        let depth = domains.iter().map(|domain| closeness(domains[0], domain)).min().unwrap_or(0);
+        let (mut parts, mut sites) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for domain in domains {
+            match domain.standing.site.get(depth) {
+                Some(name) => sites.entry(name).or_default().push(domain),
+                None => {
+                    parts.push(Part { gateway: domain, exits: vec![domain.addr], domains: vec![domain.addr] })
+                }
+            }
+        }
+        sites.into_values().for_each(|site| parts.extend(self.lay(site)));
+        let parts: BTreeMap<_, _> = parts.into_iter().map(|part| (part.gateway.addr, part)).collect();
+
+        let ring = Ring::new(parts.values().map(|part| part.gateway));
+        for (addr, Upstreams { primaries, standbys }) in ring.upstreams() {
+            let parts = &parts;
+            let exit = |rank: usize| move |addr: &Addr| parts[addr].exits.get(rank).copied();
+            let standbys =
+                primaries.iter().take(1).filter_map(exit(1)).chain(standbys.iter().filter_map(exit(0)));
+            let primaries = primaries.iter().filter_map(exit(0)).collect();
+            self.feed(&parts[&addr], Upstreams { primaries, standbys: standbys.collect() });
+        }
+        match Part::around(&ring, &parts) {
+            Some(site) => vec![site],
+            // Partial holders must each be reached, so they join the ring outside one by one.
+            None => parts.into_values().collect(),
+        }
+    }
+
+    fn feed(&mut self, part: &Part, outer: Upstreams) {
+        let gateway = part.gateway.addr;
+        // Whoever goes around the gateway finds nothing new inside the site.
+        for addr in &part.domains {
+            let Some(Upstreams { primaries, standbys }) = self.upstreams.get_mut(addr) else { continue };
+            if let Some(place) = primaries.iter().take(1).chain(&*standbys).position(|&from| from == gateway)
+            {
+                standbys.splice(place..place, outer.primaries.iter().take(1).chain(&outer.standbys).copied());
+            }
+        }
+        let readers = part.domains.iter().copied().filter(|&addr| addr != gateway && (self.is_reader)(addr));
+        let readers = readers.filter(|_| !outer.primaries.is_empty());
+        let own = self.upstreams.entry(gateway).or_default();
+        let inner = mem::take(own);
+        for from in outer.primaries.iter().copied().chain(inner.primaries).chain(readers) {
+            if !own.primaries.contains(&from) {
+                own.primaries.push(from);
+            }
+        }
+        own.standbys = outer.standbys.into_iter().chain(inner.standbys).collect();
+        own.standbys.retain(|from| !own.primaries.contains(from));
+    }
+}
+
+impl<'a> Part<'a> {
+    /// The site whose parts are in this ring, if any of them can relay a whole copy.
+    fn around(ring: &Ring<'a>, parts: &BTreeMap<Addr, Self>) -> Option<Self> {
+        let best =
+            ring.places.iter().map(|entry| entry.health).filter(|&health| health != Health::Outcast).min();
+        let mut relays: Vec<_> = ring.places.iter().copied().filter(|e| Some(e.health) == best).collect();
+        let eldest = (0..relays.len())
+            .min_by_key(|&place| (!relays[place].is_complete(), relays[place].standing.since));
+        relays.rotate_left(eldest.filter(|_| ring.seeds.is_empty()).unwrap_or(0));
+        let gateway = *ring.seeds.first().or(relays.first())?;
+        // Spare seeds and the ends of chains have upload to spare.
+        let (busy, spare) = ring.seeds.split_at(ring.seeds.len().min(ring.loaders().len()));
+        let exits = spare.iter().chain(relays.iter().rev()).chain(busy);
+        Some(Self {
+            gateway,
+            exits: exits.flat_map(|entry| &parts[&entry.addr].exits).copied().collect(),
+            domains: parts.values().flat_map(|part| &part.domains).copied().collect(),
+        })
+    }
+}
