@@ -19,7 +19,7 @@ pub fn draw_wide(seed: u64) -> Scenario {
     populate(rng, seed, fleet)
 }
 
-fn populate(rng: &mut Rng, seed: u64, fleet: Fleet) -> Scenario {
+pub fn populate(rng: &mut Rng, seed: u64, fleet: Fleet) -> Scenario {
     let models = (0..pick(rng, [1, 1, 1, 1, 2, 3])).map(|_| model(rng, &fleet)).collect();
     let mut scenario = Scenario { seed, models, ..Scenario::empty(fleet) };
     for model in 0..scenario.models.len() {

@@ -8,7 +8,9 @@ use std::{
 use clap::ValueEnum;
 use rayon::prelude::*;
 
-use crate::{Scenario, crowded::draw_crowded, draw, draw::draw_wide, run, uneven::draw_uneven};
+use crate::{
+    Scenario, crowded::draw_crowded, draw, draw::draw_wide, run, sites::draw_sited, uneven::draw_uneven,
+};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Family {
@@ -20,11 +22,13 @@ pub enum Family {
     Wide,
     /// Roomy, at any scale, with deep queues, slower links and chunks of mixed sizes.
     Uneven,
+    /// Roomy, with racks in sites, and sites in larger ones.
+    Sited,
 }
 
 impl Family {
     /// The families that the tests play. The core does not yet keep promise 5 on `Uneven`.
-    pub const ALL: [Self; 3] = [Self::Roomy, Self::Crowded, Self::Wide];
+    pub const ALL: [Self; 4] = [Self::Roomy, Self::Crowded, Self::Wide, Self::Sited];
 
     pub fn draw(self, seed: u64) -> Scenario {
         match self {
@@ -32,6 +36,7 @@ impl Family {
             Self::Crowded => draw_crowded(seed),
             Self::Wide => draw_wide(seed),
             Self::Uneven => draw_uneven(seed),
+            Self::Sited => draw_sited(seed),
         }
     }
 

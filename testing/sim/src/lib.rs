@@ -15,6 +15,7 @@ mod registry;
 mod report;
 mod room;
 mod scenario;
+mod sites;
 mod tmpfs;
 mod uneven;
 mod world;
@@ -24,6 +25,7 @@ pub use draw::draw;
 pub use family::Family;
 pub use report::{Report, Traffic, Violation, Wait};
 pub use scenario::{Cut, Fault, Fleet, Memory, Model, Reader, Scenario, Step, When, Who};
+pub use sites::Sites;
 pub use world::run;
 
 /// Hosts are numbered rack by rack, from 0.

@@ -5,7 +5,7 @@
 //! which is what shares a link between them.
 
 use crate::{
-    Cut, Fleet, HostId, Time,
+    Cut, Fleet, HostId, Sites, Time,
     link::{BUFFER_BYTES, Link, Turn},
 };
 
@@ -20,6 +20,9 @@ pub struct Network {
     links: Vec<Link>,
     nodes: Vec<Duplex>,
     uplinks: Vec<Duplex>,
+    sites: Sites,
+    site_links: Vec<Duplex>,
+    latency: Time,
     storage: LinkId,
     storage_per_node: Vec<LinkId>,
     /// Each with the number of its strike, and which hosts are inside it.
@@ -47,7 +50,7 @@ pub struct Passage {
     start: Time,
     /// What the request for a chunk lost in the queues of the way back.
     lag: Time,
-    turns: [Option<(LinkId, Turn)>; 4],
+    turns: Vec<(LinkId, Turn)>,
 }
 
 impl Network {
@@ -62,6 +65,9 @@ impl Network {
             rack_of: fleet.racks.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]).collect(),
             nodes: (0..fleet.hosts()).map(|host| duplex(fleet.link_of(host))).collect(),
             uplinks: (0..fleet.racks.len()).map(|rack| duplex(fleet.uplink_of(rack))).collect(),
+            site_links: (0..fleet.sites.count()).map(|_| duplex(fleet.sites.link)).collect(),
+            sites: fleet.sites.clone(),
+            latency: fleet.latency,
             storage: link(fleet.storage),
             storage_per_node: (0..fleet.hosts()).map(|_| link(fleet.storage_per_node)).collect(),
             small_first: fleet.small_first,
@@ -73,7 +79,7 @@ impl Network {
     pub fn carry(&mut self, from: HostId, to: HostId, payload: Payload, now: Time) -> Passage {
         let mut passage = self.queue(self.path(from, to), payload, now);
         if !self.small_first && matches!(payload, Payload::Chunk(_)) {
-            let waits = self.path(to, from).into_iter().flatten().map(|link| self.links[link].wait(now));
+            let waits = self.path(to, from).into_iter().map(|link| self.links[link].wait(now));
             passage.lag = waits.max().unwrap_or_default();
         }
         passage
@@ -81,7 +87,15 @@ impl Network {
 
     pub fn carry_from_storage(&mut self, to: HostId, payload: Payload, now: Time) -> Passage {
         let (uplink, node) = (self.uplinks[self.rack_of[to]].inward, self.nodes[to].inward);
-        self.queue([self.storage, self.storage_per_node[to], uplink, node].map(Some), payload, now)
+        let mut path = vec![self.storage, self.storage_per_node[to], uplink, node];
+        path.extend(self.sites.around(self.rack_of[to]).iter().map(|&site| self.site_links[site].inward));
+        self.queue(path, payload, now)
+    }
+
+    /// One way, with empty queues.
+    pub fn latency(&self, from: HostId, to: HostId) -> Time {
+        let outermost = |host: HostId| self.sites.around(self.rack_of[host]).first();
+        self.latency + if outermost(from) == outermost(to) { Time::ZERO } else { self.sites.latency }
     }
 
     /// When the last byte is through, as the links stand. New shares and refunds move it.
@@ -89,7 +103,7 @@ impl Network {
         if self.small_first && matches!(passage.payload, Payload::Message(..=SMALL_BYTES)) {
             return passage.start;
         }
-        let turns = passage.turns.iter().flatten();
+        let turns = passage.turns.iter();
         turns.map(|(link, turn)| self.links[*link].due(turn)).fold(passage.start, Time::max) + passage.lag
     }
 
@@ -100,7 +114,7 @@ impl Network {
             return 0;
         }
         let (Payload::Chunk(bytes) | Payload::Message(bytes)) = passage.payload;
-        let turns = passage.turns.iter().flatten();
+        let turns = passage.turns.iter();
         let unsent = turns.clone().map(|(link, turn)| self.links[*link].unsent_bytes(turn, now)).max();
         let unsent = unsent.unwrap_or(0);
         let saved = if unsent < bytes { unsent.saturating_sub(BUFFER_BYTES) } else { bytes };
@@ -134,19 +148,23 @@ impl Network {
         self.passes(dialler, to, dialler) && self.passes(to, dialler, dialler)
     }
 
-    fn path(&self, from: HostId, to: HostId) -> [Option<LinkId>; 4] {
-        let (from_rack, to_rack) = (self.rack_of[from], self.rack_of[to]);
-        let uplink = |link| (from_rack != to_rack).then_some(link);
-        let (up, down) = (uplink(self.uplinks[from_rack].out), uplink(self.uplinks[to_rack].inward));
-        [Some(self.nodes[from].out), up, down, Some(self.nodes[to].inward)]
+    fn path(&self, from: HostId, to: HostId) -> Vec<LinkId> {
+        let mut path = vec![self.nodes[from].out, self.nodes[to].inward];
+        let (from, to) = (self.rack_of[from], self.rack_of[to]);
+        if from != to {
+            path.extend([self.uplinks[from].out, self.uplinks[to].inward]);
+            path.extend(self.sites.entered(Some(to), from).map(|site| self.site_links[site].out));
+            path.extend(self.sites.entered(Some(from), to).map(|site| self.site_links[site].inward));
+        }
+        path
     }
 
-    fn queue(&mut self, path: [Option<LinkId>; 4], payload: Payload, now: Time) -> Passage {
-        let mut queue = |link: LinkId| match payload {
+    fn queue(&mut self, path: Vec<LinkId>, payload: Payload, now: Time) -> Passage {
+        let queue = |link: LinkId| match payload {
             Payload::Chunk(bytes) => (link, self.links[link].queue(bytes, now)),
             Payload::Message(bytes) => (link, self.links[link].cut_in(bytes, PACKET_BYTES, now)),
         };
-        Passage { payload, start: now, lag: Time::ZERO, turns: path.map(|link| link.map(&mut queue)) }
+        Passage { payload, start: now, lag: Time::ZERO, turns: path.into_iter().map(queue).collect() }
     }
 }
 
@@ -217,6 +235,17 @@ mod tests {
             let mut network = Network::new(&fleet);
             let chunk = network.carry(0, to, CHUNK, ms(0));
             assert_eq!(due_ms(&network, &chunk), expected_ms);
+        }
+    }
+
+    #[test]
+    fn only_what_leaves_a_site_waits_for_its_link_and_its_distance() {
+        let sites = Sites::new(&[&[2, 1]], fleet().link / 4.0, ms(40));
+        let fleet = Fleet { racks: vec![1; 3], sites, latency: ms(1), ..fleet() };
+        for (to, expected_ms, latency) in [(1, 1000.0, ms(1)), (2, 4000.0, ms(41))] {
+            let mut network = Network::new(&fleet);
+            let chunk = network.carry(0, to, CHUNK, ms(0));
+            assert_eq!((due_ms(&network, &chunk), network.latency(0, to)), (expected_ms, latency));
         }
     }
 

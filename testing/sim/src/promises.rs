@@ -174,6 +174,7 @@ impl World<'_> {
         self.report.storage_copies = total(|account| account.read_bytes);
         self.report.needless_copies = total(|account| account.needless_bytes);
         self.report.uplink_copies = self.uplink_bytes.iter().copied().max().unwrap_or(0) as f64 / bytes;
+        self.report.site_copies = self.site_bytes.iter().copied().max().unwrap_or(0) as f64 / bytes;
         self.report.received = self.received_bytes as f64 / self.kept_bytes.max(1) as f64;
 
         let in_flight = self.manifests.iter().map(|m| 16.0 * f64::from(m.chunk_bytes())).sum::<f64>() / bytes;
@@ -191,8 +192,10 @@ impl World<'_> {
             .zip(&self.dropped_bytes)
             .map(|(all, dropped)| all.saturating_sub(*dropped));
         let uplink_copies = kept.max().unwrap_or(0) as f64 / bytes;
-        if uplink_copies > 1.5 + in_flight && !evicts && !self.scenario.has_fault(|_| true) {
-            self.violate("crossing once", format!("an uplink took in {uplink_copies:.2} copies"));
+        for (link, copies) in [("an uplink", uplink_copies), ("a site", self.report.site_copies)] {
+            if copies > 1.5 + in_flight && !evicts && !self.scenario.has_fault(|_| true) {
+                self.violate("crossing once", format!("{link} took in {copies:.2} copies"));
+            }
         }
     }
 

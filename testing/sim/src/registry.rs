@@ -1,11 +1,14 @@
 //! A model of etcd and of the `registry` crate: leases, seniority, seats, the council, and what each agent knows.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use chainload_chain::{Addr, Directory};
 use chainload_registry::council::{self, Move};
 
-use crate::{HostId, Time, ms, world::addr_of};
+use crate::{HostId, Sites, Time, ms, world::addr_of};
 
 const LEASE: Time = ms(10_000);
 /// Peers known before registering anew are remembered this long.
@@ -14,11 +17,18 @@ const LINGER: Time = ms(30_000);
 pub struct Registry {
     /// By rack, most senior first.
     members: Vec<Vec<HostId>>,
-    seats: Vec<HostId>,
-    council: Vec<HostId>,
+    sites: Sites,
+    /// Each site's, and last the fleet's.
+    scopes: Vec<Scope>,
     entries: BTreeMap<HostId, Entry>,
     /// Counts changes.
     pub revision: u64,
+}
+
+#[derive(Clone, Default)]
+struct Scope {
+    seats: Vec<HostId>,
+    council: Vec<HostId>,
 }
 
 struct Entry {
@@ -27,9 +37,18 @@ struct Entry {
 }
 
 impl Registry {
-    pub fn new(racks: usize) -> Self {
-        let (seats, council, entries) = Default::default();
-        Self { members: vec![Vec::new(); racks], seats, council, entries, revision: 0 }
+    pub fn new(racks: usize, sites: Sites) -> Self {
+        let scopes = vec![Scope::default(); sites.count() + 1];
+        Self { members: vec![Vec::new(); racks], sites, scopes, entries: BTreeMap::new(), revision: 0 }
+    }
+
+    pub fn site_names(&self, rack: usize) -> Vec<String> {
+        self.sites.around(rack).iter().map(usize::to_string).collect()
+    }
+
+    /// Widest first.
+    fn scopes_of(&self, rack: usize) -> Vec<usize> {
+        [&[self.sites.count()], self.sites.around(rack)].concat()
     }
 
     /// Registers the host if need be. `known` is the view that it has had until now.
@@ -45,7 +64,8 @@ impl Registry {
 
     pub fn forget(&mut self, host: HostId) {
         self.entries.remove(&host);
-        let lists = self.members.iter_mut().chain([&mut self.seats, &mut self.council]);
+        let offices = self.scopes.iter_mut().flat_map(|scope| [&mut scope.seats, &mut scope.council]);
+        let lists = self.members.iter_mut().chain(offices);
         lists.for_each(|list| list.retain(|&other| other != host));
         self.revision += 1;
     }
@@ -56,40 +76,46 @@ impl Registry {
         for host in expired.map(|(&host, _)| host).collect::<Vec<_>>() {
             self.forget(host);
         }
-        for &senior in self.members.iter().filter_map(|members| members.first()) {
-            if !self.seats.contains(&senior) {
-                self.seats.push(senior);
-                self.revision += 1;
+        for (rack, members) in self.members.iter().enumerate() {
+            let Some(senior) = members.first() else { continue };
+            for scope in self.scopes_of(rack) {
+                if !self.scopes[scope].seats.contains(senior) {
+                    self.scopes[scope].seats.push(*senior);
+                    self.revision += 1;
+                }
             }
         }
-        self.settle_council(now);
+        self.settle_councils(now);
     }
 
     /// Claims and moves take no time here, and claims go to the oldest seats, which is the worst case.
-    fn settle_council(&mut self, now: Time) {
-        for &seat in &self.seats {
-            if self.council.len() < council::SIZE && !self.council.contains(&seat) {
-                self.council.push(seat);
+    fn settle_councils(&mut self, now: Time) {
+        for Scope { seats, council } in &mut self.scopes {
+            for &seat in &*seats {
+                if council.len() < council::SIZE && !council.contains(&seat) {
+                    council.push(seat);
+                    self.revision += 1;
+                }
+            }
+            while council.first().is_some_and(|first| self.entries[first].renewed == now)
+                && let Some(Move { place, seat }) = council::next_move(council, seats)
+            {
+                council[place] = seats[seat];
                 self.revision += 1;
             }
-        }
-        while self.council.first().is_some_and(|first| self.entries[first].renewed == now)
-            && let Some(Move { place, seat }) = council::next_move(&self.council, &self.seats)
-        {
-            self.council[place] = self.seats[seat];
-            self.revision += 1;
         }
     }
 
     pub fn view(&self, host: HostId, rack_of: impl Fn(Addr) -> usize) -> Directory {
         let rack = rack_of(addr_of(host));
-        let mut seats = self.council.clone();
-        if self.council.contains(&host) {
-            seats.extend(self.seats.iter().filter(|seat| !self.council.contains(seat)));
-        }
+        let scopes: Vec<_> = self.scopes_of(rack).into_iter().map(|scope| &self.scopes[scope]).collect();
+        let followed = scopes.iter().find(|scope| scope.council.contains(&host)).map(|scope| &scope.seats);
+        let known = scopes.iter().map(|scope| &scope.council).chain(followed).flatten();
+        let mut seen = BTreeSet::new();
         let mut view = Directory {
             members: self.members[rack].iter().copied().map(addr_of).collect(),
-            seats: seats.into_iter().map(addr_of).collect(),
+            seats: known.copied().filter(|&seat| seen.insert(seat)).map(addr_of).collect(),
+            site: self.site_names(rack),
         };
         if let Some((old, _)) = self.entries.get(&host).and_then(|entry| entry.lingering.as_ref()) {
             for member in &old.members {

@@ -17,6 +17,8 @@ pub struct Report {
     pub rereads: u64,
     /// Bytes that the busiest uplink took in for its own rack, over the bytes of the models.
     pub uplink_copies: f64,
+    /// The same for the busiest link of a site.
+    pub site_copies: f64,
     /// Bytes that hosts took in, over the bytes that they kept.
     pub received: f64,
     /// Control traffic in and out, for each host.
@@ -76,8 +78,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "moved     {:.3} copies a node, {:.3} on the busiest uplink",
-            self.received, self.uplink_copies
+            "moved     {:.3} copies a node, {:.3} on the busiest uplink, {:.3} into a site",
+            self.received, self.uplink_copies, self.site_copies
         )?;
         writeln!(f, "control   busiest {busiest}; median {median}")?;
         write!(f, "decisions {:?}", self.notes)

@@ -3,7 +3,7 @@
 use chainload_cache::{Placement, Priority};
 use chainload_model::{Digest, FileEntry, Manifest};
 
-use crate::{HostId, ModelId, Time};
+use crate::{HostId, ModelId, Sites, Time};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -25,6 +25,7 @@ pub struct Scenario {
 #[derive(Clone, Debug)]
 pub struct Fleet {
     pub racks: Vec<usize>,
+    pub sites: Sites,
     pub link: f64,
     pub uplink: f64,
     /// By host: the share of `link` that it has had from the start. Those not listed have all of it.
@@ -107,6 +108,7 @@ pub enum Who {
     Host(HostId),
     Hosts(Vec<HostId>),
     Rack(usize),
+    Site(usize),
     /// Of this rack.
     DomainPlanner(usize),
     FleetPlanner,
@@ -192,7 +194,9 @@ impl Scenario {
     /// Seconds for a model to cross the tightest link between storage and this host.
     pub fn floor_of(&self, host: HostId, model: ModelId) -> f64 {
         let fleet = &self.fleet;
-        let rate = fleet.link_of(host).min(fleet.uplink_of(fleet.rack_of(host))).min(fleet.storage);
+        let rack = fleet.rack_of(host);
+        let rate = fleet.link_of(host).min(fleet.uplink_of(rack)).min(fleet.storage);
+        let rate = if fleet.sites.around(rack).is_empty() { rate } else { rate.min(fleet.sites.link) };
         self.models[model].bytes as f64 / rate
     }
 
@@ -206,6 +210,7 @@ impl Fleet {
     pub fn larkspur(racks: Vec<usize>, scale: f64) -> Self {
         Self {
             racks,
+            sites: Sites::default(),
             link: 12.5e9 / scale,
             uplink: 25e9 / scale,
             node_speeds: Vec::new(),
@@ -230,7 +235,8 @@ impl Fleet {
     /// Streams fill these queues if they are asked for enough, as TCP does. Set the latency and rates first.
     pub fn set_queues(&mut self, queue: Time, small_first: bool) {
         (self.queue, self.small_first) = (queue, small_first);
-        self.window_bytes = (self.link * ((self.latency + queue) * 2).as_secs_f64()) as usize;
+        self.window_bytes =
+            (self.link * ((self.latency + self.sites.latency + queue) * 2).as_secs_f64()) as usize;
     }
 
     pub fn link_of(&self, host: HostId) -> f64 {

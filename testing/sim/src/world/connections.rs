@@ -141,8 +141,8 @@ impl World<'_> {
     }
 
     fn post(&mut self, number: u64, side: usize, sent: Time, message: Option<Message>) {
-        let latency = self.scenario.fleet.latency;
-        let jitter = self.up_to(latency);
+        let [from, to] = self.connection(number).ends.each_ref().map(|end| end.host);
+        let (latency, jitter) = (self.network.latency(from, to), self.up_to(self.scenario.fleet.latency));
         let end = self.end(number, side);
         let handshake = if end.state == State::Unaccepted { latency * 4 } else { Time::ZERO };
         end.inbound.push_back((sent + handshake + latency + jitter, message));

@@ -20,6 +20,11 @@ impl World<'_> {
             Who::Host(host) => all = vec![host],
             Who::Hosts(ref hosts) => all.clone_from(hosts),
             Who::Rack(rack) => all.retain(|&host| self.network.rack_of[host] == rack),
+            Who::Site(site) => {
+                all.retain(|&host| {
+                    self.scenario.fleet.sites.around(self.network.rack_of[host]).contains(&site)
+                });
+            }
             Who::DomainPlanner(rack) => {
                 let mut statuses = self.find(&Who::Rack(rack)).into_iter().flat_map(status);
                 all = statuses.find_map(|status| status.domain_planner).map(host_of).into_iter().collect();

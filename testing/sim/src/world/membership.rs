@@ -66,7 +66,11 @@ impl World<'_> {
             let host = &self.hosts[id];
             let wait = if host.view.is_some() { WAIT_WITH_MEMORY } else { WAIT_WITHOUT };
             if !host.has_view && host.started + wait < now {
-                let alone = || Directory { members: vec![addr_of(id)], seats: vec![addr_of(id)] };
+                let alone = || Directory {
+                    members: vec![addr_of(id)],
+                    seats: vec![addr_of(id)],
+                    site: self.registry.site_names(self.network.rack_of[id]),
+                };
                 self.publish(id, host.view.clone().unwrap_or_else(|| Arc::new(alone())));
             }
         }

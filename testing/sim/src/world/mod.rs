@@ -53,6 +53,7 @@ pub struct World<'a> {
     pub has_failures: bool,
     pub accounts: Vec<Account>,
     pub uplink_bytes: Vec<u64>,
+    pub site_bytes: Vec<u64>,
     /// By rack: of chunks that it had, and lost every copy of.
     pub dropped_bytes: Vec<u64>,
     pub received_bytes: u64,
@@ -138,7 +139,7 @@ impl<'a> World<'a> {
             rng: fastrand::Rng::with_seed(scenario.seed),
             agenda: Agenda::new(),
             network: Network::new(fleet),
-            registry: Registry::new(racks),
+            registry: Registry::new(racks, fleet.sites.clone()),
             hosts: (0..fleet.hosts()).map(|_| Host::new(scenario)).collect(),
             accounts: manifests.iter().map(account).collect(),
             manifests,
@@ -152,6 +153,7 @@ impl<'a> World<'a> {
             has_failures: !scenario.is_strict
                 && scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
             uplink_bytes: vec![0; racks],
+            site_bytes: vec![0; fleet.sites.count()],
             dropped_bytes: vec![0; racks],
             received_bytes: 0,
             kept_bytes: 0,

@@ -49,15 +49,25 @@ struct Flight {
     hop: Option<Passage>,
     bytes: usize,
     earliest: Time,
+    /// To the peer or lender.
+    round_trip: Time,
 }
 
 impl Flight {
     fn failed(cargo: Cargo, at: Time) -> Self {
-        Self { cargo, outcome: Outcome::Failed, read: None, hop: None, bytes: 0, earliest: at }
+        Self {
+            cargo,
+            outcome: Outcome::Failed,
+            read: None,
+            hop: None,
+            bytes: 0,
+            earliest: at,
+            round_trip: Time::ZERO,
+        }
     }
 }
 
-impl World<'_> {
+impl<'a> World<'a> {
     pub(super) fn fetch(&mut self, host: HostId, model: ModelId, source: Source, chunk: ChunkId) {
         self.check_fetch(host, model, chunk);
         let known = self.transfer(host, model).streams.get(&key_of(source)).copied();
@@ -148,6 +158,7 @@ impl World<'_> {
         let (now, mut stream) = (self.agenda.now, self.streams.remove(&number)?);
         let rack = self.network.rack_of[stream.to];
         let is_remote = stream.from.is_some_and(|from| self.network.rack_of[from] != rack);
+        let sites: Vec<_> = self.sites_entered(&stream).collect();
         for flight in &mut stream.flying {
             let Flight { cargo, read, hop, .. } =
                 std::mem::replace(flight, Flight::failed(flight.cargo, now));
@@ -159,6 +170,7 @@ impl World<'_> {
             if let Cargo::Chunk(_) = cargo {
                 self.accounts[stream.model].read_bytes -= unread;
                 self.uplink_bytes[rack] -= if is_remote { unreceived } else { unread };
+                sites.iter().for_each(|&site| self.site_bytes[site] -= unreceived);
             }
         }
         stream.flying.extend(stream.waiting.drain(..).map(|cargo| Flight::failed(cargo, now)));
@@ -224,7 +236,7 @@ impl World<'_> {
         }
         if let Some(hop) = &flight.hop {
             let relay = f64::from(flight.read.is_some()) * flight.bytes as f64 / fleet.link;
-            due = self.network.due(hop).max(due + Time::from_secs_f64(relay)) + fleet.latency * 2;
+            due = self.network.due(hop).max(due + Time::from_secs_f64(relay)) + flight.round_trip;
         }
         due + Time::from_secs_f64(flight.bytes as f64 / HASHING)
     }
@@ -284,7 +296,17 @@ impl World<'_> {
             }
         }
         self.received_bytes += bytes as u64;
-        Flight { cargo, outcome, read, hop, bytes, earliest: now }
+        for site in self.sites_entered(&self.streams[&number]).filter(|_| chunk.is_some()) {
+            self.site_bytes[site] += bytes as u64;
+        }
+        let round_trip = self.network.latency(reader, to) * 2;
+        Flight { cargo, outcome, read, hop, bytes, earliest: now, round_trip }
+    }
+
+    /// What a lender reads for another site is not counted against its own.
+    fn sites_entered(&self, stream: &Stream) -> impl Iterator<Item = usize> + use<'a> {
+        let from = stream.from.filter(|_| !stream.reads_storage).map(|from| self.network.rack_of[from]);
+        self.scenario.fleet.sites.entered(from, self.network.rack_of[stream.to])
     }
 
     fn is_path_open(&self, stream: &Stream) -> bool {
