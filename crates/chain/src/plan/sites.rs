@@ -20,15 +20,6 @@ pub fn upstreams<'a>(
     domains: impl Iterator<Item = &'a Entry>,
     is_reader: impl Fn(Addr) -> bool,
 ) -> BTreeMap<Addr, Upstreams> {
-    let rival = std::env::var("CHAINLOAD_SITES").unwrap_or_default();
-    if rival == "flat" || rival == "sorted" {
-        let mut ring = Ring::new(domains);
-        if rival == "sorted" {
-            ring.places.sort_by(|one, other| one.standing.site.cmp(&other.standing.site));
-        }
-        return ring.upstreams().into_iter().collect();
-    }
-    let is_reader = |addr| rival != "tail" && is_reader(addr);
     let mut rings = Rings { upstreams: BTreeMap::new(), is_reader };
     rings.lay(domains.collect());
     rings.upstreams
