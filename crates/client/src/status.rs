@@ -139,3 +139,16 @@ impl AddAssign for Sources {
         self.storage += other.storage;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_target_names_whole_levels_of_a_path() {
+        let member =
+            Member { node: "n".into(), domain: "zone-a/rack-17".into(), addr: ([10, 0, 0, 1], 1).into() };
+        let paths = ["zone-a", "zone-a/", "zone-a/rack-17", "zone", "zone-a/rack-1", "rack-17"];
+        assert_eq!(paths.map(|path| member.is_within(path)), [true, true, true, false, false, false]);
+    }
+}

@@ -120,3 +120,98 @@ impl<'a> Part<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use chainload_model::ChunkSet;
+
+    use super::*;
+    use crate::{
+        Level, Message, Time, Want,
+        plan::roster::Roster,
+        talk::{Lines, Role, Standing},
+    };
+
+    fn addr(number: usize) -> Addr {
+        ([10, 0, 0, 1], number as u16).into()
+    }
+
+    /// Each letter of a domain is a site. One that ends in `+` holds the version, one that ends in `-` holds
+    /// a part, and the others load, a minute apart. Those that end in `*` read storage.
+    fn lay(domains: &[&str]) -> Vec<(usize, Vec<usize>, Vec<usize>)> {
+        let (mut roster, mut lines) = (Roster::new(Level::Fleet), Lines::new(addr(0), Time::ZERO));
+        for (number, domain) in domains.iter().enumerate() {
+            let held = if domain.ends_with('+') { 2 } else { domain.ends_with('-').into() };
+            let standing = Standing {
+                want: if held == 0 { Want::Chunks } else { Want::Nothing },
+                site: domain.matches(char::is_alphabetic).map(str::to_owned).collect(),
+                since: (held == 0).then_some(number as u64 * 60_000),
+                chunk_count: Some(2),
+                ..Standing::default()
+            };
+            let join = Message::Join {
+                level: Level::Fleet,
+                follower: addr(number),
+                standing: standing.into(),
+                have: ChunkSet::all(held),
+                permit: ChunkSet::default(),
+            };
+            roster.handle_message(lines.add(Role::New), join, &mut lines);
+        }
+        let number = |addr: &Addr| usize::from(addr.port());
+        let numbers = |addrs: &[Addr]| addrs.iter().map(number).collect();
+        let all = upstreams(roster.entries.values(), |addr| domains[number(&addr)].ends_with('*'));
+        all.iter().map(|(to, from)| (number(to), numbers(&from.primaries), numbers(&from.standbys))).collect()
+    }
+
+    fn primaries(domains: &[&str]) -> Vec<Vec<usize>> {
+        lay(domains).into_iter().map(|(_, primaries, _)| primaries).collect()
+    }
+
+    #[test]
+    fn a_site_that_holds_the_whole_fleet_changes_nothing() {
+        assert_eq!(lay(&["ab", "ab*", "ab", "ab-"]), lay(&["", "*", "", "-"]));
+    }
+
+    #[test]
+    fn a_gateway_fetches_from_the_site_before_its_own_ring_and_its_readers() {
+        let expected = [&[3, 5, 2][..], &[5, 3], &[0], &[1], &[2], &[4]];
+        assert_eq!(primaries(&["a", "b", "a*", "b", "a", "a"]), expected);
+    }
+
+    #[test]
+    fn every_site_at_every_level_is_entered_once() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        for _ in 0..500 {
+            let mut path = || String::from_iter((0..rng.usize(..5)).map(|_| rng.char('a'..='b')));
+            let paths: Vec<_> = (0..20).map(|_| path()).collect();
+            let primaries = primaries(&Vec::from_iter(paths.iter().map(String::as_str)));
+            for site in paths.iter().flat_map(|path| (1..=path.len()).map(|depth| &path[..depth])) {
+                let is_inside = |domain: &usize| paths[*domain].starts_with(site);
+                let entries = (0..20).filter(|to| is_inside(to) && !primaries[*to].iter().all(is_inside));
+                assert_eq!(entries.count(), 1, "{site} in {paths:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_site_with_a_seed_imports_nothing_and_exports_from_the_end_of_its_chain() {
+        assert_eq!(primaries(&["a", "b", "a", "a+"]), [[3], [2], [0]]);
+    }
+
+    #[test]
+    fn a_site_of_seeds_sends_one_copy() {
+        assert_eq!(primaries(&["b", "c", "a+", "a+"]), [[2], [0]]);
+    }
+
+    #[test]
+    fn every_partial_holder_of_an_idle_site_is_reached() {
+        assert_eq!(primaries(&["b", "a-", "a-"]), [[1, 2]]);
+    }
+
+    #[test]
+    fn the_way_around_a_gateway_leads_out_of_the_site() {
+        let (_, primaries, standbys) = &lay(&["a", "a", "a", "b"])[1];
+        assert_eq!((primaries[0], standbys[0]), (0, 3));
+    }
+}

@@ -92,7 +92,7 @@ pub struct VersionOnNode {
 
 #[derive(clap::Args)]
 struct TargetFlags {
-    /// Only these domains, joined by commas [default: the whole fleet]
+    /// Only these domains or sites, joined by commas [default: the whole fleet]
     #[arg(long, env = "CHAINLOAD_DOMAINS", value_name = "NAMES", value_delimiter = ',')]
     domains: Vec<String>,
     /// Only these nodes, besides any --domains

@@ -68,3 +68,43 @@ async fn in_a_small_fleet_everyone_knows_every_seat() {
         sees(agent, &members, &holders).await;
     }
 }
+
+#[tokio::test]
+async fn the_domains_of_a_site_know_each_other_though_none_is_on_the_fleets_council() {
+    let etcd = Etcd::start().await;
+    let backend = backend([&etcd]);
+    let elders: Vec<_> = (0..SIZE).map(|domain| format!("zone/d{domain}a")).collect();
+    // Too few for the council to be spread over them.
+    let (first, second) = ("zone-b/pod.1/d0a", "zone-b/pod.2/d0a");
+    let mut agents = Vec::new();
+    for node in elders.iter().map(String::as_str).chain([first, second]) {
+        agents.push(join(&backend, node).await);
+    }
+    let deputy = join(&backend, "zone-b/pod.2/d0b").await;
+    let known: Vec<_> = elders.iter().map(String::as_str).chain([first, second]).collect();
+    sees(&deputy, &[second, "zone-b/pod.2/d0b"], &known).await;
+    sees(&agents[SIZE], &[first], &known).await;
+}
+
+#[tokio::test]
+async fn a_sites_council_knows_every_seat_of_that_site_and_no_others() {
+    let etcd = Etcd::start().await;
+    let backend = backend([&etcd]);
+    let mut agents = Vec::new();
+    for (site, domains) in [("zone", DOMAINS), ("zone-b", DOMAINS)] {
+        for domain in 0..domains {
+            agents.push(join(&backend, &format!("{site}/d{domain}a")).await);
+        }
+    }
+    until("a council in each site", || {
+        let knowing_all = |agents: &[Registry], site: &str| {
+            let known = |agent| seats(agent).iter().filter(|seat| seat.site() == [site]).count();
+            agents.iter().filter(|agent| known(agent) == DOMAINS).count()
+        };
+        let (zone, other) = agents.split_at(DOMAINS);
+        knowing_all(zone, "zone") >= SIZE
+            && knowing_all(other, "zone-b") >= SIZE
+            && knowing_all(zone, "zone-b") + knowing_all(other, "zone") == SIZE
+    })
+    .await;
+}

@@ -7,6 +7,7 @@ mod leases;
 mod line_rate;
 mod model;
 mod seeds;
+mod sites;
 mod storage_views;
 mod thrift;
 mod trickles;
