@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
 /// Out of descriptors, accepting again at once would spin.
-const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Answers each connection in a task of its own. Those over the limit wait in the kernel's backlog.
 pub async fn at_most<C, A, F>(limit: usize, accept: impl Fn() -> A, answer: impl Fn(C) -> F)

@@ -14,10 +14,7 @@ use rustix::{
     io::fcntl_dupfd_cloexec,
     process::{Resource, Rlimit, getrlimit, setrlimit, umask},
 };
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::{Agent, Config, access::Access, http, rollout, socket::Socket, status};
@@ -61,7 +58,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let socket = Socket::claim(&config.socket)?;
     let agent = assemble(&config)?;
     if let Some(addr) = config.metrics_listen {
-        let listener = TcpListener::bind(addr).await;
+        let listener = http::bind(addr);
         let listener = listener.with_context(|| format!("cannot listen on {addr} (--metrics-listen)"))?;
         tokio::spawn(http::serve(agent.clone(), listener));
     }

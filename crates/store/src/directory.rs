@@ -14,7 +14,9 @@ use std::{
 use chainload_model::Digest;
 use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
 
-use crate::{Listed, OWN_FOLDER, Selection, StoreError, blocking, mount::Mount, parse_path};
+use crate::{
+    Listed, OWN_FOLDER, Selection, StoreError, blocking, inside::open_inside, mount::Mount, parse_path,
+};
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
 const HASH_BUFFER_BYTES: usize = 256 << 10;
@@ -56,13 +58,13 @@ impl Directory {
         offset: u64,
         max_bytes: usize,
     ) -> Result<Vec<u8>, StoreError> {
-        let place = self.root.join(path.as_ref());
-        let outcome = self.mount.call(move |pulse| {
-            let mut file = open_at(place, offset)?.take(max_bytes as u64);
+        let (root, place) = (self.root.clone(), path.clone());
+        let outcome = self.mount.call(move |watchdog| {
+            let mut file = open_at(&root, &place, offset)?.take(max_bytes as u64);
             // `max_bytes` may be a peer's word.
             let mut bytes = Vec::with_capacity(file.get_ref().metadata()?.len().min(file.limit()) as usize);
             while file.by_ref().take(PIECE_BYTES).read_to_end(&mut bytes)? as u64 == PIECE_BYTES {
-                pulse.beat();
+                watchdog.beat();
             }
             Ok(bytes)
         });
@@ -77,9 +79,9 @@ impl Directory {
         len: u32,
         chunk_bytes: u32,
     ) -> Result<Vec<Digest>, StoreError> {
-        let place = self.root.join(path.as_ref());
+        let (root, place) = (self.root.clone(), path.clone());
         let outcome = blocking(move || {
-            let mut file = open_at(place, offset)?;
+            let mut file = open_at(&root, &place, offset)?;
             let mut buffer = vec![0; HASH_BUFFER_BYTES.min(len as usize)];
             let hash_chunk = |start: u32| {
                 let (mut hasher, mut left) = (blake3::Hasher::new(), chunk_bytes.min(len - start) as usize);
@@ -178,8 +180,8 @@ impl Directory {
     }
 }
 
-fn open_at(place: PathBuf, offset: u64) -> io::Result<File> {
-    let mut file = File::open(place)?;
+fn open_at(root: &path::Path, path: &Path, offset: u64) -> io::Result<File> {
+    let mut file = open_inside(root, path.as_ref())?;
     file.seek(SeekFrom::Start(offset))?;
     Ok(file)
 }

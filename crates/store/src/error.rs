@@ -2,6 +2,8 @@ use std::{error::Error, fmt::Display, io, time::Duration};
 
 use chainload_model::ModelRef;
 
+use crate::inside::Unfit;
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("{0} is not published in this store; `chainload versions` lists what is")]
@@ -46,6 +48,9 @@ impl StoreError {
         use io::ErrorKind::*;
         let (path, cause) = (path.to_string(), error.to_string());
         match error.kind() {
+            _ if error.get_ref().is_some_and(|inner| inner.is::<Unfit>()) => {
+                Self::Invalid(format!("cannot read {path}: {cause}"))
+            }
             NotFound | NotADirectory | IsADirectory => Self::Missing(path),
             UnexpectedEof => Self::Shrunk(path),
             PermissionDenied | ReadOnlyFilesystem => Self::Denied { path, cause },

@@ -14,6 +14,7 @@ mod catalog;
 mod credentials;
 mod directory;
 mod error;
+mod inside;
 mod mount;
 mod patience;
 mod publish;

@@ -4,6 +4,7 @@
 //! the same cluster. Nothing here outlives the process. `docs/security.md` has the threat model.
 
 mod connection;
+mod crowd;
 mod dialer;
 mod error;
 pub mod frame;
@@ -14,6 +15,7 @@ mod throttle;
 mod tls;
 
 pub use connection::{Connection, Detached};
+pub use crowd::Crowd;
 pub use dialer::Dialer;
 pub use error::{SecurityError, WireError};
 pub use handshake::PROTOCOL_VERSION;

@@ -1,23 +1,22 @@
 //! Accepts peers, and keeps strangers from crowding them out.
 //!
 //! A new connection is a *stranger* until it knocks with the secret, and a *caller* from then until its
-//! handshake ends. Both kinds are capped. Too many callers make the rest wait in the kernel's backlog, so a
-//! crowd of members is never turned away. Too many strangers cost the address that has the most of them its
-//! oldest one, so a flood displaces itself.
+//! handshake ends. Both kinds are capped, and a stranger too many displaces another. Too many callers make the
+//! rest wait in the kernel's backlog, so a crowd of members is never turned away. But knocks can be recorded and
+//! replayed, so once a full house of callers has got nowhere, they displace each other as strangers do.
 
-use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::{AbortHandle, Id, JoinSet};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::dialer::socket_for;
 use crate::handshake::Caller;
-use crate::{Connection, Security, WireError};
+use crate::{Connection, Crowd, Security, WireError};
 
 /// A whole fleet may dial one planner at once. The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
@@ -25,6 +24,10 @@ const BACKLOG: u32 = 16_384;
 const MAX_HANDSHAKES: u64 = 512;
 /// The caps protect us, so this can be long enough for a member on a starved machine.
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// If a full house of callers is not half admitted in this long, they are recordings.
+const STALLED: Duration = Duration::from_secs(3);
+/// Long enough that letting it lapse gains an attacker nothing.
+const DISTRUST: Duration = Duration::from_secs(600);
 /// Out of descriptors, the socket stays readable and retrying at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A flood must not fill the log either.
@@ -37,9 +40,12 @@ pub struct Listener {
     security: Security,
     capacity: usize,
     strangers: JoinSet<Step<Progress>>,
-    /// The running tasks of `strangers`, oldest first.
-    arrivals: VecDeque<(IpAddr, AbortHandle)>,
+    stranger_crowd: Crowd,
     callers: JoinSet<Step<Connection>>,
+    caller_crowd: Crowd,
+    /// When room for callers ran out, and how many have been admitted since.
+    stall: Option<(Instant, usize)>,
+    distrusts_until: Instant,
     accepted: usize,
     paused_until: Option<Instant>,
     quiet_until: Instant,
@@ -60,14 +66,19 @@ impl Listener {
         socket.bind(addr)?;
         let socket = socket.listen(BACKLOG)?;
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let capacity = (descriptors / 4).clamp(1, MAX_HANDSHAKES) as usize;
         Ok(Self {
             local_addr: socket.local_addr()?,
             socket,
             security,
-            capacity: (descriptors / 4).clamp(1, MAX_HANDSHAKES) as usize,
+            capacity,
             strangers: JoinSet::new(),
-            arrivals: VecDeque::new(),
+            stranger_crowd: Crowd::new(capacity),
             callers: JoinSet::new(),
+            // Strangers that were let in before the door closed may all knock.
+            caller_crowd: Crowd::new(2 * capacity),
+            stall: None,
+            distrusts_until: Instant::now(),
             accepted: 0,
             paused_until: None,
             quiet_until: Instant::now(),
@@ -86,25 +97,43 @@ impl Listener {
     /// Cancel-safe. Dialers get through only while this is being awaited.
     pub async fn accept(&mut self) -> Connection {
         loop {
-            let open = self.paused_until.is_none() && self.callers.len() < self.capacity;
-            let resume_at = self.paused_until.unwrap_or_else(Instant::now);
+            let closed_until = self.closed_until();
             tokio::select! {
                 biased;
                 Some(joined) = self.callers.join_next() => match joined {
-                    Ok((_, Ok(connection))) => return connection,
+                    Ok((_, Ok(connection))) => {
+                        self.stall = self.stall.map(|(since, admitted)| (since, admitted + 1));
+                        return connection;
+                    }
                     Ok((peer, Err(error))) => self.report(peer, &error),
                     Err(error) => tracing::debug!(%error, "a handshake was cut short"),
                 },
-                Some(joined) = self.strangers.join_next_with_id() => {
+                Some(joined) = self.strangers.join_next() => {
                     // An error is a stranger that we displaced.
-                    if let Ok((task, step)) = joined && let Some(connection) = self.advance(task, step) {
+                    if let Ok(step) = joined && let Some(connection) = self.advance(step) {
                         return connection;
                     }
                 }
-                () = sleep_until(resume_at), if self.paused_until.is_some() => self.paused_until = None,
-                incoming = self.socket.accept(), if open => self.receive(incoming).await,
+                () = sleep_until(closed_until.unwrap_or_else(Instant::now)), if closed_until.is_some() => {}
+                incoming = self.socket.accept(), if closed_until.is_none() => self.receive(incoming).await,
             }
         }
+    }
+
+    fn closed_until(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        let paused_until = self.paused_until.filter(|&until| now < until);
+        if self.callers.len() < self.capacity || now < self.distrusts_until {
+            return paused_until;
+        }
+        self.stall.take_if(|(since, admitted)| *admitted * 2 >= self.capacity || *since + STALLED * 2 < now);
+        let limit = self.stall.get_or_insert((now, 0)).0 + STALLED;
+        if now < limit {
+            return Some(limit);
+        }
+        tracing::warn!("many callers knock and never finish; somebody may be replaying an agent's greeting");
+        self.distrusts_until = now + DISTRUST;
+        paused_until
     }
 
     async fn receive(&mut self, incoming: io::Result<(TcpStream, SocketAddr)>) {
@@ -125,9 +154,6 @@ impl Listener {
     }
 
     fn greet(&mut self, tcp: TcpStream, peer: SocketAddr) {
-        if self.arrivals.len() >= self.capacity {
-            self.displace_stranger();
-        }
         let security = self.security.clone();
         let task = self.strangers.spawn(step(peer, async move {
             let caller = Caller::answer(tcp, &security).await?;
@@ -137,35 +163,24 @@ impl Listener {
                 None => Box::pin(caller.admit(&security)).await.map(Progress::Admitted),
             }
         }));
-        self.arrivals.push_back((peer.ip(), task));
+        let displaced = self.stranger_crowd.add(peer.ip(), task);
+        self.report_displaced(displaced);
     }
 
-    fn displace_stranger(&mut self) {
-        self.arrivals.retain(|(_, task)| !task.is_finished());
-        if self.arrivals.len() < self.capacity {
-            return;
-        }
-        let mut counts = HashMap::<IpAddr, usize>::new();
-        for (ip, _) in &self.arrivals {
-            *counts.entry(*ip).or_default() += 1;
-        }
-        let most = counts.values().max();
-        let oldest = self.arrivals.iter().position(|(ip, _)| counts.get(ip) == most);
-        if let Some((ip, task)) = oldest.and_then(|index| self.arrivals.remove(index)) {
-            task.abort();
-            if self.may_warn() {
-                tracing::warn!(from = %ip, "too many unauthenticated connections; dropping the oldest");
-            }
+    fn report_displaced(&mut self, from: Option<IpAddr>) {
+        if let Some(from) = from.filter(|_| self.may_warn()) {
+            tracing::warn!(%from, "too many unauthenticated connections; dropping the oldest");
         }
     }
 
-    fn advance(&mut self, task: Id, (peer, outcome): Step<Progress>) -> Option<Connection> {
-        self.arrivals.retain(|(_, other)| other.id() != task);
+    fn advance(&mut self, (peer, outcome): Step<Progress>) -> Option<Connection> {
         match outcome {
             Ok(Progress::Admitted(connection)) => return Some(connection),
             Ok(Progress::Knocked(caller)) => {
                 let security = self.security.clone();
-                self.callers.spawn(step(peer, async move { caller.admit(&security).await }));
+                let task = self.callers.spawn(step(peer, async move { caller.admit(&security).await }));
+                let displaced = self.caller_crowd.add(peer.ip(), task);
+                self.report_displaced(displaced);
             }
             Err(error) => self.report(peer, &error),
         }

@@ -94,7 +94,7 @@ impl Ledger {
 /// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
 /// Mere errors are left for the real thing to report.
 pub(crate) fn rehearse(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
-    let (root, mut helper) = (root_in(dir, Tier::Disk), Helper::default());
+    let (root, mut helper) = (root_in(dir, Tier::Disk), Helper::default().thread);
     let folders = watchdog.attempt(&mut helper, move || -> io::Result<Vec<_>> {
         make_dirs(&root).and_then(|()| open_own(&root))?;
         let _ = probe_granule(&root);

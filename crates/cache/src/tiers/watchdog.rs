@@ -1,17 +1,10 @@
-//! A disk can hang as well as fail, and a call that is stuck in the kernel cannot be cancelled. So whatever a
-//! load or a peer needs of the disk is done on a thread of its own, which holds no slot and no claim, and
-//! can be left behind. Until every such thread has come back, the disk's chunks count as absent.
+//! A disk can hang as well as fail. So whatever a load or a peer needs of it goes through a watchdog, on a
+//! thread that holds no slot and no claim. While it hangs, the disk's chunks count as absent.
 
-use std::{
-    io,
-    os::unix::fs::FileExt,
-    sync::{Arc, mpsc},
-    thread,
-    time::Duration,
-};
+use std::{io, os::unix::fs::FileExt, sync::Arc, time::Duration};
 
 use chainload_model::ChunkId;
-use parking_lot::Mutex;
+pub(crate) use chainload_watchdog::{Unheard, Watchdog};
 use rustix::io::Errno;
 
 use crate::{Cache, tiers::replica::Replica};
@@ -20,58 +13,10 @@ use crate::{Cache, tiers::replica::Replica};
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 4 << 20;
 
-#[derive(Default)]
-pub(crate) struct Watchdog {
-    /// A call is back once it has dropped its sender.
-    overdue: Mutex<Vec<mpsc::Receiver<()>>>,
-}
-
-/// A thread for one caller's calls, which ends when this is dropped.
+/// One caller's way to the disk.
 pub(crate) struct Helper {
-    patience: Duration,
-    jobs: Option<mpsc::Sender<Job>>,
+    pub thread: chainload_watchdog::Helper,
     buffer: Vec<u8>,
-}
-
-type Job = Box<dyn FnOnce() + Send>;
-
-/// Why the disk was not heard. It says nothing about the chunk.
-pub(crate) enum Unheard {
-    /// This call is the one that showed it.
-    BeganToHang,
-    Unavailable,
-}
-
-impl Watchdog {
-    pub fn is_hanging(&self) -> bool {
-        let mut overdue = self.overdue.lock();
-        overdue.retain(|call| call.try_recv() == Err(mpsc::TryRecvError::Empty));
-        !overdue.is_empty()
-    }
-
-    /// Blocks, but not for long.
-    pub fn attempt<T: Send + 'static>(
-        &self,
-        helper: &mut Helper,
-        call: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Unheard> {
-        if self.is_hanging() {
-            return Err(Unheard::Unavailable);
-        }
-        let ((running, ended), (answer, answered)) = (mpsc::channel(), mpsc::channel());
-        let job = move || {
-            let _running = running;
-            let _ = answer.send(call());
-        };
-        helper.start(Box::new(job)).ok_or(Unheard::Unavailable)?;
-        if let Ok(answer) = answered.recv_timeout(helper.patience) {
-            return Ok(answer);
-        }
-        helper.jobs = None;
-        let mut overdue = self.overdue.lock();
-        overdue.push(ended);
-        Err(if overdue.len() == 1 { Unheard::BeganToHang } else { Unheard::Unavailable })
-    }
 }
 
 impl Default for Helper {
@@ -82,17 +27,7 @@ impl Default for Helper {
 
 impl Helper {
     pub fn with_patience(patience: Duration) -> Self {
-        Self { patience, jobs: None, buffer: Vec::new() }
-    }
-
-    fn start(&mut self, job: Job) -> Option<()> {
-        if self.jobs.is_none() {
-            let (jobs, queued) = mpsc::channel::<Job>();
-            let work = move || queued.into_iter().for_each(|job| job());
-            thread::Builder::new().name("cache-disk".into()).spawn(work).ok()?;
-            self.jobs = Some(jobs);
-        }
-        self.jobs.as_ref()?.send(job).ok()
+        Self { thread: chainload_watchdog::Helper::with_patience(patience), buffer: Vec::new() }
     }
 }
 
@@ -107,7 +42,7 @@ impl Cache {
         helper: &mut Helper,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let answer = self.watchdog.attempt(helper, call);
+        let answer = self.watchdog.attempt(&mut helper.thread, call);
         if let Err(Unheard::BeganToHang) = answer {
             tracing::warn!("the disk tier hangs; carrying on without it until it answers");
             let mut ledger = self.ledger();

@@ -1,14 +1,19 @@
 //! The real things that a fleet runs on: etcd, S3 and a shared directory.
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{
+    ffi::CString,
+    fs::{self, File},
+    os::fd::AsRawFd,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::Result;
 use chainload_lab::{Cluster, Model, Registry, Shape, Spec, wait_until};
 use hyper_util::rt::TokioIo;
-use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use s3s::{auth::SimpleAuth, service::S3ServiceBuilder};
 use tokio::{net::TcpListener, runtime::Runtime};
-use walkdir::WalkDir;
 
 use crate::{MODEL_BYTES, all_served, assert_read_once, spec};
 
@@ -42,21 +47,38 @@ fn a_model_is_loaded_from_a_shared_directory() -> Result<()> {
     load_from(&root.path().display().to_string(), root.path(), spec(&[2, 2]))
 }
 
-/// A named pipe in a file's place blocks in the kernel as a dead mount does.
+/// A mount whose server never answers. Calls into it block in the kernel until this is dropped.
+struct DeadMount {
+    place: PathBuf,
+    _server: File,
+}
+
+impl DeadMount {
+    fn over(place: PathBuf) -> Result<Self> {
+        let server = File::options().read(true).write(true).open("/dev/fuse")?;
+        let options = CString::new(format!("fd={},rootmode=40000,user_id=0,group_id=0", server.as_raw_fd()))?;
+        fs::create_dir_all(&place)?;
+        mount("dead", &place, "fuse", MountFlags::empty(), &*options)?;
+        Ok(Self { place, _server: server })
+    }
+}
+
+impl Drop for DeadMount {
+    fn drop(&mut self) {
+        _ = unmount(&self.place, UnmountFlags::DETACH | UnmountFlags::FORCE);
+    }
+}
+
 #[test]
 fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<()> {
     let (mut cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
-    symlink(cluster.store_dir().join(".chainload"), hung.path().join(".chainload"))?;
-    for entry in WalkDir::new(&model.source) {
-        let entry = entry?;
-        let twin = hung.path().join(entry.path().strip_prefix(cluster.store_dir())?);
-        if entry.file_type().is_dir() {
-            fs::create_dir_all(twin)?;
-        } else {
-            mkfifoat(CWD, twin, Mode::RWXU)?;
-        }
-    }
+    Command::new("cp").arg("-r").arg(cluster.store_dir().join(".chainload")).arg(hung.path()).status()?;
+    let Ok(_mount) = DeadMount::over(hung.path().join(model.source.strip_prefix(cluster.store_dir())?))
+    else {
+        eprintln!("skipped: this user cannot mount FUSE");
+        return Ok(());
+    };
     cluster.nodes[1..].iter_mut().for_each(|node| node.store_url = hung.path().display().to_string());
     cluster.start_agents(cluster.all())?;
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::{ErrorKind::WouldBlock, Read, Write},
     net::{SocketAddr, TcpStream},
     process::Command,
 };
@@ -134,6 +134,20 @@ fn an_agent_is_healthy_at_once_and_ready_when_it_has_joined() -> Result<()> {
     assert_eq!((get(addr, "/readyz")?.0, get(addr, "/healthz")?.0), (503, 200));
     unplugged.heal()?;
     wait_until("it is ready", || get(addr, "/readyz").unwrap().0 == 200)
+}
+
+#[test]
+fn silent_clients_do_not_fail_a_liveness_probe() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
+    let addr = cluster.nodes[0].metrics_addr;
+    let silent: Vec<_> = (0..190).map(|_| TcpStream::connect(addr)).collect::<Result<_, _>>()?;
+    assert_eq!(get(addr, "/healthz")?.0, 200);
+    // The probe did not have to wait for them to time out.
+    let is_open = |mut client: &TcpStream| {
+        client.set_nonblocking(true).is_ok() && client.read(&mut [0]).is_err_and(|e| e.kind() == WouldBlock)
+    };
+    assert!(silent.iter().filter(|client| is_open(client)).count() > 100);
+    Ok(())
 }
 
 #[test]

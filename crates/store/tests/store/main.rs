@@ -1,4 +1,5 @@
 mod catalog;
+mod directory;
 mod http;
 mod publish;
 mod s3;

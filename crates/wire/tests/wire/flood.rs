@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use chainload_wire::{Dialer, Security};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -48,6 +48,25 @@ async fn a_member_that_has_knocked_outlasts_a_flood_from_its_own_address() {
 
     let _flood = flood(&server, [127, 0, 0, 1]).await;
     pass_on(&mut near, &mut far, 32).await;
+    timeout(PATIENCE, server.admitted.recv()).await.unwrap();
+}
+
+#[tokio::test]
+async fn replayed_knocks_do_not_keep_members_out() {
+    allow_many_descriptors();
+    let mut server = Server::start(secret("s"));
+    let (decoy, mut replays) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Vec::new());
+    // No two are alike, as when a stranger has held a member's port for a while.
+    for _ in 0..3 * MAX_STRANGERS {
+        let (dialer, addr) = (Dialer::new(secret("s"), None), decoy.local_addr().unwrap());
+        tokio::spawn(async move { dialer.dial(addr).await });
+        let mut knock = [0; OPENING_BYTES];
+        decoy.accept().await.unwrap().0.read_exact(&mut knock).await.unwrap();
+        let mut replay = TcpStream::connect(server.addr).await.unwrap();
+        replay.write_all(&knock).await.unwrap();
+        replays.push(replay);
+    }
+    timeout(PATIENCE, Dialer::new(secret("s"), None).dial(server.addr)).await.unwrap().unwrap();
     timeout(PATIENCE, server.admitted.recv()).await.unwrap();
 }
 

@@ -1,0 +1,66 @@
+//! Opening a file of a directory store. Whoever may publish decides what lies there, and the agent can
+//! read much that they cannot. So links are followed only to regular files inside the store.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
+
+use rustix::{
+    fs::{Mode, OFlags, fcntl_setfl, open, openat},
+    io::Errno,
+};
+
+/// Something is there that will never be read.
+#[derive(Debug, thiserror::Error)]
+pub enum Unfit {
+    /// One error for both, which tells nothing of what exists outside.
+    #[error(
+        "it is behind a link that is broken or leads out of the store; the store must hold a link's target too"
+    )]
+    Link,
+    #[error("it is not a regular file")]
+    Kind,
+}
+
+pub fn open_inside(root: &Path, path: &str) -> io::Result<File> {
+    // A mistyped directory must not look like an unpublished version, and a mount may yet appear.
+    let real_root = fs::canonicalize(root).ok().filter(|root| root.is_dir());
+    let real_root = real_root.ok_or_else(|| {
+        io::Error::other(format!(
+            "{} is not a directory that can be opened; check --store, and the mount",
+            root.display()
+        ))
+    })?;
+    let real = fs::canonicalize(real_root.join(path));
+    let Some(inside) = real.as_ref().ok().and_then(|real| real.strip_prefix(&real_root).ok()) else {
+        let has_link = Path::new(path).ancestors().any(|above| real_root.join(above).is_symlink());
+        // Errors of the mount itself may pass.
+        let is_ours = |error: &io::Error| !has_link || is_transient(error);
+        return Err(real.err().filter(is_ours).unwrap_or_else(|| io::Error::other(Unfit::Link)));
+    };
+    // The resolved path has no links, so one that is met now was swapped in meanwhile.
+    let walk = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let mut folder = open(&real_root, walk, Mode::empty())?;
+    for name in inside.parent().into_iter().flatten() {
+        folder = openat(&folder, name, walk, Mode::empty())?;
+    }
+    // Opening a named pipe would block, and so would a file on which its owner holds a lease.
+    let read = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let name = inside.file_name().ok_or_else(|| io::Error::other(Unfit::Kind))?;
+    let file = match openat(&folder, name, read, Mode::empty()) {
+        Err(Errno::NXIO) => return Err(io::Error::other(Unfit::Kind)),
+        opened => File::from(opened?),
+    };
+    if !file.metadata()?.is_file() {
+        return Err(io::Error::other(Unfit::Kind));
+    }
+    fcntl_setfl(&file, OFlags::empty())?;
+    Ok(file)
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    let lasting = [Errno::NOENT, Errno::NOTDIR, Errno::ACCESS, Errno::LOOP, Errno::NAMETOOLONG];
+    Errno::from_io_error(error).is_none_or(|errno| !lasting.contains(&errno))
+}

@@ -1,0 +1,167 @@
+//! Gives up on calls that hang, for the disk tier and for a store on a mount.
+//!
+//! A call that is stuck in the kernel cannot be cancelled. So it is made on a thread of its own, which
+//! holds nothing that others need, and can be left behind. Until the stuck calls come back, further
+//! ones fail at once, and the caller gets its bytes elsewhere.
+
+use std::{
+    sync::mpsc::{self, RecvTimeoutError, TryRecvError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+/// An irreplaceable device that is only slow gets up to this many times the usual patience.
+const MAX_SLACK: u32 = 32;
+
+/// Watches one device. The default suits one that others can stand in for: it is given up on promptly,
+/// and until every stuck call is back.
+#[derive(Default)]
+pub struct Watchdog {
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    is_irreplaceable: bool,
+    stuck: Vec<Stuck>,
+    /// The last sign of life, from any call.
+    headway: Option<Instant>,
+    /// How long the slowest call of late has taken.
+    slowest: Duration,
+}
+
+struct Stuck {
+    /// Yields how long the call took, once it is back.
+    back: mpsc::Receiver<Duration>,
+    /// When it was given up on. `None` once a later call has shown that the device works.
+    since: Option<Instant>,
+}
+
+/// A thread for one caller's calls, which ends when this is dropped.
+pub struct Helper {
+    patience: Duration,
+    jobs: Option<mpsc::Sender<Job>>,
+}
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Why the device was not heard.
+#[derive(Debug, PartialEq)]
+pub enum Unheard {
+    /// This call is the one that showed it.
+    BeganToHang,
+    Unavailable,
+}
+
+impl Watchdog {
+    /// For a device that is the last resort, and is only read. A call is waited for while any other
+    /// makes headway, patience grows to fit a slow device, and one that hangs is tried again now and then.
+    pub fn irreplaceable() -> Self {
+        Self { state: Mutex::new(State { is_irreplaceable: true, ..State::default() }) }
+    }
+
+    pub fn is_hanging(&self) -> bool {
+        self.state.lock().hangs_since().is_some()
+    }
+
+    /// A long call has made headway.
+    pub fn beat(&self) {
+        self.state.lock().handle_life(Duration::ZERO);
+    }
+
+    /// Blocks, but not for long.
+    pub fn attempt<T: Send + 'static>(
+        &self,
+        helper: &mut Helper,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unheard> {
+        let mut state = self.state.lock();
+        let hangs_since = state.hangs_since();
+        // Each trial may cost a thread for good, so they grow rarer. None is ever the last.
+        let rest = helper.patience * state.stuck.len().isqrt() as u32 / 2;
+        if hangs_since.is_some_and(|since| !state.is_irreplaceable || since.elapsed() < rest) {
+            return Err(Unheard::Unavailable);
+        }
+        let (began, (took, back), (answer, answered)) = (Instant::now(), mpsc::channel(), mpsc::channel());
+        let job = move || {
+            _ = answer.send(call());
+            _ = took.send(began.elapsed());
+        };
+        helper.start(Box::new(job)).ok_or(Unheard::Unavailable)?;
+        let slack = if state.is_irreplaceable { state.slowest * 2 } else { Duration::ZERO };
+        let patience = slack.clamp(helper.patience, helper.patience * MAX_SLACK);
+        // A trial counts as stuck from the start, which keeps others from making one too.
+        let mut call = Some(back);
+        if let Some(back) = call.take_if(|_| hangs_since.is_some()) {
+            state.stuck.push(Stuck { back, since: Some(began) });
+        }
+        drop(state);
+
+        let wait = if call.is_some() { patience } else { helper.patience / 8 };
+        if let Some(answer) = self.wait(&answered, wait) {
+            let mut state = self.state.lock();
+            state.slowest = state.slowest * 3 / 4;
+            state.handle_life(began.elapsed());
+            return Ok(answer);
+        }
+        helper.jobs = None;
+        let mut state = self.state.lock();
+        let was_hanging = state.hangs_since().is_some();
+        state.stuck.extend(call.map(|back| Stuck { back, since: Some(Instant::now()) }));
+        Err(if was_hanging { Unheard::Unavailable } else { Unheard::BeganToHang })
+    }
+
+    fn wait<T>(&self, answered: &mpsc::Receiver<T>, patience: Duration) -> Option<T> {
+        let mut left = patience;
+        loop {
+            match answered.recv_timeout(left) {
+                Err(RecvTimeoutError::Timeout) => {
+                    left = patience.checked_sub(self.state.lock().headway?.elapsed())?;
+                }
+                outcome => return outcome.ok(),
+            }
+        }
+    }
+}
+
+impl State {
+    fn handle_life(&mut self, took: Duration) {
+        if self.is_irreplaceable {
+            (self.headway, self.slowest) = (Some(Instant::now()), self.slowest.max(took));
+            self.stuck.iter_mut().for_each(|stuck| stuck.since = None);
+        }
+    }
+
+    /// When a call was last given up on, if the device still counts as hanging.
+    fn hangs_since(&mut self) -> Option<Instant> {
+        let mut longest = None;
+        self.stuck.retain(|stuck| {
+            let heard = stuck.back.try_recv();
+            longest = longest.max(heard.ok());
+            heard == Err(TryRecvError::Empty)
+        });
+        longest.into_iter().for_each(|took| self.handle_life(took));
+        self.stuck.iter().filter_map(|stuck| stuck.since).max()
+    }
+}
+
+impl Helper {
+    pub fn with_patience(patience: Duration) -> Self {
+        Self { patience, jobs: None }
+    }
+
+    fn start(&mut self, job: Job) -> Option<()> {
+        if self.jobs.is_none() {
+            let (jobs, queued) = mpsc::channel::<Job>();
+            let work = move || queued.into_iter().for_each(|job| job());
+            thread::Builder::new().name("watched".into()).spawn(work).ok()?;
+            self.jobs = Some(jobs);
+        }
+        self.jobs.as_ref()?.send(job).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,68 @@
+use super::*;
+
+const PATIENCE: Duration = Duration::from_millis(40);
+
+/// Leaves a call stuck until the sender is dropped.
+fn hang(watchdog: &Watchdog) -> (mpsc::Sender<()>, Unheard) {
+    let (release, stuck) = mpsc::channel();
+    let unheard = watchdog.attempt(&mut Helper::with_patience(PATIENCE), move || stuck.recv()).unwrap_err();
+    (release, unheard)
+}
+
+fn works(watchdog: &Watchdog) -> bool {
+    watchdog.attempt(&mut Helper::with_patience(PATIENCE), || ()).is_ok()
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < Duration::from_secs(30));
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn calls_fail_at_once_until_a_stuck_one_ends() {
+    for watchdog in [Watchdog::default(), Watchdog::irreplaceable()] {
+        let (release, unheard) = hang(&watchdog);
+        assert_eq!(unheard, Unheard::BeganToHang);
+        let patient = &mut Helper::with_patience(Duration::from_secs(3600));
+        assert_eq!(watchdog.attempt(patient, || ()), Err(Unheard::Unavailable));
+        drop(release);
+        wait_until(|| !watchdog.is_hanging());
+        assert_eq!(watchdog.attempt(patient, || ()), Ok(()));
+    }
+}
+
+#[test]
+fn no_number_of_calls_that_never_end_closes_an_irreplaceable_device_for_good() {
+    let (watchdog, mut stuck) = (Watchdog::irreplaceable(), Vec::new());
+    while watchdog.state.lock().stuck.len() < 30 {
+        stuck.push(hang(&watchdog));
+        thread::sleep(PATIENCE / 4);
+    }
+    wait_until(|| works(&watchdog));
+}
+
+#[test]
+fn a_slow_call_is_waited_for_while_an_irreplaceable_device_makes_headway() {
+    let (watchdog, (release, stuck)) = (Watchdog::irreplaceable(), mpsc::channel::<()>());
+    let patience = Duration::from_secs(1);
+    thread::scope(|scope| {
+        let slow =
+            scope.spawn(|| watchdog.attempt(&mut Helper::with_patience(patience), move || stuck.recv()));
+        for _ in 0..200 {
+            watchdog.beat();
+            thread::sleep(patience / 100);
+        }
+        drop(release);
+        assert!(slow.join().unwrap().is_ok());
+    });
+}
+
+#[test]
+fn an_irreplaceable_device_that_is_always_slow_becomes_readable() {
+    let watchdog = Watchdog::irreplaceable();
+    let slowly = || thread::sleep(PATIENCE * 3);
+    wait_until(|| watchdog.attempt(&mut Helper::with_patience(PATIENCE), slowly).is_ok());
+}
