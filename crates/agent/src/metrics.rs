@@ -65,6 +65,8 @@ pub fn render(agent: &Agent) -> String {
 
     let connected = [(Vec::new(), agent.registry.is_connected().into())];
     scrape.gauge("registry_connected", "Whether the view of the fleet is kept up to date", connected);
+    let failing = [(Vec::new(), status.storage_trouble.is_some().into())];
+    scrape.gauge("storage_failing", "Whether this node has lately failed to read storage", failing);
     let tiers = || status.tiers.iter().map(|it| (vec![("tier", it.tier.to_string())], it));
     scrape.gauge("tier_cap_bytes", "A tier's cap", tiers().map(|(labels, it)| (labels, it.cap_bytes)));
     scrape.gauge(

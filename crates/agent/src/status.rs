@@ -12,7 +12,9 @@ use std::{
 use chainload_cache::Priority;
 use chainload_client::{
     Stage,
-    status::{FleetStatus, LoadStatus, Member, NodeStatus, Sources, Targets, TierUsage, Upstream},
+    status::{
+        FleetStatus, LoadStatus, Member, NodeStatus, Sources, StorageTrouble, Targets, TierUsage, Upstream,
+    },
 };
 use chainload_registry::Peer;
 use chainload_relay::{Count, Supplier, TransferStatus};
@@ -96,6 +98,9 @@ impl Agent {
 
         let answered: HashSet<_> = status.nodes.iter().map(|node| node.member.addr).collect();
         status.silent = members.into_iter().filter(|member| !answered.contains(&member.addr)).collect();
+        let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
+        let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| seen.contains(peer)).collect();
+        status.refusals = refusals.into_iter().collect();
         status
     }
 
@@ -115,6 +120,11 @@ impl Agent {
                 storage: received(Supplier::Storage),
             },
             staging: self.rollouts.staging(),
+            storage_trouble: self
+                .relay
+                .storage_trouble()
+                .map(|it| StorageTrouble { fault: it.fault.name().into(), cause: it.cause }),
+            refusals: self.relay.refusals(),
         }
     }
 

@@ -12,6 +12,8 @@ pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
     /// Members that did not answer in time.
     pub silent: Vec<Member>,
+    /// Members that turned a caller away, as for having another secret, and why. Some are among the silent.
+    pub refusals: Vec<(SocketAddr, String)>,
     pub rollouts: Vec<Rollout>,
     /// If the registry is unreachable, only the members that the asked agent remembers appear.
     pub registry_error: Option<String>,
@@ -33,6 +35,17 @@ pub struct NodeStatus {
     pub received: Sources,
     /// By rollout id.
     pub staging: Vec<(String, Staging)>,
+    pub storage_trouble: Option<StorageTrouble>,
+    /// The peers that have lately turned this node away, and why.
+    pub refusals: Vec<(SocketAddr, String)>,
+}
+
+/// A node's latest failure to read storage. Its loads may be going well, from peers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorageTrouble {
+    /// The same few words for every node with this kind of trouble.
+    pub fault: String,
+    pub cause: String,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::{
     job::Job,
     protocol::{Hello, step},
     session::{self, Input},
-    storage::{failure_of, wrong_bytes},
+    storage::Attempt,
 };
 
 /// All that lending may hold at once, but for a single larger chunk: eight of the default size.
@@ -117,7 +117,8 @@ pub async fn lend(
     }
     shared.peaks.begin_chunk(len);
     let mut read = std::pin::pin!(async {
-        let failed = |error| failure_of(&error, id);
+        let attempt = Attempt { version: model.digest, chunk: id, shared };
+        let failed = |error| attempt.failed(&error);
         let known = match folder.take().filter(|(known, _)| *known == model) {
             Some(known) => known,
             None => (model.clone(), shared.store.locate(&model).await.map_err(failed)?),
@@ -125,8 +126,9 @@ pub async fn lend(
         let path = folder.insert(known).1.path_of(&file);
         let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
         let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
+        shared.troubles.handle_good_read();
         shared.counters.add(Count::LentBytes, len.into());
-        Ok((VerifiedChunk::check(bytes, hash).map_err(|_| wrong_bytes(&path, offset, id))?, room))
+        Ok((VerifiedChunk::check(bytes, hash).map_err(|_| attempt.wrong_bytes(&path, offset))?, room))
     });
     loop {
         let reply = match tokio::time::timeout(STILL_READING, &mut read).await {

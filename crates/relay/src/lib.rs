@@ -20,6 +20,7 @@ mod storage;
 mod tests;
 mod threads;
 mod traffic;
+mod trouble;
 mod waiters;
 
 use std::{
@@ -44,12 +45,14 @@ use parking_lot::Mutex;
 pub use protocol::Hello;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
+pub use trouble::{StorageFault, StorageTrouble};
 
 use crate::{
     counters::Counters,
     protocol::MAX_MESSAGE_BYTES,
     session::{Handle, Input},
     traffic::Peaks,
+    trouble::Troubles,
 };
 
 #[derive(Clone, Debug)]
@@ -109,6 +112,7 @@ struct Shared {
     send_throttle: Throttle,
     lending_bytes: Semaphore,
     counters: Counters,
+    troubles: Troubles,
     peaks: Peaks,
     answerer: OnceLock<Answerer>,
 }
@@ -136,6 +140,7 @@ impl Relay {
             in_order: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             counters: Counters::default(),
+            troubles: Troubles::default(),
             peaks: Peaks::default(),
             answerer: OnceLock::new(),
         });
@@ -159,6 +164,15 @@ impl Relay {
 
     pub fn transfers(&self) -> Vec<TransferStatus> {
         self.0.sessions.lock().values().filter_map(|handle| handle.status.clone()).collect()
+    }
+
+    pub fn storage_trouble(&self) -> Option<StorageTrouble> {
+        self.0.troubles.storage()
+    }
+
+    /// The peers that this agent has lately found to be set up differently, and how.
+    pub fn refusals(&self) -> Vec<(SocketAddr, String)> {
+        self.0.troubles.peers()
     }
 
     pub fn count(&self, count: Count) -> u64 {

@@ -7,7 +7,7 @@ use chainload_model::{Digest, Manifest, ModelRef};
 use tokio::io::AsyncReadExt;
 
 use crate::{
-    Shared,
+    Shared, StorageFault,
     protocol::{Hello, step},
 };
 
@@ -26,11 +26,17 @@ pub async fn fetch_manifest(
 }
 
 pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
-    shared.store.manifest(model).await.map_err(|error| match error.to_string() {
-        why if error.is_not_found() => Some(Failure::UnknownVersion(why)),
-        why if error.is_permanent() => Some(Failure::BadManifest(why)),
-        _ => None,
-    })
+    let manifest = shared.store.manifest(model).await.map_err(|error| {
+        let (fault, why) = (StorageFault::of(&error), error.to_string());
+        shared.note_storage_fault(model.digest, fault, &why);
+        match fault {
+            StorageFault::Unreachable => None,
+            StorageFault::Missing => Some(Failure::UnknownVersion(why)),
+            StorageFault::Denied | StorageFault::WrongBytes => Some(Failure::BadManifest(why)),
+        }
+    })?;
+    shared.troubles.handle_good_read();
+    Ok(manifest)
 }
 
 async fn manifest_from_peer(

@@ -7,7 +7,7 @@ use chainload_model::{Digest, ModelRef};
 use chainload_wire::{Connection, WireError, frame};
 use serde::{Deserialize, Serialize};
 
-use crate::{Count, Shared};
+use crate::Shared;
 
 /// The worst chunk set of the largest version is 4 MiB, and a report has three.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -34,14 +34,12 @@ impl Shared {
     pub(crate) async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
         let mut connection = self.dialer.dial(peer).await.map_err(|error| match error {
             WireError::Io(error) => error,
-            // An operator has to fix these, and each retry would repeat the line.
             refusal => {
-                if self.counters.add(Count::RefusedHandshakes, 1).is_power_of_two() {
-                    tracing::warn!(%peer, "cannot talk to a peer: {refusal}");
-                }
+                self.note_refusal(peer, &refusal);
                 io::Error::other(refusal)
             }
         })?;
+        self.troubles.handle_good_call(peer);
         frame::write(&mut connection, hello).await?;
         Ok(connection)
     }

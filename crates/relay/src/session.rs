@@ -194,6 +194,8 @@ impl Session {
                 self.waiters.seekers.push(reply);
             }
             Input::Fill(model, fill, reply) => {
+                self.shared.troubles.confirm(model.digest);
+                self.shared.troubles.handle_new_load(model.digest);
                 self.origin = Some(Origin::new(model, self.shared.clone()));
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, reply));
@@ -274,7 +276,9 @@ impl Session {
                 self.manifest_fetch.replace(fetch.abort_handle()).inspect(|earlier| earlier.abort());
             }
             Action::Fail(failure) => self.handle_input(Input::Fail(match failure {
-                Failure::UnknownVersion(why) => RelayError::UnknownVersion(why),
+                Failure::UnknownVersion(why) => RelayError::UnknownVersion(
+                    shared.mention_peers(format!("{why}; this node's store is {}", shared.store)),
+                ),
                 Failure::BadManifest(why) => RelayError::BadManifest(why),
                 Failure::BadSource(_, why) => RelayError::BadSource(why),
             })),
@@ -360,7 +364,9 @@ impl Session {
 
     fn publish_status(&self) {
         if let Some(handle) = self.shared.sessions.lock().get_mut(&self.status.version) {
-            handle.status = Some(TransferStatus { chain: self.node.status(), ..self.status.clone() });
+            let mut chain = self.node.status();
+            chain.waiting_for = chain.waiting_for.map(|it| self.shared.explain_wait(self.status.version, it));
+            handle.status = Some(TransferStatus { chain, ..self.status.clone() });
             handle.is_granting = self.node.is_granting();
         }
     }

@@ -11,14 +11,14 @@ use std::{
 };
 
 use chainload_chain::{Failure, Outcome, Source};
-use chainload_model::{ChunkId, ModelRef};
+use chainload_model::{ChunkId, Digest, ModelRef};
 use chainload_store::{Location, Store, StoreError};
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
 };
 
-use crate::{Shared, job::Job, lending::Lenders, threads};
+use crate::{Shared, StorageFault, job::Job, lending::Lenders, threads};
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;
@@ -140,28 +140,40 @@ impl Reader {
     }
 
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
-        let id = job.id;
+        let attempt = Attempt { version: self.model.digest, chunk: job.id, shared: &self.shared };
         let folder = self.folder.get_or_try_init(|| self.store.locate(&self.model)).await;
-        let path = folder.map_err(|error| failure_of(&error, id))?.path_of(file);
-        job.read(&self.store, &path).await.map_err(|error| failure_of(&error, id))?;
+        let path = folder.map_err(|error| attempt.failed(&error))?.path_of(file);
+        job.read(&self.store, &path).await.map_err(|error| attempt.failed(&error))?;
         if job.outcome == Outcome::Corrupt {
-            Err(Some(wrong_bytes(&path, job.chunk.offset, id)))
-        } else {
-            Ok(())
+            return Err(Some(attempt.wrong_bytes(&path, job.chunk.offset)));
+        }
+        self.shared.troubles.handle_good_read();
+        Ok(())
+    }
+}
+
+/// A read of one chunk from this node's own storage. Whatever goes wrong with it is noted for the operator.
+pub struct Attempt<'a> {
+    pub version: Digest,
+    pub chunk: ChunkId,
+    pub shared: &'a Shared,
+}
+
+impl Attempt<'_> {
+    /// `None` is worth another try.
+    pub fn failed(&self, error: &StoreError) -> Option<Failure> {
+        let cause = error.to_string();
+        self.shared.note_storage_fault(self.version, StorageFault::of(error), &cause);
+        self.shared.troubles.confirm(self.version);
+        match error {
+            StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(cause)),
+            _ => error.is_permanent().then_some(Failure::BadSource(self.chunk, cause)),
         }
     }
-}
 
-/// `None` is worth another try.
-pub fn failure_of(error: &StoreError, chunk: ChunkId) -> Option<Failure> {
-    tracing::warn!("{error}");
-    match error {
-        StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(error.to_string())),
-        _ => error.is_permanent().then(|| Failure::BadSource(chunk, error.to_string())),
+    pub fn wrong_bytes(&self, path: &str, offset: u64) -> Failure {
+        let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
+        self.shared.note_storage_fault(self.version, StorageFault::WrongBytes, &cause);
+        Failure::BadSource(self.chunk, cause)
     }
-}
-
-pub fn wrong_bytes(path: &str, offset: u64, chunk: ChunkId) -> Failure {
-    let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
-    Failure::BadSource(chunk, cause)
 }

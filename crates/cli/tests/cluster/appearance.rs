@@ -73,7 +73,11 @@ fn listings_and_common_errors() -> Result<()> {
         let error = &said[said.find("error:").unwrap_or(0)..];
         writeln!(transcript, "$ chainload {args}\n{error}[exit {code}]\n")?;
     }
-    let filters = vec![(r"pid \d+", "pid N"), (r"@([0-9a-f]{12})[0-9a-f]{52} --", "@$1… --")];
+    let filters = vec![
+        (r"pid \d+", "pid N"),
+        (r"store is http\S+", "store is URL"),
+        (r"@([0-9a-f]{12})[0-9a-f]{52} --", "@$1… --"),
+    ];
     insta::with_settings!({ filters => filters, omit_expression => true }, { insta::assert_snapshot!(transcript) });
     Ok(())
 }

@@ -15,6 +15,7 @@ mod relay;
 mod rollouts;
 mod run;
 mod shared_faults;
+mod storage_views;
 mod tiers;
 
 use anyhow::Result;

@@ -26,7 +26,7 @@ fn status(cluster: &Cluster, node: usize) -> FleetStatus {
 }
 
 /// The status code and the body.
-fn get(addr: SocketAddr, path: &str) -> Result<(u16, String)> {
+pub fn get(addr: SocketAddr, path: &str) -> Result<(u16, String)> {
     let (mut stream, mut answer) = (TcpStream::connect(addr)?, String::new());
     stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
     stream.read_to_string(&mut answer)?;

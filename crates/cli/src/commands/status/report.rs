@@ -6,7 +6,10 @@ use std::{
     net::SocketAddr,
 };
 
-use chainload_client::status::{FleetStatus, LoadStatus, NodeStatus, Sources, Staging, Targets};
+use chainload_client::{
+    Stage,
+    status::{FleetStatus, LoadStatus, Member, NodeStatus, Sources, Staging, Targets},
+};
 
 use super::Tally;
 use crate::{output::table, units::size};
@@ -52,8 +55,11 @@ impl Report<'_> {
     fn headline(&self) -> String {
         let (nodes, domains) = (count(self.names.len(), "node"), count(self.by_domain().len(), "domain"));
         let loading = self.fleet.nodes.iter().filter(|node| !node.loads.is_empty()).count();
-        let line =
-            format!("{nodes} in {domains}: {loading} loading, {} not answering", self.fleet.silent.len());
+        let silent = self.unexplained_silences().count();
+        let mut line = format!("{nodes} in {domains}: {loading} loading, {silent} not answering");
+        if silent < self.fleet.silent.len() {
+            line += &format!(", {} refusing to talk", self.fleet.silent.len() - silent);
+        }
         match &self.fleet.registry_error {
             Some(error) => format!("{line}\nThis may be only part of the fleet: {error}"),
             None => line,
@@ -133,8 +139,19 @@ impl Report<'_> {
     fn trouble(&self) -> String {
         let mut complaints = BTreeMap::<(u8, String), Vec<String>>::new();
         let mut add = |rank, what, node| complaints.entry((rank, what)).or_default().push(node);
-        for member in &self.fleet.silent {
+        for member in self.unexplained_silences() {
             add(0, "not answering".into(), member.node.clone());
+        }
+        for (addr, why) in &self.fleet.refusals {
+            add(0, format!("refuses to talk: {why}"), self.name(*addr));
+        }
+        // Each node's cause names another file, so one stands for all.
+        let mut examples = HashMap::new();
+        for node in &self.fleet.nodes {
+            if let Some(trouble) = &node.storage_trouble {
+                let cause = examples.entry(&trouble.fault).or_insert(&trouble.cause);
+                add(0, format!("storage: {} ({cause})", trouble.fault), node.member.node.clone());
+            }
         }
         for (node, load) in self.loads() {
             for upstream in &load.upstreams {
@@ -145,7 +162,12 @@ impl Report<'_> {
             for (addr, why) in &load.slow {
                 add(2, format!("not counted on: {why}"), self.name(*addr));
             }
-            if let Some(what) = &load.progress.waiting_for {
+            if let Some(what) = load
+                .progress
+                .waiting_for
+                .as_ref()
+                .filter(|_| node.storage_trouble.is_none() || load.progress.stage == Stage::Queued)
+            {
                 add(3, format!("waiting for {what}"), node.member.node.clone());
             }
         }
@@ -163,6 +185,11 @@ impl Report<'_> {
             format!("{}\t{what}", some_of(&nodes))
         });
         section("TROUBLE\tWHY", rows, MAX_ROWS)
+    }
+
+    fn unexplained_silences(&self) -> impl Iterator<Item = &Member> {
+        let has_refused = |member: &Member| self.fleet.refusals.iter().any(|(addr, _)| *addr == member.addr);
+        self.fleet.silent.iter().filter(move |member| !has_refused(member))
     }
 
     fn by_domain(&self) -> BTreeMap<&str, Domain> {

@@ -62,6 +62,8 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
             loads: (rack < 25).then(load).into_iter().collect(),
             received,
             staging: vec![("id".into(), staging)],
+            storage_trouble: None,
+            refusals: Vec::new(),
         }
     };
     let places = (0..racks).flat_map(|rack| (0..rack_nodes).map(move |place| (rack, place)));
@@ -74,7 +76,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
         targets: Targets::default(),
         expires_unix_seconds: 0,
     };
-    FleetStatus { nodes, silent, rollouts: vec![rollout], registry_error: None }
+    FleetStatus { nodes, silent, rollouts: vec![rollout], ..FleetStatus::default() }
 }
 
 #[test]

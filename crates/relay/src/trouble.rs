@@ -1,0 +1,158 @@
+//! What is wrong with this node's storage, and with its peers' set-up, for whoever has to mend it.
+//! Nothing is decided from this.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use chainload_model::Digest;
+use chainload_store::StoreError;
+use chainload_wire::WireError;
+use parking_lot::Mutex;
+
+use crate::{Count, Shared};
+
+/// Trouble that nothing has shown to be over is forgotten after this long.
+const STORAGE_MEMORY: Duration = Duration::from_secs(900);
+/// A peer that matters is called again within seconds.
+const PEER_MEMORY: Duration = Duration::from_secs(30);
+/// As many as one node speaks for in `status`.
+const MAX_PEERS: usize = 64;
+/// Every retry would repeat the line.
+const WARNING_GAP: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Troubles {
+    storage: Mutex<Option<StorageTrouble>>,
+    peers: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
+}
+
+/// This node's latest failure to read storage.
+#[derive(Clone, Debug)]
+pub struct StorageTrouble {
+    pub fault: StorageFault,
+    pub cause: String,
+    pub version: Digest,
+    /// Until then, the fault may be a mistyped digest.
+    is_version_real: bool,
+    /// A stale mirror gets most chunks right, so a good read shows little unless a new load made it.
+    ends_with_good_read: bool,
+    seen: Instant,
+    logged: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum StorageFault {
+    Unreachable,
+    Denied,
+    Missing,
+    WrongBytes,
+}
+
+impl StorageFault {
+    pub(crate) fn of(error: &StoreError) -> Self {
+        match error {
+            StoreError::Denied { .. } => Self::Denied,
+            _ if error.is_not_found() => Self::Missing,
+            _ if error.is_permanent() => Self::WrongBytes,
+            _ => Self::Unreachable,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Unreachable => "unreachable",
+            Self::Denied => "denied",
+            Self::Missing => "missing files",
+            Self::WrongBytes => "wrong contents",
+        }
+    }
+}
+
+impl Troubles {
+    pub fn storage(&self) -> Option<StorageTrouble> {
+        let trouble = self.storage.lock().clone();
+        trouble.filter(|trouble| trouble.is_version_real && trouble.seen.elapsed() < STORAGE_MEMORY)
+    }
+
+    /// The peers that could not be talked to, and why.
+    pub fn peers(&self) -> Vec<(SocketAddr, String)> {
+        let mut peers = self.peers.lock();
+        peers.retain(|_, (_, seen)| seen.elapsed() < PEER_MEMORY);
+        peers.iter().map(|(&peer, (why, _))| (peer, why.clone())).collect()
+    }
+
+    /// Somebody has the version's manifest.
+    pub fn confirm(&self, version: Digest) {
+        self.storage.lock().iter_mut().for_each(|it| it.is_version_real |= it.version == version);
+    }
+
+    pub fn handle_new_load(&self, version: Digest) {
+        self.storage.lock().iter_mut().for_each(|it| it.ends_with_good_read |= it.version == version);
+    }
+
+    pub fn handle_good_read(&self) {
+        self.storage.lock().take_if(|trouble| trouble.ends_with_good_read);
+    }
+
+    pub fn handle_good_call(&self, peer: SocketAddr) {
+        self.peers.lock().remove(&peer);
+    }
+}
+
+impl Shared {
+    pub(crate) fn note_storage_fault(&self, version: Digest, fault: StorageFault, cause: &str) {
+        self.counters.add(Count::StorageErrors(fault.name()), 1);
+        let (mut latest, now) = (self.troubles.storage.lock(), Instant::now());
+        let same = latest.as_ref().filter(|latest| (latest.version, latest.fault) == (version, fault));
+        let logged = same.map(|same| same.logged).filter(|&at| now < at + WARNING_GAP).unwrap_or_else(|| {
+            tracing::warn!(?version, store = %self.store, fault = fault.name(), "cannot read storage: {cause}");
+            now
+        });
+        *latest = Some(StorageTrouble {
+            fault,
+            cause: format!("{}: {cause}", self.store),
+            version,
+            is_version_real: fault != StorageFault::Missing || same.is_some_and(|same| same.is_version_real),
+            ends_with_good_read: fault == StorageFault::Unreachable,
+            seen: now,
+            logged,
+        });
+    }
+
+    pub(crate) fn note_refusal(&self, peer: SocketAddr, refusal: &WireError) {
+        let total = self.counters.add(Count::RefusedHandshakes, 1);
+        let mut peers = self.troubles.peers.lock();
+        if peers.len() >= MAX_PEERS {
+            peers.retain(|_, (_, seen)| seen.elapsed() < PEER_MEMORY);
+        }
+        let has_room = peers.len() < MAX_PEERS || peers.contains_key(&peer);
+        let is_news = has_room && peers.insert(peer, (refusal.to_string(), Instant::now())).is_none();
+        if is_news || total.is_power_of_two() {
+            tracing::warn!(%peer, "cannot talk to a peer: {refusal}");
+        }
+    }
+
+    /// Adds what we know of the reason to what a load is waiting for.
+    pub(crate) fn explain_wait(&self, version: Digest, waiting_for: String) -> String {
+        let trouble = self.troubles.storage();
+        let what = match trouble.filter(|it| it.version == version) {
+            Some(StorageTrouble { fault: StorageFault::Unreachable, cause, .. }) => {
+                format!("storage, which cannot be read ({cause})")
+            }
+            Some(trouble) => format!("{waiting_for} ({})", trouble.cause),
+            None => waiting_for,
+        };
+        self.mention_peers(what)
+    }
+
+    /// A peer that we cannot talk to may hold what is missing.
+    pub(crate) fn mention_peers(&self, message: String) -> String {
+        match self.troubles.peers().first() {
+            Some((peer, why)) => format!("{message}; also cannot talk to {peer}: {why}"),
+            None => message,
+        }
+    }
+}
