@@ -1,6 +1,7 @@
 use std::{
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -29,6 +30,8 @@ pub struct Config {
     pub tiers: chainload_cache::Config,
     /// Off, a version that is on disk is restored with no network.
     pub restore_from_peers: bool,
+    /// How often all that the tiers hold is verified again. Zero is never.
+    pub scrub_period: Duration,
     pub relay: RelayConfig,
 }
 

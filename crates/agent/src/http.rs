@@ -11,7 +11,7 @@ use tokio::{
     time::{sleep, sleep_until, timeout},
 };
 
-use crate::{Agent, accept::ACCEPT_RETRY, metrics};
+use crate::{Agent, metrics, socket::ACCEPT_RETRY};
 
 /// Nobody is authenticated here, so connections are few, small and brief.
 const MAX_CONNECTIONS: usize = 128;

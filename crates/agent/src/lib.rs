@@ -3,8 +3,8 @@
 //! It owns nothing that must last: versions and leases belong to the cache and the kernel, and rollouts
 //! to the registry. After a crash, waiting clients simply ask again.
 
-mod accept;
 mod access;
+mod clients;
 mod config;
 mod http;
 mod load;
@@ -16,6 +16,7 @@ mod shared;
 mod socket;
 mod start;
 mod status;
+mod upkeep;
 
 use std::fmt::Display;
 

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    path::PathBuf,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
@@ -11,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, Sealed};
+use chainload_cache::{AdmitError, Fill, Offer, Placement, Priority, Request, SealError};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Stage};
 use chainload_model::{Digest, Manifest};
 use chainload_relay::{RelayError, TransferStatus};
@@ -28,9 +29,12 @@ const STALLED: Duration = Duration::from_secs(1);
 pub struct Loads {
     next_id: AtomicU64,
     states: watch::Sender<BTreeMap<u64, LoadState>>,
-    manifests: SharedWork<ModelRef, Result<Arc<Manifest>, Refusal>>,
-    transfers: SharedWork<Digest, Result<(), Refusal>>,
+    manifests: PerVersion<Arc<Manifest>>,
+    transfers: PerVersion<()>,
 }
+
+/// Work for a version, and the name that it was done under.
+type PerVersion<T> = SharedWork<Digest, (String, Result<T, Refusal>)>;
 
 #[derive(Clone)]
 pub struct LoadState {
@@ -72,10 +76,19 @@ impl<'a> Load<'a> {
         &self,
         placement: Placement,
         no_wait: bool,
-    ) -> Result<(Arc<Fill>, Sealed), Refusal> {
+    ) -> Result<(Arc<Fill>, PathBuf, Offer), Refusal> {
         let fill = self.admit(self.manifest().await?, placement, no_wait).await?;
-        let sealed = self.complete(&fill).await?.expect("a version in memory has a directory");
-        Ok((fill, sealed))
+        let dir = match self.complete(&fill).await {
+            Ok(dir) => dir.expect("a version in memory has a directory"),
+            Err(refusal) => {
+                drop(fill);
+                // Whoever hears this may try a smaller version at once.
+                self.agent.cache.given_back().await;
+                return Err(refusal);
+            }
+        };
+        let offer = fill.offer_lease().map_err(|error| from_tier(self.agent, &self.model, &error))?;
+        Ok((fill, dir, offer))
     }
 
     /// Stands aside whenever a reader needs the node's link or the space, and then carries on.
@@ -112,10 +125,28 @@ impl<'a> Load<'a> {
             return Ok(manifest);
         }
         self.enter(Step::Manifest);
-        let (agent, model) = (self.agent.clone(), self.model.clone());
-        let fetch =
-            async move { agent.relay.manifest(&model).await.map_err(|e| from_relay(&agent, &model, e)) };
-        self.agent.loads.manifests.join(self.model.clone(), fetch).await
+        let fetch = |agent: Arc<Agent>, model| async move {
+            agent.relay.manifest(&model).await.map_err(|error| from_relay(&agent, &model, error))
+        };
+        self.share(&self.agent.loads.manifests, fetch).await
+    }
+
+    /// Storage is searched by name, so a failure under another name is no answer to this load.
+    async fn share<T: Clone, F>(
+        &self,
+        running: &PerVersion<T>,
+        work: impl Fn(Arc<Agent>, ModelRef) -> F,
+    ) -> Result<T, Refusal>
+    where
+        F: Future<Output = Result<T, Refusal>> + Send + 'static,
+    {
+        loop {
+            let (name, work) = (self.model.name.clone(), work(self.agent.clone(), self.model.clone()));
+            let (name, outcome) = running.join(self.model.digest, async { (name, work.await) }).await;
+            if outcome.is_ok() || name == self.model.name {
+                return outcome;
+            }
+        }
     }
 
     async fn admit(
@@ -140,14 +171,17 @@ impl<'a> Load<'a> {
         })
     }
 
-    async fn complete(&self, fill: &Arc<Fill>) -> Result<Option<Sealed>, Refusal> {
-        // Again only if the transfer that we joined was into another tier.
-        while !fill.is_complete() {
-            self.enter(Step::Filling(Arc::downgrade(fill)));
-            let work = transfer(self.agent.clone(), self.model.clone(), fill.clone());
-            self.agent.loads.transfers.join(self.model.digest, work).await?;
+    async fn complete(&self, fill: &Arc<Fill>) -> Result<Option<PathBuf>, Refusal> {
+        // More than one transfer only if the one that we joined was into another tier, or chunks have rotted.
+        loop {
+            match fill.seal().await {
+                Ok(dir) => return Ok(dir),
+                Err(SealError::Io(error)) => return Err(from_tier(self.agent, &self.model, &error)),
+                Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
+            }
+            self.share(&self.agent.loads.transfers, |agent, model| transfer(agent, model, fill.clone()))
+                .await?;
         }
-        fill.seal().await.map_err(|error| from_tier(self.agent, &self.model, &error))
     }
 
     fn enter(&self, step: Step) {

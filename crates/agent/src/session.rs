@@ -22,10 +22,10 @@ use tokio::{
 use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
 use tracing::{info, warn};
 
-use crate::{Agent, load::Load};
+use crate::{Agent, clients::Silence, load::Load};
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
-/// A connection that says nothing gives up its place.
+/// A connection that says nothing, or reads nothing, gives up its place.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
 
@@ -35,18 +35,23 @@ type Replies<'a> = FramedWrite<WriteHalf<'a>, LinesCodec>;
 struct Session<'a> {
     agent: &'a Arc<Agent>,
     client: UCred,
+    silence: Silence,
     requests: Requests<'a>,
     replies: Replies<'a>,
 }
 
-pub async fn serve(agent: &Arc<Agent>, mut stream: UnixStream) -> anyhow::Result<()> {
-    let client = stream.peer_cred()?;
+pub async fn serve(
+    agent: &Arc<Agent>,
+    mut stream: UnixStream,
+    client: UCred,
+    silence: Silence,
+) -> anyhow::Result<()> {
     let (input, output) = stream.split();
     let requests = FramedRead::new(input, LinesCodec::new_with_max_length(MAX_REQUEST_BYTES));
     let mut session =
-        Session { agent, client, requests, replies: FramedWrite::new(output, LinesCodec::new()) };
+        Session { agent, client, silence, requests, replies: FramedWrite::new(output, LinesCodec::new()) };
     loop {
-        let reply = match timeout(IDLE_TIMEOUT, receive(&mut session.requests)).await? {
+        let reply = match session.listen().await? {
             None => return Ok(()),
             Some(Err(refusal)) => return send(&mut session.replies, &Reply::Error(refusal)).await,
             Some(Ok(request)) => session.handle(request).await,
@@ -57,6 +62,13 @@ pub async fn serve(agent: &Arc<Agent>, mut stream: UnixStream) -> anyhow::Result
 }
 
 impl Session<'_> {
+    async fn listen(&mut self) -> anyhow::Result<Option<Result<Request, Refusal>>> {
+        *self.silence.lock() = Some(Instant::now());
+        let request = timeout(IDLE_TIMEOUT, receive(&mut self.requests)).await?;
+        *self.silence.lock() = None;
+        Ok(request)
+    }
+
     /// A [`Refusal`] is for the client to hear. Any other error means that it has gone.
     async fn handle(&mut self, request: Request) -> anyhow::Result<Reply> {
         let agent = self.agent;
@@ -88,7 +100,7 @@ impl Session<'_> {
             Some(Tier::Disk) => return Err(bad_request("readers are served only from memory").into()),
         };
         let (agent, asked, name) = (self.agent, Instant::now(), model.short());
-        let load = Load::begin(agent, model, Priority::Reader);
+        let load = Load::begin(agent, model.clone(), Priority::Reader);
         // Side by side, so that a client that does not read its reports cannot hold up a shared transfer.
         let outcome = tokio::select! {
             biased;
@@ -98,7 +110,7 @@ impl Session<'_> {
         };
         drop(load);
         let seconds = asked.elapsed().as_secs_f64();
-        let (fill, sealed) = match outcome {
+        let (fill, path, offer) = match outcome {
             Some(Ok(ready)) => ready,
             Some(Err(refusal)) => {
                 warn!(model = %name, kind = ?refusal.kind, seconds, cause = %refusal, "load refused");
@@ -112,19 +124,20 @@ impl Session<'_> {
             }
         };
         agent.metrics.served(seconds);
-        send(&mut self.replies, &Reply::Ready { path: sealed.dir, lease: sealed.lease }).await?;
+        send(&mut self.replies, &Reply::Ready { path, lease: offer.path.clone() }).await?;
         info!(model = %name, seconds, pid = self.client.pid(), "load served");
 
-        // Until the client has its lock, only `fill` keeps the version in place.
-        let Request::Leased { whole_process } = receive(&mut self.requests).await.context("it hung up")??
-        else {
+        // Until the client has its lock, only `fill` and `offer` keep the version in place.
+        let Request::Leased { whole_process } = self.listen().await?.context("it hung up")?? else {
             return Err(bad_request("only `leased` may follow `ready`").into());
         };
         // A process in another pid namespace appears as 0, and has only its lock.
         if let Some(pid) = self.client.pid().filter(|&pid| whole_process && pid > 0)
             && let Err(error) = fill.tie_to_process(pid.unsigned_abs())
         {
-            warn!(model = %name, pid, %error, "this lease lasts only while the reader keeps its lock open");
+            return Err(agent
+                .refusal(RefusalKind::Failed, &model, format_args!("cannot record its lease: {error}"))
+                .into());
         }
         Ok(())
     }
@@ -138,7 +151,7 @@ async fn report(load: &Load<'_>, replies: &mut Replies<'_>) -> anyhow::Result<()
 }
 
 async fn send(replies: &mut Replies<'_>, reply: &Reply) -> anyhow::Result<()> {
-    Ok(replies.send(serde_json::to_string(reply)?).await?)
+    Ok(timeout(IDLE_TIMEOUT, replies.send(serde_json::to_string(reply)?)).await??)
 }
 
 async fn receive(requests: &mut Requests<'_>) -> Option<Result<Request, Refusal>> {

@@ -5,21 +5,23 @@ use std::{
     os::{
         fd::AsRawFd,
         unix::{
-            fs::{FileTypeExt, OpenOptionsExt, PermissionsExt, chown},
+            fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown},
             net::SocketAddr,
         },
     },
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
+use rustix::{fs::OFlags, process::geteuid};
 use tokio::net::{UnixListener, UnixSocket};
 
-use crate::{Agent, accept, access::find_group, session};
+use crate::{Agent, access::find_group, clients::Clients, session};
 
-/// Each may buffer a request of 64 KiB, so 32 MiB in all. More wait in the kernel's backlog.
-const MAX_CLIENTS: usize = 512;
+/// Out of descriptors, accepting again at once would spin.
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const BACKLOG: u32 = 4096;
 
 /// The sole right to a socket's path. Dropping it removes the socket.
@@ -34,10 +36,26 @@ impl Socket {
     pub fn claim(path: &Path) -> anyhow::Result<Self> {
         let unusable = || format!("cannot create the socket {}; choose another --socket", path.display());
         SocketAddr::from_pathname(path).with_context(unusable)?;
-        fs::create_dir_all(path.parent().with_context(unusable)?).with_context(unusable)?;
-        let lock =
-            File::options().create(true).append(true).mode(0o600).open(path.with_added_extension("lock"));
+        let dir = chainload_paths::make_dirs(&path.with_file_name(".")).with_context(unusable)?;
+        if chainload_paths::is_shared(&fs::metadata(&dir)?) {
+            let advice =
+                "other users can take the socket's name while no agent runs; give it a folder of its own";
+            tracing::warn!(dir = %dir.display(), "{advice}");
+        }
+        let (lock_path, flags) = (path.with_added_extension("lock"), OFlags::NOFOLLOW | OFlags::NONBLOCK);
+        let lock = File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .custom_flags(flags.bits() as i32)
+            .open(&lock_path);
         let lock = lock.with_context(unusable)?;
+        let is_ours = lock.metadata()?.uid() == geteuid().as_raw();
+        ensure!(
+            is_ours,
+            "{} belongs to another user; remove it, or choose another --socket",
+            lock_path.display()
+        );
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 bail!("another agent is serving {}; stop it, or choose another --socket", path.display())
@@ -72,15 +90,21 @@ impl Socket {
     }
 
     pub async fn serve(agent: &Arc<Agent>, listener: UnixListener) {
-        let answer = |(stream, _)| {
+        let mut clients = Clients::default();
+        loop {
+            let accepted = listener.accept().await.and_then(|(stream, _)| Ok((stream.peer_cred()?, stream)));
+            let Ok((client, stream)) = accepted else {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            };
             let agent = agent.clone();
-            async move {
-                if let Err(error) = session::serve(&agent, stream).await {
+            let serve = async move |silence| {
+                if let Err(error) = session::serve(&agent, stream, client, silence).await {
                     tracing::debug!(%error, "a client went away");
                 }
-            }
-        };
-        accept::at_most(MAX_CLIENTS, || listener.accept(), answer).await;
+            };
+            clients.admit(client.uid(), serve).await;
+        }
     }
 }
 

@@ -1,9 +1,14 @@
 //! An agent's start and end. Nothing here waits for the network.
 
-use std::{fs, io, sync::Arc, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
-use chainload_cache::Cache;
+use chainload_cache::{Cache, Readers};
 use chainload_client::status::Member;
 use chainload_registry::{Peer, Registry, RegistryConfig};
 use chainload_relay::Relay;
@@ -12,12 +17,18 @@ use chainload_wire::{Dialer, Listener};
 use rustix::{
     fs::Mode,
     io::fcntl_dupfd_cloexec,
-    process::{Resource, Rlimit, getrlimit, setrlimit, umask},
+    process::{Resource, Rlimit, getegid, getrlimit, setrlimit, umask},
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use crate::{Agent, Config, access::Access, http, rollout, socket::Socket, status};
+use crate::{
+    Agent, Config,
+    access::{Access, find_group},
+    http, rollout,
+    socket::Socket,
+    status, upkeep,
+};
 
 /// A thousand agents on one test machine share 32,768 process ids.
 const MAX_BLOCKING_THREADS: usize = 8;
@@ -64,6 +75,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     }
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
     status::answer_peers(&agent);
+    upkeep::start(&agent, config.scrub_period);
     let Member { node, domain, addr } = &agent.me;
     info!(%node, %domain, %addr, socket = %config.socket.display(), "serving");
 
@@ -85,6 +97,7 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
         store = store.with_only_sources(prefixes);
     }
     let cache = Cache::open(config.tiers.clone())?;
+    cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
     let listener = Listener::bind(config.listen, config.security.clone())
         .with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
     let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
@@ -92,13 +105,13 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
     let (node, domain) = (config.node.clone(), config.domain.clone());
     let addr = config.advertised(listener.local_addr())?;
 
-    if let Err(error) = fs::create_dir_all(&config.state_dir) {
+    let state_dir = make_state_dir(&config.state_dir).inspect_err(|error| {
         warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
-    }
+    });
     let registry = Registry::start(RegistryConfig {
         me: Peer { node: node.clone(), domain: domain.clone(), addr },
         backend: config.registry.clone(),
-        state_dir: Some(config.state_dir.clone()),
+        state_dir: state_dir.ok(),
     })?;
     Ok(Arc::new(Agent {
         me: Member { node, domain, addr },
@@ -118,4 +131,21 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
         rollouts: Default::default(),
         metrics: Default::default(),
     }))
+}
+
+/// Whoever may load may read the tiers, and nobody else.
+fn readers(config: &Config) -> anyhow::Result<Readers> {
+    let group = config.socket_group.as_deref().map(find_group).transpose()?;
+    Ok(match config.socket_mode {
+        mode if mode & 0o002 != 0 => Readers::Everybody,
+        mode if mode & 0o020 != 0 => Readers::Group(group.map_or(getegid().as_raw(), |gid| gid.as_raw())),
+        _ => Readers::Nobody,
+    })
+}
+
+/// Anyone else who could write there could point our writes at any file.
+fn make_state_dir(dir: &Path) -> anyhow::Result<PathBuf> {
+    let dir = chainload_paths::make_dirs(dir)?;
+    ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
+    Ok(dir)
 }

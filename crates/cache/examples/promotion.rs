@@ -58,10 +58,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 "{bytes} bytes to {tier} at {:.2} GB/s",
                 bytes as f64 / started.elapsed().as_secs_f64() / 1e9
             );
-            check(&sealed.dir, &manifest)?;
+            check(&sealed, &manifest)?;
             if tier == Tier::Accel {
-                // As a reboot would.
-                fs::remove_dir_all(sealed.lease.parent().ok_or("no folder")?)?;
+                // The cache drops a replica that can no longer be leased.
+                fs::remove_file(sealed.with_file_name("lease"))?;
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The cache's handle: opening it, serving chunks to peers, and what an operator can see and do.
 
 use std::{
+    io,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
@@ -10,11 +11,12 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
 
 use crate::{
-    Config, Counters, Device, Extent, Holder, ManageError, Obstacle, OpenError, SharedMemory, Tier,
+    Config, Counters, Device, Extent, Holder, ManageError, Obstacle, OpenError, Readers, SharedMemory, Tier,
     TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     ledger::{
         Ledger,
+        medium::Remains,
         version::{Entry, Version, held_by},
     },
     policy::{Policy, ReuseGap},
@@ -24,6 +26,7 @@ use crate::{
 
 /// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.
 const EVICT_PATIENCE: Duration = Duration::from_secs(15);
+const GIVE_BACK_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Cache {
@@ -65,6 +68,33 @@ impl Cache {
         let cache = Self { ledger: Arc::new(Mutex::new(ledger)), watchdog };
         digests.into_iter().for_each(|digest| cache.back_up(&mut cache.ledger(), digest));
         Ok(cache)
+    }
+
+    /// Says who may read the memory tiers from now on.
+    pub fn admit_readers(&self, readers: Readers) -> io::Result<()> {
+        let ledger = self.ledger();
+        Tier::MEMORY
+            .into_iter()
+            .filter_map(|tier| ledger.tiers.root(tier))
+            .try_for_each(|root| root.admit(readers))
+    }
+
+    /// Moves removals on, and tries failed ones again. Call it every second or so.
+    pub fn tidy(&self) {
+        self.ledger().refresh();
+    }
+
+    /// Ends once the loads that failed for lack of memory have given it back, or soon.
+    pub async fn given_back(&self) {
+        let is_pending = |ledger: &mut Ledger| {
+            ledger.refresh();
+            ledger.entries().any(|(_, entry)| entry.replica.has_run_out())
+                || ledger.removals.iter().any(Remains::is_imminent)
+        };
+        let began = Instant::now();
+        while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_PATIENCE {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     pub fn manifest(&self, version: Digest) -> Option<Arc<Manifest>> {

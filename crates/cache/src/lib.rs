@@ -2,7 +2,7 @@
 //!
 //! A load is [`Cache::admit`], which reserves the whole version; [`Fill::restore`], which copies what
 //! the node already has; a [`Slot`] for each chunk still missing; and [`Fill::seal`], which gives the
-//! directory and the lease file. `docs/tiers.md` has the rules, and what a crash does at each step.
+//! directory. `docs/tiers.md` has the rules, and what a crash does at each step.
 
 mod admission;
 mod cache;
@@ -34,9 +34,12 @@ pub mod books {
 
 pub use admission::request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
 pub use cache::{Cache, Parts};
-pub use load::fill::{Fill, Sealed};
+pub use leases::Offer;
+pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
+pub use recovery::scrub::Scrubber;
 pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};
 pub use tiers::device::{Device, Region, SharedMemory, Window};
 pub use tiers::extent::Extent;
+pub use tiers::root::Readers;
 pub use tiers::{Config, OpenError, Tier, TierConfig};

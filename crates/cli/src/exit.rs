@@ -60,7 +60,7 @@ fn code(error: &anyhow::Error) -> u8 {
             RefusalKind::Failed => FAILED,
         },
         Some(Error::NoAgent { .. }) => NO_AGENT,
-        Some(Error::Denied { .. }) => DENIED,
+        Some(Error::Denied { .. } | Error::Impostor { .. }) => DENIED,
         Some(Error::TimedOut { .. }) => TIMED_OUT,
         _ => FAILED,
     }

@@ -22,6 +22,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Debug)]
 pub struct Client {
     socket: PathBuf,
+    deadline: Option<Instant>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -38,7 +39,12 @@ pub struct LoadOptions {
 
 impl Client {
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into() }
+        Self { socket: socket.into(), deadline: None }
+    }
+
+    /// Stops waiting for answers at this time. A load has a timeout of its own.
+    pub fn until(self, deadline: Option<Instant>) -> Self {
+        Self { deadline, ..self }
     }
 
     /// Waits until all of `model` is verified and in memory, through any absence of the agent.
@@ -128,7 +134,7 @@ impl Client {
         deadline: Option<Instant>,
         mut on_progress: impl FnMut(Progress),
     ) -> Result<Option<Lease>, Error> {
-        let mut connection = Connection::open(&self.socket)?;
+        let mut connection = Connection::open(&self.socket, deadline)?;
         connection.send(Request::Load {
             model: model.clone(),
             tier: options.tier,
@@ -159,10 +165,11 @@ impl Client {
     }
 
     fn ask(&self, request: Request) -> Result<Reply, Error> {
-        let mut connection = Connection::open(&self.socket)?;
+        let deadline = self.deadline.into_iter().chain([Instant::now() + ANSWER_TIMEOUT]).min();
+        let mut connection = Connection::open(&self.socket, deadline)?;
         connection.send(request)?;
         let silent = || Error::NoAgent { socket: self.socket.clone(), source: ErrorKind::TimedOut.into() };
-        connection.receive(Some(Instant::now() + ANSWER_TIMEOUT))?.ok_or_else(silent)
+        connection.receive(deadline)?.ok_or_else(silent)
     }
 }
 

@@ -5,10 +5,16 @@ use std::{
     time::{Duration, Instant},
 };
 
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+
 use crate::{
     Error,
     protocol::{Envelope, PROTOCOL, Reply, Request},
 };
+
+/// The variable that names a user to trust, wherever its socket is.
+pub(crate) const AGENT_UID: &str = "CHAINLOAD_AGENT_UID";
 
 /// One connection to one life of an agent. Any loss of it is [`Error::NoAgent`].
 pub(crate) struct Connection<'a> {
@@ -17,14 +23,21 @@ pub(crate) struct Connection<'a> {
 }
 
 impl<'a> Connection<'a> {
-    pub fn open(socket: &'a Path) -> Result<Self, Error> {
-        match UnixStream::connect(socket) {
-            Ok(stream) => Ok(Self { socket, stream: BufReader::new(stream) }),
-            Err(source) => Err(match source.kind() {
-                ErrorKind::NotFound | ErrorKind::ConnectionRefused => lost(socket, source),
-                ErrorKind::PermissionDenied => Error::Denied { socket: socket.into() },
-                _ => Error::Socket { socket: socket.into(), source },
-            }),
+    /// Whoever answers decides which bytes the reader gets, so it must be someone with that right.
+    pub fn open(socket: &'a Path, deadline: Option<Instant>) -> Result<Self, Error> {
+        let (stream, user) = connect(socket, deadline).map_err(|source| match source.kind() {
+            ErrorKind::NotFound
+            | ErrorKind::ConnectionRefused
+            | ErrorKind::WouldBlock
+            | ErrorKind::Interrupted => lost(socket, source),
+            ErrorKind::PermissionDenied => Error::Denied { socket: socket.into() },
+            _ => Error::Socket { socket: socket.into(), source },
+        })?;
+        let is_named = std::env::var(AGENT_UID).is_ok_and(|named| named.parse() == Ok(user));
+        match is_named || chainload_paths::is_entrusted_to(socket, user) {
+            true => Ok(Self { socket, stream: BufReader::new(stream) }),
+            false if socket.exists() => Err(Error::Impostor { socket: socket.into(), user }),
+            false => Err(lost(socket, ErrorKind::NotFound.into())),
         }
     }
 
@@ -54,6 +67,21 @@ impl<'a> Connection<'a> {
             },
         }
     }
+}
+
+/// Returns the user who listens, too.
+fn connect(socket: &Path, deadline: Option<Instant>) -> io::Result<(UnixStream, u32)> {
+    let stream =
+        rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    let stream = UnixStream::from(stream);
+    // This also bounds the wait for a place in a full backlog.
+    let left =
+        |deadline: Instant| deadline.saturating_duration_since(Instant::now()).max(Duration::from_millis(1));
+    stream.set_write_timeout(deadline.map(left))?;
+    rustix::net::connect(&stream, &SocketAddrUnix::new(socket)?)?;
+    // Not through rustix, which cannot hold the pid of 0 that an agent in another container has.
+    let user = getsockopt(&stream, PeerCredentials)?.uid();
+    Ok((stream, user))
 }
 
 fn lost(socket: &Path, source: io::Error) -> Error {

@@ -1,6 +1,6 @@
 use std::{io, path::PathBuf};
 
-use crate::{Progress, Refusal};
+use crate::{Progress, Refusal, connection::AGENT_UID};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -10,6 +10,11 @@ pub enum Error {
     NoAgent { socket: PathBuf, source: io::Error },
     #[error("this user may not open {socket}; see the agent's --socket-mode and --socket-group")]
     Denied { socket: PathBuf },
+    #[error(
+        "user {user} answers at {socket}, where it need not be the agent; if it is, set {AGENT_UID}={user}, \
+         or move the socket to a folder that root made for that user"
+    )]
+    Impostor { socket: PathBuf, user: u32 },
     #[error("cannot use {socket} as the agent's socket")]
     Socket { socket: PathBuf, source: io::Error },
     #[error("timed out while {}", doing(.last))]

@@ -17,7 +17,7 @@ pub struct Lease {
 
 impl Lease {
     pub(crate) fn take(path: PathBuf, lock_path: PathBuf) -> Result<Self, Error> {
-        match File::open(&lock_path).and_then(|lock| lock.lock_shared().map(|()| lock)) {
+        match File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?)) {
             Ok(lock) => Ok(Self { path, lock }),
             Err(source) => Err(Error::Lease { path: lock_path, source }),
         }

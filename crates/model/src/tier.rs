@@ -12,6 +12,7 @@ pub enum Tier {
 }
 
 impl Tier {
+    pub const MEMORY: [Self; 2] = [Self::Accel, Self::Ram];
     pub const ALL: [Self; 3] = [Self::Accel, Self::Ram, Self::Disk];
 
     pub fn name(self) -> &'static str {

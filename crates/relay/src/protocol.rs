@@ -1,9 +1,9 @@
 //! What follows the handshake on a connection between agents.
 
-use std::{future::Future, io, net::SocketAddr};
+use std::{future::Future, io, net::SocketAddr, sync::Arc};
 
 use chainload_chain::Node;
-use chainload_model::{Digest, ModelRef};
+use chainload_model::{ChunkId, Digest, ModelRef};
 use chainload_wire::{Connection, WireError, frame};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,9 @@ use crate::Shared;
 
 /// The worst chunk set of the largest version is 4 MiB, and a report has three.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// A peer that cannot be told in this many finds the rot by scrubbing.
+const TRIES_TO_TELL: u32 = 5;
 
 /// The first frame, which says what the connection is for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,11 +29,26 @@ pub enum Hello {
     Lend,
     /// Answered by one frame.
     Ask(Vec<u8>),
+    /// This chunk from the listener failed its checksum. Not answered.
+    Rotten(Digest, ChunkId),
     /// Like `Manifest`, but read from storage on the caller's behalf.
     LendManifest(ModelRef),
 }
 
 impl Shared {
+    /// The peer may be giving the same bytes to its own readers.
+    pub(crate) fn tell_of_rot(self: &Arc<Self>, peer: SocketAddr, version: Digest, chunk: ChunkId) {
+        let shared = self.clone();
+        tokio::spawn(async move {
+            for _ in 0..TRIES_TO_TELL {
+                if step(shared.call(peer, &Hello::Rotten(version, chunk))).await.is_ok() {
+                    return;
+                }
+                tokio::time::sleep(Node::STALL).await;
+            }
+        });
+    }
+
     pub(crate) async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
         let mut connection = self.dialer.dial(peer).await.map_err(|error| match error {
             WireError::Io(error) => error,

@@ -55,6 +55,14 @@ async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>)
             Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
             Err(failure) => lending::stop_lending(&model, failure, &shared),
         },
+        Hello::Rotten(version, chunk) => {
+            tracing::warn!(
+                version = version.short(),
+                chunk,
+                "a peer says that our chunk failed its checksum"
+            );
+            shared.cache.doubt(version, chunk);
+        }
         Hello::Lend => {
             let mut folder = None;
             loop {

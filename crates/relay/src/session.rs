@@ -176,6 +176,9 @@ impl Session {
             Input::Event(event) => {
                 match event {
                     Event::Fetched(source, chunk, Outcome::Landed) => self.count(source, chunk),
+                    Event::Fetched(Source::Peer(peer), chunk, Outcome::Corrupt) => {
+                        self.shared.tell_of_rot(peer, self.status.version, chunk);
+                    }
                     Event::Closed(conn) if !self.controls.contains_key(&conn) => return,
                     _ => {}
                 }

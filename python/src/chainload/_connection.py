@@ -1,15 +1,19 @@
 """One connection to one life of an agent. `docs/socket-protocol.md` describes what it carries."""
 
 import json
+import os
 import socket
+import struct
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
 from ._errors import REFUSALS, Denied, Error, ProtocolError
+from ._paths import is_entrusted_to
 
 PROTOCOL = 1
+AGENT_UID = "CHAINLOAD_AGENT_UID"
 
 
 class AgentGone(Exception):
@@ -28,8 +32,16 @@ class Connection:
         self._replies = self._socket.makefile("rb")
 
     def connect(self) -> None:
+        """Whoever answers decides which bytes the reader gets, so it must be someone with that right."""
         with self._io():
             self._socket.connect(self._path)
+            _, user, _ = struct.unpack("iII", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+            if os.environ.get(AGENT_UID) == str(user) or is_entrusted_to(self._path, user):
+                return
+        raise Denied(
+            f"user {user} answers at {self._path}, where it need not be the agent; if it is, set "
+            f"{AGENT_UID}={user}, or move the socket to a folder that root made for that user"
+        )
 
     def send(self, **request: object) -> None:
         line = json.dumps({"protocol": PROTOCOL, **request}) + "\n"

@@ -30,7 +30,7 @@ class NoRoom(Error):
 
 
 class Denied(Error):
-    """This user may not load from this agent."""
+    """This user may not load from this agent, or the user who answers on the socket is not trusted."""
 
 
 class ProtocolError(Error):

@@ -22,7 +22,7 @@ class Model:
         self.path = path
         self._lock: int | None = os.open(lock_path, os.O_RDONLY)
         try:
-            fcntl.flock(self._lock, fcntl.LOCK_SH)
+            fcntl.flock(self._lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BaseException:
             self.close()
             raise

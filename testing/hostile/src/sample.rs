@@ -53,7 +53,7 @@ pub async fn load(cache: &Cache, placement: Placement) -> u64 {
     }
     if let Some(sealed) = fill.seal().await.expect("the version is whole") {
         for (path, bytes) in FILES {
-            assert_eq!(std::fs::read(sealed.dir.join(path)).expect("the file is there"), bytes, "{path}");
+            assert_eq!(std::fs::read(sealed.join(path)).expect("the file is there"), bytes, "{path}");
         }
     }
     missing.len()

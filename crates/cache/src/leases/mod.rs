@@ -1,113 +1,147 @@
 //! The kernel keeps leases, so they outlive the agent, hold through a freeze and end with the reader.
 //!
-//! A lease is a shared `flock` on a replica's lease file. A reader takes it, then checks that the file
-//! is still linked; eviction unlinks the file under an exclusive lock. One of the two always loses.
+//! A lease is a shared `flock`. Each reader locks a file of its own in the replica's folder. Nobody can list
+//! that folder or guess the name, so nobody else can take the lock, or keep the reader from taking it.
 //! A command that closes the descriptors it inherits would drop its lock, so a lease can also be tied
-//! to a process, by an empty file named for its pid and start time.
+//! to a process. Whenever the agent cannot tell, a lease is alive.
+
+mod process;
 
 use std::{
-    fs::{self, File, TryLockError},
-    io,
-    os::unix::fs::MetadataExt,
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, symlink},
     path::{Path, PathBuf},
 };
 
-use crate::{Holder, crash, tiers::device::open_for_writing};
+use process::Process;
 
-const LOCK: &str = "lease";
+use crate::{Holder, crash};
+
+/// Exists for as long as the replica may be leased. Each reader's file has this name and a suffix.
+const LEASE: &str = "lease";
 const TIE_PREFIX: &str = "tied-";
+/// In a replica's folder in its other tier, a link to the root of the tier that has the leases.
+const HOME_LINK: &str = "home";
 
-/// The leases on the replica in a folder.
+/// The leases on the replica in a folder. They are offered, checked and ended under the ledger's lock.
 #[derive(Clone, Copy)]
 pub(crate) struct Leases<'a>(pub &'a Path);
 
+/// A file for one reader to take a shared `flock` on. The agent holds one too, until this is dropped.
+pub struct Offer {
+    pub path: PathBuf,
+    lock: File,
+}
+
 impl Leases<'_> {
-    pub fn file(self) -> PathBuf {
-        self.0.join(LOCK)
+    pub fn begin(self) -> io::Result<()> {
+        File::options().append(true).create(true).mode(0o600).open(self.0.join(LEASE)).map(drop)
+    }
+
+    pub fn have_ended(self) -> bool {
+        self.0.join(LEASE).try_exists().is_ok_and(|found| !found)
+    }
+
+    /// `shown` is the folder's path for the reader.
+    pub fn offer(self, shown: &Path) -> io::Result<Offer> {
+        // Clears away those that have ended.
+        self.live()?.for_each(drop);
+        let name = format!("{LEASE}-{}", chainload_paths::unguessable()?);
+        let lock = File::options().write(true).create_new(true).mode(0o444).open(self.0.join(&name))?;
+        lock.try_lock_shared()?;
+        Ok(Offer { path: shown.join(name), lock })
     }
 
     pub fn tie_to_process(self, pid: u32) -> io::Result<()> {
-        let started = start_time(pid).ok_or_else(|| io::Error::other(format!("cannot see process {pid}")))?;
-        // Reading the ties clears away those of dead processes.
-        self.tied_processes();
-        open_for_writing(&self.0.join(format!("{TIE_PREFIX}{pid}-{started}"))).map(drop)
+        File::create(self.0.join(format!("{TIE_PREFIX}{}", Process::of(pid)?))).map(drop)
     }
 
     pub fn are_held(self) -> bool {
-        !self.while_unheld(|| Ok(()))
+        self.live().map_or_else(|error| error.kind() != ErrorKind::NotFound, |mut live| live.next().is_some())
     }
 
     /// If nobody holds a lease, makes sure that nobody ever will.
     pub fn end(self) -> bool {
-        let ended = self.while_unheld(|| fs::remove_file(self.file()));
+        let ended = !self.are_held() && (fs::remove_file(self.0.join(LEASE)).is_ok() || self.have_ended());
         crash::point("leases ended");
         ended
     }
 
+    /// Says that the leases on this folder are on its namesake under `home_root`.
+    pub fn refer_to(self, home_root: &Path) -> io::Result<()> {
+        let link = self.0.join(HOME_LINK);
+        if link.is_symlink() { Ok(()) } else { symlink(home_root, link) }
+    }
+
+    /// The tier that has them may no longer be this agent's, or may be out of its sight.
+    pub fn are_held_elsewhere(self) -> bool {
+        let name = self.0.file_name().expect("a replica's folder has a name");
+        match fs::read_link(self.0.join(HOME_LINK)) {
+            Ok(root) => {
+                chainload_paths::resolve(&root).map_or(true, |root| Leases(&root.join(name)).are_held())
+            }
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        }
+    }
+
     pub fn holders(self) -> Vec<Holder> {
-        let mut pids = [self.locking_processes(), self.tied_processes()].concat();
+        let entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
+        let tied = entries.iter().filter_map(tied_process).filter(Process::may_be_alive).map(|it| it.pid);
+        let mut pids: Vec<_> = locking_processes(&entries).into_iter().chain(tied).collect();
         pids.sort_unstable();
         pids.dedup();
-        pids.into_iter().map(|pid| Holder { pid, command: command_of(pid) }).collect()
+        pids.into_iter().map(|pid| Holder { pid, command: process::command_of(pid) }).collect()
     }
 
-    /// When in doubt, such as with no descriptors left, there is a lease.
-    fn while_unheld(self, action: impl FnOnce() -> io::Result<()>) -> bool {
-        let file = match File::open(self.file()) {
-            Ok(file) => file,
-            Err(error) => return error.kind() == io::ErrorKind::NotFound,
-        };
-        if let Err(TryLockError::WouldBlock | TryLockError::Error(_)) = file.try_lock() {
-            return false;
-        }
-        let done = self.tied_processes().is_empty() && action().is_ok();
-        // Closing would not do if a fork has just copied the descriptor.
-        let _ = file.unlock();
-        done
-    }
-
-    fn tied_processes(self) -> Vec<u32> {
-        let live = |entry: fs::DirEntry| {
-            let name = entry.file_name();
-            let (pid, started) = name.to_str()?.strip_prefix(TIE_PREFIX)?.split_once('-')?;
-            let pid = pid.parse().ok()?;
-            if start_time(pid).is_some_and(|time| time == started) {
-                return Some(pid);
+    /// An item for each lease that may be alive. Removes the dead ones on its way.
+    fn live(self) -> io::Result<impl Iterator<Item = ()>> {
+        let may_be_alive = |entry: fs::DirEntry| {
+            let is_alive = match tied_process(&entry) {
+                Some(process) => process.may_be_alive(),
+                None if is_lock(&entry) => may_be_locked(&entry.path()),
+                None => return false,
+            };
+            if !is_alive && entry.file_name() != LEASE {
+                let _ = fs::remove_file(entry.path());
             }
-            let _ = fs::remove_file(entry.path());
-            None
+            is_alive
         };
-        fs::read_dir(self.0).into_iter().flatten().flatten().filter_map(live).collect()
-    }
-
-    fn locking_processes(self) -> Vec<u32> {
-        let (Ok(file), Ok(locks)) = (fs::metadata(self.file()), fs::read_to_string("/proc/locks")) else {
-            return Vec::new();
-        };
-        let (major, minor) = (rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()));
-        let ours = format!("{major:02x}:{minor:02x}:{}", file.ino());
-        let holder = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-            [_, "FLOCK", _, "READ", pid, file, ..] if file == ours => pid.parse().ok(),
-            _ => None,
-        };
-        locks.lines().filter_map(holder).collect()
+        Ok(fs::read_dir(self.0)?.filter_map(move |entry| entry.map_or(true, may_be_alive).then_some(())))
     }
 }
 
-/// With the pid, this names a process for good. `None` once it has exited, reaped or not.
-fn start_time(pid: u32) -> Option<String> {
-    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    let stat = String::from_utf8_lossy(&stat);
-    let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
-    let (state, threads, started) = (*fields.first()?, *fields.get(17)?, *fields.get(19)?);
-    (state != "Z" || threads != "1").then(|| started.to_owned())
+impl Drop for Offer {
+    fn drop(&mut self) {
+        // Closing would not do if a fork has just copied the descriptor.
+        let _ = self.lock.unlock();
+    }
 }
 
-fn command_of(pid: u32) -> String {
-    match fs::read(format!("/proc/{pid}/cmdline")) {
-        Ok(words) if !words.is_empty() => {
-            String::from_utf8_lossy(&words).replace('\0', " ").trim_end().into()
-        }
-        _ => "exited; a child has its lease".into(),
+fn is_lock(entry: &fs::DirEntry) -> bool {
+    entry.file_name().to_string_lossy().starts_with(LEASE)
+}
+
+fn may_be_locked(path: &Path) -> bool {
+    match File::open(path) {
+        Ok(file) => file.try_lock().is_err() || file.unlock().is_err(),
+        Err(error) => error.kind() != ErrorKind::NotFound,
     }
+}
+
+fn tied_process(entry: &fs::DirEntry) -> Option<Process> {
+    Process::parse(entry.file_name().to_str()?.strip_prefix(TIE_PREFIX)?)
+}
+
+fn locking_processes(entries: &[fs::DirEntry]) -> Vec<u32> {
+    let describe = |file: fs::Metadata| {
+        format!("{:02x}:{:02x}:{}", rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()), file.ino())
+    };
+    let ours: Vec<_> =
+        entries.iter().filter(|it| is_lock(it)).flat_map(fs::DirEntry::metadata).map(describe).collect();
+    let holder = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, "FLOCK", _, _, pid, file, ..] if ours.iter().any(|it| it == file) => pid.parse().ok(),
+        _ => None,
+    };
+    fs::read_to_string("/proc/locks").unwrap_or_default().lines().filter_map(holder).collect()
 }

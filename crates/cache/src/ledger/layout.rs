@@ -12,6 +12,10 @@ use crate::{
 
 /// On disk a version is one file, in which each of its files starts at a multiple of this.
 pub(crate) const DISK_ALIGN_BYTES: u64 = 4096;
+/// What the kernel keeps for a file or folder in a tmpfs, even an empty one.
+const INODE_BYTES: u64 = 1024;
+/// So few are not worth counting.
+const FREE_INODES: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layout {
@@ -39,10 +43,12 @@ impl Shape {
             whole: Space::default(),
         };
         let chunks = u64::from(manifest.chunk_count());
+        let inode_bytes = count_inodes(manifest).saturating_sub(FREE_INODES) * INODE_BYTES;
         for tier in Tier::ALL {
             let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);
             // A disk also spends blocks on the folder, and on the list of the data file's extents.
-            let file_system = if tier == Disk { round(1) + round(16 * chunks + 1) } else { 0 };
+            let file_system =
+                if tier == Disk { round(1) + round(16 * chunks + 1) } else { round(inode_bytes) };
             shape.bookkeeping[tier] = round(record::most_bytes(manifest, tier)) + round(chunks) + file_system;
             let files: u64 = (0..manifest.files().len()).map(|file| shape.size(file, tier)).sum();
             shape.whole[tier] = shape.bookkeeping[tier] + files;
@@ -68,6 +74,10 @@ impl Shape {
                 space[home] += self.granules[home];
             }
         }
+        if let Some(&away) = files.iter().find(|&&tier| tier != home) {
+            // For its link to the leases.
+            space[away] += self.granules[away];
+        }
         Layout { home, files, space }
     }
 
@@ -90,7 +100,8 @@ impl Shape {
         largest_first.sort_by_key(|&file| Reverse(self.manifest.files()[file].size));
         let links = count as u64 * self.granules[Ram];
         let ram_room = room[Ram].saturating_sub(self.bookkeeping[Ram] + links);
-        [(Accel, room[Accel], Ram), (Ram, ram_room, Accel)].into_iter().find_map(
+        let accel_room = room[Accel].saturating_sub(self.granules[Accel]);
+        [(Accel, accel_room, Ram), (Ram, ram_room, Accel)].into_iter().find_map(
             |(first, mut left, second)| {
                 let mut files = vec![second; count];
                 for &file in &largest_first {
@@ -108,6 +119,17 @@ impl Shape {
     fn size(&self, file: usize, tier: Tier) -> u64 {
         self.manifest.files()[file].size.next_multiple_of(self.granules[tier].max(DISK_ALIGN_BYTES))
     }
+}
+
+/// Its files and folders. Paths are sorted, so what a path shares with any earlier one it shares with the last.
+fn count_inodes(manifest: &Manifest) -> u64 {
+    let mut last = "";
+    let new_parts = manifest.files().iter().map(|file| {
+        let earlier = std::mem::replace(&mut last, &file.path);
+        let shared = earlier.bytes().zip(file.path.bytes()).take_while(|(a, b)| a == b).count();
+        1 + file.path.bytes().skip(shared).filter(|&byte| byte == b'/').count() as u64
+    });
+    new_parts.sum()
 }
 
 impl Layout {

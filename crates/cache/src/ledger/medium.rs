@@ -27,7 +27,7 @@ pub trait Stored: Deref<Target = Contents> {
     /// If nobody holds a lease, makes sure that nobody ever will, and returns true.
     fn end_leases(&self) -> bool;
 
-    /// Someone has removed it behind the ledger's back.
+    /// Someone has removed it behind the ledger's back, or its memory ran out before it was whole.
     fn is_deleted(&self) -> bool;
 
     /// What it really occupies. `None` if that cannot be told just now.

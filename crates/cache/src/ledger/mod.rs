@@ -201,7 +201,7 @@ impl<M: Medium> Ledger<M> {
     }
 
     /// Stops offering an unclaimed replica. Its files go once it has no leases.
-    pub(crate) fn withdraw(&mut self, id: ReplicaId) {
+    fn withdraw(&mut self, id: ReplicaId) {
         let Some(digest) = self.find(id).map(|(version, _)| version.model.digest) else { return };
         let entries = &mut self.versions.get_mut(&digest).expect("just found").entries;
         let entry = entries.extract_if(.., |entry| entry.replica.id == id).next().expect("just found");

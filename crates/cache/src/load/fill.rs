@@ -14,12 +14,15 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use tokio::sync::watch;
 
 use crate::{
-    AdmitError, Cache, Request, Slot, SlotError, Tier, WaitingFor,
+    AdmitError, Cache, Offer, Request, Slot, SlotError, Tier, WaitingFor,
     admission::ticket::{POLL_INTERVAL, Ticket, Verdict},
     ledger::version::Claim,
     load::restore::Pace,
     tiers::{replica::Replica, watchdog::PATIENCE},
 };
+
+/// Looking at a file takes some 3 µs, so up to here the caller's thread can do it.
+const QUICK_FILES: usize = 2048;
 
 /// What admission counts its time from.
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -32,14 +35,13 @@ pub struct Fill {
     preempted: Option<watch::Receiver<()>>,
 }
 
-/// A whole, verified version in memory. Keep the [`Fill`] until the reader has its lease.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Sealed {
-    /// Exactly the version's files, read-only.
-    pub dir: PathBuf,
-    /// To lease: open this, take a shared `flock`, and check that it still has a link. If it has none,
-    /// the agent restarted and evicted the version in between, and the reader must ask again.
-    pub lease: PathBuf,
+#[derive(Debug, thiserror::Error)]
+pub enum SealError {
+    /// Perhaps because sealing has found rotten ones. Fetch them, and seal again.
+    #[error("chunks are missing")]
+    Incomplete,
+    #[error(transparent)]
+    Io(#[from] io::Error),
 }
 
 struct CancelOnDrop(Arc<AtomicBool>);
@@ -159,20 +161,40 @@ impl Fill {
         }
     }
 
-    /// Readies a complete version for its readers. One on disk is synced instead, and gives `None`.
-    pub async fn seal(&self) -> io::Result<Option<Sealed>> {
-        if !self.is_complete() {
-            return Err(io::Error::other(format!("{} chunks are missing", self.missing().len())));
+    /// Readies a complete version for its readers, and gives its directory: exactly the version's files,
+    /// read-only. One on disk is synced instead, and gives `None`.
+    pub async fn seal(&self) -> Result<Option<PathBuf>, SealError> {
+        let (cache, replica) = (self.cache.clone(), self.replica().clone());
+        let is_doubted = || !self.replica().doubted.lock().is_empty();
+        while is_doubted() && replica.checking.is_locked() {
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        let replica = self.replica().clone();
-        let Some(lease) = replica.leases().map(|leases| leases.file()) else {
-            let cache = self.cache.clone();
-            return tokio::task::spawn_blocking(move || cache.sync_to_disk(replica)).await?.map(|()| None);
-        };
-        replica.seal()?;
+        if !self.is_complete() {
+            return Err(SealError::Incomplete);
+        }
+        if replica.is_on_disk() {
+            tokio::task::spawn_blocking(move || cache.sync_to_disk(replica))
+                .await
+                .map_err(io::Error::other)??;
+            return Ok(None);
+        }
+        if is_doubted() || replica.layout.files.len() > QUICK_FILES || !replica.is_sealed() {
+            tokio::task::spawn_blocking(move || cache.seal(&replica)).await.map_err(io::Error::other)??;
+        }
+        if !self.is_complete() {
+            return Err(SealError::Incomplete);
+        }
         // Drops the replica that this one was promoted from.
         self.cache.ledger().refresh();
-        Ok(Some(Sealed { dir: replica.model_dir(), lease }))
+        Ok(Some(self.replica().model_dir().shown()))
+    }
+
+    /// Keep the offer and this fill until the reader has taken its lock.
+    pub fn offer_lease(&self) -> io::Result<Offer> {
+        let leases = self.replica().leases().ok_or(io::ErrorKind::Unsupported)?;
+        // Or the new file might be cleared away before it is locked.
+        let _ledger = self.cache.ledger();
+        leases.offer(&self.replica().home().shown())
     }
 
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.

@@ -18,10 +18,7 @@ use crate::{
     Cache, CommitError, Slot, SlotError,
     ledger::version::Claim,
     load::disk_prefetch::await_backup,
-    tiers::{
-        replica::{RECORD, Replica},
-        watchdog::Helper,
-    },
+    tiers::{replica::Replica, watchdog::Helper},
 };
 
 /// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.
@@ -75,21 +72,18 @@ impl Cache {
 
     /// A chunk of `source` could not be read, or failed its checksum.
     pub(crate) fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
+        if !source.is_on_disk() {
+            return self.doubt_chunk(source, id);
+        }
         let forget = |source: Arc<Replica>| self.ask_disk(move || source.forget(id)) == Some(true);
         // Unless it was only evicted under our feet.
-        if self.ledger().find(source.id).is_none() || source.is_on_disk() && !forget(source.clone()) {
+        if self.ledger().find(source.id).is_none() || !forget(source.clone()) {
             return;
         }
         tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
         let mut ledger = self.ledger();
         ledger.counters.rotten_chunks += 1;
-        if source.is_on_disk() {
-            let _ = ledger.losses.send(source.manifest.digest());
-        } else if ledger.find(source.id).is_some_and(|(_, entry)| !entry.is_claimed()) {
-            // Files in memory are never rewritten, so the whole replica goes, and must not be recovered.
-            let _ = std::fs::remove_file(source.home().join(RECORD));
-            ledger.withdraw(source.id);
-        }
+        let _ = ledger.losses.send(source.manifest.digest());
     }
 
     fn copy_all(

@@ -11,10 +11,7 @@ use chainload_model::{ChunkId, Digest};
 use crate::{
     Cache, Window, crash,
     ledger::version::Claim,
-    tiers::{
-        device::{StagedWindow, open_for_writing},
-        watchdog::hangs,
-    },
+    tiers::{device::StagedWindow, files::open_for_writing, watchdog::hangs},
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.
@@ -78,12 +75,13 @@ impl Slot {
 
     /// Where the next bytes go. Empty when the chunk is all there. Fails if the tier is full.
     pub fn spare(&mut self) -> io::Result<&mut [u8]> {
+        let failed = |error: &io::Error| self.turn.claim.0.handle_write_error(error);
         let window = match &mut self.window {
             Some(window) => window,
-            unopened => unopened.insert(self.turn.open_window()?),
+            unopened => unopened.insert(self.turn.open_window().inspect_err(failed)?),
         };
         if window.bytes().len() == self.filled {
-            window.grow()?;
+            window.grow().inspect_err(failed)?;
         }
         Ok(&mut window.bytes()[self.filled..])
     }
@@ -124,7 +122,7 @@ impl Slot {
         let (replica, id) = (self.turn.claim.0.clone(), self.turn.id);
         // If this is left behind and ends late, it only repeats what the chunk's next writer does.
         Ok(self.turn.watch(move || {
-            window.flush()?;
+            window.flush().inspect_err(|error| replica.handle_write_error(error))?;
             drop(window);
             crash::point("chunk written");
             replica.mark(id)

@@ -1,4 +1,5 @@
 //! Getting back to a sound state, after a restart and after bytes have rotted.
 
+pub(crate) mod doubt;
 pub(crate) mod restart;
 pub(crate) mod scrub;

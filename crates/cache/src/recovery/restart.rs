@@ -1,36 +1,35 @@
 //! Takes up what an earlier agent left in the tiers. It reads no chunk, so it is quick at any size.
 
-use std::{
-    collections::BTreeMap,
-    fs, io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use chainload_model::{ChunkSet, Digest, Manifest};
 
 use crate::{
     Tier,
+    leases::Leases,
     ledger::{Ledger, contents::Contents, layout::Shape},
     tiers::{
-        Space, make_dirs, open_own, probe_granule,
+        Space,
+        files::measure,
+        open_root, probe_granule,
         record::{BOOT, Record},
-        removal::{Removal, measure},
+        removal::Removal,
         replica::{MARKS, RECORD, Replica},
-        root_in,
+        root::TierPath,
         watchdog::{Helper, Unheard, Watchdog},
     },
 };
 
 impl Ledger {
     pub(crate) fn recover(&mut self) {
-        let mut found: BTreeMap<_, Vec<(Tier, PathBuf)>> = BTreeMap::new();
+        let mut found: BTreeMap<_, Vec<(Tier, TierPath)>> = BTreeMap::new();
         for tier in Tier::ALL {
-            let entries = self.tiers.root(tier).into_iter().flat_map(fs::read_dir).flatten().flatten();
+            let Some(root) = self.tiers.root(tier) else { continue };
+            let entries = fs::read_dir(root).into_iter().flatten().flatten();
             for entry in entries.filter(|entry| entry.path().is_dir()) {
                 let Some((id, digest)) = entry.file_name().to_str().and_then(parse_name) else { continue };
                 self.next_id = self.next_id.max(id.saturating_add(1));
-                found.entry((id, digest)).or_default().push((tier, entry.path()));
+                found.entry((id, digest)).or_default().push((tier, root.join(entry.file_name())));
             }
         }
         let (mut replicas, mut remains) = (Vec::new(), Vec::new());
@@ -43,7 +42,12 @@ impl Ledger {
                 // Half made, half removed, or beyond our reading. A reader may still lease it.
                 None => {
                     let space = dirs.iter().map(|(tier, dir)| Space::only(*tier, measure(dir))).sum();
-                    let dirs = dirs.into_iter().map(|(_, dir)| dir).collect();
+                    if dirs.iter().any(|(_, dir)| Leases(dir).are_held_elsewhere()) {
+                        tracing::warn!(
+                            ?dirs,
+                            "kept while readers may hold it through the tier that `home` in it links to"
+                        );
+                    }
                     remains.push(Removal::new(dirs, space, Arc::default()));
                 }
             }
@@ -86,7 +90,7 @@ impl Ledger {
                     .is_ok_and(|found| found.len() == manifest.files()[file].size)
         };
         let is_whole =
-            replica.home() == dir && (home == Tier::Disk || (0..manifest.files().len()).all(is_in_place));
+            **replica.home() == *dir && (home == Tier::Disk || (0..manifest.files().len()).all(is_in_place));
         is_whole.then_some((replica, held))
     }
 }
@@ -94,16 +98,16 @@ impl Ledger {
 /// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
 /// Mere errors are left for the real thing to report.
 pub(crate) fn rehearse(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
-    let (root, mut helper) = (root_in(dir, Tier::Disk), Helper::default().thread);
+    let (dir, mut helper) = (dir.to_owned(), Helper::default().thread);
     let folders = watchdog.attempt(&mut helper, move || -> io::Result<Vec<_>> {
-        make_dirs(&root).and_then(|()| open_own(&root))?;
+        let root = open_root(&dir, Tier::Disk)?;
+        root.unlock_root();
         let _ = probe_granule(&root);
-        fs::read_dir(root)?.collect()
+        fs::read_dir(&root)?.map(|entry| Ok(root.join(entry?.file_name()))).collect()
     })?;
     for folder in folders.into_iter().flatten() {
-        watchdog.attempt(&mut helper, move || {
-            drop([RECORD, MARKS].map(|name| fs::read(folder.path().join(name))))
-        })?;
+        watchdog
+            .attempt(&mut helper, move || drop([RECORD, MARKS].map(|name| fs::read(folder.join(name)))))?;
     }
     Ok(())
 }

@@ -57,7 +57,8 @@ async fn a_kill_at_any_step_loses_no_loaded_version_and_leaks_nothing() {
     let (leased, mut steps) = (Model::sized("leased", &[CHUNK]), HashSet::new());
     for kill_at in 0.. {
         // A disk in memory, since a kill spares the page cache anyway, and syncs would make this slow.
-        let node = Node { disk: tempfile::TempDir::new_in("/dev/shm").unwrap(), ..Node::new(CAPS) };
+        let mut node = Node::new(CAPS);
+        node.disk = tempfile::TempDir::new_in("/dev/shm").unwrap();
         let reader = leased.load(&node.open()).await;
         settle(&node.open());
         // Another test's fork can keep our lock on the tiers for a moment.

@@ -13,7 +13,11 @@ use std::{
 use chainload_model::{ChunkId, Digest, FileEntry, Manifest};
 use tempfile::TempDir;
 
-use crate::{load::backup::Backup, tiers::removal::measure, *};
+use crate::{
+    load::backup::Backup,
+    tiers::files::{measure, remove_tree},
+    *,
+};
 
 pub const CHUNK: usize = 16 << 10;
 /// Room for one [`Model::new`] with its bookkeeping, and less than one more of its files.
@@ -99,8 +103,8 @@ impl Model {
         fill.restore().await.unwrap();
         let missing = fill.missing();
         self.write(&fill, missing.iter());
-        let Sealed { dir, lease } = fill.seal().await.unwrap().unwrap();
-        let lease = File::open(lease).unwrap();
+        let (dir, offer) = (fill.seal().await.unwrap().unwrap(), fill.offer_lease().unwrap());
+        let lease = File::open(&offer.path).unwrap();
         lease.lock_shared().unwrap();
         self.check(&dir);
         Reader { dir, fetched_chunks: missing.len(), lease }
@@ -153,6 +157,12 @@ impl Drop for Reader {
     }
 }
 
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = remove_tree(self.memory.path());
+    }
+}
+
 impl Node {
     pub fn new(caps: [u64; 3]) -> Self {
         Self { memory: TempDir::new_in("/dev/shm").unwrap(), disk: TempDir::new().unwrap(), caps }
@@ -177,7 +187,7 @@ impl Node {
     pub fn reboot(&self, cache: Cache) -> Cache {
         settle(&cache);
         drop(cache);
-        [Tier::Accel, Tier::Ram].into_iter().for_each(|tier| drop(fs::remove_dir_all(self.root(tier))));
+        [Tier::Accel, Tier::Ram].into_iter().for_each(|tier| drop(remove_tree(&self.root(tier))));
         self.open()
     }
 

@@ -153,10 +153,11 @@ async fn a_lowered_cap_evicts_at_start_but_spares_what_is_leased() {
 async fn a_version_deleted_or_damaged_behind_the_agents_back_is_loaded_again() {
     let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
     let cache = node.open();
-    fs::remove_dir_all(model.load(&cache).await.dir.parent().unwrap()).unwrap();
+    tiers::files::remove_tree(model.load(&cache).await.dir.parent().unwrap()).unwrap();
     let dir = model.load(&cache).await.dir.clone();
 
     drop(cache);
+    tiers::files::set_mode(files_under(&dir)[0].parent().unwrap(), 0o755).unwrap();
     fs::remove_file(&files_under(&dir)[0]).unwrap();
     assert_eq!(model.load(&node.open()).await.fetched_chunks, 16);
 }

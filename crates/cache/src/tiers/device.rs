@@ -4,10 +4,10 @@
 //! pinned staging buffer. Reservation, checksums, leases and eviction sit above and would not change.
 
 use std::{
-    fs::{File, OpenOptions},
+    fs::File,
     io,
     ops::Range,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::FileExt,
     path::Path,
     sync::{Arc, OnceLock},
 };
@@ -15,6 +15,8 @@ use std::{
 use memmap2::{Advice, MmapRaw};
 use parking_lot::Mutex;
 use rustix::{fs::FallocateFlags, io::Errno};
+
+use super::files::open_for_writing;
 
 /// Up to here, a second copy costs less than mapping pages and zeroing them, as it stays in the CPU's cache.
 const STAGED_BYTES: u32 = 512 << 10;
@@ -71,6 +73,15 @@ pub(crate) struct StagedWindow {
     bytes: Vec<u8>,
     file: Arc<File>,
     offset: u64,
+}
+
+/// A file that readers may have mapped, and that must therefore never show them unverified bytes.
+pub(crate) struct ExposedFile(pub Arc<File>);
+
+impl Region for ExposedFile {
+    fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
+        Ok(StagedWindow::open(self.0.clone(), offset, len))
+    }
 }
 
 impl Device for SharedMemory {
@@ -191,8 +202,4 @@ impl Window for StagedWindow {
     fn flush(&mut self) -> io::Result<()> {
         self.file.write_all_at(&self.bytes, self.offset)
     }
-}
-
-pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o644).open(path)
 }

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use crate::{
     Tier,
-    tiers::{Space, occupied},
+    tiers::{Space, files::occupied},
 };
 
 /// A send from an evicted file ends within a chunk's time. One that takes longer is stuck on its peer.

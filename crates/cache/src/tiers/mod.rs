@@ -2,16 +2,19 @@
 
 pub(crate) mod device;
 pub(crate) mod extent;
+pub(crate) mod files;
 pub(crate) mod record;
 pub(crate) mod removal;
 pub(crate) mod replica;
+pub(crate) mod root;
+mod sealing;
 pub(crate) mod watchdog;
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
+    fs::{self, TryLockError},
     io,
     ops::{Add, Index, IndexMut, Sub},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -20,8 +23,11 @@ pub use chainload_model::Tier;
 
 use crate::{
     ledger::{contents::Contents, medium::Medium},
-    tiers::{device::Device, replica::Replica, watchdog::Watchdog},
+    tiers::{device::Device, files::occupied, replica::Replica, root::TierPath, watchdog::Watchdog},
 };
+
+/// The kernel's numbers for tmpfs, ramfs and hugetlbfs.
+const MEMORY_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 /// A tier that is `None`, or whose cap is 0, is off.
 #[derive(Clone, Debug, Default)]
@@ -100,7 +106,7 @@ impl std::iter::Sum for Space {
 
 /// The open tiers. Each stays locked against other agents for as long as this lives.
 pub struct Tiers {
-    roots: [Option<(PathBuf, File)>; 3],
+    roots: [Option<TierPath>; 3],
     pub caps: Space,
     /// What a file's size is rounded up to: a page, a huge page or a disk block.
     pub granules: Space,
@@ -120,7 +126,7 @@ impl Tiers {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
                 continue;
             };
-            match tiers.open_one(tier, &root_in(&dir, tier)) {
+            match tiers.open_one(tier, &dir) {
                 Ok(()) => tiers.caps[tier] = cap_bytes,
                 Err(TryLockError::WouldBlock) => return Err(OpenError::InUse { tier, dir }),
                 Err(TryLockError::Error(cause)) if tier == Tier::Disk && is_bad_disk(&cause) => {
@@ -129,24 +135,55 @@ impl Tiers {
                 Err(TryLockError::Error(cause)) => return Err(OpenError::Unwritable { tier, dir, cause }),
             }
         }
+        tiers.check_memory();
         Ok(tiers)
     }
 
-    pub fn root(&self, tier: Tier) -> Option<&Path> {
-        self.roots[tier as usize].as_ref().map(|(root, _)| root.as_path())
+    pub fn root(&self, tier: Tier) -> Option<&TierPath> {
+        self.roots[tier as usize].as_ref()
     }
 
-    fn open_one(&mut self, tier: Tier, root: &Path) -> Result<(), TryLockError> {
-        let lock = make_dirs(root).and_then(|()| open_own(root)).map_err(TryLockError::Error)?;
-        lock.try_lock()?;
-        match probe_granule(root) {
+    /// Such a tier works until it is slow or full, so the operator had better hear of it now.
+    fn check_memory(&self) {
+        let device = |tier| Some(fs::metadata(self.root(tier)?).ok()?.dev());
+        for tier in Tier::MEMORY {
+            let Some((root, found)) =
+                self.root(tier).and_then(|it| Some((it, rustix::fs::statfs(&**it).ok()?)))
+            else {
+                continue;
+            };
+            let sharers = Tier::MEMORY.into_iter().filter(|&other| device(other) == device(tier));
+            let cap_bytes: u64 = sharers.map(|tier| self.caps[tier]).sum();
+            let (dir, size_bytes) = (root.shown_root().display(), found.f_blocks * found.f_bsize as u64);
+            if !MEMORY_FILE_SYSTEMS.contains(&(found.f_type as u32)) {
+                let advice = "this memory tier is not in memory, so it may be slow; put it on a tmpfs";
+                tracing::warn!(%tier, %dir, size_bytes, cap_bytes, "{advice}");
+            }
+            // A tmpfs with no limit has no size.
+            if (1..cap_bytes).contains(&size_bytes) {
+                let advice =
+                    "this tier's file system is smaller than the caps on it, so large loads will fail";
+                tracing::warn!(%tier, %dir, size_bytes, cap_bytes, "{advice}");
+            }
+        }
+    }
+
+    fn open_one(&mut self, tier: Tier, dir: &Path) -> Result<(), TryLockError> {
+        let root = open_root(dir, tier)?;
+        match probe_granule(&root) {
             Ok(granule) => self.granules[tier] = self.granules[tier].max(granule),
             // What a full tier already holds can still be served.
             Err(error) if is_bad_disk(&error) => tracing::warn!(%tier, %error, "the tier takes no writes"),
             Err(error) => return Err(TryLockError::Error(error)),
         }
-        self.roots[tier as usize] = Some((root.canonicalize().map_err(TryLockError::Error)?, lock));
+        self.roots[tier as usize] = Some(root);
         Ok(())
+    }
+}
+
+impl Drop for Tiers {
+    fn drop(&mut self) {
+        self.roots.iter().flatten().for_each(TierPath::unlock_root);
     }
 }
 
@@ -166,29 +203,8 @@ impl Medium for Tiers {
     }
 }
 
-pub(crate) fn root_in(dir: &Path, tier: Tier) -> PathBuf {
-    dir.join(format!("chainload-{tier}"))
-}
-
-/// Others may look, and only the agent's user may change anything.
-pub(crate) fn make_dirs(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o755).create(path)
-}
-
-/// What a file really occupies.
-pub(crate) fn occupied(metadata: &fs::Metadata) -> u64 {
-    metadata.blocks() * 512
-}
-
-/// Under a shared directory such as `/dev/shm`, someone else may have made the folder first, with
-/// chunks marked as verified that are not.
-pub(crate) fn open_own(root: &Path) -> io::Result<File> {
-    let found = fs::symlink_metadata(root)?;
-    if !found.is_dir() || found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o002 != 0 {
-        let cause = format!("{} must be a plain folder that only this user can change", root.display());
-        return Err(io::Error::other(cause));
-    }
-    File::open(root)
+pub(crate) fn open_root(dir: &Path, tier: Tier) -> Result<TierPath, TryLockError> {
+    TierPath::open_root(dir, &format!("chainload-{tier}"))
 }
 
 pub(crate) fn probe_granule(root: &Path) -> io::Result<u64> {

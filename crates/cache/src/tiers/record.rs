@@ -8,7 +8,7 @@ use std::{fs, io, os::unix::fs::FileExt, path::Path, sync::LazyLock};
 use chainload_model::{Digest, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Tier, tiers::device::open_for_writing};
+use crate::{Tier, tiers::files::open_for_writing};
 
 /// Memory replicas from another boot are not trusted: their "memory" was a disk, and was never synced.
 pub(crate) static BOOT: LazyLock<String> =

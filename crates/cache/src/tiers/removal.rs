@@ -5,10 +5,9 @@
 
 use std::{
     fs, io,
-    path::{Path, PathBuf},
     sync::Arc,
     thread::{self, JoinHandle},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use crate::{
@@ -18,32 +17,51 @@ use crate::{
     tiers::{
         Space,
         extent::{LINGER_PATIENCE, OpenFiles},
-        occupied,
+        files::{measure, remove_tree},
         replica::RECORD,
+        root::TierPath,
     },
 };
 
+const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+
 pub struct Removal {
-    dirs: Vec<PathBuf>,
+    dirs: Vec<(Tier, TierPath)>,
     space: Space,
     open_files: Arc<OpenFiles>,
     stage: Stage,
+    has_warned: bool,
 }
 
 enum Stage {
     /// Nobody is given this replica any more, but it may have readers.
     Waiting,
-    Unlinking(JoinHandle<io::Result<()>>),
+    Unlinking(JoinHandle<Result<(), (io::Error, Space)>>),
     Lingering {
         since: Instant,
     },
-    Failed,
+    Failed {
+        since: Instant,
+    },
 }
 
 impl Removal {
-    pub(crate) fn new(dirs: Vec<PathBuf>, space: Space, open_files: Arc<OpenFiles>) -> Self {
+    pub(crate) fn new(dirs: Vec<(Tier, TierPath)>, space: Space, open_files: Arc<OpenFiles>) -> Self {
         open_files.announce_eviction();
-        Self { dirs, space, open_files, stage: Stage::Waiting }
+        Self { dirs, space, open_files, stage: Stage::Waiting, has_warned: false }
+    }
+
+    fn end_leases(&self) -> bool {
+        let mut in_memory =
+            self.dirs.iter().filter(|(tier, _)| *tier != Tier::Disk).map(|(_, dir)| Leases(dir));
+        in_memory.all(|leases| !leases.are_held_elsewhere() && leases.end())
+    }
+
+    /// On a thread, since freeing hundreds of gigabytes takes seconds.
+    fn start_unlinking(&self) -> Stage {
+        let dirs = self.dirs.clone();
+        let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || unlink(&dirs));
+        thread.map_or(Stage::Waiting, Stage::Unlinking)
     }
 }
 
@@ -56,26 +74,23 @@ impl Remains for Removal {
         match self.stage {
             Stage::Unlinking(_) => true,
             Stage::Lingering { since } => since.elapsed() < LINGER_PATIENCE,
-            Stage::Waiting | Stage::Failed => false,
+            Stage::Waiting | Stage::Failed { .. } => false,
         }
     }
 
     fn poll(&mut self) -> bool {
-        self.stage = match std::mem::replace(&mut self.stage, Stage::Failed) {
-            Stage::Waiting if self.space[Tier::Disk] > 0 || self.dirs.iter().all(|dir| Leases(dir).end()) => {
-                // Freeing hundreds of gigabytes takes seconds.
-                let dirs = self.dirs.clone();
-                let thread = thread::Builder::new().name("cache-unlink".into());
-                thread
-                    .spawn(move || dirs.iter().try_for_each(|dir| unlink(dir)))
-                    .map_or(Stage::Waiting, Stage::Unlinking)
-            }
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Waiting) {
+            Stage::Waiting if self.end_leases() => self.start_unlinking(),
+            Stage::Failed { since } if since.elapsed() >= BETWEEN_TRIES => self.start_unlinking(),
             Stage::Unlinking(thread) if thread.is_finished() => {
                 match thread.join().expect("unlinking does not panic") {
                     Ok(()) => Stage::Lingering { since: Instant::now() },
-                    Err(error) => {
-                        tracing::warn!(dirs = ?self.dirs, %error, "cannot remove an evicted version");
-                        Stage::Failed
+                    Err((error, left)) => {
+                        if !std::mem::replace(&mut self.has_warned, true) {
+                            tracing::warn!(dirs = ?self.dirs, %error, "cannot remove all of an evicted version yet");
+                        }
+                        self.space = self.open_files.space().map_or(self.space, |open| open + left);
+                        Stage::Failed { since: Instant::now() }
                     }
                 }
             }
@@ -89,18 +104,13 @@ impl Remains for Removal {
     }
 }
 
-/// What a folder really occupies.
-pub(crate) fn measure(path: &Path) -> u64 {
-    let Ok(metadata) = fs::symlink_metadata(path) else { return 0 };
-    let entries = metadata.is_dir().then(|| fs::read_dir(path)).into_iter().flatten().flatten().flatten();
-    occupied(&metadata) + entries.map(|entry| measure(&entry.path())).sum::<u64>()
-}
-
-fn unlink(dir: &Path) -> io::Result<()> {
-    let _ = fs::remove_file(dir.join(RECORD));
-    crash::point("record unlinked");
-    match fs::remove_dir_all(dir) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => Ok(()),
-    }
+/// An error comes with what is left.
+fn unlink(dirs: &[(Tier, TierPath)]) -> Result<(), (io::Error, Space)> {
+    let remove = |(_, dir): &(Tier, TierPath)| {
+        let _ = fs::remove_file(dir.join(RECORD));
+        crash::point("record unlinked");
+        remove_tree(dir).err()
+    };
+    let Some(error) = dirs.iter().filter_map(remove).reduce(|first, _| first) else { return Ok(()) };
+    Err((error, dirs.iter().map(|(tier, dir)| Space::only(*tier, measure(dir))).sum()))
 }

@@ -4,7 +4,7 @@
 //!
 //! - `record`: the manifest and the layout;
 //! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
-//! - in memory, `lease` and `model/`, where files in the other tier appear as links;
+//! - in memory, the leases and `model/`, where files in the other tier appear as links;
 //! - on disk, `data`: all the files end to end.
 //!
 //! A killed agent loses only the chunks it had not marked. On disk the marks are hints, since power
@@ -12,12 +12,14 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io,
     ops::Deref,
-    os::unix::fs::{FileExt, PermissionsExt, symlink},
-    path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicU32},
+    os::unix::fs::{DirBuilderExt, FileExt},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use chainload_model::{ChunkId, ChunkSet};
@@ -29,11 +31,13 @@ use crate::{
     ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, medium::Stored},
     tiers::{
         Space, Tiers,
-        device::open_for_writing,
+        device::ExposedFile,
         extent::OpenFiles,
-        make_dirs,
+        files::{make_dirs, measure, open_for_writing, with_parents},
         record::{BOOT, Record},
-        removal::{Removal, measure},
+        removal::Removal,
+        root::TierPath,
+        sealing::open_for_mending,
         watchdog::Watchdog,
     },
 };
@@ -42,6 +46,9 @@ use crate::{
 const KEPT_REGIONS: usize = 128;
 pub(crate) const RECORD: &str = "record";
 pub(crate) const MARKS: &str = "marks";
+pub(crate) const MODEL: &str = "model";
+/// Exists from when a rotten chunk is found in memory until all the others have been checked.
+pub(crate) const DOUBTED: &str = "doubted";
 pub(crate) const DATA: &str = "data";
 
 /// Later replicas have higher ids.
@@ -53,8 +60,14 @@ pub struct Replica {
     pub copying: Mutex<()>,
     /// Rotten chunks that peers have asked for, since it was last checked whole.
     pub rot_met: AtomicU32,
+    /// Chunks in memory that must be checked before another reader is given the replica.
+    pub(crate) doubted: Mutex<ChunkSet>,
+    /// Held while checking them, or sealing.
+    pub(crate) checking: Mutex<()>,
+    /// Its memory's file system filled up, below the cap.
+    ran_out: AtomicBool,
     open_files: Arc<OpenFiles>,
-    dirs: [Option<PathBuf>; 3],
+    dirs: [Option<TierPath>; 3],
     accel: Arc<dyn Device>,
     watchdog: Arc<Watchdog>,
     /// On disk, where each file starts in `data`.
@@ -68,8 +81,6 @@ pub struct Replica {
 struct Folder {
     created: bool,
     pinned: bool,
-    /// For each file: is it known to be read-only and in the model's directory?
-    finished: Vec<bool>,
 }
 
 impl Replica {
@@ -83,11 +94,14 @@ impl Replica {
         }
         let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
         let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
-        let folder = Folder { created: false, pinned, finished: vec![false; layout.files.len()] };
+        let folder = Folder { created: false, pinned };
         Self {
             contents,
             copying: Mutex::default(),
             rot_met: AtomicU32::new(0),
+            doubted: Mutex::default(),
+            checking: Mutex::default(),
+            ran_out: AtomicBool::new(false),
             open_files: Arc::default(),
             dirs,
             accel: tiers.accel.clone(),
@@ -99,16 +113,12 @@ impl Replica {
         }
     }
 
-    pub fn dirs(&self) -> Vec<PathBuf> {
-        self.dirs.iter().flatten().cloned().collect()
-    }
-
-    pub fn home(&self) -> &Path {
+    pub fn home(&self) -> &TierPath {
         self.dir(self.layout.home)
     }
 
-    pub fn model_dir(&self) -> PathBuf {
-        self.home().join("model")
+    pub fn model_dir(&self) -> TierPath {
+        self.home().join(MODEL)
     }
 
     pub(crate) fn leases(&self) -> Option<Leases<'_>> {
@@ -116,10 +126,10 @@ impl Replica {
     }
 
     /// Where a file's bytes are, and at what offset they start.
-    pub fn locate(&self, file: usize) -> (PathBuf, u64) {
+    pub fn locate(&self, file: usize) -> (TierPath, u64) {
         match self.layout.files[file] {
             Tier::Disk => (self.home().join(DATA), self.starts[file]),
-            tier => (self.dir(tier).join("model").join(&self.manifest.files()[file].path), 0),
+            tier => (self.dir(tier).join(MODEL).join(&self.manifest.files()[file].path), 0),
         }
     }
 
@@ -129,7 +139,14 @@ impl Replica {
         if folder.created {
             return Ok(());
         }
-        make_dirs(self.home())?;
+        for dir in self.dirs.iter().flatten() {
+            dir.renew_root()?;
+            // Readers pass through, but must not see the names of each other's leases.
+            fs::DirBuilder::new().recursive(true).mode(0o711).create(dir)?;
+        }
+        for tier in self.layout.tiers().filter(|&tier| tier != self.layout.home) {
+            Leases(self.dir(tier)).refer_to(self.home().shown_root())?;
+        }
         crash::point("folder made");
         let marks = vec![0; self.manifest.chunk_count() as usize];
         open_for_writing(&self.home().join(MARKS))?.write_all_at(&marks, 0)?;
@@ -142,7 +159,7 @@ impl Replica {
         self.write_pin(folder.pinned)?;
         if let Some(leases) = self.leases() {
             make_dirs(&self.model_dir())?;
-            open_for_writing(&leases.file())?.set_permissions(Permissions::from_mode(0o444))?;
+            leases.begin()?;
         }
         folder.created = true;
         Ok(())
@@ -152,6 +169,9 @@ impl Replica {
     pub fn adopt(&self, held: ChunkSet) -> bool {
         for id in held.iter() {
             self.set_held(id, true);
+        }
+        if self.home().join(DOUBTED).exists() {
+            *self.doubted.lock() = held;
         }
         let mut folder = self.folder.lock();
         (folder.created, folder.pinned) = (true, self.home().join("pinned").exists());
@@ -174,8 +194,11 @@ impl Replica {
             return Ok(region.clone());
         }
         let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
-        let size = self.manifest.files()[file].size;
-        let region = with_parents(&self.locate(file).0, |path| device.allocate(path, size))?;
+        let (size, (path, _)) = (self.manifest.files()[file].size, self.locate(file));
+        let region = match self.is_exposed(file) {
+            true => Arc::new(ExposedFile(open_for_mending(&path, size)?.into())),
+            false => with_parents(&path, |path| device.allocate(path, size))?,
+        };
         if regions.len() == KEPT_REGIONS {
             regions.pop_first();
         }
@@ -185,22 +208,39 @@ impl Replica {
 
     /// The chunk's bytes are verified and in place.
     pub fn mark(&self, id: ChunkId) -> io::Result<()> {
-        match &mut *self.marks.lock() {
+        let mut marks = self.marks.lock();
+        match &mut *marks {
             Some(marks) => marks,
             closed => closed.insert(self.open_marks()?),
         }
         .write_all_at(&[1], id.into())?;
         crash::point("chunk marked");
-        self.set_held(id, true);
         let file = self.manifest.chunk(id).file;
-        if !self.is_on_disk() && self.chunks.lock().held.contains_range(self.manifest.chunks_of_file(file)) {
-            let region = self.regions.lock().remove(&file);
-            drop(region);
-            // Spreads the work of sealing over the load. If this fails, sealing tries again and reports it.
-            let finished = self.finish(file).is_ok();
-            self.folder.lock().finished[file] = finished;
+        let chunks = self.manifest.chunks_of_file(file);
+        let ends_file = !self.is_on_disk()
+            && self.chunks.lock().held.range_cardinality(chunks.clone()) + 1 == chunks.len() as u64;
+        // Sealing hashes and finishes any file that is not finished here, such as one that was mended.
+        if ends_file && !self.is_exposed(file) {
+            let _ = self.finish(file);
         }
+        self.set_held(id, true);
+        drop(marks);
+        // Unmapped outside both locks.
+        let region = ends_file.then(|| self.regions.lock().remove(&file));
+        drop(region);
         Ok(())
+    }
+
+    /// Memory that is full would stay full if the load that filled it kept its chunks.
+    pub(crate) fn handle_write_error(&self, error: &io::Error) {
+        use io::ErrorKind::{OutOfMemory, QuotaExceeded, StorageFull};
+        if !self.is_on_disk() && matches!(error.kind(), StorageFull | QuotaExceeded | OutOfMemory) {
+            self.ran_out.store(true, Relaxed);
+        }
+    }
+
+    pub(crate) fn has_run_out(&self) -> bool {
+        self.ran_out.load(Relaxed) && !self.is_complete()
     }
 
     /// Returns whether it was held. A mark that cannot be cleared only costs another failed check.
@@ -212,17 +252,12 @@ impl Replica {
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
         let chunk = self.manifest.chunk(id);
         let (path, start) = self.locate(chunk.file);
-        self.open_files.extent(path, self.layout.files[chunk.file], start + chunk.offset, chunk.len)
-    }
-
-    /// Completes the model's directory. Does nothing the second time.
-    pub fn seal(&self) -> io::Result<()> {
-        for (file, finished) in self.folder.lock().finished.iter_mut().enumerate().filter(|(_, done)| !**done)
-        {
-            self.finish(file)?;
-            *finished = true;
-        }
-        Ok(())
+        self.open_files.extent(
+            path.to_path_buf(),
+            self.layout.files[chunk.file],
+            start + chunk.offset,
+            chunk.len,
+        )
     }
 
     /// Makes a disk replica survive power loss.
@@ -234,24 +269,8 @@ impl Replica {
         self.home().ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())
     }
 
-    fn dir(&self, tier: Tier) -> &Path {
+    pub(crate) fn dir(&self, tier: Tier) -> &TierPath {
         self.dirs[tier as usize].as_ref().expect("a layout uses only tiers that are on")
-    }
-
-    fn finish(&self, file: usize) -> io::Result<()> {
-        let (entry, (path, _)) = (&self.manifest.files()[file], self.locate(file));
-        if entry.size == 0 && !path.exists() {
-            with_parents(&path, open_for_writing)?;
-        }
-        fs::set_permissions(&path, Permissions::from_mode(0o444))?;
-        crash::point("file made read-only");
-        if self.layout.files[file] == self.layout.home {
-            return Ok(());
-        }
-        match with_parents(&self.model_dir().join(&entry.path), |link| symlink(&path, link)) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            linked => linked,
-        }
     }
 
     fn open_marks(&self) -> io::Result<File> {
@@ -288,7 +307,7 @@ impl Stored for Replica {
     }
 
     fn is_deleted(&self) -> bool {
-        self.leases().is_some_and(|leases| leases.file().try_exists().is_ok_and(|found| !found))
+        self.has_run_out() || self.leases().is_some_and(Leases::have_ended)
     }
 
     fn measure(&self) -> Option<Space> {
@@ -306,16 +325,7 @@ impl Stored for Replica {
     }
 
     fn remove(&self, charge: Space) -> Removal {
-        Removal::new(self.dirs(), charge, self.open_files.clone())
-    }
-}
-
-/// Makes the folders above `path` only if they turn out to be missing.
-fn with_parents<T>(path: &Path, create: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
-    match (create(path), path.parent()) {
-        (Err(error), Some(parent)) if error.kind() == io::ErrorKind::NotFound => {
-            make_dirs(parent).and_then(|()| create(path))
-        }
-        (result, _) => result,
+        let dirs = self.layout.tiers().map(|tier| (tier, self.dir(tier).clone())).collect();
+        Removal::new(dirs, charge, self.open_files.clone())
     }
 }

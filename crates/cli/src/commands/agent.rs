@@ -1,4 +1,11 @@
-use std::{fs, io, net::SocketAddr, path::PathBuf};
+use std::{
+    fs, io,
+    io::Write,
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, bail, ensure};
 use chainload_agent::{Config, RelayConfig};
@@ -10,7 +17,10 @@ use clap::{ArgAction, builder::BoolishValueParser, value_parser};
 use tracing_subscriber::{Layer, filter::Targets, prelude::*};
 
 use super::StoreLocation;
-use crate::units::parse_size;
+use crate::units::{parse_duration, parse_size};
+
+/// Has the user's own folder, for the tiers and the secret that it is not given.
+const SHARED_MEMORY: &str = "/dev/shm";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,15 +65,15 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tiers (a size is like 640GB, 4MiB or 4096; 0 turns a tier off)")]
 struct Tiers {
-    /// A shared-memory directory that stands in for accelerator memory
-    #[arg(long, env = "CHAINLOAD_ACCEL_DIR", value_name = "DIR", default_value = "/dev/shm/chainload/accel")]
-    accel_dir: PathBuf,
+    /// A shared-memory directory that stands in for accelerator memory [default: /dev/shm/chainload/accel]
+    #[arg(long, env = "CHAINLOAD_ACCEL_DIR", value_name = "DIR")]
+    accel_dir: Option<PathBuf>,
     /// Its cap
     #[arg(long, env = "CHAINLOAD_ACCEL_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "0")]
     accel_size: u64,
-    /// A directory on tmpfs
-    #[arg(long, env = "CHAINLOAD_RAM_DIR", value_name = "DIR", default_value = "/dev/shm/chainload/ram")]
-    ram_dir: PathBuf,
+    /// A directory on tmpfs [default: /dev/shm/chainload/ram]
+    #[arg(long, env = "CHAINLOAD_RAM_DIR", value_name = "DIR")]
+    ram_dir: Option<PathBuf>,
     /// Its cap [default: a quarter of the machine's memory]
     #[arg(long, env = "CHAINLOAD_RAM_SIZE", value_name = "SIZE", value_parser = parse_size)]
     ram_size: Option<u64>,
@@ -73,6 +83,9 @@ struct Tiers {
     /// Its cap
     #[arg(long, env = "CHAINLOAD_DISK_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "0")]
     disk_size: u64,
+    /// How often an idle agent verifies all that it holds again, at up to 100 MB/s; 0 is never
+    #[arg(long, env = "CHAINLOAD_SCRUB_EVERY", value_name = "TIME", value_parser = parse_duration, default_value = "6h")]
+    scrub_every: Duration,
 }
 
 #[derive(clap::Args)]
@@ -131,7 +144,7 @@ struct Access {
     /// A file with the secret that every agent of the cluster shares
     #[arg(long, env = "CHAINLOAD_SECRET_FILE", value_name = "PATH")]
     secret_file: Option<PathBuf>,
-    /// Listen beyond loopback without a secret, and so serve anyone
+    /// Do without a secret, and so serve anyone who reaches --listen
     #[arg(long, env = "CHAINLOAD_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
     /// The cluster's CA, in PEM; turns on mutual TLS between agents
@@ -143,7 +156,7 @@ struct Access {
     /// Its private key
     #[arg(long, env = "CHAINLOAD_TLS_KEY", value_name = "PATH")]
     tls_key: Option<PathBuf>,
-    /// The socket's permissions; whoever may write to it may load
+    /// The socket's permissions; whoever may write to it may load, and read the tiers
     #[arg(long, env = "CHAINLOAD_SOCKET_MODE", value_name = "OCTAL", value_parser = parse_mode, default_value = "660")]
     socket_mode: u32,
     /// The socket's group, by name or number [default: the agent's]
@@ -182,13 +195,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         0 => args.socket.with_added_extension("state"),
         _ => tiers.disk_dir.join("state"),
     });
+    let registry = args.membership.backend()?;
     chainload_agent::run(Config {
         node: args.node.unwrap_or_else(host_name),
         domain: args.domain,
         listen: args.listen,
         advertise: args.advertise,
         metrics_listen: monitoring.metrics_listen,
-        security: access.security()?,
+        security: access.security(args.listen, &registry)?,
         insecure: access.insecure,
         socket: args.socket,
         socket_mode: access.socket_mode,
@@ -196,9 +210,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         admin_group: access.admin_group.clone(),
         store: args.store.store,
         sources: args.sources,
-        registry: args.membership.backend()?,
+        registry,
         state_dir,
         tiers: tiers.config()?,
+        scrub_period: tiers.scrub_every,
         restore_from_peers: transfers.restore_from_peers,
         relay: RelayConfig {
             max_send_rate: transfers.max_send_rate,
@@ -214,12 +229,18 @@ impl Tiers {
     fn config(&self) -> io::Result<chainload_cache::Config> {
         let machine = rustix::system::sysinfo();
         let ram_size = self.ram_size.unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 4);
-        // Readers are told these paths, and have working directories of their own.
-        let tier = |dir, cap_bytes| std::path::absolute(dir).map(|dir| Some(TierConfig { dir, cap_bytes }));
+        let tier = |dir: Option<&PathBuf>, name, cap_bytes| -> io::Result<_> {
+            let dir = match dir {
+                _ if cap_bytes == 0 => return Ok(None),
+                Some(dir) => dir.clone(),
+                None => chainload_paths::home_in(Path::new(SHARED_MEMORY))?.join(name),
+            };
+            Ok(Some(TierConfig { dir, cap_bytes }))
+        };
         Ok(chainload_cache::Config {
-            accel: tier(&self.accel_dir, self.accel_size)?,
-            ram: tier(&self.ram_dir, ram_size)?,
-            disk: tier(&self.disk_dir, self.disk_size)?,
+            accel: tier(self.accel_dir.as_ref(), "accel", self.accel_size)?,
+            ram: tier(self.ram_dir.as_ref(), "ram", ram_size)?,
+            disk: tier(Some(&self.disk_dir), "disk", self.disk_size)?,
         })
     }
 }
@@ -245,14 +266,36 @@ impl Membership {
 }
 
 impl Access {
-    fn security(&self) -> anyhow::Result<Security> {
+    fn security(&self, listen: SocketAddr, registry: &Backend) -> anyhow::Result<Security> {
         let tls = match (self.tls_ca.clone(), self.tls_cert.clone(), self.tls_key.clone()) {
             (Some(ca), Some(cert), Some(key)) => Some(TlsFiles { ca, cert, key }),
             (None, None, None) => None,
             _ => bail!("--tls-ca, --tls-cert and --tls-key go together"),
         };
-        Ok(Security::new(self.secret_file.as_deref().map(Secret::read).transpose()?, tls)?)
+        let secret = match &self.secret_file {
+            Some(path) => Some(Secret::read(path)?),
+            None if tls.is_some() || self.insecure || !listen.ip().is_loopback() => None,
+            // Every local user can reach loopback.
+            None if matches!(registry, Backend::Alone) => {
+                Some(Secret::new(chainload_paths::unguessable()?.as_bytes()))
+            }
+            None => Some(Secret::read(&users_secret().context("cannot make a secret; give --secret-file")?)?),
+        };
+        Ok(Security::new(secret, tls)?)
     }
+}
+
+/// The file with a secret that this user's agents on this machine share.
+fn users_secret() -> io::Result<PathBuf> {
+    let path = chainload_paths::home_in(Path::new(SHARED_MEMORY))?.join("secret");
+    let draft = path.with_added_extension(chainload_paths::unguessable()?);
+    let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    // Of several agents that start together, the first to link its draft wins.
+    let linked = file
+        .write_all(chainload_paths::unguessable()?.as_bytes())
+        .and_then(|()| fs::hard_link(&draft, &path));
+    fs::remove_file(draft)?;
+    if path.exists() { Ok(path) } else { linked.map(|()| path) }
 }
 
 impl Monitoring {

@@ -40,16 +40,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (client, label) = (args.version.socket.client(), args.version.model.short());
+    let deadline = args.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    let (client, label) = (args.version.socket.client().until(deadline), args.version.model.short());
     if args.cancel {
         client.cancel_prefetch(&args.version.model)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
     }
-    let rollout = client.prefetch(&args.version.model, args.tier, &args.targets.into(), args.lifetime)?;
+    let rollout = match client.prefetch(&args.version.model, args.tier, &args.targets.into(), args.lifetime) {
+        Err(Error::NoAgent { .. }) if left(deadline).is_zero() => {
+            return Err(timed_out("the agent to start the rollout".into()));
+        }
+        rollout => rollout?,
+    };
     if args.detach {
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
-    let fleet = watch(&client, &rollout, args.timeout)?;
+    let fleet = watch(&client, &rollout, deadline)?;
     let tally = status::Tally::of(&rollout, &fleet);
     output::line(format_args!("{label}: {tally}"))?;
     if let Some(&refusal) = tally.failures.first() {
@@ -62,10 +68,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Until every target has staged the version or failed to.
-fn watch(client: &Client, rollout: &Rollout, timeout: Option<Duration>) -> anyhow::Result<FleetStatus> {
-    let (mut meter, started) = (Meter::new(rollout.model.short()), Instant::now());
+fn watch(client: &Client, rollout: &Rollout, deadline: Option<Instant>) -> anyhow::Result<FleetStatus> {
+    let (mut meter, mut detail) = (Meter::new(rollout.model.short()), "no answer yet".to_owned());
     loop {
         let fleet = status::poll(client, &rollout.targets)?;
+        if left(deadline).is_zero() {
+            return Err(timed_out(format!("the rollout, which goes on: {detail}")));
+        }
         let tally = status::Tally::of(rollout, &fleet);
         if fleet.registry_error.is_none() {
             let stands = fleet.rollouts.iter().any(|other| other.id == rollout.id);
@@ -74,15 +83,19 @@ fn watch(client: &Client, rollout: &Rollout, timeout: Option<Duration>) -> anyho
                 return Ok(fleet);
             }
         }
-        let detail = fleet.registry_error.clone().unwrap_or_else(|| tally.to_string());
+        detail = fleet.registry_error.clone().unwrap_or_else(|| tally.to_string());
         meter.show(tally.held_bytes, tally.total_bytes, &detail);
-        if timeout.is_some_and(|timeout| started.elapsed() >= timeout) {
-            let waiting_for = Some(format!("the rollout, which goes on: {detail}"));
-            let last = Progress { stage: Stage::Fetching, waiting_for, ..Progress::default() };
-            return Err(Error::TimedOut { last }.into());
-        }
-        thread::sleep(status::pause(&fleet, Duration::from_millis(200)));
+        thread::sleep(status::pause(&fleet, Duration::from_millis(200)).min(left(deadline)));
     }
+}
+
+fn left(deadline: Option<Instant>) -> Duration {
+    deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
+}
+
+fn timed_out(waiting_for: String) -> anyhow::Error {
+    let last = Progress { stage: Stage::Fetching, waiting_for: Some(waiting_for), ..Progress::default() };
+    Error::TimedOut { last }.into()
 }
 
 fn absent(targets: &Targets, fleet: &FleetStatus) -> Vec<String> {

@@ -8,6 +8,7 @@ mod bad_input;
 mod catalog;
 mod cli;
 mod hanging_disk;
+mod local;
 mod monitoring;
 mod node_faults;
 mod pressure;

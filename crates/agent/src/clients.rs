@@ -1,0 +1,74 @@
+//! The connections on the socket, and which one makes way when there are too many.
+//!
+//! The user with the most connections gives one up, so no user can shut another out. A client that loses
+//! its connection asks again, as it does when the agent restarts.
+
+use std::{
+    cmp::Reverse,
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::task::JoinHandle;
+
+/// Each may buffer a request of 64 KiB, so 32 MiB in all.
+const MAX_CLIENTS: u64 = 512;
+/// A client takes up to two descriptors, and all together may take half of them.
+const DESCRIPTORS_PER_CLIENT: u64 = 4;
+/// Time enough for a client to speak, or for a quick request to be answered.
+const GRACE: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Clients(Vec<Client>);
+
+struct Client {
+    user: u32,
+    came: Instant,
+    silence: Silence,
+    task: JoinHandle<()>,
+}
+
+/// Since when the agent has been waiting for a client to speak. `None` while the client waits for the agent.
+pub type Silence = Arc<Mutex<Option<Instant>>>;
+
+impl Clients {
+    /// Waits a little if it has to make room.
+    pub async fn admit<F>(&mut self, user: u32, serve: impl FnOnce(Silence) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let limit = (descriptors / DESCRIPTORS_PER_CLIENT).clamp(1, MAX_CLIENTS) as usize;
+        loop {
+            self.0.retain(|client| !client.task.is_finished());
+            if self.0.len() < limit {
+                break;
+            }
+            match self.least_deserving() {
+                Some(at) => self.0.swap_remove(at).task.abort(),
+                None => tokio::time::sleep(GRACE / 10).await,
+            }
+        }
+        let (came, silence) = (Instant::now(), Silence::new(Some(Instant::now()).into()));
+        self.0.push(Client { user, came, task: tokio::spawn(serve(silence.clone())), silence });
+    }
+
+    /// The one that has been silent the longest, or else the last to come, which loses the least.
+    fn least_deserving(&self) -> Option<usize> {
+        let mut counts = HashMap::new();
+        self.0.iter().for_each(|client| *counts.entry(client.user).or_insert(0) += 1);
+        let (greediest, _) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+        let theirs = || self.0.iter().enumerate().filter(|(_, client)| client.user == greediest);
+        let silent = theirs().filter_map(|(at, client)| Some((at, (*client.silence.lock())?)));
+        match silent.min_by_key(|&(_, since)| since) {
+            Some((at, since)) => (since.elapsed() >= GRACE).then_some(at),
+            None => {
+                let waiting = theirs().filter(|(_, client)| client.came.elapsed() >= GRACE);
+                waiting.min_by_key(|(_, client)| Reverse(client.came)).map(|(at, _)| at)
+            }
+        }
+    }
+}

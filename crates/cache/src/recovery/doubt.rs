@@ -1,0 +1,137 @@
+//! Checks memory again when there is a reason to doubt it, and keeps new readers waiting meanwhile.
+//!
+//! One doubted chunk costs one hash, so a peer with a bad link cannot keep a node busy. If that chunk
+//! really is rotten, the whole replica is checked. Rotten chunks are forgotten, which makes the replica an
+//! unfinished load again: the next load fetches just those, and writes them in place once they are verified.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader, Read, Seek, SeekFrom},
+    sync::Arc,
+    thread,
+};
+
+use chainload_model::{ChunkId, ChunkSet, Digest};
+
+use crate::{
+    Cache,
+    tiers::replica::{DOUBTED, Replica},
+};
+
+/// As many as copy between tiers.
+const CHECK_THREADS: usize = 8;
+/// Fewer than this are not worth another thread.
+const CHUNKS_PER_THREAD: usize = 16;
+const PIECE_BYTES: usize = 256 << 10;
+
+impl Cache {
+    /// A peer says that a chunk from this node failed its checksum. Those from disk were verified as they left.
+    pub fn doubt(&self, version: Digest, id: ChunkId) {
+        let replicas = self.ledger().versions.get(&version).map(|version| version.replicas());
+        for replica in replicas.iter().flatten().filter(|replica| !replica.is_on_disk() && replica.holds(id))
+        {
+            self.doubt_chunk(replica, id);
+        }
+    }
+
+    pub(crate) fn doubt_chunk(&self, replica: &Arc<Replica>, id: ChunkId) {
+        let mut doubted = replica.doubted.lock();
+        if doubted.insert(id) && doubted.len() == 1 {
+            let (cache, replica) = (self.clone(), replica.clone());
+            // If this fails, the doubt stays for the next reader or scrub to settle.
+            _ = thread::Builder::new()
+                .name("cache-check".into())
+                .spawn(move || cache.settle_doubts(&replica));
+        }
+    }
+
+    /// Blocks. Readies a replica in memory for readers, unless it turns out to lack chunks.
+    pub(crate) fn seal(&self, replica: &Replica) -> io::Result<()> {
+        self.settle_doubts(replica)?;
+        let _turn = replica.checking.lock();
+        if !replica.is_complete() {
+            return Ok(());
+        }
+        replica.open_folders()?;
+        for file in (0..replica.layout.files.len()).filter(|&file| !replica.is_untouched(file)) {
+            let rotten = find_rotten(replica, &replica.manifest.chunks_of_file(file).collect())?;
+            if rotten.is_empty() { replica.finish(file)? } else { self.forget(replica, &rotten) }
+        }
+        if replica.is_complete() { replica.close_folders() } else { Ok(()) }
+    }
+
+    /// Blocks.
+    pub(crate) fn settle_doubts(&self, replica: &Replica) -> io::Result<()> {
+        let _turn = replica.checking.lock();
+        let note = replica.home().join(DOUBTED);
+        loop {
+            let doubted = replica.doubted.lock().clone();
+            if doubted.is_empty() {
+                return Ok(());
+            }
+            let rotten = find_rotten(replica, &doubted.common(&replica.held()))?;
+            if !rotten.is_empty() || note.exists() {
+                // So that the rest is not trusted if this fails, or the agent restarts meanwhile.
+                let _ = File::create(&note);
+                self.forget(replica, &rotten);
+                self.forget(replica, &find_rotten(replica, &replica.held().without(&doubted))?);
+            }
+            let _ = fs::remove_file(&note);
+            replica.doubted.lock().remove_all(&doubted);
+        }
+    }
+
+    fn forget(&self, replica: &Replica, rotten: &ChunkSet) {
+        // Its files may only have been evicted under our feet.
+        if rotten.is_empty() || self.ledger().find(replica.id).is_none() {
+            return;
+        }
+        rotten.iter().for_each(|id| _ = replica.forget(id));
+        let readers = replica.leases().map(|leases| leases.holders()).unwrap_or_default();
+        tracing::error!(
+            model = %replica.model().short(), tier = %replica.layout.home, chunks = rotten.len(),
+            readers = ?Vec::from_iter(readers.iter().map(|reader| reader.pid)),
+            "bytes in memory have changed; the next load fetches them again, but restart the readers that have them"
+        );
+        let mut ledger = self.ledger();
+        ledger.counters.rotten_chunks += rotten.len();
+        let _ = ledger.losses.send(replica.manifest.digest());
+    }
+}
+
+/// An error says nothing about the chunk.
+pub(crate) fn is_sound(replica: &Replica, id: ChunkId) -> io::Result<bool> {
+    let chunk = replica.manifest.chunk(id);
+    // By its path, since the file that is open for peers may have been replaced.
+    let mut file = match File::open(replica.locate(chunk.file).0) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        opened => opened?,
+    };
+    file.seek(SeekFrom::Start(chunk.offset))?;
+    let mut hasher = blake3::Hasher::new();
+    let read = io::copy(&mut BufReader::with_capacity(PIECE_BYTES, file.take(chunk.len.into())), &mut hasher);
+    Ok(read.is_ok() && Digest::from(hasher.finalize()) == chunk.hash)
+}
+
+fn find_rotten(replica: &Replica, chunks: &ChunkSet) -> io::Result<ChunkSet> {
+    let ids = Vec::from_iter(chunks.iter());
+    let mut shares = ids.chunks(ids.len().div_ceil(CHECK_THREADS).max(CHUNKS_PER_THREAD));
+    let check = |share: &[ChunkId]| -> io::Result<ChunkSet> {
+        share
+            .iter()
+            .filter_map(|&id| is_sound(replica, id).map(|sound| (!sound).then_some(id)).transpose())
+            .collect()
+    };
+    thread::scope(|scope| {
+        let own = shares.next().unwrap_or_default();
+        let spawn = |share| {
+            thread::Builder::new().name("cache-check".into()).spawn_scoped(scope, move || check(share))
+        };
+        let others = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
+        let mut rotten = check(own)?;
+        for other in others {
+            rotten.add_all(&other.join().expect("hashing does not panic")?);
+        }
+        Ok(rotten)
+    })
+}

@@ -1,0 +1,57 @@
+//! Making, measuring and removing files in a tier.
+
+use std::{
+    fs::{self, DirBuilder, File, Permissions},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
+
+/// A new file is private, since it is about to hold bytes that nobody has verified.
+pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Others may look, and only the agent's user may change anything.
+pub(crate) fn make_dirs(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o755).create(path)
+}
+
+pub(crate) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
+    fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+/// Makes the folders above `path` only if they turn out to be missing.
+pub(crate) fn with_parents<T>(path: &Path, create: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+    match (create(path), path.parent()) {
+        (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
+            make_dirs(parent).and_then(|()| create(path))
+        }
+        (result, _) => result,
+    }
+}
+
+/// What a file really occupies.
+pub(crate) fn occupied(metadata: &fs::Metadata) -> u64 {
+    metadata.blocks() * 512
+}
+
+/// What a folder really occupies.
+pub(crate) fn measure(path: &Path) -> u64 {
+    let Ok(metadata) = fs::symlink_metadata(path) else { return 0 };
+    let entries = metadata.is_dir().then(|| fs::read_dir(path)).into_iter().flatten().flatten().flatten();
+    occupied(&metadata) + entries.map(|entry| measure(&entry.path())).sum::<u64>()
+}
+
+/// Removes all that it can, read-only folders included, and then reports the first error.
+pub(crate) fn remove_tree(path: &Path) -> io::Result<()> {
+    let removed = fs::symlink_metadata(path).and_then(|found| {
+        if !found.is_dir() {
+            return fs::remove_file(path);
+        }
+        set_mode(path, 0o700).or_else(|_| fs::remove_dir_all(path))?;
+        let outcomes: Vec<_> = fs::read_dir(path)?.map(|entry| remove_tree(&entry?.path())).collect();
+        outcomes.into_iter().collect::<io::Result<()>>().and_then(|()| fs::remove_dir(path))
+    });
+    removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,158 @@
+//! The folder that an agent owns in a tier, and the paths beneath it.
+//!
+//! Nobody but root and the agent's user can replace the folder or any above it, since readers find their
+//! files by path. The agent itself reaches everything through its open handle. Nobody else may open the folder,
+//! so nobody else can take the lock that keeps a second agent out.
+
+use std::{
+    fmt,
+    fs::{self, DirBuilder, File, Permissions, TryLockError},
+    io,
+    ops::Deref,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown},
+    },
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use rustix::{
+    fs::{Mode, OFlags},
+    io::DupFlags,
+};
+
+/// Who may read the memory tiers, besides root and the agent's user.
+#[derive(Clone, Copy, Debug)]
+pub enum Readers {
+    Nobody,
+    Group(u32),
+    Everybody,
+}
+
+/// A path in a tier. As a [`Path`] it leads through the root's handle, and is of use only in this process.
+#[derive(Clone)]
+pub struct TierPath {
+    root: Arc<Root>,
+    through_handle: PathBuf,
+}
+
+struct Root {
+    path: PathBuf,
+    handle_path: PathBuf,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Its number never changes.
+    handle: OwnedFd,
+    /// Apart from the handle, which a thread that hangs on the disk may keep for ever.
+    lock: Option<File>,
+    readers: Readers,
+}
+
+impl TierPath {
+    /// Makes the folder `name` in `dir` if need be, and locks it.
+    pub(crate) fn open_root(dir: &Path, name: &str) -> Result<Self, TryLockError> {
+        let path = chainload_paths::make_dirs(dir).map_err(TryLockError::Error)?.join(name);
+        let (handle, lock) = open_locked(&path)?;
+        let handle_path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
+        let state = Mutex::new(State { handle, lock: Some(lock), readers: Readers::Nobody });
+        Ok(Self { through_handle: handle_path.clone(), root: Arc::new(Root { path, handle_path, state }) })
+    }
+
+    pub fn join(&self, path: impl AsRef<Path>) -> Self {
+        Self { root: self.root.clone(), through_handle: self.through_handle.join(path) }
+    }
+
+    /// The path for other processes, and for people.
+    pub fn shown(&self) -> PathBuf {
+        let beneath =
+            self.through_handle.strip_prefix(&self.root.handle_path).expect("it was joined to that");
+        self.root.path.iter().chain(beneath).collect()
+    }
+
+    pub(crate) fn shown_root(&self) -> &Path {
+        &self.root.path
+    }
+
+    /// Lets readers pass through the root. They may never list it.
+    pub(crate) fn admit(&self, readers: Readers) -> io::Result<()> {
+        self.root.state.lock().readers = readers;
+        let (group, mode) = match readers {
+            Readers::Nobody => (None, 0o700),
+            Readers::Group(group) => (Some(group), 0o710),
+            Readers::Everybody => (None, 0o711),
+        };
+        chown(&self.root.handle_path, None, group)?;
+        fs::set_permissions(&self.root.handle_path, Permissions::from_mode(mode))
+    }
+
+    /// Makes the root again if it has been deleted, as a cleaner of `/dev/shm` may do.
+    pub(crate) fn renew_root(&self) -> io::Result<()> {
+        let identity = |path| fs::metadata(path).map(|found| (found.dev(), found.ino())).ok();
+        if identity(&self.root.path) == identity(&self.root.handle_path) {
+            return Ok(());
+        }
+        chainload_paths::make_dirs(self.root.path.parent().expect("it is in the tier's directory"))?;
+        let (handle, lock) = open_locked(&self.root.path)?;
+        let mut state = self.root.state.lock();
+        rustix::io::dup3(handle, &mut state.handle, DupFlags::CLOEXEC)?;
+        state.lock = state.lock.take().and(Some(lock));
+        let readers = state.readers;
+        drop(state);
+        self.admit(readers)
+    }
+
+    /// Lets the next agent in.
+    pub(crate) fn unlock_root(&self) {
+        // Closing would not do if a fork has just copied the descriptor.
+        self.root.state.lock().lock.take().inspect(|lock| _ = lock.unlock());
+    }
+}
+
+impl Deref for TierPath {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.through_handle
+    }
+}
+
+impl AsRef<Path> for TierPath {
+    fn as_ref(&self) -> &Path {
+        self
+    }
+}
+
+impl fmt::Debug for TierPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.shown().fmt(f)
+    }
+}
+
+fn open_locked(path: &Path) -> Result<(OwnedFd, File), TryLockError> {
+    let (handle, lock) = open_own(path).map_err(TryLockError::Error)?;
+    lock.try_lock().map(|()| (handle, lock))
+}
+
+/// In a shared directory, someone else may have made the folder first, with false marks on its chunks.
+fn open_own(path: &Path) -> io::Result<(OwnedFd, File)> {
+    match DirBuilder::new().mode(0o700).create(path) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let handle =
+        File::from(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?);
+    let found = handle.metadata()?;
+    if !found.is_dir()
+        || found.uid() != rustix::process::geteuid().as_raw()
+        || chainload_paths::is_shared(&found)
+    {
+        let cause = format!("{} must be a plain folder that only this user can change", path.display());
+        return Err(io::Error::other(cause));
+    }
+    let lock = rustix::fs::openat(&handle, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+    Ok((handle.into(), lock.into()))
+}

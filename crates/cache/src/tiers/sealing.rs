@@ -1,0 +1,145 @@
+//! The model's directory as readers see it, and how a change to it is noticed.
+//!
+//! A file is private until all its chunks are verified. Then it becomes read-only, and so do its folders once
+//! the version is whole. That stops every accident but root's. So each also gets one fixed modification time,
+//! which any write replaces, and no reader is given the directory until every one of them shows it again.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File, Metadata},
+    io,
+    os::unix::fs::{MetadataExt, symlink},
+    path::Path,
+};
+
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps};
+
+use super::{
+    files::{make_dirs, open_for_writing, remove_tree, set_mode, with_parents},
+    replica::{MODEL, Replica},
+};
+use crate::Tier;
+
+/// The start of 2000. Some archive formats cannot hold a time before 1980.
+const STAMP: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
+const FILE_MODE: u32 = 0o444;
+const FOLDER_MODE: u32 = 0o555;
+
+impl Replica {
+    /// Gives readers a file whose chunks are all verified.
+    pub(crate) fn finish(&self, file: usize) -> io::Result<()> {
+        let (entry, (path, _)) = (&self.manifest.files()[file], self.locate(file));
+        match fs::symlink_metadata(&path) {
+            Ok(found) if found.len() != entry.size => open_for_mending(&path, entry.size).map(drop)?,
+            Err(_) if entry.size == 0 => with_parents(&path, open_for_writing).map(drop)?,
+            found => found.map(drop)?,
+        }
+        stamp(&path, FILE_MODE)?;
+        crate::crash::point("file made read-only");
+        if self.layout.files[file] == self.layout.home {
+            return Ok(());
+        }
+        match with_parents(&self.model_dir().join(&entry.path), |link| symlink(path.shown(), link)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            linked => linked,
+        }
+    }
+
+    /// Whether readers may have the file open.
+    pub(crate) fn is_exposed(&self, file: usize) -> bool {
+        fs::symlink_metadata(self.locate(file).0).is_ok_and(|found| found.mode() & 0o044 != 0)
+    }
+
+    /// Whether nothing has written the file since it was finished.
+    pub(crate) fn is_untouched(&self, file: usize) -> bool {
+        let size = self.manifest.files()[file].size;
+        fs::symlink_metadata(self.locate(file).0)
+            .is_ok_and(|it| it.len() == size && is_stamped(&it, FILE_MODE))
+    }
+
+    /// Whether all of the directory is as [`Self::close_folders`] left it.
+    pub(crate) fn is_sealed(&self) -> bool {
+        let is_closed =
+            |tier| self.folders(tier).iter().all(|folder| is_closed(&self.in_model(tier, folder)));
+        self.layout.tiers().all(is_closed) && (0..self.layout.files.len()).all(|file| self.is_untouched(file))
+    }
+
+    /// Makes the folders that have changed writable, and removes from them whatever is not the version's.
+    pub(crate) fn open_folders(&self) -> io::Result<()> {
+        for tier in self.layout.tiers() {
+            let folders = self.folders(tier);
+            for folder in folders.iter().filter(|folder| !is_closed(&self.in_model(tier, folder))) {
+                let path = self.in_model(tier, folder);
+                make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
+                for entry in fs::read_dir(&path)? {
+                    let entry = entry?;
+                    let (name, kind) = (folder.join(entry.file_name()), entry.file_type()?);
+                    if kind.is_dir() && folders.contains(&*name) || self.is_own_file(tier, &name, kind) {
+                        continue;
+                    }
+                    let stray = self.in_model(tier, &name);
+                    // Only a folder of root's can resist, and it changes no file of the version.
+                    let outcome = remove_tree(&stray);
+                    tracing::warn!(?stray, ?outcome, "removing what a reader left in a model's directory");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Every file is whole and untouched.
+    pub(crate) fn close_folders(&self) -> io::Result<()> {
+        let mut linked =
+            (0..self.layout.files.len()).filter(|&file| self.layout.files[file] != self.layout.home);
+        let lacks_link =
+            |&file: &usize| !self.model_dir().join(&self.manifest.files()[file].path).is_symlink();
+        linked.by_ref().filter(lacks_link).try_for_each(|file| self.finish(file))?;
+        self.layout.tiers().try_for_each(|tier| {
+            self.folders(tier).iter().try_for_each(|folder| stamp(&self.in_model(tier, folder), FOLDER_MODE))
+        })
+    }
+
+    fn in_model(&self, tier: Tier, path: &Path) -> super::root::TierPath {
+        self.dir(tier).join(Path::new(MODEL).iter().chain(path).collect::<std::path::PathBuf>())
+    }
+
+    /// The model's folders in one tier, each before those inside it.
+    fn folders(&self, tier: Tier) -> BTreeSet<&Path> {
+        let files = self.manifest.files().iter().zip(&self.layout.files);
+        let here = files.filter(|&(_, &place)| place == tier || tier == self.layout.home);
+        here.flat_map(|(file, _)| Path::new(&file.path).ancestors().skip(1)).collect()
+    }
+
+    fn is_own_file(&self, tier: Tier, name: &Path, kind: fs::FileType) -> bool {
+        let find = |name| self.manifest.files().binary_search_by(|file| file.path.as_str().cmp(name)).ok();
+        let Some(file) = name.to_str().and_then(find) else { return false };
+        match self.layout.files[file] == tier {
+            true => kind.is_file(),
+            false => {
+                fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == self.locate(file).0.shown())
+            }
+        }
+    }
+}
+
+/// Opens a read-only file for writing, and gives it its proper size.
+pub(crate) fn open_for_mending(path: &Path, size: u64) -> io::Result<File> {
+    set_mode(path, 0o644)?;
+    let file = open_for_writing(path);
+    set_mode(path, FILE_MODE)?;
+    file.and_then(|file| file.set_len(size).map(|()| file))
+}
+
+fn stamp(path: &Path, mode: u32) -> io::Result<()> {
+    set_mode(path, mode)?;
+    let times = Timestamps { last_access: STAMP, last_modification: STAMP };
+    Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?)
+}
+
+fn is_stamped(found: &Metadata, mode: u32) -> bool {
+    (found.mtime(), found.mtime_nsec(), found.mode() & 0o7777) == (STAMP.tv_sec, 0, mode)
+}
+
+fn is_closed(folder: &Path) -> bool {
+    fs::symlink_metadata(folder).is_ok_and(|found| is_stamped(&found, FOLDER_MODE))
+}

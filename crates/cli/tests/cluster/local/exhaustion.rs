@@ -1,0 +1,103 @@
+//! Nothing that runs out stays out until a restart, and a timeout holds whatever has run out.
+
+use std::os::unix::net::UnixListener;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+use crate::cli::assert_fails;
+
+#[test]
+fn silent_clients_do_not_use_up_the_socket() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    host.load(&model)?;
+    let mut silent = Vec::new();
+    for _ in 0..520 {
+        silent.push_mut(host.connect()?).say("load", &model)?;
+    }
+    // Sooner than the agent would give up on them anyway.
+    succeeds(host.command(&["run", &model, "--timeout", "20", "--", "true"])).map(drop)
+}
+
+#[test]
+fn what_cannot_be_removed_costs_only_its_own_space_and_is_tried_again() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let host = host.unprivileged()?;
+    let (a, b) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
+    let _agent = host.agent(&[])?;
+    let stray = host.load(&a)?.canonicalize()?.join("__pycache__");
+    fs::create_dir(&stray).and_then(|()| fs::write(stray.join("x"), "x"))?;
+    host.load(&b)?;
+    chown(&stray, Some(AGENT_USER), None)?;
+    wait_until("it is gone", || !stray.exists())
+}
+
+#[test]
+fn a_file_system_smaller_than_its_cap_is_named_at_the_start_and_a_failed_load_leaves_it_empty() -> Result<()>
+{
+    let host = Host::new()?;
+    let (large, small) = (host.publish("large", &[2_500_000])?, host.publish("small", &[500_000])?);
+    let Some(_agent) = host.agent_after("mkdir home/ram && mount -t tmpfs -o size=1m ram home/ram", &[])?
+    else {
+        return Ok(());
+    };
+    assert_fails(&host.run(&large, "true").output()?, 1, "No space left");
+    let reply = host.connect()?.ask("load", &small)?;
+    assert_eq!(reply["event"], "ready", "{reply}");
+    let log = host.log();
+    let warning = log.lines().find(|line| line.contains("smaller than")).unwrap_or_default();
+    assert!(["home/ram", "1048576", "3000000"].iter().all(|part| warning.contains(part)), "{log}");
+    Ok(())
+}
+
+#[test]
+fn a_memory_tier_on_a_disk_is_named_at_the_start() -> Result<()> {
+    let (host, disk) = (Host::new()?, TempDir::new_in("/var/tmp")?);
+    drop(host.agent(&[])?);
+    assert!(!host.log().contains("not in memory"));
+    let is_on_disk = rustix::fs::statfs(disk.path())?.f_type != rustix::fs::statfs("/dev/shm")?.f_type;
+    drop(host.agent(&["--ram-dir", disk.path().to_str().unwrap()])?);
+    assert_eq!(host.log().contains("not in memory"), is_on_disk);
+    Ok(())
+}
+
+#[test]
+fn empty_files_count_against_the_cap() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[0; 4000])?, host.agent(&[])?);
+    assert_fails(&host.run(&model, "true").output()?, 73, "can never fit");
+    Ok(())
+}
+
+#[test]
+fn a_tier_that_is_deleted_under_the_agent_is_made_again() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    host.load(&model)?;
+    fs::remove_dir_all(host.path("home/ram"))?;
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn a_timeout_holds_when_the_sockets_backlog_is_full() -> Result<()> {
+    let host = Host::new()?;
+    let (model, listener) = (host.publish("a", &[10])?, UnixListener::bind(host.path("home/socket"))?);
+    rustix::net::listen(&listener, 0)?;
+    let _first = host.connect()?;
+    let mut run = host.run(&model, "true");
+    assert_eq!(Background::start(run.env("CHAINLOAD_TIMEOUT", "0.2"))?.exit_code()?, 124);
+    Ok(())
+}
+
+#[test]
+fn a_prefetchs_timeout_holds_when_the_agent_is_frozen() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    kill_process(Pid::from_child(&agent.0), Signal::STOP)?;
+    assert_eq!(
+        Background::start(&mut host.command(&["prefetch", &model, "--timeout", "0.2"]))?.exit_code()?,
+        124
+    );
+    Ok(())
+}

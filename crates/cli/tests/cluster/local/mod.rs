@@ -1,0 +1,206 @@
+//! One machine with hostile or clumsy users, bad memory, or too little of something.
+
+mod exhaustion;
+mod leases;
+mod rot;
+mod users;
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{BufRead, BufReader, Write},
+    os::{
+        fd::AsRawFd,
+        unix::{
+            fs::{PermissionsExt, chown},
+            net::UnixStream,
+            process::CommandExt,
+        },
+    },
+    path::{Path, PathBuf},
+    process::{Command, Output},
+};
+
+use anyhow::{Result, ensure};
+use chainload_lab::wait_until;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{BINARY, cli::Background};
+
+const AGENT_USER: u32 = 61_003;
+const STRANGER: u32 = 61_004;
+const CHUNK: usize = 64 << 10;
+
+/// A folder in memory with a store, a socket and tiers, and nothing else in between.
+struct Host {
+    dir: TempDir,
+    /// The build's directory may be closed to other users.
+    binary: File,
+    /// Of its agents and its readers.
+    user: Option<u32>,
+}
+
+impl Host {
+    fn new() -> Result<Self> {
+        let host = Self { dir: TempDir::new_in("/dev/shm")?, binary: File::open(BINARY)?, user: None };
+        host.folder("", 0o755)?;
+        host.folder("store", 0o755)?;
+        host.folder("home", 0o755)?;
+        Ok(host)
+    }
+
+    /// `None`, so that the test is skipped, unless this is root.
+    fn for_root() -> Result<Option<Self>> {
+        if !rustix::process::geteuid().is_root() {
+            eprintln!("skipped: this needs root");
+            return Ok(None);
+        }
+        Self::new().map(Some)
+    }
+
+    fn unprivileged(mut self) -> Result<Self> {
+        if rustix::process::geteuid().is_root() {
+            chown(self.path("home"), Some(AGENT_USER), Some(AGENT_USER))?;
+            self.user = Some(AGENT_USER);
+        }
+        Ok(self)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn folder(&self, name: &str, mode: u32) -> Result<PathBuf> {
+        fs::create_dir_all(self.path(name))?;
+        fs::set_permissions(self.path(name), Permissions::from_mode(mode))?;
+        Ok(self.path(name))
+    }
+
+    /// Random files `0`, `1` and so on.
+    fn publish(&self, name: &str, sizes: &[usize]) -> Result<String> {
+        let folder = self.folder(&format!("store/{name}"), 0o755)?;
+        for (at, &size) in sizes.iter().enumerate() {
+            let bytes: Vec<_> = std::iter::repeat_with(|| fastrand::u8(..)).take(size).collect();
+            fs::write(folder.join(at.to_string()), bytes)?;
+        }
+        succeeds(
+            self.command_as(None, &["publish", name, "--name", name, "--chunk-size", &CHUNK.to_string()]),
+        )
+    }
+
+    fn command(&self, args: &[&str]) -> Command {
+        self.command_as(self.user, args)
+    }
+
+    fn command_as(&self, user: Option<u32>, args: &[&str]) -> Command {
+        let mut command = self.program(user, &format!("/proc/self/fd/{}", self.binary.as_raw_fd()));
+        command.args(args);
+        command
+    }
+
+    fn program(&self, user: Option<u32>, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(self.path("")).env("CHAINLOAD_LISTEN", "127.0.0.1:0").env("NO_COLOR", "1");
+        for (variable, name) in [("STORE", "store"), ("SOCKET", "home/socket"), ("RAM_DIR", "home/ram")] {
+            command.env(format!("CHAINLOAD_{variable}"), self.path(name));
+        }
+        command.env("CHAINLOAD_RAM_SIZE", "3MB").env("CHAINLOAD_TIMEOUT", "30");
+        user.inspect(|&user| _ = command.uid(user).gid(user));
+        command
+    }
+
+    fn agent(&self, flags: &[&str]) -> Result<Background> {
+        self.start(self.command(&[&["agent"], flags].concat()), "home/socket")
+    }
+
+    /// An agent with this shell script run first, in a mount namespace of its own.
+    fn agent_after(&self, script: &str, flags: &[&str]) -> Result<Option<Background>> {
+        if !Command::new("unshare").args(["--mount", "true"]).output()?.status.success() {
+            eprintln!("skipped: this needs the right to mount");
+            return Ok(None);
+        }
+        let mut agent = self.program(None, "unshare");
+        agent
+            .args(["--mount", "sh", "-c", &format!(r#"{script} && exec "$0" agent "$@""#), BINARY])
+            .args(flags);
+        self.start(agent, "home/socket").map(Some)
+    }
+
+    fn start(&self, mut agent: Command, socket: &str) -> Result<Background> {
+        let log = File::options().create(true).append(true).open(self.path("log"))?;
+        let mut agent = Background(agent.stderr(log).spawn()?);
+        let answers = || UnixStream::connect(self.path(socket)).is_ok();
+        wait_until("it answers or ends", || answers() || agent.0.try_wait().unwrap().is_some())?;
+        ensure!(answers(), "the agent ended: {}", self.log());
+        Ok(agent)
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.path("log")).unwrap_or_default()
+    }
+
+    fn run(&self, model: &str, script: &str) -> Command {
+        self.command(&["run", model, "--", "sh", "-c", script, "{}"])
+    }
+
+    /// Loads a version, compares it with the store's, and returns its directory.
+    fn load(&self, model: &str) -> Result<PathBuf> {
+        let name = model.split('@').next().unwrap_or_default();
+        Ok(succeeds(self.run(model, &format!("diff -r $0 store/{name} >&2 && echo $0")))?.into())
+    }
+
+    /// A reader that has closed its lock, and so has only its process for a lease.
+    fn reader(&self, model: &str) -> Result<(Background, PathBuf)> {
+        let script = "exec 100<&-; echo $0; exec sleep 600";
+        let mut reader =
+            Background::start(&mut self.command(&["run", model, "--", "bash", "-c", script, "{}"]))?;
+        let dir = reader.lines().next();
+        Ok((reader, dir.ok_or_else(|| anyhow::anyhow!("no reader started: {}", self.log()))?.into()))
+    }
+
+    fn connect(&self) -> Result<Line> {
+        Ok(Line(BufReader::new(UnixStream::connect(self.path("home/socket"))?)))
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        let _ = Command::new("chmod").args(["-Rf", "u+w"]).arg(self.dir.path()).status();
+    }
+}
+
+/// A bare connection to the socket.
+struct Line(BufReader<UnixStream>);
+
+impl Line {
+    fn say(&mut self, op: &str, model: &str) -> Result<()> {
+        Ok(self
+            .0
+            .get_mut()
+            .write_all(format!("{}\n", json!({"protocol": 1, "op": op, "model": model})).as_bytes())?)
+    }
+
+    fn ask(&mut self, op: &str, model: &str) -> Result<Value> {
+        self.say(op, model)?;
+        loop {
+            let mut line = String::new();
+            self.0.read_line(&mut line)?;
+            let reply: Value = serde_json::from_str(&line)?;
+            if reply["event"] != "progress" {
+                return Ok(reply);
+            }
+        }
+    }
+}
+
+/// What it prints.
+fn succeeds(mut command: Command) -> Result<String> {
+    let Output { status, stdout, stderr } = command.output()?;
+    ensure!(status.success(), "{:?} failed: {}", command.get_args(), String::from_utf8_lossy(&stderr));
+    Ok(String::from_utf8(stdout)?.trim().to_owned())
+}
+
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let entries = walkdir::WalkDir::new(dir).into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path).collect()
+}

@@ -1,0 +1,60 @@
+//! Memory and disks that change by themselves.
+
+use std::os::unix::fs::FileExt;
+
+use chainload_lab::{Cluster, Shape, Spec};
+
+use super::*;
+use crate::cli::{cached, printed};
+
+/// As bad memory would, which leaves no trace on the file.
+fn flip(path: &Path, at: u64) -> Result<()> {
+    let before = fs::metadata(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o644))?;
+    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, at)?;
+    file.write_all_at(&[!byte[0]], at)?;
+    file.set_modified(before.modified()?)?;
+    Ok(file.set_permissions(before.permissions())?)
+}
+
+#[test]
+fn a_node_that_a_peer_catches_mends_its_copy_before_its_next_reader() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[2]))?;
+    let model = cluster.publish("llama", Shape::of(2_000_000))?;
+    let first = cluster.load(0, &model)?;
+    first.served()?;
+    let dir = printed(&cluster, 0, &["run", &model.reference, "--", "echo", "{}"])?;
+    for path in files_under(&Path::new(dir.trim()).canonicalize()?) {
+        if fs::metadata(&path)?.len() > 0 {
+            flip(&path, 0)?;
+        }
+    }
+    cluster.load(1, &model)?.served()?;
+    wait_until("the holder knows", || cached(&cluster, 0, &model)["ready"] == false)?;
+    cluster.load(0, &model)?.served()?;
+    // In place, so the first reader has the right bytes again too.
+    first.served().map(drop)
+}
+
+#[test]
+fn an_idle_agent_finds_rot_in_memory_and_on_disk() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish("a", &[4 * CHUNK])?;
+    let _agent = host.agent(&["--disk-dir", "home/disk", "--disk-size", "3MB", "--scrub-every", "0.1"])?;
+    let dir = host.load(&model)?;
+    let holds = |ram: usize, disk: usize| {
+        let tiers = json!({"ram": ram * CHUNK, "disk": disk * CHUNK});
+        wait_until(&tiers.to_string(), || {
+            host.connect().and_then(|mut line| line.ask("list", &model)).unwrap()["versions"][0]["tiers"]
+                == tiers
+        })
+    };
+    holds(4, 4)?;
+    flip(&dir.join("0"), 5)?;
+    holds(3, 4)?;
+    let data = files_under(&host.path("home/disk")).into_iter().find(|path| path.ends_with("data"));
+    flip(&data.unwrap(), 3 * CHUNK as u64)?;
+    holds(3, 3)?;
+    host.load(&model).map(drop)
+}

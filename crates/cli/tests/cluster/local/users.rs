@@ -1,0 +1,222 @@
+//! What other users, and clumsy readers, cannot do.
+
+use std::net::TcpListener;
+
+use super::*;
+use crate::cli::assert_fails;
+
+#[test]
+fn a_tier_or_socket_under_a_folder_that_another_user_could_replace_is_refused() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    chown(host.folder("theirs", 0o755)?, Some(STRANGER), None)?;
+    host.folder("open", 0o777)?;
+    for (flag, path) in
+        [("--ram-dir", "theirs/a/ram"), ("--ram-dir", "open/ram"), ("--socket", "theirs/socket")]
+    {
+        // An agent that gets as far as this address has accepted the path.
+        let agent =
+            host.command(&["agent", flag, path, "--insecure", "--listen", "192.0.2.1:7400"]).output()?;
+        assert_fails(&agent, 1, "another user could replace");
+    }
+    host.folder("sticky", 0o1777)?;
+    host.agent(&["--ram-dir", "sticky/ram"]).map(drop)
+}
+
+#[test]
+fn a_state_folder_that_another_user_made_is_not_written() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    chown(host.folder("home/socket.state", 0o755)?, Some(STRANGER), None)?;
+    let _agent = host.agent(&[])?;
+    assert!(host.log().contains("peers will not be remembered"), "{}", host.log());
+    Ok(())
+}
+
+#[test]
+fn a_client_does_not_believe_another_user_in_a_shared_folder_unless_told_to() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let host = host.unprivileged()?;
+    let (model, run) = (host.publish("a", &[10])?, |model, socket| {
+        host.command_as(None, &["run", model, "--socket", socket, "--", "true"])
+    });
+    let given = host.agent(&[])?;
+    succeeds(run(&model, "home/socket"))?;
+    drop(given);
+
+    host.folder("tmp", 0o1777)?;
+    let _taken = host.start(host.command(&["agent", "--socket", "tmp/socket"]), "tmp/socket")?;
+    let mut reader = run(&model, "tmp/socket");
+    assert_fails(&reader.output()?, 77, "need not be the agent");
+    reader.env("CHAINLOAD_AGENT_UID", AGENT_USER.to_string());
+    succeeds(reader).map(drop)
+}
+
+#[test]
+fn a_user_who_may_not_load_cannot_read_the_tiers() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let _agent = host.agent(&[])?;
+    let dir = host.load(&host.publish("a", &[10])?)?;
+    assert_fails(&host.program(Some(STRANGER), "cat").arg(dir.join("0")).output()?, 1, "denied");
+    Ok(())
+}
+
+#[test]
+fn bytes_that_fail_their_checksum_are_left_where_nobody_else_can_read_them() -> Result<()> {
+    let host = Host::new()?;
+    fs::write(host.folder("store/a", 0o755)?.join("0"), vec![0; 1 << 20])?;
+    let model = succeeds(host.command(&["publish", "a", "--name", "a", "--chunk-size", "1MiB"]))?;
+    fs::write(host.path("store/a/0"), vec![7; 1 << 20])?;
+    let _agent = host.agent(&["--socket-mode", "666"])?;
+    assert_eq!(host.run(&model, "true").output()?.status.code(), Some(65));
+    for file in files_under(&host.path("home/ram")) {
+        let is_public = fs::metadata(&file).is_ok_and(|found| found.permissions().mode() & 0o044 != 0);
+        assert!(!(is_public && fs::read(&file).unwrap_or_default().starts_with(&[7; 8])), "{file:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn another_users_agent_gets_nothing_over_loopback_but_the_same_users_does() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let model = host.publish("a", &[10])?;
+    host.folder("registry", 0o777)?;
+    chown(host.folder("thief", 0o755)?, Some(STRANGER), None)?;
+    let agent = |user, name: &str| {
+        // Each has a `/dev/shm` of its own, in which the host's folder is at the same path.
+        let script = format!(
+            r#"mount -t tmpfs shm /dev/shm && mkdir $PWD && mount -c --bind . $PWD && cd $PWD &&
+            mkdir -p shm-{user} /dev/shm/chainload && chown {user} shm-{user} && mount --bind shm-{user} /dev/shm/chainload &&
+            exec 9<"$0" && exec setpriv --reuid {user} /proc/self/fd/9 agent "$@""#
+        );
+        let (socket, ram) = (format!("{name}/socket"), format!("{name}/ram"));
+        let mut agent = host.program(None, "unshare");
+        agent.args(["--mount", "sh", "-c", &script, BINARY, "--node", name, "--registry-dir", "registry"]);
+        agent.args(["--socket", &socket, "--ram-dir", &ram]);
+        let agent = host.start(agent, &socket)?;
+        wait_until("it has joined", || {
+            let status = succeeds(host.command(&["status", "--json", "--socket", "home/socket"]));
+            status.is_ok_and(|status| status.contains(&format!("\"{name}\"")))
+        })?;
+        Command::new("chmod").args(["-Rf", "a+rwX"]).arg(host.path("registry")).status()?;
+        anyhow::Ok(agent)
+    };
+    if host.agent_after("true", &[])?.is_none() {
+        return Ok(());
+    }
+    let _holder = agent(0, "home")?;
+    host.load(&model)?;
+    fs::rename(host.path("store/a"), host.path("store/gone"))?;
+    let run = |socket| host.command(&["run", &model, "--socket", socket, "--timeout", "10", "--", "true"]);
+    let _thief = agent(STRANGER, "thief")?;
+    assert!(succeeds(run("thief/socket")).is_err());
+    let _friend = agent(0, "friend")?;
+    succeeds(run("friend/socket")).map(drop)
+}
+
+#[test]
+fn another_user_finds_nothing_to_lock_that_holds_up_a_load_or_an_eviction() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let (a, b) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
+    let _agent = host.agent(&["--socket-mode", "666"])?;
+    let dir = host.load(&a)?;
+    let home = dir.canonicalize()?.parent().unwrap().to_owned();
+    let lock = |path: &Path| -> Result<_> {
+        let mut flock = host.program(Some(STRANGER), "sh");
+        let mut flock = Background::start(
+            flock.args(["-c", "exec 9<$0 && flock -x 9 && echo && exec sleep 600"]).arg(path),
+        )?;
+        flock.lines().next();
+        Ok(flock)
+    };
+    let listed = host.program(Some(STRANGER), "find").arg(&home).args(["-name", "lease*"]).output()?.stdout;
+    assert_eq!(String::from_utf8(listed)?, "");
+    let _locks = [lock(&home.join("lease"))?, lock(&home)?];
+    host.load(&a)?;
+    host.load(&b)?;
+    Ok(())
+}
+
+#[test]
+fn another_user_cannot_stop_the_restart_by_locking_the_tier() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    drop(host.agent(&["--socket-mode", "666"])?);
+    let mut flock = host.program(Some(STRANGER), "sh");
+    flock.args(["-c", "exec 9<home/ram/chainload-ram && flock 9 && echo && exec sleep 600"]);
+    let mut flock = Background::start(&mut flock)?;
+    flock.lines().next();
+    host.agent(&[]).map(drop)
+}
+
+#[test]
+fn a_reader_that_locks_its_lease_exclusively_holds_up_no_other() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let mut line = host.connect()?;
+    let lease = File::open(line.ask("load", &model)?["lease"].as_str().unwrap())?;
+    line.ask("leased", &model)?;
+    lease.lock()?;
+    assert_eq!(Background::start(&mut host.run(&model, "true"))?.exit_code()?, 0);
+    Ok(())
+}
+
+const CLUMSY: &str =
+    "cd $0; sed -i s/a/b/ 0; rm -f 1; echo more >> 2; mkdir __pycache__; touch __pycache__/x 3 4; true";
+
+#[test]
+fn a_reader_with_the_agents_own_user_cannot_alter_the_model() -> Result<()> {
+    let host = Host::new()?.unprivileged()?;
+    let (model, _agent) = (host.publish("a", &[CHUNK; 4])?, host.agent(&[])?);
+    succeeds(host.run(&model, &format!("({CLUMSY}); diff -r $0 store/a"))).map(drop)
+}
+
+#[test]
+fn what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_lease() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let model = host.publish("a", &[CHUNK * 6; 4])?;
+    for tiers in [&[][..], &["--accel-dir", "home/accel", "--accel-size", "1MB", "--ram-size", "1MB"]] {
+        let _agent = host.agent(tiers)?;
+        let (reader, dir) = host.reader(&model)?;
+        succeeds(host.run(&model, CLUMSY))?;
+        assert_eq!(host.load(&model)?, dir);
+        drop(reader);
+        succeeds(host.command(&["evict", &model]))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_readers_wrong_name_does_not_fail_anothers_load() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish("a", &[10])?;
+    let store = TcpListener::bind("127.0.0.1:0")?;
+    let _agent = host.agent(&["--store", &format!("http://{}", store.local_addr()?)])?;
+    let (mut right, mut wrong) = (host.connect()?, host.connect()?);
+    right.say("load", &model)?;
+    right.0.read_line(&mut String::new())?;
+    wrong.say("load", &model.replace("a@", "typo@"))?;
+    wrong.0.read_line(&mut String::new())?;
+
+    // Only now does the store answer, and the first request too late.
+    drop(store.accept()?);
+    let root = host.path("store");
+    std::thread::spawn(move || store.incoming().flatten().for_each(|stream| _ = serve_file(stream, &root)));
+    let outcome = |line: Line| line.0.lines().map_while(Result::ok).find(|reply| !reply.contains("progress"));
+    let reply = outcome(right).unwrap_or_default();
+    assert!(reply.contains("ready"), "{reply}");
+    Ok(())
+}
+
+/// The whole file, whatever range was asked for.
+fn serve_file(mut stream: std::net::TcpStream, root: &Path) -> Result<()> {
+    let head: Vec<_> =
+        BufReader::new(&stream).lines().map_while(Result::ok).take_while(|it| !it.is_empty()).collect();
+    let path = head.first().and_then(|line| line.split(' ').nth(1)).unwrap_or("/").replace("%40", "@");
+    let (status, body) = match fs::read(root.join(&path[1..])) {
+        Ok(body) if head.iter().any(|line| line.starts_with("range")) => {
+            (format!("206 Part\r\ncontent-range: bytes 0-{}/{}", body.len() - 1, body.len()), body)
+        }
+        Ok(body) => ("200 OK".into(), body),
+        Err(_) => ("404 Not Found".into(), Vec::new()),
+    };
+    write!(stream, "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len())?;
+    Ok(stream.write_all(&body)?)
+}

@@ -1,0 +1,120 @@
+//! Paths that no other local user can redirect.
+//!
+//! A path is safe if only root and this process's user can change where it leads. Every folder on the way
+//! belongs to one of them, and is either closed to others' writes or sticky, as `/tmp` is. Each step is checked
+//! before the next is taken, so nobody else can change what has been checked.
+
+use std::{
+    ffi::OsString,
+    fs::{self, DirBuilder, Metadata},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use rustix::{
+    io::Errno,
+    process::geteuid,
+    rand::{GetRandomFlags, getrandom},
+};
+
+/// As in the kernel.
+const MAX_LINKS: u32 = 40;
+const STICKY: u32 = 0o1000;
+
+/// Returns where a safe path leads.
+pub fn resolve(path: &Path) -> io::Result<PathBuf> {
+    walk(path, None, false)
+}
+
+/// The same, and makes the folders that are missing.
+pub fn make_dirs(path: &Path) -> io::Result<PathBuf> {
+    walk(path, None, true)
+}
+
+/// Whether `user` is root or ourselves, or can only be at `path` because one of those gave it the place.
+pub fn is_entrusted_to(path: &Path, user: u32) -> bool {
+    is_trusted(user) || walk(path, Some(user), false).is_ok()
+}
+
+/// Whether other users may add entries to a folder.
+pub fn is_shared(folder: &Metadata) -> bool {
+    folder.mode() & 0o022 != 0
+}
+
+/// This user's folder `chainload` in a shared one. If someone else has that name, it gets a suffix.
+pub fn home_in(shared: &Path) -> io::Result<PathBuf> {
+    let is_ours = |path: &PathBuf| {
+        fs::symlink_metadata(path).is_ok_and(|found| found.is_dir() && found.uid() == geteuid().as_raw())
+    };
+    let (shared, prefix) = (resolve(shared)?, "chainload.home-");
+    let suffixed = fs::read_dir(&shared)?.flatten();
+    let suffixed = suffixed.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    if let Some(earlier) = suffixed.map(|entry| entry.path()).filter(is_ours).min() {
+        return resolve(&earlier);
+    }
+    let plain = shared.join("chainload");
+    make_dir(&plain)?;
+    make_dirs(&if is_ours(&plain) { plain } else { shared.join(prefix.to_owned() + &unguessable()?) })
+}
+
+/// 128 random bits, as text.
+pub fn unguessable() -> io::Result<String> {
+    let mut bytes = [0; 16];
+    getrandom(&mut bytes, GetRandomFlags::empty())?;
+    Ok(format!("{:032x}", u128::from_ne_bytes(bytes)))
+}
+
+/// `guest` may own folders on the way, except where it could have made one unasked.
+fn walk(path: &Path, guest: Option<u32>, makes_missing: bool) -> io::Result<PathBuf> {
+    let backwards = |path: &Path| path.iter().rev().map(OsString::from).collect::<Vec<_>>();
+    let (mut at, mut steps, mut links) = (PathBuf::from("/"), backwards(&std::path::absolute(path)?), 0);
+    while let Some(step) = steps.pop() {
+        if step == ".." {
+            at.pop();
+            continue;
+        }
+        let next: PathBuf = at.join(step).components().collect();
+        let found = match fs::symlink_metadata(&next) {
+            Err(error) if makes_missing && error.kind() == ErrorKind::NotFound => {
+                make_dir(&next).and_then(|()| fs::symlink_metadata(&next))?
+            }
+            found => found?,
+        };
+        let is_by_permission = !found.is_dir() || Some(found.uid()) == guest;
+        if !is_trusted(found.uid()) && (!is_by_permission || is_shared(&fs::metadata(&at)?)) {
+            return Err(unsafe_step(&next, format_args!("belongs to user {}", found.uid())));
+        }
+        if found.is_dir() && is_shared(&found) && (found.mode() & STICKY == 0 || !is_trusted(found.uid())) {
+            return Err(unsafe_step(&next, format_args!("has mode {:o}", found.mode() & 0o7777)));
+        }
+        if !found.is_symlink() {
+            at = next;
+        } else if links < MAX_LINKS {
+            links += 1;
+            steps.extend(backwards(&fs::read_link(&next)?));
+        } else {
+            return Err(Errno::LOOP.into());
+        }
+    }
+    Ok(at)
+}
+
+/// In a user namespace, root may go by another number. Whoever owns `/` can replace anything anyway.
+fn is_trusted(user: u32) -> bool {
+    user == 0 || user == geteuid().as_raw() || fs::metadata("/").is_ok_and(|root| root.uid() == user)
+}
+
+fn make_dir(path: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(0o755).create(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made,
+    }
+}
+
+fn unsafe_step(path: &Path, why: std::fmt::Arguments) -> io::Error {
+    io::Error::other(format!("{} {why}, so another user could replace what is in it", path.display()))
+}
+
+#[cfg(test)]
+mod tests;
