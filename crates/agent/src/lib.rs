@@ -13,6 +13,7 @@ mod metrics;
 mod rollout;
 mod session;
 mod shared;
+mod slow_disk;
 mod socket;
 mod start;
 mod status;
@@ -35,6 +36,8 @@ struct Agent {
     registry: Registry,
     access: access::Access,
     loads: load::Loads,
+    restore_from_peers: bool,
+    slow_disk: slow_disk::SlowDisk,
     rollouts: rollout::Rollouts,
     metrics: metrics::LoadMetrics,
 }

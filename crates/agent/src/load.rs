@@ -9,20 +9,16 @@ use std::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::Instant,
 };
 
 use chainload_cache::{AdmitError, Fill, Offer, Placement, Priority, Request, SealError};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Stage};
-use chainload_model::{Digest, Manifest};
+use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{RelayError, TransferStatus};
 use tokio::sync::watch;
 
 use crate::{Agent, shared::SharedWork};
-
-/// A fetch that lands nothing for this long may be unable to. It doubles, so that a flapping disk cannot
-/// keep interrupting a slow one.
-const STALLED: Duration = Duration::from_secs(1);
 
 /// Every load on this node.
 #[derive(Default)]
@@ -228,33 +224,24 @@ impl LoadState {
 }
 
 async fn transfer(agent: Arc<Agent>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
-    let mut patience = STALLED;
-    loop {
-        let restored_bytes = fill.restore().await.map_err(|error| from_tier(&agent, &model, &error))?;
-        if fill.is_complete() {
-            return Ok(());
-        }
-        let missing_chunks = fill.missing().len();
-        tracing::info!(model = %model.short(), restored_bytes, missing_chunks, "fetching");
-        tokio::select! {
-            fetched = agent.relay.fill(&model, fill.clone()) => {
-                return fetched.map_err(|error| from_relay(&agent, &model, error));
-            }
-            () = stalled_beside_a_copy(&fill, patience) => patience *= 2,
-        }
-        fill.writers_gone().await;
+    // The relay reads these beside its fetches.
+    let raced = if agent.restore_from_peers { fill.on_disk() } else { ChunkSet::default() };
+    let beside_disk = !raced.is_empty();
+    let restored_bytes = tokio::select! {
+        restored = fill.restore_except(raced) => restored.map_err(|error| from_tier(&agent, &model, &error))?,
+        never = agent.watch_disk_rate(&fill), if !agent.restore_from_peers => match never {},
+    };
+    if fill.is_complete() {
+        return Ok(());
     }
-}
-
-/// A disk that hung may come back, and be the only source that this node can reach.
-async fn stalled_beside_a_copy(fill: &Fill, patience: Duration) {
-    loop {
-        let held_bytes = fill.held_bytes();
-        tokio::time::sleep(patience).await;
-        if fill.held_bytes() == held_bytes && fill.can_restore_more() {
-            return;
-        }
+    let missing_chunks = fill.missing().len();
+    tracing::info!(model = %model.short(), restored_bytes, missing_chunks, beside_disk, "fetching");
+    let (began, bytes_before) = (Instant::now(), fill.held_bytes());
+    agent.relay.fill(&model, fill.clone()).await.map_err(|error| from_relay(&agent, &model, error))?;
+    if !beside_disk {
+        agent.slow_disk.handle_fetch(fill.held_bytes().saturating_sub(bytes_before), began.elapsed());
     }
+    Ok(())
 }
 
 fn restoring(fill: &Fill) -> Progress {

@@ -26,6 +26,7 @@ use crate::{
     Agent, Config,
     access::{Access, find_group},
     http, rollout,
+    slow_disk::SlowDisk,
     socket::Socket,
     status, upkeep,
 };
@@ -128,6 +129,8 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
         registry,
         access,
         loads: Default::default(),
+        restore_from_peers: config.restore_from_peers,
+        slow_disk: SlowDisk::new(&config.state_dir),
         rollouts: Default::default(),
         metrics: Default::default(),
     }))

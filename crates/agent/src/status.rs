@@ -125,6 +125,7 @@ impl Agent {
                 .storage_trouble()
                 .map(|it| StorageTrouble { fault: it.fault.name().into(), cause: it.cause }),
             refusals: self.relay.refusals(),
+            advice: self.slow_disk.advice(),
         }
     }
 

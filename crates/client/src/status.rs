@@ -14,6 +14,9 @@ pub struct FleetStatus {
     pub silent: Vec<Member>,
     /// Members that turned a caller away, as for having another secret, and why. Some are among the silent.
     pub refusals: Vec<(SocketAddr, String)>,
+    /// A setting that costs this node time, and what to do about it.
+    #[serde(default)]
+    pub advice: Option<String>,
     pub rollouts: Vec<Rollout>,
     /// If the registry is unreachable, only the members that the asked agent remembers appear.
     pub registry_error: Option<String>,
@@ -38,6 +41,9 @@ pub struct NodeStatus {
     pub storage_trouble: Option<StorageTrouble>,
     /// The peers that have lately turned this node away, and why.
     pub refusals: Vec<(SocketAddr, String)>,
+    /// A setting that costs this node time, and what to do about it.
+    #[serde(default)]
+    pub advice: Option<String>,
 }
 
 /// A node's latest failure to read storage. Its loads may be going well, from peers.

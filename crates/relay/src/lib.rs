@@ -13,6 +13,7 @@ mod order;
 mod pacing;
 mod pipe;
 mod protocol;
+mod restorer;
 mod server;
 mod session;
 mod storage;

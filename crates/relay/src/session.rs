@@ -24,6 +24,7 @@ use crate::{
     manifests::fetch_manifest,
     pipe::Pipe,
     protocol::Hello,
+    restorer::Restorer,
     storage::Origin,
     waiters::{Reply, Waiters},
 };
@@ -44,6 +45,9 @@ pub enum Input {
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
     Manifest(Manifest),
+    Restored(ChunkId),
+    /// A fetch that found its slot busy.
+    Refetch(Source, ChunkId),
     Fail(RelayError),
     /// What local loads want has changed.
     Restock,
@@ -89,6 +93,7 @@ struct Session {
     waiters: Waiters,
     model: Option<ModelRef>,
     origin: Option<Origin>,
+    restorer: Option<Restorer>,
     manifest_fetch: Option<AbortHandle>,
     controls: HashMap<ConnId, Control>,
     pipes: HashMap<SocketAddr, Pipe>,
@@ -127,6 +132,7 @@ impl Session {
             waiters: Waiters::default(),
             model: None,
             origin: None,
+            restorer: None,
             manifest_fetch: None,
             controls: HashMap::new(),
             pipes: HashMap::new(),
@@ -204,10 +210,20 @@ impl Session {
                 self.waiters.fills.push((fill, reply));
             }
             Input::Manifest(manifest) => _ = self.manifest.get_or_insert_with(|| manifest.into()),
+            Input::Restored(chunk) => return self.handle_restored(chunk),
+            Input::Refetch(source, chunk) => return self.fetch(source, chunk),
             Input::Fail(error) => self.waiters.fail(&error),
             Input::Restock => {}
         }
         self.restock();
+    }
+
+    fn handle_restored(&mut self, chunk: ChunkId) {
+        let Some(fill) = self.waiters.fill().filter(|fill| fill.holds(chunk)) else { return };
+        if self.have.insert(chunk) {
+            self.status.held_bytes += u64::from(fill.manifest().chunk(chunk).len);
+        }
+        self.tell(Event::Restored(chunk));
     }
 
     fn handle_view(&mut self, view: Option<&View>) {
@@ -222,6 +238,12 @@ impl Session {
     /// Tells the node what the cache holds and what local loads want.
     fn restock(&mut self) {
         let (cache, version) = (&self.shared.cache, self.status.version);
+        let earlier = self.restorer.take();
+        self.restorer = self.waiters.fill().map(|fill| {
+            earlier.filter(|it| it.is_for(fill)).unwrap_or_else(|| Restorer::start(fill, &self.inbox))
+        });
+        // Before `have`, so that a chunk that lands meanwhile is in one or the other.
+        let restoring = self.restorer.as_mut().map(Restorer::review).unwrap_or_default();
         self.manifest = self.manifest.take().or_else(|| cache.manifest(version));
         if let Some(manifest) = &self.manifest {
             self.have = match self.waiters.fill() {
@@ -244,7 +266,7 @@ impl Session {
         self.tell(Event::Stock(Stock {
             manifest: self.manifest.clone(),
             have: self.have.clone(),
-            restoring: ChunkSet::default(),
+            restoring,
             want,
             first,
             wall_ms,
@@ -297,6 +319,14 @@ impl Session {
         let slot = match fill.slot(id) {
             Ok(slot) => slot,
             Err(SlotError::Present) => return answer(Outcome::Landed),
+            // The disk has just won it, which is no fault of this source.
+            Err(SlotError::Busy) if fill.on_disk().contains(id) || fill.holds(id) => {
+                let inbox = self.inbox.clone();
+                return drop(tokio::spawn(async move {
+                    tokio::time::sleep(Node::TICK / 10).await;
+                    inbox.send(Input::Refetch(source, id))
+                }));
+            }
             Err(SlotError::Busy) => return answer(Outcome::Failed),
         };
         let chunk = fill.manifest().chunk(id);

@@ -18,7 +18,7 @@ use crate::{
     admission::ticket::{POLL_INTERVAL, Ticket, Verdict},
     ledger::version::Claim,
     load::restore::Pace,
-    tiers::{replica::Replica, watchdog::PATIENCE},
+    tiers::replica::Replica,
 };
 
 /// Looking at a file takes some 3 µs, so up to here the caller's thread can do it.
@@ -30,8 +30,8 @@ static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// Fills of one version share one reservation and one set of chunks. It cannot be evicted while any of
 /// them, or any of their slots, lives. After that, an unfinished one keeps its chunks and gives back the rest.
 pub struct Fill {
-    cache: Cache,
-    claim: Arc<Claim>,
+    pub(super) cache: Cache,
+    pub(super) claim: Arc<Claim>,
     preempted: Option<watch::Receiver<()>>,
 }
 
@@ -44,7 +44,8 @@ pub enum SealError {
     Io(#[from] io::Error),
 }
 
-struct CancelOnDrop(Arc<AtomicBool>);
+#[derive(Default)]
+pub(super) struct CancelOnDrop(pub Arc<AtomicBool>);
 
 /// Leaves the queue on drop.
 struct Queued<'a>(&'a Cache, Ticket);
@@ -113,6 +114,10 @@ impl Fill {
         ChunkSet::all(self.manifest().chunk_count()).without(&self.replica().chunks.lock().held)
     }
 
+    pub fn holds(&self, id: ChunkId) -> bool {
+        self.replica().holds(id)
+    }
+
     pub fn held_bytes(&self) -> u64 {
         self.replica().chunks.lock().bytes.0.iter().sum()
     }
@@ -126,30 +131,22 @@ impl Fill {
     /// Copies in every missing chunk that the node has in another tier or another version, and returns
     /// the bytes copied. A disk that hangs is left out. Drop the future to stop.
     pub async fn restore(&self) -> io::Result<u64> {
+        self.restore_except(ChunkSet::default()).await
+    }
+
+    /// The same, but does not read the `spared` chunks from disk.
+    pub async fn restore_except(&self, spared: ChunkSet) -> io::Result<u64> {
         if self.is_complete() || self.cache.ledger().entries().count() == 1 {
             return Ok(0);
         }
-        let cancel = CancelOnDrop(Arc::default());
+        let cancel = CancelOnDrop::default();
         let (cache, claim, cancelled) = (self.cache.clone(), self.claim.clone(), cancel.0.clone());
-        let copied =
-            tokio::task::spawn_blocking(move || cache.restore(&claim, Pace::Urgent, &cancelled)).await??;
+        let copied = tokio::task::spawn_blocking(move || {
+            cache.restore_except(&claim, &spared, Pace::Urgent, &cancelled)
+        })
+        .await??;
         self.cache.ledger().counters.restored_bytes += copied;
         Ok(copied)
-    }
-
-    /// Whether [`Self::restore`] has left out chunks of this version, and could now copy them.
-    pub fn can_restore_more(&self) -> bool {
-        !self.cache.held(self.manifest().digest()).is_subset(&self.replica().held())
-    }
-
-    /// Ends once no slot is open, so that [`Self::restore`] will skip no chunk as busy. On disk it also ends
-    /// after a while, since a backup that hangs keeps its slot.
-    pub async fn writers_gone(&self) {
-        let began = Instant::now();
-        let is_overdue = || self.replica().is_on_disk() && began.elapsed() > PATIENCE;
-        while !self.replica().chunks.lock().claimed.is_empty() && !is_overdue() {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
     }
 
     /// Ends when a reader needs this prefetch's space: drop the fill, and ask to be admitted again.

@@ -3,5 +3,6 @@
 pub(crate) mod backup;
 pub(crate) mod disk_prefetch;
 pub(crate) mod fill;
+pub(crate) mod race;
 pub(crate) mod restore;
 pub(crate) mod slot;

@@ -12,7 +12,7 @@ use std::{
     thread,
 };
 
-use chainload_model::{ChunkId, ChunkSet};
+use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use crate::{
     Cache, CommitError, Slot, SlotError,
@@ -44,6 +44,16 @@ impl Cache {
     /// Blocks. Returns the bytes copied. Only the target's errors are errors; a bad source is skipped,
     /// even one on a disk that hangs.
     pub(crate) fn restore(&self, claim: &Arc<Claim>, pace: Pace, cancelled: &AtomicBool) -> io::Result<u64> {
+        self.restore_except(claim, &ChunkSet::default(), pace, cancelled)
+    }
+
+    pub(crate) fn restore_except(
+        &self,
+        claim: &Arc<Claim>,
+        spared: &ChunkSet,
+        pace: Pace,
+        cancelled: &AtomicBool,
+    ) -> io::Result<u64> {
         let target = &claim.0;
         let is_prefetch = target.is_on_disk() && pace == Pace::Urgent;
         let _copying = if is_prefetch { await_backup(target)? } else { target.copying.lock() };
@@ -60,6 +70,8 @@ impl Cache {
             if missing.is_empty() {
                 break;
             }
+            // What is spared the disk is still worth copying from memory.
+            let missing = if source.is_on_disk() { missing.without(spared) } else { missing };
             let pairs = if is_other_version(&source) {
                 shared_chunks(&source, target, &missing)
             } else {
@@ -94,26 +106,13 @@ impl Cache {
         pace: Pace,
         cancelled: &AtomicBool,
     ) -> io::Result<u64> {
-        let most_bytes = pairs.len() as u64 * u64::from(claim.0.manifest.chunk_bytes());
-        let threads = if pace == Pace::Urgent { (most_bytes / BYTES_PER_THREAD) as usize } else { 1 };
-        let (next, copied) = (AtomicUsize::new(0), AtomicU64::new(0));
-        let work = || -> io::Result<()> {
-            let mut helper = Helper::default();
-            while let Some(pair) = pairs.get(next.fetch_add(1, Relaxed)).filter(|_| !cancelled.load(Relaxed))
-            {
-                let bytes = self
-                    .copy(source, claim, pair, pace, &mut helper)
-                    .inspect_err(|_| next.store(pairs.len(), Relaxed))?;
-                copied.fetch_add(bytes, Relaxed);
+        let threads = if pace == Pace::Urgent { threads_for(pairs.len(), &claim.0.manifest) } else { 1 };
+        let copied = AtomicU64::new(0);
+        in_parallel(pairs, threads, |pair, helper| {
+            if !cancelled.load(Relaxed) {
+                copied.fetch_add(self.copy(source, claim, pair, pace, helper)?, Relaxed);
             }
             Ok(())
-        };
-        thread::scope(|scope| {
-            let spawn = |_| thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, work).ok();
-            let others: Vec<_> = (1..threads.min(COPY_THREADS)).filter_map(spawn).collect();
-            others
-                .into_iter()
-                .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
         })?;
         Ok(copied.into_inner())
     }
@@ -165,6 +164,33 @@ impl Cache {
         }
         Ok(true)
     }
+}
+
+pub(super) fn threads_for(chunks: usize, manifest: &Manifest) -> usize {
+    COPY_THREADS.min((chunks as u64 * u64::from(manifest.chunk_bytes()) / BYTES_PER_THREAD) as usize)
+}
+
+/// Takes the items in order, on this thread and others, until one fails.
+pub(super) fn in_parallel<T: Sync>(
+    items: &[T],
+    threads: usize,
+    take: impl Fn(&T, &mut Helper) -> io::Result<()> + Sync,
+) -> io::Result<()> {
+    let next = AtomicUsize::new(0);
+    let work = || -> io::Result<()> {
+        let mut helper = Helper::default();
+        while let Some(item) = items.get(next.fetch_add(1, Relaxed)) {
+            take(item, &mut helper).inspect_err(|_| next.store(items.len(), Relaxed))?;
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let spawn = |_| thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, work).ok();
+        let others: Vec<_> = (1..threads).filter_map(spawn).collect();
+        others
+            .into_iter()
+            .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
+    })
 }
 
 fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {

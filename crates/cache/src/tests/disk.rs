@@ -273,7 +273,6 @@ async fn a_prefetch_does_not_wait_for_a_backup_that_hangs() {
     load_until_backup_hangs(&node, &cache, &model).await;
 
     let prefetch = prefetch_to_disk(&cache, &model).await.unwrap();
-    prefetch.writers_gone().await;
     let error = prefetch.restore().await.unwrap_err().to_string();
     assert!(error.contains("the disk hangs"), "{error}");
 }

@@ -5,5 +5,6 @@ pub(crate) mod crashes;
 mod disk;
 mod leases;
 mod properties;
+mod race;
 mod rig;
 mod tiers;

@@ -21,8 +21,16 @@ struct Hung {
 
 impl Hung {
     fn among(nodes: usize) -> Result<Self> {
+        Self::on(Spec::new(BINARY, &[nodes]))
+    }
+
+    fn restoring_from_peers(nodes: usize) -> Result<Self> {
+        Self::on(Spec { agent_args: vec!["--restore-from-peers".into()], ..Spec::new(BINARY, &[nodes]) })
+    }
+
+    fn on(spec: Spec) -> Result<Self> {
         let tiers = Tiers { accel: 0, ram: 2 * BYTES, disk: 2 * BYTES };
-        let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[nodes]) })?;
+        let cluster = Cluster::start(Spec { tiers, ..spec })?;
         let model = cluster.publish("m", Shape::of(BYTES))?;
         cluster.load(0, &model)?.served()?;
         wait_until("the disk has it all", || bytes_in(&cluster, &model, Tier::Disk) == model.bytes)?;
@@ -69,4 +77,25 @@ fn with_no_network_a_load_finishes_when_its_disk_comes_back() -> Result<()> {
     wait_until("it has given up on the disk, and fetches as its first load did", || fetches() == 2)?;
     hung.mend()?;
     load.served().map(drop)
+}
+
+#[test]
+fn storage_is_not_read_for_what_the_disk_holds_until_the_disk_is_given_up() -> Result<()> {
+    let Hung { cluster, model, .. } = Hung::restoring_from_peers(1)?;
+    let load = cluster.load(0, &model)?;
+    wait_until("storage is read again", || cluster.reads(&model).bytes() > model.bytes)?;
+    let log = cluster.nodes[0].log();
+    assert!(log.contains("beside_disk=true") && log.contains("the disk tier hangs"), "{log}");
+    load.served().map(drop)
+}
+
+#[test]
+fn a_disk_that_is_slower_than_the_link_gets_the_flag_named_and_touches_no_network() -> Result<()> {
+    let Hung { cluster, model, .. } = Hung::among(2)?;
+    let received = cluster.received_bytes(0);
+    let _load = cluster.load(0, &model)?;
+    wait_until("the log names the flag", || cluster.nodes[0].log().contains("--restore-from-peers"))?;
+    assert!(cluster.received_bytes(0) == received || cluster.nodes[0].log().contains("the disk tier hangs"));
+    assert!(String::from_utf8(cluster.cli(0, &["status"])?.stdout)?.contains("--restore-from-peers"));
+    Ok(())
 }

@@ -5,8 +5,9 @@ use std::fs;
 use anyhow::Result;
 use chainload_client::{Client, Tier};
 use chainload_lab::{Cluster, Fault, Model, Shape, Spec, Tiers, wait_until};
+use walkdir::WalkDir;
 
-use crate::{BINARY, MODEL_BYTES, spec};
+use crate::{BINARY, MODEL_BYTES, all_served, spec};
 
 const ROOM_FOR_ONE: u64 = MODEL_BYTES + 500_000;
 
@@ -28,6 +29,37 @@ fn after_a_reboot_the_disk_serves_with_no_network() -> Result<()> {
     cluster.strike(Fault::Reboot, &[0])?.heal()?;
     assert_eq!(bytes_in(&cluster, &model, Tier::Ram), 0);
     cluster.load(0, &model)?.served().map(drop)
+}
+
+#[test]
+fn disks_that_each_have_a_part_restore_everyone_without_storage() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: ROOM_FOR_ONE, disk: ROOM_FOR_ONE };
+    let agent_args = vec!["--restore-from-peers".into()];
+    let cluster = Cluster::start(Spec { tiers, agent_args, ..Spec::new(BINARY, &[3]) })?;
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    all_served(&cluster.load_on(cluster.all(), &model)?)?;
+    for node in cluster.all() {
+        let on_disk = || Client::new(&cluster.nodes[node].socket).list().unwrap()[0].tiers[&Tier::Disk];
+        wait_until("the disk has it all", || on_disk() == model.bytes)?;
+    }
+
+    let off = cluster.strike(Fault::Reboot, &[0, 1, 2])?;
+    for node in cluster.all() {
+        let files = WalkDir::new(&cluster.nodes[node].disk_dir).into_iter().flatten();
+        let marks = files.map(|file| file.into_path()).find(|path| path.ends_with("marks")).unwrap();
+        let every_third = (0..fs::read(&marks)?.len()).map(|chunk| u8::from(chunk % 3 == node));
+        fs::write(&marks, every_third.collect::<Vec<_>>())?;
+    }
+    off.heal()?;
+    // An agent lists the members as it starts. Otherwise it may not yet have seen the others come back.
+    for node in cluster.all() {
+        cluster.strike(Fault::Crash, &[node])?.heal()?;
+    }
+    let read = cluster.reads(&model).bytes();
+    all_served(&cluster.load_on(cluster.all(), &model)?)?;
+    assert_eq!(cluster.reads(&model).bytes(), read);
+    assert!(cluster.nodes.iter().all(|node| node.log().contains("beside_disk=true")));
+    Ok(())
 }
 
 #[test]

@@ -172,6 +172,7 @@ impl Report<'_> {
             }
         }
         for node in &self.fleet.nodes {
+            node.advice.iter().for_each(|advice| add(5, advice.clone(), node.member.node.clone()));
             for rollout in &self.fleet.rollouts {
                 if let Some(Staging::Failed(refusal)) = node.staging(rollout) {
                     let cause = refusal.message.replacen(&format!(" on {}:", node.member.node), ":", 1);
