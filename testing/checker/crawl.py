@@ -9,7 +9,7 @@ from etcd import holders
 from load import Load, finish
 from record import wait_until
 
-CRAWL_RATE = "1mbit"  # A version takes 47 s at this rate.
+CRAWL_MBIT = 1  # A version takes 47 s at this rate.
 # Storage delivers a version in 1 s, and the README gives a bad node 1 s more. Five times that, for a busy machine.
 LIMIT_SECONDS = 10
 
@@ -54,7 +54,7 @@ def senior_agents(cluster):
 
 
 def idle(crawler, healthy, version, rng):
-    crawler.cluster.network.shape(crawler, CRAWL_RATE)
+    crawler.cluster.network.shape(crawler, CRAWL_MBIT)
     return []
 
 

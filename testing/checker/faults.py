@@ -93,7 +93,7 @@ def filled_pages(file, size):
 
 @contextmanager
 def crawl(cluster, node, rng, versions):
-    cluster.network.shape(node, rng.choice(["1mbit", "8mbit"]))
+    cluster.network.shape(node, rng.choice([1, 8]))
     yield
     cluster.network.shape(node)
 

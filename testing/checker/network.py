@@ -5,8 +5,11 @@ import contextlib
 import json
 import subprocess
 
+from shaper import Shape
+
 STORE, ETCD = "10.201.255.1", "10.201.255.2"
-LINK_RATE = "120mbit"  # A model then takes half a second to cross a link, so faults land mid-load.
+LINK_MBIT = 120  # A model then takes half a second to cross a link, so faults land mid-load.
+BURST, QUEUE_SECONDS = 128 << 10, 0.05
 
 
 def shell(script):
@@ -26,9 +29,11 @@ class Network:
                   ip -n {name} link set eth0 up; ip -n {name} link set lo up""")
         self.shape(node)
 
-    def shape(self, node, rate=LINK_RATE):
-        queue = f"root tbf rate {rate} burst 128k latency 50ms"
-        shell(f"tc qdisc replace dev {node.name} {queue}; tc -n {node.name} qdisc replace dev eth0 {queue}")
+    def shape(self, node, mbit=LINK_MBIT):
+        rate = mbit * 1e6 / 8
+        shape = Shape(rate, queue=BURST + int(rate * QUEUE_SECONDS), burst=BURST)
+        [inward], [outward] = shape.change(node.name), shape.change("eth0")
+        shell(f"tc {inward}; tc -n {node.name} {outward}")
 
     def bytes_sent_to(self, node):
         link = subprocess.check_output(["ip", "-json", "-stats", "link", "show", "dev", node.name])

@@ -9,7 +9,7 @@ from network import ETCD, STORE
 from record import wait_until
 
 SETTLE_SECONDS = 3  # For what must not happen: three times what a load takes.
-SLOW_RATE = "12mbit"  # A version then takes 4 s, so that there is a middle to act in.
+SLOW_MBIT = 12  # A version then takes 4 s, so that there is a middle to act in.
 
 
 def run(cluster, rng):
@@ -26,7 +26,7 @@ def stages(node, version, why):
 
 
 def begin_slowly(node, version):
-    node.cluster.network.shape(node, SLOW_RATE)
+    node.cluster.network.shape(node, SLOW_MBIT)
     prefetch(node, version, "--detach")
     expect(node, "a rollout begins", True, wait_until(lambda: node.bytes_held(version) > version.size / 4, 60))
 

@@ -12,7 +12,7 @@ from load import Load, await_answers, finish
 from models import KIB, NAMES
 from record import wait_until
 
-SLOW_RATE = "12mbit"
+SLOW_MBIT = 12
 HEADERS, CHATTER_BYTES = 1.06, 128 * KIB  # What a link carries besides chunks: packets' headers, and control.
 
 
@@ -22,7 +22,7 @@ def run(cluster, rng):
 
 
 def half_load(node, version):
-    node.cluster.network.shape(node, SLOW_RATE)
+    node.cluster.network.shape(node, SLOW_MBIT)
     load = Load(node, version.ref)
     expect(node, "a load gets halfway", True, wait_until(lambda: node.bytes_held(version) > version.size / 2, 60))
     return load

@@ -1,67 +1,102 @@
-"""Times Chainload on separate machines. Each command acts on the machine that runs it; see README.md."""
+"""Times Chainload on links that the kernel shapes, on one machine or on many. See README.md."""
 
 import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
 from pathlib import Path
 
-import agents
-import links
-import load
-import model
-import services
+import layout
+import machine
+import scenario
 import summary
-from hosts import Fleet
+
+NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+
+
+def here(args):
+    """Play a scenario on this machine, with a network namespace for each node, and print its figures."""
+    if os.getpid() != 1:
+        os.execvp("unshare", [*NAMESPACES, sys.executable, *sys.argv])
+    # Every process, link and file is now in namespaces that end with this one.
+    args.results = (args.results or Path(tempfile.mkdtemp(prefix="chainload-machines-"))).resolve()
+    subprocess.run("mount -t tmpfs -o size=90% scratch /run".split(), check=True)
+    args.work, args.memory = Path("/run/work"), Path("/run/memory")
+    plan = scenario.read(args)
+    machine.Machine(plan, layout.on_one_machine(plan), args).play()
+    print(f"Records and logs are in {args.results}", file=sys.stderr)
+    sys.exit(0 if summary.show([args.results], args.details) else 1)
+
+
+def join(args):
+    """Play this machine's part in a scenario. Run the same command on every machine in the hosts file."""
+    plan = scenario.read(args)
+    machine.Machine(plan, layout.on_many_machines(plan, args), args).play()
+
+
+def go(args):
+    """On the storage machine: start the loads of a `join --wait-for-go`, a few seconds from now."""
+    (args.work / machine.GO).touch()
+
+
+def show(args):
+    """Print a line for each phase, from the gathered results of one run."""
+    sys.exit(0 if summary.show(args.results, args.details) else 1)
+
+
+def program(name):
+    return Path(shutil.which(name) or sys.exit(f"there is no program {name}")).resolve()
+
+
+def scenario_flags(flag):
+    flag("scenario", help="a file, or the name of one in scenarios/")
+    flag("--binary", type=program, default="chainload")
+    flag("--seed", type=int, default=0, help="draws the nodes and the times; the bytes are always new")
+    flag("--scale", type=float, default=1, help="multiplies every size and rate, but not the chunks")
+    flag("--set", action="append", default=[], metavar="KEY=VALUE", help="such as fleet.chunk_kib=128")
+    flag("--phases", type=lambda text: text.split(","), metavar="NAMES", help="only these")
+    flag("--ring", action="store_true", help="time a plain TCP ring in place of Chainload")
 
 
 def main():
     parser = argparse.ArgumentParser(prog="testing/machines", description=__doc__)
-    parser.add_argument("--hosts", type=Path, required=True, help="the file that lists every machine")
-    parser.add_argument("--me", metavar="ADDRESS", help="this machine's address in that file")
-    parser.add_argument("--work", type=Path, default="/var/tmp/chainload-bench", help="a folder on disk")
-    parser.add_argument("--memory", type=Path, default="/dev/shm/chainload-bench", help="a folder on tmpfs")
-    parser.add_argument("--link", type=float, default=12.5, metavar="MB/S", help="each agent's, each way")
-    parser.add_argument("--uplink", type=float, default=25, metavar="MB/S", help="each domain's, each way")
     commands = parser.add_subparsers(required=True)
+    work = {"type": Path, "default": "/var/tmp/chainload-machines", "help": "a folder on disk"}
+    details = {"action": "store_true", "help": "add uplinks, processors, memory and the agents' counters"}
 
-    def command(name, action):
+    def command(name, action, /, **defaults):
         sub = commands.add_parser(name, help=action.__doc__, description=action.__doc__)
-        sub.set_defaults(action=action)
+        sub.set_defaults(action=action, **defaults)
         return sub.add_argument
 
-    flag = command("shape", links.shape)
-    flag("--storage", type=float, default=40, metavar="MB/S", help="what storage sends in all")
-    flag("--storage-each", type=float, default=2, metavar="MB/S", help="what it sends to one agent")
-    command("unshape", links.unshape)
+    flag = command("here", here, name="run", resume=False, wait_for_go=False)
+    scenario_flags(flag)
+    flag("--results", type=Path, metavar="DIR", help="default: a new temporary folder")
+    flag("--details", **details)
 
-    command("serve", services.serve)
-
-    flag = command("model", model.make)
-    flag("name")
-    flag("--mb", type=float, default=640)
-    flag("--files", type=int, default=1200)
-    flag("--chunk-size", default="128KiB")
-
-    command("start", agents.start)
-    flag = command("crash", agents.crash)
-    flag("--agents", type=int, metavar="N", help="only the first N")
-    flag("--keep-disk", action="store_true", help="as a reboot does")
-
-    flag = command("load", load.run)
-    flag("name", help="a model made by `model`")
-    flag("--at", type=float, required=True, metavar="UNIX_TIME", help="when every machine starts")
+    flag = command("join", join)
+    scenario_flags(flag)
+    flag("--hosts", type=Path, required=True, help="a machine on each line: storage, etcd, and then agents")
+    flag("--me", required=True, help="this machine's line in that file")
+    flag("--etcd", type=int, default=1, metavar="N", help="how many of the machines are members of etcd")
+    flag("--name", required=True, help="new for each run")
     flag("--results", type=Path, required=True, metavar="DIR")
-    flag("--agents", type=int, metavar="N", help="only the first N load; the rest stay idle")
-    flag("--record", type=float, default=70, metavar="S", help="record at least this long")
-    flag("--timeout", type=float, default=150, metavar="S", help="give a load up after this long")
-    flag("--slow", type=float, nargs=3, metavar=("FROM", "UNTIL", "MB/S"), help="slow this machine's link")
-    flag("--freeze", type=float, nargs=2, metavar=("FROM", "UNTIL"), help="stop this machine's agents")
-    flag("--struck", action="store_true", help="you will strike this machine in some other way")
+    flag("--capped-outside", action="store_true", help="something else limits and slows the agents' links")
+    flag("--wait-for-go", action="store_true", help="so that you can time faults of your own")
+    flag("--resume", action="store_true", help="rejoin the run after a loss of power")
+    flag("--work", **work)
+    flag("--memory", type=Path, default="/dev/shm/chainload-machines", help="a folder on tmpfs")
 
-    flag = command("summary", summary.show)
-    flag("results", type=Path, nargs="+", help="the folders that `load` wrote for one run")
-    flag("--domains", action="store_true", help="add a row for each domain")
+    command("go", go)("--work", **work)
+
+    flag = command("summary", show)
+    flag("results", type=Path, nargs="+", metavar="DIR")
+    flag("--details", **details)
 
     args = parser.parse_args()
-    args.action(Fleet.read(args.hosts, args.me), args)
+    args.action(args)
 
 
 main()

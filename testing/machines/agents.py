@@ -1,69 +1,61 @@
-"""This machine's agents. Any flag not given here can be set by its CHAINLOAD_* variable."""
+"""One node's agent and its readers. Any flag not given here can be set by its CHAINLOAD_* variable."""
 
 import shutil
-import urllib.request
+import threading
 
-import rack
+from layout import METRICS_PORT
+from network import inside
 from process import Daemon
-
-METRICS_PORT = 8400
+from services import get
 
 
 class Agent(Daemon):
-    def __init__(self, fleet, args, number):
-        super().__init__(args.work / f"agent-{number}")
-        self.fleet, self.memory = fleet, args.memory / f"agent-{number}"
-        own, port = rack.address(number) if fleet.me.is_rack else fleet.me.address, rack.FIRST_PORT + number
-        self.prefix = rack.inside(number) if fleet.me.is_rack else []
-        self.address, self.listen = f"{fleet.me.address}:{port}", f"{own}:{port}"
-        self.metrics_address = f"{own}:{METRICS_PORT}"
+    def __init__(self, place, plan, layout, args):
+        super().__init__(args.work / "agents" / place.node.name)
+        self.place, self.node, self.memory = place, place.node, args.memory / place.node.name
         self.socket, self.disk = self.memory / "agent.sock", self.home / "disk"
+        self.metrics_url = f"http://{place.listen}:{METRICS_PORT}"
+        self.readers, self.is_powered, self.lock = [], threading.Event(), threading.Lock()
+        self.is_powered.set()
+        flags = {
+            "node": self.node.name,
+            "domain": self.node.domain,
+            "listen": f"{place.listen}:{place.port}",
+            "advertise": f"{place.address}:{place.port}",
+            "metrics-listen": f"{place.listen}:{METRICS_PORT}",
+            "socket": self.socket,
+            "store": layout.storage_url,
+            "etcd": ",".join(layout.etcd_urls),
+            "secret-file": args.work / "secret",
+            "state-dir": self.disk / "state",
+            "accel-dir": self.memory / "accel",
+            "ram-dir": self.memory / "ram",
+            "disk-dir": self.disk / "tier",
+            **{f"{tier}-size": size for tier, size in plan.tiers.items()},
+        }
+        words = [f"--{flag}={value}" for flag, value in flags.items()]
+        self.command = [*inside(place.namespace), args.binary, "agent", *words, *plan.fleet.agent_flags]
 
     def ensure_running(self):
-        if self.pid:
-            return
-        self.memory.mkdir(parents=True, exist_ok=True)
-        flags = {
-            "node": self.address.replace(".", "-").replace(":", "-"),
-            "domain": self.fleet.me.domain,
-            "listen": self.listen,
-            "advertise": self.address,
-            "metrics-listen": self.metrics_address,
-            "socket": self.socket,
-            "store": self.fleet.storage_url,
-            "etcd": self.fleet.etcd_urls,
-            "ram-dir": self.memory / "ram",
-            "accel-dir": self.memory / "accel",
-            "disk-dir": self.disk,
-        }
-        self.start(
-            [*self.prefix, "chainload", "agent", *(f"--{flag}={value}" for flag, value in flags.items())]
-        )
+        with self.lock:
+            if not self.pid:
+                self.memory.mkdir(parents=True, exist_ok=True)
+                self.start(self.command)
+
+    def power_off(self, keep_disk):
+        self.kill()
+        for reader in self.readers:
+            reader.kill()
+        for folder in [self.memory] if keep_disk else [self.memory, self.disk]:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    def is_ready(self):
+        if not self.pid:
+            raise RuntimeError(f"the agent of {self.node.name} has ended:\n{self.log.read_text()[-2000:]}")
+        return get(f"{self.metrics_url}/readyz")[0] == 200
 
     def counters(self):
         """Nothing, if the agent is not up."""
-        try:
-            with urllib.request.urlopen(f"http://{self.metrics_address}/metrics", timeout=5) as reply:
-                rows = [line.rsplit(" ", 1) for line in reply.read().decode().splitlines() if line[0] != "#"]
-        except OSError:
-            return {}
-        return {name.removeprefix("chainload_"): float(value) for name, value in rows if "_total" in name}
-
-
-def all_here(fleet, args):
-    return [Agent(fleet, args, number) for number in range(fleet.me.agents)]
-
-
-def start(fleet, args):
-    """Start this machine's agents. `load` starts those that are down, in the same second as their loads."""
-    for agent in all_here(fleet, args):
-        agent.ensure_running()
-
-
-def crash(fleet, args):
-    """Kill this machine's agents, and wipe their tiers."""
-    for agent in all_here(fleet, args)[: args.agents]:
-        agent.kill()
-        for folder in [agent.memory] if args.keep_disk else [agent.memory, agent.disk]:
-            if folder.exists():
-                shutil.rmtree(folder)
+        lines = get(f"{self.metrics_url}/metrics")[1].decode().splitlines() if self.pid else []
+        rows = [line.rsplit(" ", 1) for line in lines if "_total" in line and not line.startswith("#")]
+        return {name.removeprefix("chainload_"): float(value) for name, value in rows}

@@ -1,4 +1,4 @@
-"""A program that outlives the command that started it, found again by a file."""
+"""A program in the background. A file names it, so that a run can end what an earlier one left behind."""
 
 import os
 import signal
@@ -12,13 +12,14 @@ class Daemon:
         self.home, self.log, self.pid_file = home, home / "log", home / "pid"
 
     def start(self, command):
+        self.kill()
         self.home.mkdir(parents=True, exist_ok=True)
         with open(self.log, "ab") as log:
-            child = subprocess.Popen(
+            self.child = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
             )
         # With its start time, so that a pid reused after a reboot is not taken for ours.
-        self.pid_file.write_text(f"{child.pid} {stat(child.pid)[19]}")
+        self.pid_file.write_text(f"{self.child.pid} {stat(self.child.pid)[19]}")
 
     @property
     def pid(self):
@@ -40,12 +41,12 @@ class Daemon:
 
     def usage(self):
         """CPU seconds so far, and bytes of memory beside mapped files and tiers."""
-        if not (pid := self.pid):
+        try:
+            fields, status = stat(pid := self.pid), Path(f"/proc/{pid}/status").read_text()
+            kib = int(status.split("RssAnon:")[1].split()[0])
+        except (OSError, IndexError):
             return 0, 0
-        fields = stat(pid)
-        status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
-        seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-        return seconds, int(status["RssAnon"].split()[0]) * 1024
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), kib * 1024
 
 
 def stat(pid):

@@ -1,67 +1,102 @@
 """Storage, which is nginx with a log of every read, and the members of etcd."""
 
-from collections import Counter
+import http.client
+import re
+import time
+import urllib.request
+from collections import Counter, defaultdict
 
-from hosts import ETCD_PEER_PORT, ETCD_PORT, STORAGE_PORT
+from layout import ETCD_PEER_PORT, ETCD_PORT, STORAGE_PORT, Kind
+from network import STORAGE_NAMESPACE, inside
 from process import Daemon
 
 
-def serve(fleet, args):
-    """Start storage or a member of etcd, whichever this machine is."""
-    daemon = service(fleet, args)
-    daemon.kill()
-    daemon.home.mkdir(parents=True, exist_ok=True)
-    daemon.start({"storage": nginx, "etcd": etcd}[fleet.me.role](fleet, daemon.home))
+class Storage(Daemon):
+    def __init__(self, layout, work):
+        super().__init__(work / "storage")
+        self.layout, self.root = layout, self.home / "store"
+
+    def serve(self):
+        home, spools = self.home, ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+        (self.root / "meet").mkdir(parents=True)
+        (home / "nginx.conf").write_text(f"""
+            daemon off; user root; worker_processes 2; pid {home}/nginx.pid; worker_rlimit_nofile 16384;
+            events {{ worker_connections 8192; }}
+            http {{
+              log_format reads '$remote_addr $uri $status $body_bytes_sent $http_range';
+              access_log {home}/reads reads; sendfile on; keepalive_requests 1000000; max_ranges 1;
+              {" ".join(f"{spool}_temp_path {home}/{spool};" for spool in spools)}
+              server {{
+                listen {self.layout.storage}:{STORAGE_PORT} backlog=4096; root {self.root};
+                location /meet/ {{ access_log {home}/meetings reads; log_not_found off; }}
+              }}
+            }}""")
+        for log in ("reads", "meetings"):
+            (home / log).touch()
+        namespace = STORAGE_NAMESPACE if self.layout.kind == Kind.FLEET else None
+        self.start([*inside(namespace), "nginx", "-e", "stderr", "-c", home / "nginx.conf"])
+        wait_for(lambda: get(f"{self.layout.storage_url}/meet/")[0], "storage answers")
+
+    def requests(self, log):
+        """(address, path, status, bytes, range) for each that has ended."""
+        return [line.split() for line in (self.home / log).read_text().split("\n")[:-1]]
+
+    def count_reads(self, first):
+        """What storage's own log says, from this line on."""
+        racks = {place.address: place.node.rack for place in self.layout.places}
+        counts, spans = Counter(bytes=0, reread_bytes=0, index_bytes=0), defaultdict(list)
+        for address, path, status, length, span in self.requests("reads")[first:]:
+            if path.startswith("/.chainload/"):
+                counts["index_bytes"] += int(length)
+            elif status in ("200", "206"):
+                start = int(found[1]) if (found := re.match(r"bytes=(\d+)", span)) else 0
+                counts["bytes"] += int(length)
+                spans[racks[address], path].append((start, start + int(length)))
+        for reads in spans.values():
+            covered = 0
+            for start, end in sorted(reads):
+                counts["reread_bytes"] += max(0, min(end, covered) - start)
+                covered = max(covered, end)
+        return counts
 
 
-def service(fleet, args):
-    return Daemon(args.work.resolve() / fleet.me.role)
+class Etcd(Daemon):
+    def __init__(self, layout, work):
+        super().__init__(work / "etcd")
+        self.layout = layout
+
+    def serve(self, run_name):
+        me = self.layout.me
+        members = ",".join(f"{member}=http://{member}:{ETCD_PEER_PORT}" for member in self.layout.etcd)
+        flags = {
+            "name": me,
+            "data-dir": self.home / "data",
+            "initial-cluster": members,
+            "initial-cluster-token": run_name,
+            "listen-peer-urls": f"http://{me}:{ETCD_PEER_PORT}",
+            "initial-advertise-peer-urls": f"http://{me}:{ETCD_PEER_PORT}",
+            "listen-client-urls": f"http://{me}:{ETCD_PORT}",
+            "advertise-client-urls": f"http://{me}:{ETCD_PORT}",
+        }
+        self.start(["etcd", *(f"--{flag}={value}" for flag, value in flags.items())])
+        wait_for(lambda: b'"true"' in get(f"http://{me}:{ETCD_PORT}/health")[1], "etcd is healthy")
 
 
-def nginx(fleet, home):
-    spools = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
-    (home / "nginx.conf").write_text(f"""
-        daemon off; user root; worker_processes 2; pid {home}/nginx.pid; worker_rlimit_nofile 16384;
-        events {{ worker_connections 8192; }}
-        http {{
-          log_format reads '$msec $remote_addr $uri $body_bytes_sent $http_range';
-          access_log {home}/reads reads; sendfile on; keepalive_requests 1000000; max_ranges 1;
-          {" ".join(f"{spool}_temp_path {home}/{spool};" for spool in spools)}
-          server {{ listen {fleet.me.address}:{STORAGE_PORT} backlog=4096; root {home}/store; }}
-        }}""")
-    return ["nginx", "-e", "stderr", "-c", home / "nginx.conf"]
+def get(url):
+    """The status and the body, or 0 if there was no answer."""
+    try:
+        with urllib.request.urlopen(url, timeout=5) as reply:
+            return reply.status, reply.read()
+    except urllib.error.HTTPError as error:
+        return error.code, b""
+    except (OSError, http.client.HTTPException):
+        return 0, b""
 
 
-def etcd(fleet, home):
-    me = fleet.me.address
-    members = ",".join(
-        f"{host.address}=http://{host.address}:{ETCD_PEER_PORT}" for host in fleet.having("etcd")
-    )
-    return [
-        "etcd",
-        f"--name={me}",
-        f"--data-dir={home}/data",
-        f"--initial-cluster={members}",
-        f"--listen-peer-urls=http://{me}:{ETCD_PEER_PORT}",
-        f"--initial-advertise-peer-urls=http://{me}:{ETCD_PEER_PORT}",
-        f"--listen-client-urls=http://{me}:{ETCD_PORT}",
-        f"--advertise-client-urls=http://{me}:{ETCD_PORT}",
-    ]
-
-
-def count_reads(fleet, lines, name):
-    """What storage's own log says about a model."""
-    domains = {host.address: host.domain for host in fleet.hosts}
-    counts, readers, seen = Counter(), set(), set()
-    for line in lines:
-        _, address, path, length, span = line.split()
-        if path.startswith("/.chainload/manifests/"):
-            counts["manifest_reads"] += 1
-        elif path.startswith(f"/{name}/"):
-            counts["bytes"] += int(length)
-            counts["domain_rereads"] += (domains[address], path, span) in seen
-            seen.add((domains[address], path, span))
-            readers.add(address)
-    return {key: counts[key] for key in ("bytes", "domain_rereads", "manifest_reads")} | {
-        "readers": len(readers)
-    }
+def wait_for(condition, what, seconds=180, every=0.1):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(every)
+    return result

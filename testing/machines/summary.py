@@ -1,117 +1,143 @@
-"""Joins the machines' records of one run."""
+"""Joins the machines' records of one run, and judges each phase against its limits."""
 
-import json
-import sys
 from collections import Counter, defaultdict
-from itertools import pairwise
 from statistics import median
 
+import record
 
-def show(fleet, args):
-    """On any machine, once the results are gathered. Fails unless every load got the right bytes."""
-    events = defaultdict(lambda: defaultdict(list))
-    for path in (path for folder in args.results for path in folder.rglob("*.jsonl")):
-        for line in path.read_text().splitlines():
-            event = json.loads(line)
-            events[event["event"]][path.stem].append(event)
-
-    if not events["agent"]:
-        sys.exit("no machine with agents finished its record in these folders")
-    silent = [host.address for host in fleet.having("agents") if host.address not in events["agent"]]
-    if silent:
-        print(f"no full record from {len(silent)} machines, such as {', '.join(silent[:5])}")
-    is_right = show_waits(events["begun"], events["load"])
-    for [reads] in events["storage"].values():
-        print(
-            f"storage: {reads['bytes'] / reads['model_bytes']:.3f} copies by {reads['readers']} machines, "
-            f"{reads['domain_rereads']} chunks read twice by a domain, "
-            f"{reads['manifest_reads']} manifest reads"
-        )
-    show_traffic(fleet, events["received"], args)
-    busy = [machine[-1]["busy"] for machine in events["machine"].values()]
-    print(f"a machine's CPU was {median(busy):.0%} busy (most {max(busy):.0%})")
-    show_agents([agent for machine in events["agent"].values() for agent in machine])
-    for address, samples in sorted(events["etcd"].items()):
-        peak = max(after["cpu"] - before["cpu"] for before, after in pairwise(samples))
-        print(
-            f"etcd {address}: {samples[-1]['cpu'] - samples[0]['cpu']:.1f} CPU-s in {len(samples) - 1} s, "
-            f"{peak:.2f} in its busiest second, {max(it['memory'] for it in samples) / 1e6:.0f} MB"
-        )
-    sys.exit(not is_right or bool(silent))
+UNITS = {"slowest": "s", "median": "s", "slowest_hit": "s", "serving": "s", "status": "s", "agent_mb": "MB"}
 
 
-def show_waits(begun, loads):
-    outcomes, waits = Counter(), {"healthy": [], "struck": []}
-    for address, [first, *again] in begun.items():
-        ended = {load["agent"]: load for load in loads[address]}
-        outcomes.update("unfinished" for agent in first["loaders"] if agent not in ended)
-        outcomes.update(load["outcome"] for load in loads[address])
-        group = "struck" if first["struck"] or again else "healthy"
-        waits[group] += [(load["wait"], agent) for agent, load in ended.items() if load["outcome"] == "right"]
-    print("loads:", ", ".join(f"{count} {outcome}" for outcome, count in outcomes.items()))
-    if late := [first["at"] for first, *_ in begun.values() if first["at"] > 0]:
-        print(f"{len(late)} machines began late, by up to {max(late):.1f} s, which counts in their waits")
-    for group, ranked in waits.items():
-        if ranked:
-            ranked.sort()
-            print(
-                f"{len(ranked)} {group}: slowest {ranked[-1][0]:.1f} s ({ranked[-1][1]}), "
-                f"median {ranked[len(ranked) // 2][0]:.1f} s, fastest {ranked[0][0]:.1f} s"
-            )
-    return set(outcomes) == {"right"}
+def show(folders, with_details):
+    """Returns whether every load got the right bytes, and every limit was kept."""
+    phases = defaultdict(lambda: defaultdict(list))
+    for path in (path for folder in folders for path in sorted(folder.rglob("*.jsonl"))):
+        for event in record.read(path):
+            phases[event["phase"]][event["event"]].append({**event, "machine": path.stem})
+    if not phases:
+        print("these folders hold no records")
+    verdicts = [show_phase(name, events, with_details) for name, events in phases.items()]
+    return bool(verdicts) and all(verdicts)
 
 
-def show_traffic(fleet, received, args):
-    domains = {host.address: host.domain for host in fleet.having("agents")}
-    by_second = {way: defaultdict(Counter) for way in ("in", "out")}
-    by_machine = Counter()
-    for address, samples in received.items():
-        for sample in samples:
-            second = round(sample["at"])
-            for sender, count in sample["senders"].items():
-                by_machine[address] += count / 1e6
-                if sender != domains[address]:
-                    by_second["in"][domains[address]][second] += count / 1e6
-                    if sender in domains.values():
-                        by_second["out"][sender][second] += count / 1e6
-    print(f"a machine received {median(by_machine.values()):.0f} MB (most {max(by_machine.values()):.0f})")
+def show_phase(name, events, with_details):
+    if len(events["phase"]) != 1:
+        print(f"{name}: FAILED; there are {len(events['phase'])} records from storage, and there must be one")
+        return False
+    [phase] = events["phase"]
+    # A load that was done again after a loss of power counts once, but a wrong byte always counts.
+    loads = {
+        tuple(load["number"]): load
+        for load in sorted(events["load"], key=lambda it: it["outcome"] == "WRONG")
+    }
+    outcomes = Counter(load["outcome"] for load in loads.values()) + Counter(
+        missing=phase["loads"] - len(loads)
+    )
+    figures = measure(phase, [load for load in loads.values() if "wait" in load], events)
 
-    for way, uplinks in by_second.items():
-        if not uplinks:
-            continue
-        rows = {domain: uplink_use(seconds, args.uplink) for domain, seconds in sorted(uplinks.items())}
-        totals, peaks, queues = zip(*rows.values(), strict=True)
-        print(
-            f"uplinks {way}: {median(totals):.0f} MB (most {max(totals):.0f}, "
-            f"or {max(totals) / args.uplink:.1f} s at {args.uplink:g} MB/s), "
-            f"busiest second {max(peaks):.1f} MB, longest queue {max(queues):.1f} s"
-        )
-        for domain, (total, peak, queue) in rows.items() if args.domains else ():
-            print(f"  {domain}: {total:.0f} MB, busiest second {peak:.1f} MB, longest queue {queue:.1f} s")
+    problems = [
+        f"{count} {outcome}" for outcome, count in outcomes.items() if outcome not in ("right", "carried")
+    ]
+    if silent := set(phase["machines"]) - {event["machine"] for event in events["machine"]}:
+        problems.append(f"no full record from {len(silent)} machines, such as {min(silent)}")
+    if dead := [agent["address"] for agent in events["agent"] if agent["has_died"]]:
+        problems.append(f"{len(dead)} agents died, such as {dead[0]}")
+    problems += [f"status exited with {status['code']}" for status in events["status"] if status["code"]]
+    missed = [
+        f"{key} <= {limit}" for key, limit in phase["limits"].items() if figures.get(key, limit + 1) > limit
+    ]
+    verdict = (
+        "FAILED: " + ", ".join(problems) if problems else "MISSED " + ", ".join(missed) if missed else "ok"
+    )
+
+    shown = [
+        f"{key} {value:.2f} {UNITS[key]}" if key in UNITS else f"{key} {value:.4g}"
+        for key, value in figures.items()
+    ]
+    loaded = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.items())
+    print(f"{name}: {loaded}; {', '.join(shown)}; {verdict}")
+    if with_details:
+        for line in details(phase, loads.values(), events):
+            print(f"  {line}")
+    return verdict == "ok"
 
 
-def uplink_use(mb_by_second, mb_s):
-    """MB in all, in the busiest second, and how many seconds behind an uplink of this rate would fall."""
-    queued = longest = 0
-    for second in range(max(mb_by_second) + 1):
-        queued = max(0, queued + mb_by_second[second] - mb_s)
-        longest = max(longest, queued)
-    return mb_by_second.total(), max(mb_by_second.values()), longest / mb_s
+def measure(phase, loads, events):
+    resumed = {node for event in events["resumed"] for node in event["nodes"]}
+    struck = [load for load in loads if load["struck"] or load["node"] in resumed]
+    healthy = [load for load in loads if not load["struck"] and load["node"] not in resumed]
+    entered = sum((Counter(event["into"]) for event in events["traffic"]), Counter())
+    sites = [count for domain, count in entered.items() if "rack" not in domain]
+    to_nodes = [event["to_nodes"] for event in events["traffic"] if event["to_nodes"] is not None]
+    counters = sum((Counter(agent["counters"]) for agent in events["agent"]), Counter())
+    size = phase["model_bytes"]
+    figures = {
+        "slowest": [load["wait"] for load in healthy],
+        "over_floor": [load["wait"] / load["floor"] for load in healthy],
+        "median": [median(load["wait"] for load in healthy)] if healthy else [],
+        "serving": [load["serving"] for load in healthy if "serving" in load],
+        "slowest_hit": [load["wait"] for load in struck],
+        "hit_over_floor": [load["wait"] / load["floor"] for load in struck],
+        "storage_copies": [phase["storage"]["bytes"] / size],
+        "rack_rereads": [phase["storage"]["reread_bytes"] / size],
+        "site_copies": [count / size for count in sites],
+        "received": [sum(to_nodes) / phase["asked_bytes"]] if to_nodes else [],
+        "status": [status["took"] for status in events["status"]],
+        "agent_mb": [agent["memory"] / 1e6 for agent in events["agent"]],
+        "verdicts": [sum(count for name, count in counters.items() if name.startswith("verdicts_total"))],
+        "bypasses": [sum(count for name, count in counters.items() if name.startswith("bypasses_total"))],
+    }
+    return {key: max(values) for key, values in figures.items() if values}
 
 
-def show_agents(agents):
-    groups = {"agents": agents}
+def details(phase, loads, events):
+    worst = sorted((load for load in loads if "wait" in load), key=lambda load: -load["wait"])[:5]
+    yield "slowest nodes: " + ", ".join(f"{load['node']} {load['wait']:.2f} s" for load in worst)
+    yield f"loads began up to {max((load['late'] for load in loads), default=0):.2f} s late"
+    busy = [machine["busy"] for machine in events["machine"]] or [0]
+    yield f"a machine's processors were {median(busy):.0%} busy (most {max(busy):.0%})"
+    yield f"storage also served {phase['storage']['index_bytes'] / 1e6:.1f} MB of manifests and other indexes"
+    yield from uplinks(phase["unlimited_uplink"], events["traffic"])
+    groups = {"agents": events["agent"]}
     for scope in ("domain", "fleet"):
-        planners = {agent["planners"].get(scope) for agent in agents}
-        groups[f"{scope} planners"] = [agent for agent in agents if agent["agent"] in planners]
-    for name, group in groups.items():
+        planners = {agent["planners"].get(scope) for agent in events["agent"]}
+        groups[f"{scope} planners"] = [agent for agent in events["agent"] if agent["address"] in planners]
+    for name, group in {**groups, "members of etcd": events["etcd"]}.items():
         if group:
-            cpu, memory = [it["cpu"] for it in group], [it["memory"] / 1e6 for it in group]
-            print(
-                f"{len(group)} {name}: {median(cpu):.1f} CPU-s (most {max(cpu):.1f}), "
-                f"{median(memory):.1f} MB (most {max(memory):.1f})"
-            )
-    totals = sum((Counter(agent["counters"]) for agent in agents), Counter())
-    print("counted by the agents:")
-    for name, value in sorted(totals.items()):
-        print(f"  {name} {value:.0f}")
+            cpu, mb = [it["cpu"] for it in group], [it["memory"] / 1e6 for it in group]
+            seconds = f"{median(cpu):.1f} CPU-s (most {max(cpu):.1f})"
+            yield f"{len(group)} {name}: {seconds}, {median(mb):.0f} MB (most {max(mb):.0f})"
+    for name, value in sorted(
+        sum((Counter(agent["counters"]) for agent in events["agent"]), Counter()).items()
+    ):
+        yield f"{name} {value:.0f}"
+    for status in events["status"]:
+        yield f"status at {status['at'] - status['took']:.0f} s took {status['took']:.2f} s:"
+        yield from (f"  {line}" for line in status["said"].splitlines())
+
+
+def uplinks(unlimited_rate, traffic):
+    """Where no uplink was limited, each rack's traffic is replayed through a queue, second by second."""
+    for way in ("into", "out_of"):
+        racks = defaultdict(Counter)
+        for event in traffic:
+            for domain, count in event[way].items():
+                if "rack" in domain:
+                    racks[domain][round(event["at"])] += count
+        if racks:
+            most = max(rack.total() for rack in racks.values())
+            line = f"most {way.replace('_', ' ')} a rack: {most / 1e6:.0f} MB"
+            if unlimited_rate:
+                behind = max(longest_queue(rack, unlimited_rate) for rack in racks.values())
+                line += (
+                    f"; an uplink of {unlimited_rate / 1e6:g} MB/s would have fallen {behind:.1f} s behind"
+                )
+            yield line
+
+
+def longest_queue(bytes_by_second, rate):
+    queued = longest = 0
+    for second in range(max(bytes_by_second) + 1):
+        queued = max(0, queued + bytes_by_second[second] - rate)
+        longest = max(longest, queued)
+    return longest / rate

@@ -1,0 +1,109 @@
+"""Asking for models, timing the waits, and checking the bytes."""
+
+import subprocess
+import sys
+import threading
+import time
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from network import inside
+
+PYTHON = [sys.executable, "-I", "-S"]
+READER, RING = (Path(__file__).resolve().with_name(name) for name in ("reader.py", "ring.py"))
+
+
+@dataclass
+class Loader:
+    """Plays one phase's loads on this machine."""
+
+    machine: object
+    phase: object
+    record: object
+
+    def play(self, load, agent):
+        self.record.sleep_until(load.at)
+        for number, model in enumerate(load.models):
+            # After a loss of power, the wait still counts from the first asking.
+            asked = load.at if self.machine.args.resume else self.record.now()
+            result = (self.through_ring if self.machine.args.ring else self.through_agent)(
+                load, agent, model, asked
+            )
+            self.record.add(
+                "load",
+                node=load.node.name,
+                model=model,
+                number=[self.phase.loads.index(load), number],
+                late=0 if number else asked - load.at,
+                floor=self.machine.plan.floor(self.phase, load.node, model),
+                struck=any(load.node in fault.nodes for fault in self.phase.faults),
+                **result,
+            )
+
+    def through_agent(self, load, agent, model, asked):
+        facts, engine = self.machine.models[model], load.engine
+        # The shell reports at once, so that a wait leaves out Python's start. A check yields to relaying.
+        reader = (
+            [*PYTHON, READER, str(engine.boot), str(engine.ingest)]
+            if engine
+            else ["nice", "-19", *PYTHON, READER]
+        )
+        command = [self.machine.args.binary, "run", facts["ref"], f"--socket={agent.socket}", *load.flags]
+        command += ["--", "sh", "-c", 'echo ready; exec "$@"', "reader", *reader]
+        if load.restart or self.machine.plan.fleet.cold_agents or self.machine.args.resume:
+            agent.ensure_running()
+        while True:
+            with self.child(command, agent) as run:
+                has_started, started = bool(run.stdout.readline()), self.record.now()
+                checksum, checked = run.stdout.readline().strip(), self.record.now()
+                if checksum:
+                    self.record.sleep_until(started + load.hold)
+            if checksum or agent.is_powered.is_set() or not agent.is_powered.wait(self.time_left()):
+                break
+        if not checksum:
+            ending = "unfinished" if self.time_left() == 0 else f"exit {run.returncode}"
+            return {"outcome": f"{ending} after starting" if has_started else ending}
+        result = {"outcome": "right" if checksum == facts["sha256"] else "WRONG", "wait": started - asked}
+        if engine:
+            result |= {"wait": checked - asked, "serving": checked - asked + engine.warm_up}
+        elif "--early" in load.flags:
+            result["wait"] = checked - asked
+        return result
+
+    def through_ring(self, load, agent, model, _asked):
+        places = {place.node: place for place in self.machine.layout.places}
+        ring = [places[other.node] for other in self.phase.loads]
+        me, after = agent.place, ring[(ring.index(agent.place) + 1) % len(ring)]
+        words = [
+            me.listen,
+            me.port,
+            after.address,
+            after.port,
+            len(ring),
+            self.machine.plan.models[model].size,
+        ]
+        with self.child([*inside(me.namespace), *PYTHON, RING, *map(str, words)], agent) as node:
+            node.stdout.readline()
+            connected = time.monotonic()
+            is_done = node.stdout.readline()
+            wait = time.monotonic() - connected
+        return {"outcome": "carried", "wait": wait} if is_done else {"outcome": "unfinished"}
+
+    @contextmanager
+    def child(self, command, agent):
+        """It is killed when the phase's time is up, or when its node loses power."""
+        agent.home.mkdir(parents=True, exist_ok=True)
+        with open(agent.log, "ab") as log:
+            child = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True
+            )
+        timer = threading.Timer(self.time_left(), child.kill)
+        agent.readers.append(child)
+        timer.start()
+        with child:
+            yield child
+        timer.cancel()
+
+    def time_left(self):
+        return max(0, self.phase.timeout - self.record.now())

@@ -1,0 +1,182 @@
+"""One machine's part in a run: it sets itself up, plays each phase in step with the others, and clears up."""
+
+import os
+import resource
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import faults
+import meters
+import models
+import record
+from agents import Agent
+from layout import Kind
+from loads import Loader
+from meeting import Meetings
+from network import Network
+from process import Daemon
+from services import Etcd, Storage, wait_for
+
+GO = "go"
+# Seconds for every machine to get ready, and for all of them to hear when a phase starts.
+PATIENCE, NOTICE = 240, 5
+
+
+class Machine:
+    def __init__(self, plan, layout, args):
+        self.plan, self.layout, self.args = plan, layout, args
+        self.network = Network(plan.fleet, layout)
+        self.storage = Storage(layout, args.work) if layout.has_storage else None
+        self.etcd = Etcd(layout, args.work) if layout.me in layout.etcd else None
+        self.agents = {place.node: Agent(place, plan, layout, args) for place in layout.here}
+        self.meetings = Meetings(layout, self.storage, args.name)
+        self.record_path = args.results / f"{layout.me}.jsonl"
+        self.models = {}
+
+    def play(self):
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, lambda *_: self.abandon())
+        try:
+            self.set_up()
+            ended = {event["phase"] for event in record.read(self.record_path) if event["event"] == "machine"}
+            for phase in self.plan.phases:
+                if phase.name not in ended:
+                    self.play_phase(phase)
+            self.meetings.attend("over", PATIENCE)
+            if self.storage:
+                self.meetings.see_off("over")
+        finally:
+            self.clear_up()
+
+    def set_up(self):
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        os.environ.update(no_proxy="*", NO_PROXY="*")
+        self.clear_up(keep_disk=self.args.resume)
+        for folder in (self.args.work, self.args.results):
+            folder.mkdir(parents=True, exist_ok=True)
+        if not self.args.resume:
+            self.record_path.unlink(missing_ok=True)
+        self.network.build()
+        if self.storage:
+            self.storage.serve()
+        if self.etcd:
+            self.etcd.serve(self.args.name)
+        news = self.make_models() if self.storage else None
+        news = self.meetings.attend("set-up", PATIENCE, lambda: news)
+        self.models, secret = news["models"], self.args.work / "secret"
+        secret.touch(0o600)
+        secret.write_text(news["secret"])
+        if not (self.plan.fleet.cold_agents or self.args.ring or self.args.resume):
+            for agent in self.agents.values():
+                agent.ensure_running()
+            for agent in self.agents.values():
+                wait_for(agent.is_ready, f"{agent.node.name} is ready")
+
+    def make_models(self):
+        used = {name for phase in self.plan.phases for load in phase.loads for name in load.models}
+        where = self.plan.fleet.chunk_kib, self.storage.root, self.args.binary
+        made = {name: models.publish(name, self.plan.models[name], *where) for name in used}
+        return {"models": made, "secret": secrets.token_hex(32)}
+
+    def clear_up(self, keep_disk=False):
+        """Also ends what an interrupted run left behind."""
+        work = self.args.work
+        for pid_file in [*work.glob("*/pid"), *work.glob("agents/*/pid")]:
+            Daemon(pid_file.parent).kill()
+            pid_file.unlink()
+        self.network.remove()
+        for folder in [
+            self.args.memory,
+            *([] if keep_disk else [work / "agents", work / "storage", work / "etcd"]),
+        ]:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    def abandon(self):
+        for agent in self.agents.values():
+            agent.power_off(keep_disk=False)
+        self.clear_up()
+        os._exit(130)
+
+    def play_phase(self, phase):
+        loads = [(load, self.agents[load.node]) for load in phase.loads if load.node in self.agents]
+        for load, agent in loads:
+            if load.restart and not self.args.resume:
+                agent.power_off(keep_disk=False)
+        gauges = [meters.AgentUsage(agent) for agent in self.agents.values()]
+        gauges += [meters.Usage(self.etcd)] if self.etcd else []
+        first_read = len(self.storage.requests("reads")) if self.storage else 0
+        start = self.meetings.attend(f"{phase.name}.start", PATIENCE, self.choose_start)["start"]
+        log = record.Record(self.record_path, phase.name, start)
+        gauges += [meters.Traffic(self.layout, self.network)] if self.agents else []
+        if self.args.resume:
+            log.add("resumed", nodes=[node.name for node in self.agents])
+
+        is_over, loader = threading.Event(), Loader(self, phase, log)
+        log.sleep_until(0)
+        gauges.append(meters.Processor())
+        with ThreadPoolExecutor(len(loads) + len(phase.faults) + len(phase.status_at) + 1) as pool:
+            chores = [pool.submit(self.strike, fault, log, is_over) for fault in phase.faults]
+            chores.append(pool.submit(sample, gauges, log, is_over))
+            jobs = [pool.submit(loader.play, load, agent) for load, agent in loads]
+            if self.plan.nodes[0] in self.agents and not self.args.ring:
+                jobs += [pool.submit(self.time_status, moment, log) for moment in phase.status_at]
+            try:
+                for job in jobs:
+                    job.result()
+                # A machine that has finished still feeds others, and that counts.
+                self.meetings.attend(f"{phase.name}.end", loader.time_left() + 30)
+            finally:
+                is_over.set()
+            for chore in chores:
+                chore.result()
+        if self.storage:
+            self.describe(phase, log, first_read)
+        for gauge in gauges:
+            gauge.finish(log, self.args.results)
+
+    def choose_start(self):
+        if self.args.wait_for_go:
+            go = self.args.work / GO
+            go.unlink(missing_ok=True)
+            print("Every machine is ready, and waits for `go`.", file=sys.stderr, flush=True)
+            wait_for(go.exists, "`go` is run", 2 * PATIENCE)
+        return {"start": time.time() + (1 if self.layout.kind == Kind.FLEET else NOTICE)}
+
+    def strike(self, fault, log, is_over):
+        agents = [agent for node, agent in self.agents.items() if node in fault.nodes]
+        if not is_over.wait(max(0, fault.at - log.now())):
+            with faults.KINDS[fault.do](fault, agents, self.network):
+                is_over.wait(None if fault.lasts is None else max(0, fault.at + fault.lasts - log.now()))
+
+    def time_status(self, moment, log):
+        log.sleep_until(moment)
+        command = [self.args.binary, "status", f"--socket={self.agents[self.plan.nodes[0]].socket}"]
+        began, status = log.now(), subprocess.run(command, capture_output=True, text=True, check=False)
+        log.add("status", took=log.now() - began, code=status.returncode, said=status.stdout + status.stderr)
+
+    def describe(self, phase, log, first_read):
+        """What the summary needs to know of the scenario, and storage's own count."""
+        wanted = [name for load in phase.loads for name in load.models]
+        log.add(
+            "phase",
+            machines=self.layout.machines,
+            loads=len(wanted),
+            asked_bytes=sum(self.models[name]["bytes"] for name in wanted),
+            model_bytes=sum(self.models[name]["bytes"] for name in set(wanted)),
+            limits={} if self.args.ring else phase.limits,
+            unlimited_uplink=self.plan.fleet.uplink if self.layout.kind == Kind.NODE else None,
+            storage=self.storage.count_reads(first_read),
+        )
+
+
+def sample(gauges, log, is_over):
+    while not is_over.wait(1 - log.now() % 1):
+        for gauge in gauges:
+            gauge.sample(log)

@@ -1,0 +1,223 @@
+"""This machine's share of the network: namespaces, the links between them, and the limits on every link.
+
+Racks and sites that lie within the machine are routers, each in a namespace of its own, under the root's.
+"""
+
+import json
+import subprocess
+from collections import defaultdict
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import shaper
+from layout import LOCAL_STORAGE, ROOT, SOURCE_PORTS, Kind
+
+LOCAL_MTU = 9000
+LEAST_QUEUE = 512 << 10
+STORAGE_NAMESPACE = "chainload-storage"
+# The kernel queues only what leaves a device, so what arrives at a machine is sent through this one.
+INWARD = "chainload-in"
+TABLE = "ip chainload_machines"
+
+
+@dataclass(frozen=True)
+class Router:
+    namespace: str | None
+    address: str
+
+
+@dataclass(frozen=True)
+class Link:
+    """Each end is a namespace and a device."""
+
+    shape: shaper.Shape
+    inward: tuple[str | None, str]
+    outward: tuple[str | None, str]
+
+
+class Network:
+    def __init__(self, fleet, layout):
+        self.fleet, self.layout = fleet, layout
+        # By the name of the node, rack or site that the link leads to.
+        self.links = {}
+        self.scripts = defaultdict(list)
+        self.device = None if layout.kind == Kind.FLEET else device_with(layout.me)
+        self.mtu = LOCAL_MTU if layout.kind == Kind.FLEET else self.device_facts()["mtu"]
+        # At scaled-down rates, a 64 KB burst of segments would fill much of a queue by itself.
+        self.segments = f"gso_max_segs {max(1, int(fleet.nic / 500) // self.mtu)}"
+
+    def build(self):
+        self.remove()
+        if self.layout.kind == Kind.FLEET:
+            self.add_fleet()
+        elif self.layout.has_storage:
+            self.scripts["ip", None].append(f"link set {self.device} {self.segments}")
+            self.scripts["tc", None] += self.storage_limits(self.device)
+        elif self.layout.here:
+            self.add_own_link()
+        for link in self.links.values():
+            for namespace, device in (link.inward, link.outward):
+                self.scripts["tc", namespace] += link.shape.install(device)
+        # A namespace's script comes after that of the one that makes it.
+        for tool in ("ip", "tc", "nft"):
+            for (its_tool, namespace), lines in self.scripts.items():
+                if its_tool == tool:
+                    batch(tool, namespace, lines)
+        for router in {link.inward[0] for link in self.links.values() if link.inward[1] != INWARD}:
+            subprocess.run([*inside(router), "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"], check=True)
+
+    def remove(self):
+        """Undoes `build`, whichever scenario it was for."""
+        if not self.device:
+            return
+        ours = [path.name for path in Path("/run/netns").glob("chainload-*")]
+        undo = [f"tc qdisc del dev {self.device} {way}" for way in ("root", "ingress")]
+        undo.append(f"ip link set {self.device} gso_max_segs 65535")
+        was_shaped = self.layout.has_storage or INWARD in output("ip", "-brief", "link")
+        for command in (
+            *(undo if was_shaped else []),
+            f"ip link del {INWARD}",
+            f"nft delete table {TABLE}",
+            *(f"ip -n {name} link del uplink" for name in ours),
+            *(f"ip netns del {name}" for name in ours),
+        ):
+            subprocess.run(command.split(), stderr=subprocess.DEVNULL, check=False)
+
+    def slow(self, name, share):
+        """A link that is not here is someone else's to slow."""
+        if link := self.links.get(name):
+            rate = link.shape.rate * share
+            shape = replace(link.shape, rate=rate, burst=shaper.burst(rate, self.mtu))
+            for namespace, device in (link.inward, link.outward):
+                batch("tc", namespace, shape.change(device))
+
+    def carried_inward(self):
+        """Bytes so far, by the name of what each link leads to."""
+        sent = {}
+        for namespace in {link.inward[0] for link in self.links.values()}:
+            for device in json.loads(output(*inside(namespace), "ip", "-j", "-s", "link")):
+                sent[namespace, device["ifname"]] = device["stats64"]["tx"]["bytes"]
+        return {name: sent[link.inward] for name, link in self.links.items()}
+
+    def received(self):
+        """Bytes so far, by the machine that sent them. Senders would count what their queues drop, too."""
+        listed = json.loads(output("nft", "-j", f"list set {TABLE} senders"))["nftables"][-1]["set"]
+        return {it["elem"]["val"]: it["elem"]["counter"]["bytes"] for it in listed.get("elem", [])}
+
+    def add_fleet(self):
+        root, sites = Router(None, ROOT), {}
+        self.scripts["ip", None] += ["link set lo up", f"address add {ROOT} dev lo"]
+        self.attach(root, "storage", Router(STORAGE_NAMESPACE, LOCAL_STORAGE))
+        self.scripts["tc", STORAGE_NAMESPACE] += self.storage_limits("uplink")
+        for rack in range(len(self.fleet.racks)):
+            places, parent = [place for place in self.layout.places if place.node.rack == rack], root
+            node, route = places[0].node, f"route add 198.18.{rack}.0/24 via"
+            if site := node.site_name:
+                if site not in sites:
+                    sites[site] = Router(f"chainload-{site}", f"198.19.1.{node.site + 1}")
+                    self.links[site] = Link(
+                        self.shape(self.fleet.site_link), *self.attach(root, site, sites[site])
+                    )
+                parent = sites[site]
+                self.scripts["ip", None].append(f"{route} {parent.address} dev {site} onlink")
+            name, router = f"rack-{rack}", Router(f"chainload-rack-{rack}", f"198.19.0.{rack + 1}")
+            self.links[node.domain] = Link(self.shape(self.fleet.uplink), *self.attach(parent, name, router))
+            self.scripts["ip", parent.namespace].append(f"{route} {router.address} dev {name} onlink")
+            self.add_nodes(router, places)
+
+    def add_own_link(self):
+        device, (first, *_) = self.device, self.layout.here
+        self.scripts["nft", None] += [
+            f"add table {TABLE}",
+            f"add set {TABLE} senders {{ type ipv4_addr; flags dynamic; }}",
+            f"add chain {TABLE} counting {{ type filter hook prerouting priority 0; }}",
+            f"add rule {TABLE} counting iifname {device} add @senders {{ ip saddr counter }}",
+        ]
+        is_rack = self.layout.kind == Kind.RACK
+        if is_rack:
+            self.add_nodes(Router(None, ROOT), self.layout.here)
+            self.scripts["nft", None] += self.translation()
+        if self.layout.is_capped_outside:
+            return
+        name, rate = (first.node.domain, self.fleet.uplink) if is_rack else (first.node.name, self.fleet.nic)
+        self.links[name] = Link(self.shape(rate), (None, INWARD), (None, device))
+        self.scripts["ip", None] += [
+            f"link set {device} {self.segments}",
+            f"link add {INWARD} mtu {self.mtu} type ifb",
+            f"link set {INWARD} up",
+        ]
+        redirect = f"protocol ip u32 match u32 0 0 action mirred egress redirect dev {INWARD}"
+        self.scripts["tc", None] += [
+            f"qdisc add dev {device} ingress",
+            f"filter add dev {device} ingress {redirect}",
+        ]
+
+    def add_nodes(self, router, places):
+        for place in places:
+            ends = self.attach(router, place.node.name, Router(place.namespace, place.listen))
+            self.links[place.node.name] = Link(self.shape(self.fleet.nic), *ends)
+
+    def attach(self, parent, device, child):
+        """Makes the child's namespace, and a link to it. Returns the link's ends."""
+        options = f"mtu {self.mtu} {self.segments}"
+        self.scripts["ip", None].append(f"netns add {child.namespace}")
+        self.scripts["ip", parent.namespace] += [
+            f"link add {device} {options} type veth peer name uplink netns {child.namespace} {options}",
+            f"address add {parent.address} peer {child.address} dev {device}",
+            f"link set dev {device} up",
+        ]
+        self.scripts["ip", child.namespace] += [
+            "link set lo up",
+            f"address add {child.address} peer {parent.address} dev uplink",
+            "link set dev uplink up",
+            f"route add default via {parent.address} dev uplink onlink",
+        ]
+        return (parent.namespace, device), (child.namespace, "uplink")
+
+    def shape(self, rate):
+        queue = max(LEAST_QUEUE, int(rate * self.fleet.queue_ms / 1000))
+        return shaper.Shape(rate, queue, shaper.burst(rate, self.mtu), self.fleet.small_first)
+
+    def storage_limits(self, device):
+        def match(place):
+            ports = f" match ip dport {place.source_ports[0]} {0x10000 - SOURCE_PORTS:#x}"
+            return f"match ip dst {place.address}{ports if self.layout.kind == Kind.RACK else ''}"
+
+        matches = [match(place) for place in self.layout.places]
+        return shaper.shared(device, self.mtu, self.fleet.storage, self.fleet.storage_per_node, matches)
+
+    def translation(self):
+        lines = [
+            f"add chain {TABLE} arriving {{ type nat hook prerouting priority -100; }}",
+            f"add chain {TABLE} leaving {{ type nat hook postrouting priority 100; }}",
+        ]
+        for place in self.layout.here:
+            ports = place.source_ports
+            lines += [
+                f"add rule {TABLE} arriving ip daddr {place.address} tcp dport {place.port} "
+                f"dnat to {place.listen}",
+                f"add rule {TABLE} leaving oifname {self.device} ip saddr {place.listen} ip protocol tcp "
+                f"snat to {place.address}:{ports[0]}-{ports[-1]}",
+            ]
+        return lines
+
+    def device_facts(self):
+        return json.loads(output("ip", "-j", "link", "show", "dev", self.device))[0]
+
+
+def device_with(address):
+    devices = json.loads(output("ip", "-j", "address"))
+    return next(it["ifname"] for it in devices if any(own["local"] == address for own in it["addr_info"]))
+
+
+def inside(namespace):
+    return ["nsenter", f"--net=/run/netns/{namespace}"] if namespace else []
+
+
+def batch(tool, namespace, lines):
+    command = [*inside(namespace), tool, "-f" if tool == "nft" else "-batch", "-"]
+    subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=True)
+
+
+def output(*command):
+    return subprocess.check_output(command, text=True)

@@ -1,0 +1,193 @@
+"""A scenario's file, and the draws that turn it into a plan. Every machine draws the same plan from the seed.
+
+Files give sizes in MB and rates in MB/s. From here on they are bytes, and bytes a second.
+"""
+
+import random
+import sys
+import tomllib
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+
+MB = 1e6
+
+
+@dataclass(frozen=True)
+class Node:
+    rack: int
+    place: int
+    site: int | None
+
+    @property
+    def name(self):
+        return f"node-{self.rack}-{self.place}"
+
+    @property
+    def site_name(self):
+        return None if self.site is None else f"site-{self.site}"
+
+    @property
+    def domain(self):
+        return "/".join(filter(None, [self.site_name, f"rack-{self.rack}"]))
+
+
+@dataclass
+class Fleet:
+    racks: list[int]
+    nic: float
+    uplink: float
+    storage: float
+    storage_per_node: float
+    chunk_kib: int
+    sites: list[int] = field(default_factory=list)
+    site_link: float = float("inf")
+    cold_agents: bool = False
+    queue_ms: float = 100
+    small_first: bool = True
+    agent_flags: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Model:
+    size: int
+    files: int
+    weights: str = "random"
+
+
+@dataclass
+class Engine:
+    boot: float
+    ingest: float
+    warm_up: float
+
+
+@dataclass(eq=False)
+class Load:
+    node: Node
+    models: list[str]  # One after another.
+    at: float
+    hold: float = 0
+    flags: list[str] = field(default_factory=list)
+    engine: Engine | None = None
+    restart: bool = False
+
+
+@dataclass
+class Fault:
+    do: str
+    nodes: list[Node]
+    at: float
+    lasts: float | None
+    to: float = 0.05
+
+
+@dataclass
+class Phase:
+    name: str
+    loads: list[Load]
+    faults: list[Fault]
+    limits: dict[str, float] = field(default_factory=dict)
+    timeout: float = 120
+    status_at: list[float] = field(default_factory=list)
+
+    def speed(self, kind, node):
+        """The share of its rate that a link has for the whole phase."""
+        lasting = [it for it in self.faults if (it.do, it.at, it.lasts) == (kind, 0, None)]
+        return min((fault.to for fault in lasting if node in fault.nodes), default=1)
+
+
+class Plan:
+    def __init__(self, text, seed, scale):
+        self.seed, self.unit, self.rng = seed, MB * scale, random.Random(seed)
+        fleet = {**text["fleet"], "racks": self.racks(text["fleet"]["racks"])}
+        self.fleet = Fleet(**self.scaled(fleet, "nic", "uplink", "storage", "storage_per_node", "site_link"))
+        sites = [site for site, racks in enumerate(self.fleet.sites) for _ in range(racks)]
+        self.nodes = [
+            Node(rack, place, sites[rack] if sites else None)
+            for rack, size in enumerate(self.fleet.racks)
+            for place in range(size)
+        ]
+        self.tiers = {tier: int(text["tiers"].get(tier, 0) * self.unit) for tier in ("accel", "ram", "disk")}
+        self.models = {name: self.model(**model) for name, model in text["models"].items()}
+        self.phases = [self.phase(**phase) for phase in text["phase"]]
+
+    def floor(self, phase, node, model):
+        """Seconds for the model to cross the tightest link between storage and the node."""
+        nic = self.fleet.nic * phase.speed("slow", node)
+        uplink = self.fleet.uplink * phase.speed("slow-uplink", node)
+        return self.models[model].size / min(nic, uplink, self.fleet.site_link, self.fleet.storage)
+
+    def scaled(self, table, *keys):
+        return {key: value * self.unit if key in keys else value for key, value in table.items()}
+
+    def racks(self, racks):
+        match racks:
+            case {"count": count, "size": size, "keep": keep}:
+                kept = Counter(slot // size for slot in self.rng.sample(range(count * size), keep))
+                return [kept[rack] for rack in sorted(kept)]
+            case {"count": count, "size": size}:
+                return [size] * count
+        return racks
+
+    def model(self, mb, **rest):
+        return Model(int(mb * self.unit), **rest)
+
+    def phase(self, name, loads, faults=(), **rest):
+        # So that a phase draws the same whichever others are played.
+        self.rng = random.Random(f"{self.seed} {name}")
+        loads = [load for table in loads for load in self.loads(**table)]
+        return Phase(name, loads, [self.fault(**table) for table in faults], **rest)
+
+    def loads(self, model, nodes, at=0, spread=0, repeat=1, engine=None, **rest):
+        names = [model] if isinstance(model, str) else model
+        popularity = [1 / rank for rank in range(1, len(names) + 1)]
+        engine = engine and Engine(**self.scaled(engine, "ingest"))
+        for node in self.pick(nodes):
+            models = self.rng.choices(names, popularity, k=repeat)
+            yield Load(node, models, at + self.rng.random() * spread, engine=engine, **rest)
+
+    def fault(self, do, nodes, at, **rest):
+        nodes, lasts = self.pick(nodes), rest.pop("for", None)
+        if do == "slow-uplink":
+            racks = {node.rack for node in nodes}
+            nodes = [node for node in self.nodes if node.rack in racks]
+        return Fault(do, nodes, at, lasts, **rest)
+
+    def pick(self, who):
+        if isinstance(who, list):
+            return list(dict.fromkeys(node for part in who for node in self.pick(part)))
+        match who.split(":"):
+            case ["all"]:
+                found = self.nodes
+            case ["rack", rack]:
+                found = [node for node in self.nodes if node.rack == int(rack)]
+            case ["random", count]:
+                found = self.rng.sample(self.nodes, int(count))
+            case ["each-rack", count]:
+                racks = [self.pick(f"rack:{rack}") for rack in range(len(self.fleet.racks))]
+                found = [node for rack in racks for node in self.rng.sample(rack, min(len(rack), int(count)))]
+            case _:
+                found = [node for node in self.nodes if f"{node.rack}.{node.place}" == who]
+        return found or sys.exit(f"`{who}` names no node of this fleet")
+
+
+def read(args):
+    ours = Path(__file__).with_name("scenarios") / f"{args.scenario}.toml"
+    text = tomllib.loads((ours if ours.exists() else Path(args.scenario)).read_text())
+    for setting in args.set:
+        override(text, *setting.split("=", 1))
+    if args.phases:
+        by_name = {phase["name"]: phase for phase in text["phase"]}
+        text["phase"] = [by_name[name] for name in args.phases]
+    return Plan(text, args.seed, args.scale)
+
+
+def override(table, path, value):
+    *parents, last = [int(key) if key.isdigit() else key for key in path.split(".")]
+    for key in parents:
+        table = table[key]
+    try:
+        table[last] = tomllib.loads(f"value = {value}")["value"]
+    except tomllib.TOMLDecodeError:
+        table[last] = value
