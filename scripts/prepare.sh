@@ -2,6 +2,8 @@
 
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 export CHAINLOAD_TEST_BINARY=$target/debug/chainload
+# Spares `pip install ./python` a release build.
+export CHAINLOAD_WHEEL_BINARY=$CHAINLOAD_TEST_BINARY
 
 step() {
     printf '\n== %s\n' "$*" >&2

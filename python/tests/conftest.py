@@ -59,8 +59,19 @@ class Cluster:
         for path, content in files.items():
             (self.store / name / path).parent.mkdir(parents=True, exist_ok=True)
             (self.store / name / path).write_bytes(content)
-        argv = [BINARY, "publish", self.store / name, "--store", self.store, "--name", name]
-        return subprocess.check_output([*argv, "--chunk-size", "256KiB"], text=True).split()[-1]
+        return self.index(self.store / name, name=name)
+
+    def index(self, *args, **kwargs):
+        published = self.try_index(*args, **kwargs)
+        assert published.returncode == 0, published.stderr
+        return published.stdout.split()[-1]
+
+    def try_index(self, path, *flags, name="m", store=None):
+        flags = ["--store", store or self.store, "--name", name, "--chunk-size", "256KiB", *flags]
+        return self.command("publish", path, *flags)
+
+    def command(self, *args, **kwargs):
+        return subprocess.run([BINARY, *args], capture_output=True, text=True, **kwargs)
 
     def add_agent(self, domain="rack", **flags):
         self.agents.append(Agent(self, f"node{len(self.agents)}", domain, flags))

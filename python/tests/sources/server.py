@@ -1,0 +1,81 @@
+"""A small HTTP server on a thread, which keeps a log of what it was asked and what it sent."""
+
+import json
+import re
+import threading
+import time
+from dataclasses import dataclass, field
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+
+@dataclass
+class Exchange:
+    method: str
+    path: str
+    headers: object
+    body: bytes
+    at: float = field(default_factory=time.monotonic)
+    status: int = 0
+    sent_bytes: int = 0
+
+
+class Server:
+    """`answer` takes an exchange, and returns a status, headers and a body."""
+
+    def __init__(self, answer, tls=None):
+        self.log = log = []
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+            disable_nagle_algorithm = True
+
+            def do_GET(self):
+                asked = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                exchange = Exchange(self.command, self.path, self.headers, asked)
+                exchange.status, headers, body = answer(exchange)
+                body = body if isinstance(body, bytes) else json.dumps(body).encode()
+                exchange.sent_bytes = 0 if self.command == "HEAD" else len(body)
+                log.append(exchange)
+                self.send_response(exchange.status)
+                for name, value in {"Content-Length": len(body), **headers}.items():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(body[: exchange.sent_bytes])
+
+            do_HEAD = do_POST = do_GET
+
+            def log_message(self, *args):
+                pass
+
+        class Listener(ThreadingHTTPServer):
+            request_queue_size = 256
+
+        self._server = Listener(("127.0.0.1", 0), Handler)
+        if tls:
+            self._server.socket = tls.wrap_socket(self._server.socket, True, do_handshake_on_connect=False)
+        self.host = f"127.0.0.1:{self._server.server_port}"
+        self.url = f"{'https' if tls else 'http'}://{self.host}"
+        threading.Thread(target=self._server.serve_forever, args=[0.01], daemon=True).start()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *error):
+        self._server.shutdown()
+        self._server.server_close()
+
+    def file_bytes(self):
+        return sum(exchange.sent_bytes for exchange in self.log if exchange.status == 206)
+
+
+def ranged(exchange, content, headers=()):
+    match = re.fullmatch(r"bytes=(\d+)-(\d*)", exchange.headers.get("Range", ""))
+    if not match:
+        return 200, dict(headers), content
+    first = int(match[1])
+    part = content[first : int(match[2] or len(content)) + 1]
+    return (
+        206,
+        {**dict(headers), "Content-Range": f"bytes {first}-{first + len(part) - 1}/{len(content)}"},
+        part,
+    )

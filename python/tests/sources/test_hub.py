@@ -1,0 +1,166 @@
+import subprocess
+import sys
+import time
+
+import chainload
+import pytest
+from checks import (
+    BAD_DATA,
+    DENIED,
+    NO_SUCH_VERSION,
+    assert_fails,
+    checkpoint,
+    load,
+    load_on_a_fleet,
+    read_folder,
+    size,
+)
+from hub import Hub, sha256
+
+
+@pytest.fixture
+def hub(monkeypatch, tmp_path):
+    hub = Hub()
+    monkeypatch.setenv("HF_ENDPOINT", hub.site.url)
+    monkeypatch.setenv("HF_HOME", str(tmp_path / "home"))
+    monkeypatch.setenv("HF_TOKEN", "hf_member")
+    with hub.site, hub.cdn:
+        yield hub
+
+
+def download(repo, folder):
+    code = "import sys, huggingface_hub as hub; hub.snapshot_download(sys.argv[1], local_dir=sys.argv[2])"
+    return subprocess.run([sys.executable, "-c", code, repo, folder], capture_output=True, text=True)
+
+
+def test_the_real_client_and_we_get_the_same_version(hub, cluster):
+    files = checkpoint() | {"empty": b""}
+    hub.push("org/llama", files)
+    hub.private.add("org/llama")
+    downloaded = download("org/llama", cluster.store / "downloaded")
+    assert downloaded.returncode == 0, downloaded.stderr
+    found = read_folder(cluster.store / "downloaded")
+    assert files.items() < found.items(), "the client leaves its .cache beside the files"
+    assert cluster.index("downloaded") == cluster.index("hf://org/llama")
+
+
+def test_a_fleet_reads_one_copy_of_the_commit_that_was_published(hub, cluster):
+    files = checkpoint(20_000_000)
+    hub.push("org/llama", checkpoint())
+    hub.push("org/llama", files, branch="refs/pr/1")
+    hub.gated.add("org/llama")
+    ref = cluster.index("hf://org/llama@refs/pr/1")
+    assert size(files) <= hub.site.file_bytes() + hub.cdn.file_bytes() < size(files) + 1000
+    assert size(read_folder(cluster.store)) < 10_000, "the store gets no copy"
+
+    hub.push("org/llama", checkpoint(), branch="refs/pr/1")
+    hub.site.log.clear()
+    hub.cdn.log.clear()
+    assert load_on_a_fleet(cluster, ref) == [files] * 4
+    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files)
+    assert len(hub.site.log) <= 4 * len(files) + 1 < len(hub.cdn.log), "a lookup serves a whole file"
+
+
+def test_only_the_chosen_files_are_read(hub, cluster):
+    files = checkpoint()
+    hub.push("org/llama", files)
+    ref = cluster.index(
+        "hf://org/llama", "--include", "*.json", "--include", "*.pth", "--exclude", "config.*x"
+    )
+    del files["model.safetensors"]
+    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files)
+    assert load(cluster.add_agent(), ref) == files
+
+
+def test_a_renamed_repository_and_an_expired_link_are_followed(hub, cluster):
+    files = checkpoint()
+    hub.renamed["old/llama"] = "new/llama"
+    hub.push("new/llama", files)
+    hub.private.add("new/llama")
+    ref, agent = cluster.index("hf://old/llama"), cluster.add_agent()
+    assert load(agent, ref) == files
+    agent.command("evict", ref, check=True)
+    hub.signature = "second"
+    assert load(agent, ref) == files
+    assert any(exchange.status == 403 for exchange in hub.cdn.log)
+
+
+def test_a_rate_limit_is_waited_out_in_silence(hub, cluster):
+    files = checkpoint()
+    hub.push("org/llama", files)
+    hub.limited_until = time.monotonic() + 2
+    published = cluster.try_index("hf://org/llama")
+    assert published.returncode == 0 and "limits our rate" in published.stderr
+    assert [exchange.status for exchange in hub.site.log].count(429) == 1
+
+    agent = cluster.add_agent()
+    hub.site.log.clear()
+    hub.limited_until = time.monotonic() + 3
+    assert load(agent, published.stdout.strip()) == files
+    # Requests that were under way when the first was refused cannot be called back.
+    assert 1 <= [exchange.status for exchange in hub.site.log].count(429) <= len(files)
+
+
+@pytest.mark.parametrize(
+    ("repo", "token", "code", "phrase", "real_error"),
+    [
+        ("org/open", "hf_wrong", DENIED, "does not accept the token", "Invalid credentials"),
+        ("org/gated", "hf_stranger", DENIED, "is gated, and the token's account has no", "GatedRepoError"),
+        ("org/gated", "", DENIED, "is gated, and there is no token", "GatedRepoError"),
+        ("org/absent", "hf_member", NO_SUCH_VERSION, "does not exist", "RepositoryNotFoundError"),
+        ("org/private", "", NO_SUCH_VERSION, "private and there is no token", "RepositoryNotFoundError"),
+    ],
+)
+def test_each_refusal_says_what_is_wrong(hub, cluster, monkeypatch, repo, token, code, phrase, real_error):
+    for name in ["org/open", "org/gated", "org/private"]:
+        hub.push(name, checkpoint(1000))
+    hub.gated.add("org/gated")
+    hub.private.add("org/private")
+    monkeypatch.setenv("HF_TOKEN", token)
+    assert_fails(cluster.try_index(f"hf://{repo}"), code, f"hf://{repo}", phrase)
+    assert real_error in download(repo, cluster.dir / "downloaded").stderr
+    assert not read_folder(cluster.store)
+
+
+def test_the_token_that_hf_auth_login_saved_is_used(hub, cluster, monkeypatch, tmp_path):
+    hub.push("org/llama", checkpoint(1000))
+    hub.private.add("org/llama")
+    monkeypatch.delenv("HF_TOKEN")
+    (tmp_path / "home").mkdir()
+    (tmp_path / "home/token").write_text("hf_member\n")
+    cluster.index("hf://org/llama")
+
+
+def test_a_revision_that_has_moved_fails_the_load_and_says_so(hub, cluster):
+    commit = hub.push("org/llama", checkpoint())
+    ref, agent = cluster.index("hf://org/llama@main"), cluster.add_agent()
+    hub.push("org/llama", checkpoint())
+    assert_fails(cluster.try_index("hf://org/llama@v2"), NO_SUCH_VERSION, "no branch, tag or commit `v2`")
+
+    hub.ignores_revisions = True
+    assert_fails(cluster.try_index(f"hf://org/llama@{commit}"), NO_SUCH_VERSION, "the revision has moved")
+    with pytest.raises(chainload.Error, match="the revision has moved"):
+        load(agent, ref)
+
+    hub.ignores_revisions = False
+    del hub.commits["org/llama", commit]
+    with pytest.raises(chainload.Error, match=f"does not have commit {commit}"):
+        load(cluster.add_agent(registry_dir=cluster.dir / "apart"), ref)
+
+
+def test_bytes_that_the_hub_does_not_vouch_for_are_not_published(hub, cluster):
+    files = checkpoint()
+    hub.push("org/llama", files)
+    weights = files["model.safetensors"]
+    hub.large_files[sha256(weights)] = weights[:-1] + bytes([weights[-1] ^ 1])
+    assert_fails(cluster.try_index("hf://org/llama"), BAD_DATA, "model.safetensors", "checksum")
+    assert not read_folder(cluster.store)
+
+
+def test_an_agent_reads_only_the_sources_that_it_is_allowed(hub, cluster):
+    hub.push("org/llama", checkpoint())
+    ref = cluster.index("hf://org/llama")
+    hub.site.log.clear()
+    with pytest.raises(chainload.Error, match="--sources does not list it"):
+        load(cluster.add_agent(sources="hf://other,oci://"), ref)
+    assert not hub.site.log
