@@ -17,7 +17,10 @@ const ENCRYPT_BYTES: usize = 64 * 1024;
 /// **Flush after writing.** That costs nothing on plain TCP, but TLS keeps what a full socket did not take.
 /// [`Self::send_file`] and [`crate::frame::write`] flush by themselves.
 #[derive(Debug)]
-pub struct Connection(Stream);
+pub struct Connection {
+    stream: Stream,
+    protocol: u16,
+}
 
 #[derive(Debug)]
 enum Stream {
@@ -33,21 +36,26 @@ pub struct Detached {
 }
 
 impl Connection {
-    pub(crate) fn plain(tcp: TcpStream) -> Self {
-        Self(Stream::Plain(Socket::new(tcp)))
+    pub(crate) fn plain(tcp: TcpStream, protocol: u16) -> Self {
+        Self { stream: Stream::Plain(Socket::new(tcp)), protocol }
     }
 
-    pub(crate) fn encrypted(stream: Encrypted) -> Self {
-        Self(Stream::Encrypted(Box::new(stream)))
+    pub(crate) fn encrypted(stream: Encrypted, protocol: u16) -> Self {
+        Self { stream: Stream::Encrypted(Box::new(stream)), protocol }
+    }
+
+    /// The version that both ends speak here: [`crate::PROTOCOL_VERSION`], or the one before it.
+    pub fn protocol(&self) -> u16 {
+        self.protocol
     }
 
     pub fn is_encrypted(&self) -> bool {
-        matches!(self.0, Stream::Encrypted(_))
+        matches!(self.stream, Stream::Encrypted(_))
     }
 
     /// For addresses and socket options. Reading or writing it would bypass TLS.
     pub fn tcp(&self) -> &TcpStream {
-        match &self.0 {
+        match &self.stream {
             Stream::Plain(socket) => socket.tcp(),
             Stream::Encrypted(stream) => stream.get_ref().0.get_ref().tcp(),
         }
@@ -56,7 +64,7 @@ impl Connection {
     /// Sends part of a file that is in memory, without copying it unless it has to be encrypted.
     pub async fn send_file(&mut self, file: &File, mut offset: u64, len: usize) -> io::Result<()> {
         let end = offset + len as u64;
-        match &mut self.0 {
+        match &mut self.stream {
             Stream::Plain(socket) => {
                 let tcp = socket.tcp();
                 while offset < end {
@@ -88,14 +96,14 @@ impl Connection {
     }
 
     fn socket(&mut self) -> &mut Socket {
-        match &mut self.0 {
+        match &mut self.stream {
             Stream::Plain(socket) => socket,
             Stream::Encrypted(stream) => stream.get_mut().0.get_mut(),
         }
     }
 
     fn stream(&mut self) -> Pin<&mut dyn Duplex> {
-        match &mut self.0 {
+        match &mut self.stream {
             Stream::Plain(socket) => Pin::new(socket),
             Stream::Encrypted(stream) => Pin::new(stream.as_mut()),
         }

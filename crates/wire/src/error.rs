@@ -8,7 +8,9 @@ pub enum WireError {
     Io(#[from] io::Error),
     #[error("the peer is not a Chainload agent")]
     NotAnAgent,
-    #[error("the peer speaks protocol version {theirs} and this agent speaks {ours}; upgrade the older one")]
+    #[error(
+        "the peer speaks protocol version {theirs} and this agent speaks {ours}; only neighbours work together, so upgrade the older one"
+    )]
     Version { ours: u16, theirs: u16 },
     #[error("the peer does not have this agent's cluster secret; give every agent the same --secret-file")]
     WrongSecret,

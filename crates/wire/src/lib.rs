@@ -1,6 +1,6 @@
 //! Connections between agents.
 //!
-//! A [`Connection`] exists only once both ends have shown that they speak the same protocol and belong to
+//! A [`Connection`] exists only once both ends have shown that they have a protocol in common and belong to
 //! the same cluster. Nothing here outlives the process. `docs/security.md` has the threat model.
 
 mod connection;
@@ -13,13 +13,14 @@ mod listener;
 mod security;
 mod throttle;
 mod tls;
+mod version;
 
 pub use connection::{Connection, Detached};
 pub use crowd::Crowd;
 pub use dialer::Dialer;
 pub use error::{SecurityError, WireError};
-pub use handshake::PROTOCOL_VERSION;
 pub use listener::Listener;
 pub use security::{Secret, Security};
 pub use throttle::Throttle;
 pub use tls::TlsFiles;
+pub use version::PROTOCOL_VERSION;

@@ -157,10 +157,10 @@ impl Listener {
         let security = self.security.clone();
         let task = self.strangers.spawn(step(peer, async move {
             let caller = Caller::answer(tcp, &security).await?;
-            match security.secret {
-                Some(_) => Ok(Progress::Knocked(caller)),
+            match security.secret_count() {
                 // Anyone can knock, so a knock earns nothing.
-                None => Box::pin(caller.admit(&security)).await.map(Progress::Admitted),
+                0 => Box::pin(caller.admit()).await.map(Progress::Admitted),
+                _ => Ok(Progress::Knocked(caller)),
             }
         }));
         let displaced = self.stranger_crowd.add(peer.ip(), task);
@@ -177,8 +177,7 @@ impl Listener {
         match outcome {
             Ok(Progress::Admitted(connection)) => return Some(connection),
             Ok(Progress::Knocked(caller)) => {
-                let security = self.security.clone();
-                let task = self.callers.spawn(step(peer, async move { caller.admit(&security).await }));
+                let task = self.callers.spawn(step(peer, caller.admit()));
                 let displaced = self.caller_crowd.add(peer.ip(), task);
                 self.report_displaced(displaced);
             }

@@ -1,55 +1,122 @@
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fmt, fs};
+
+use parking_lot::Mutex;
 
 use crate::SecurityError;
 use crate::tls::{Tls, TlsFiles};
 
-/// What an agent demands of its peers, and shows to them.
+/// Begins the line of a secret file that holds a second secret. Without such a word, a secret that merely
+/// has a line break in it would become two weak ones.
+const ALSO: &[u8] = b"\nalso ";
+
+/// What an agent demands of its peers, and shows to them. Clones share it, so a reload reaches them all.
 #[derive(Clone, Default)]
-pub struct Security {
-    pub(crate) secret: Option<Secret>,
-    pub(crate) tls: Option<Tls>,
+pub struct Security(Arc<Mutex<Arc<Credentials>>>);
+
+/// One handshake uses one of these from start to end.
+#[derive(Default)]
+pub(crate) struct Credentials {
+    secret: Option<Secret>,
+    pub tls: Option<Tls>,
 }
+
+/// The key that every agent of a cluster shares; or two, while it is being changed.
+#[derive(Clone)]
+pub struct Secret {
+    /// The same twice, if there is only one.
+    keys: [Key; 2],
+    file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Key([u8; 32]);
 
 impl Security {
     /// Reads the TLS files, if there are any, so that a bad one is found at start-up.
     pub fn new(secret: Option<Secret>, tls: Option<TlsFiles>) -> Result<Self, SecurityError> {
-        Ok(Self { secret, tls: tls.as_ref().map(Tls::load).transpose()? })
+        let credentials = Credentials { secret, tls: tls.as_ref().map(Tls::load).transpose()? };
+        Ok(Self(Arc::new(Mutex::new(credentials.into()))))
+    }
+
+    /// Reads the files again, and says whether they had changed. After an error, nothing has. Connections
+    /// that are open stay open.
+    pub fn reload(&self) -> Result<bool, SecurityError> {
+        let old = self.current();
+        let secret = old.secret.as_ref().map(|old| old.file.as_deref().map_or(Ok(old.clone()), Secret::read));
+        let new =
+            Credentials { secret: secret.transpose()?, tls: old.tls.as_ref().map(Tls::reload).transpose()? };
+        let contents = |it: &Credentials| (it.keys(), it.tls.as_ref().map(Tls::fingerprint));
+        let has_changed = contents(&new) != contents(&old);
+        *self.0.lock() = new.into();
+        Ok(has_changed)
     }
 
     /// Whether a stranger is turned away.
     pub fn authenticates(&self) -> bool {
-        self.secret.is_some() || self.tls.is_some()
+        self.secret_count() > 0 || self.current().tls.is_some()
     }
 
-    /// Shows knowledge of the secret. Agents without one share a public key, so that they admit each other
-    /// and no agent that has one.
-    pub(crate) fn prove(&self, purpose: &str, parts: &[&[u8]]) -> blake3::Hash {
-        let key = self.secret.as_ref().map_or([0; 32], |secret| secret.0);
-        let mut hasher = blake3::Hasher::new_keyed(&key);
-        for part in [purpose.as_bytes()].iter().chain(parts) {
-            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
-        }
-        hasher.finalize()
+    pub fn secret_count(&self) -> u8 {
+        self.current()
+            .secret
+            .as_ref()
+            .map_or(0, |Secret { keys: [one, other], .. }| 1 + u8::from(one != other))
+    }
+
+    pub(crate) fn current(&self) -> Arc<Credentials> {
+        self.0.lock().clone()
     }
 }
 
-/// The key that every agent of a cluster shares.
-#[derive(Clone)]
-pub struct Secret([u8; 32]);
+impl Credentials {
+    /// Agents without a secret share a public key, so that they admit each other and no agent that has one.
+    pub fn keys(&self) -> [Key; 2] {
+        self.secret.as_ref().map(|secret| secret.keys).unwrap_or_default()
+    }
+}
 
 impl Secret {
     pub fn new(material: &[u8]) -> Self {
-        Self(blake3::derive_key("chainload 2027-01-04 cluster secret", material))
+        Self { keys: [Key::derive(material); 2], file: None }
     }
 
     /// Ignores white space at either end, which editors and secret stores add and drop at will.
     pub fn read(path: &Path) -> Result<Self, SecurityError> {
-        let unusable = |problem| SecurityError { role: "cluster secret", path: path.into(), problem };
-        match fs::read(path).map_err(|error| unusable(error.to_string()))?.trim_ascii() {
-            [] => Err(unusable("it is empty; fill it with `head -c 32 /dev/urandom | base64`".into())),
-            material => Ok(Self::new(material)),
+        let unusable = |problem: &str| SecurityError {
+            role: "cluster secret",
+            path: path.into(),
+            problem: problem.into(),
+        };
+        let text = [b"\n", &fs::read(path).map_err(|error| unusable(&error.to_string()))?[..]].concat();
+        let find_also = |text: &[u8]| text.windows(ALSO.len()).position(|word| word == ALSO);
+        let secrets = match find_also(&text) {
+            Some(at) => [&text[..at], &text[at + ALSO.len()..]],
+            None => [&text[..]; 2],
+        };
+        if find_also(secrets[1]).is_some() {
+            return Err(unusable("it has more than two secrets; remove the oldest"));
         }
+        if secrets.iter().any(|secret| secret.trim_ascii().is_empty()) {
+            return Err(unusable("it is empty; fill it with `head -c 32 /dev/urandom | base64`"));
+        }
+        Ok(Self { keys: secrets.map(|secret| Key::derive(secret.trim_ascii())), file: Some(path.into()) })
+    }
+}
+
+impl Key {
+    fn derive(material: &[u8]) -> Self {
+        Self(blake3::derive_key("chainload 2027-01-04 cluster secret", material))
+    }
+
+    /// Shows knowledge of the key.
+    pub fn prove(&self, purpose: &str, parts: &[&[u8]]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for part in [purpose.as_bytes()].iter().chain(parts) {
+            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        }
+        hasher.finalize()
     }
 }
 

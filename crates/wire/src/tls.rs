@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::BufReader;
@@ -35,8 +36,11 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-#[derive(Clone)]
 pub(crate) struct Tls {
+    files: TlsFiles,
+    chain: Vec<CertificateDer<'static>>,
+    authorities: Vec<CertificateDer<'static>>,
+    verifier: Arc<dyn ClientCertVerifier>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -47,8 +51,9 @@ impl Tls {
         let bad_key = |problem: &dyn Display| unusable("TLS key", &files.key, problem);
 
         let mut roots = RootCertStore::empty();
-        for authority in read_certificates("TLS authority", &files.ca)? {
-            roots.add(authority).map_err(|error| bad_ca(&error))?;
+        let authorities = read_certificates("TLS authority", &files.ca)?;
+        for authority in &authorities {
+            roots.add(authority.clone()).map_err(|error| bad_ca(&error))?;
         }
         let roots = Arc::new(roots);
         let chain = read_certificates("TLS certificate", &files.cert)?;
@@ -61,19 +66,34 @@ impl Tls {
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain.clone(), key.clone_key())
             .map_err(|error| bad_key(&error))?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)
+            .with_client_auth_cert(chain.clone(), key)
             .map_err(|error| bad_key(&error))?;
         // All peers go by one name, so a ticket would nearly always be offered to the wrong one.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self { files: files.clone(), chain, authorities, verifier, connector, acceptor })
+    }
+
+    /// Refuses a certificate that an agent with these same files would not admit: it would cut us off.
+    pub fn reload(&self) -> Result<Self, SecurityError> {
+        let new = Self::load(&self.files)?;
+        let verdict = new.verifier.verify_client_cert(&new.chain[0], &new.chain[1..], UnixTime::now());
+        verdict.map_err(|error| unusable("TLS certificate", &self.files.cert, &error))?;
+        Ok(new)
+    }
+
+    pub fn fingerprint(&self) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        self.chain.iter().chain(&self.authorities).for_each(|certificate| _ = hasher.update(certificate));
+        hasher.finalize()
     }
 
     pub async fn connect(&self, tcp: TcpStream) -> io::Result<Encrypted> {

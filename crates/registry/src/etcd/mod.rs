@@ -65,8 +65,9 @@ impl fmt::Debug for EtcdLogin {
 }
 
 pub struct Etcd {
+    config: EtcdConfig,
+    /// As they were at the start.
     endpoints: Vec<Endpoint>,
-    login: Option<EtcdLogin>,
     /// The endpoint to try first: the one in use, or the one after the last that failed.
     favourite: AtomicUsize,
     /// Zero until one is granted. It outlives connections, and with it our seniority.
@@ -75,13 +76,20 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn new(config: EtcdConfig) -> Result<Self, RegistryError> {
-        let endpoints =
-            config.endpoints.iter().map(|url| config.endpoint(url)).collect::<Result<Vec<_>, _>>()?;
+        let endpoints = config.endpoints()?;
         if endpoints.is_empty() {
             return Err(RegistryError::Invalid("etcd needs at least one URL".to_owned()));
         }
         let favourite = fastrand::usize(..endpoints.len()).into();
-        Ok(Self { endpoints, login: config.login, favourite, lease: 0.into() })
+        Ok(Self { config, endpoints, favourite, lease: 0.into() })
+    }
+
+    /// Certificates are read for each connection, so that new ones need no restart.
+    fn endpoints(&self) -> Vec<Endpoint> {
+        self.config.endpoints().unwrap_or_else(|error| {
+            tracing::warn!(%error, "using the certificates that were read at the start");
+            self.endpoints.clone()
+        })
     }
 
     pub async fn stay_registered(self: Arc<Self>, me: Peer, reporter: Reporter) {
@@ -113,10 +121,10 @@ impl Etcd {
         patience: Duration,
     ) -> Result<Infallible, Status> {
         let (mut client, at) =
-            Client::connect(&self.endpoints, self.favourite.load(Relaxed), patience).await?;
+            Client::connect(&self.endpoints(), self.favourite.load(Relaxed), patience).await?;
         self.favourite.store(at, Relaxed);
         reporter.connected();
-        client.log_in(self.login.as_ref()).await?;
+        client.log_in(self.config.login.as_ref()).await?;
         Session::run(&client, me, &self.lease, reporter).await
     }
 
@@ -160,9 +168,10 @@ impl Etcd {
         let (mut first, mut tries_left) = (self.favourite.load(Relaxed), self.endpoints.len());
         let mut elections_left = MOST_ELECTIONS;
         loop {
-            let (mut client, at) = Client::connect(&self.endpoints, first, PATIENCE).await.map_err(failed)?;
+            let (mut client, at) =
+                Client::connect(&self.endpoints(), first, PATIENCE).await.map_err(failed)?;
             let ask = async {
-                client.log_in(self.login.as_ref()).await?;
+                client.log_in(self.config.login.as_ref()).await?;
                 client.call(method, question.clone()).await
             };
             match ask.await {
@@ -184,6 +193,10 @@ impl Etcd {
 }
 
 impl EtcdConfig {
+    fn endpoints(&self) -> Result<Vec<Endpoint>, RegistryError> {
+        self.endpoints.iter().map(|url| self.endpoint(url)).collect()
+    }
+
     fn endpoint(&self, url: &str) -> Result<Endpoint, RegistryError> {
         let invalid = |cause: &str| RegistryError::Invalid(format!("cannot use etcd at `{url}`: {cause}"));
         let endpoint = Endpoint::from_shared(url.to_owned()).map_err(|error| invalid(&root_cause(&error)))?;

@@ -159,3 +159,30 @@ async fn exchange(addr: SocketAddr, request: &[u8]) -> Vec<u8> {
     (&mut tcp).take(1000).read_to_end(&mut reply).await.unwrap();
     reply
 }
+
+#[tokio::test]
+async fn agents_talk_if_they_have_any_secret_in_common() {
+    let dir = tempfile::tempdir().unwrap();
+    let read = |text: &str| {
+        fs::write(dir.path().join("secret"), text).unwrap();
+        Secret::read(&dir.path().join("secret")).map(|secret| Security::new(Some(secret), None).unwrap())
+    };
+    let mut server = Server::start(read("b\nalso c\n").unwrap());
+    for shares_one in ["b", "c", "a\nalso b", "c\nalso d", "d\r\nalso c\r\n"] {
+        server.connect(read(shares_one).unwrap()).await.unwrap();
+    }
+    for shares_none in ["a\nalso d", "b\nc"] {
+        assert!(matches!(server.connect(read(shares_none).unwrap()).await, Err(WireError::WrongSecret)));
+    }
+    for unusable in ["also b", "a\nalso ", "a\nalso b\nalso c"] {
+        assert!(read(unusable).is_err(), "{unusable}");
+    }
+}
+
+#[tokio::test]
+async fn a_version_that_is_altered_on_the_way_admits_nobody() {
+    let mut server = Server::start(secret("s"));
+    let (mut opening, ..) = record(&mut server, secret("s")).await;
+    opening[6..8].copy_from_slice(&(PROTOCOL_VERSION + 1).to_be_bytes());
+    assert_eq!(exchange(server.addr, &opening).await[OPENING_BYTES - 32..], [0; 32]);
+}
