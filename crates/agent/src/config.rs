@@ -9,6 +9,7 @@ use chainload_registry::Backend;
 use chainload_relay::RelayConfig;
 use chainload_wire::Security;
 
+#[derive(Clone)]
 pub struct Config {
     pub node: String,
     pub domain: String,
@@ -16,6 +17,8 @@ pub struct Config {
     pub advertise: Option<SocketAddr>,
     pub metrics_listen: Option<SocketAddr>,
     pub security: Security,
+    /// How often the files behind `security` are read again, besides on SIGHUP.
+    pub reload_period: Option<Duration>,
     /// Allows an agent that lets anyone in to listen beyond loopback.
     pub insecure: bool,
     pub socket: PathBuf,

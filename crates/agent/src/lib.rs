@@ -6,10 +6,13 @@
 mod access;
 mod clients;
 mod config;
+mod doctor;
 mod http;
 mod load;
 mod manage;
 mod metrics;
+mod reload;
+mod resolve;
 mod rollout;
 mod session;
 mod shared;
@@ -26,11 +29,16 @@ use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 use chainload_registry::Registry;
 use chainload_relay::Relay;
 pub use chainload_relay::RelayConfig;
+use chainload_store::Store;
+use chainload_wire::Dialer;
 pub use config::Config;
 pub use start::run;
 
 struct Agent {
     me: Member,
+    config: Config,
+    store: Store,
+    dialer: Dialer,
     cache: Cache,
     relay: Relay,
     registry: Registry,

@@ -72,13 +72,20 @@ impl Session<'_> {
     /// A [`Refusal`] is for the client to hear. Any other error means that it has gone.
     async fn handle(&mut self, request: Request) -> anyhow::Result<Reply> {
         let agent = self.agent;
-        if !matches!(request, Request::Load { .. } | Request::List | Request::Status { .. }) {
+        if !matches!(
+            request,
+            Request::Load { .. } | Request::List | Request::Resolve { .. } | Request::Status { .. }
+        ) {
             agent.access.require_admin(self.client).await?;
         }
         match request {
             Request::Load { model, tier, no_wait } => self.load(model, tier, no_wait).await?,
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Reply::Versions { versions: agent.list().await }),
+            Request::Resolve { model } => return Ok(Reply::Resolved { model: agent.resolve(&model).await? }),
+            Request::Doctor { model, link_speed } => {
+                return Ok(Reply::Diagnosis(agent.diagnose(model.as_ref(), link_speed).await));
+            }
             Request::Pin { model } => agent.pin(&model).await?,
             Request::Unpin { model } => agent.unpin(&model).await?,
             Request::Evict { model } => agent.evict(&model).await?,

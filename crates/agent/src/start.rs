@@ -25,7 +25,7 @@ use tracing::{info, warn};
 use crate::{
     Agent, Config,
     access::{Access, find_group},
-    http, rollout,
+    http, reload, rollout,
     slow_disk::SlowDisk,
     socket::Socket,
     status, upkeep,
@@ -62,6 +62,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 async fn serve(config: Config) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    reload::start(config.security.clone(), config.reload_period)?;
     ensure!(
         config.listen.ip().is_loopback() || config.security.authenticates() || config.insecure,
         "anyone who reaches {} could read every cached model; give --secret-file, or accept that with --insecure",
@@ -120,11 +121,14 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
             addr,
             config.relay.clone(),
             listener,
-            dialer,
+            dialer.clone(),
             cache.clone(),
-            store,
+            store.clone(),
             registry.view(),
         ),
+        config: config.clone(),
+        store,
+        dialer,
         cache,
         registry,
         access,

@@ -13,7 +13,8 @@ use chainload_cache::Priority;
 use chainload_client::{
     Stage,
     status::{
-        FleetStatus, LoadStatus, Member, NodeStatus, Sources, StorageTrouble, Targets, TierUsage, Upstream,
+        Build, FleetStatus, LoadStatus, Member, NodeStatus, Sources, StorageTrouble, Targets, TierUsage,
+        Upstream,
     },
 };
 use chainload_registry::Peer;
@@ -45,7 +46,7 @@ const MAX_SPOKESMEN: usize = 3;
 const MAX_NODES_PER_SPOKESMAN: usize = 64;
 /// Each is a descriptor. A second round would queue behind the answers to the first.
 const MAX_QUESTIONS_AT_ONCE: usize = 1024;
-/// Unpacked. A node with one load takes about 240 bytes.
+/// Unpacked. A node with one load takes about a kilobyte.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 /// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
@@ -109,6 +110,11 @@ impl Agent {
         let tiers = self.cache.usage().into_iter();
         NodeStatus {
             member: self.me.clone(),
+            build: Build {
+                version: env!("CARGO_PKG_VERSION").to_owned(),
+                protocol: chainload_wire::PROTOCOL_VERSION,
+                secrets: self.config.security.secret_count(),
+            },
             tiers: tiers
                 .map(|it| TierUsage { tier: it.tier, used_bytes: it.used_bytes, cap_bytes: it.cap_bytes })
                 .collect(),
@@ -172,13 +178,14 @@ impl Agent {
 }
 
 /// Every answer crosses the asker's one link, which a load may be filling, and a domain's nodes are much alike.
+/// It is JSON so that a status can grow without a new protocol version.
 fn pack(nodes: &[NodeStatus]) -> Vec<u8> {
-    let plain = postcard::to_stdvec(nodes).expect("a Vec takes any length");
+    let plain = serde_json::to_vec(nodes).expect("a status is plain data");
     compress_to_vec(&plain, CompressionLevel::DefaultLevel as u8)
 }
 
 fn unpack(answer: &[u8]) -> Option<Vec<NodeStatus>> {
-    postcard::from_bytes(&decompress_to_vec_with_limit(answer, MAX_ANSWER_BYTES).ok()?).ok()
+    serde_json::from_slice(&decompress_to_vec_with_limit(answer, MAX_ANSWER_BYTES).ok()?).ok()
 }
 
 /// Loads of one version appear as one, with the progress of the furthest.

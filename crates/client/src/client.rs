@@ -6,8 +6,9 @@ use std::{
 };
 
 use crate::{
-    CachedVersion, Error, Lease, ModelRef, Progress, Stage, Tier,
+    CachedVersion, Error, Lease, ModelRef, Progress, ShortRef, Stage, Tier,
     connection::Connection,
+    doctor::Diagnosis,
     protocol::{Reply, Request},
     status::{FleetStatus, Rollout, Targets},
 };
@@ -80,6 +81,25 @@ impl Client {
     pub fn list(&self) -> Result<Vec<CachedVersion>, Error> {
         match self.ask(Request::List)? {
             Reply::Versions { versions } => Ok(versions),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// The one version that `short` can mean. A whole digest needs no agent.
+    pub fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Error> {
+        let Some(model) = short.exact() else {
+            return match self.ask(Request::Resolve { model: short.clone() })? {
+                Reply::Resolved { model } if short.matches(&model) => Ok(model),
+                other => Err(unexpected(&other)),
+            };
+        };
+        Ok(model)
+    }
+
+    /// Has the agent check its node, and estimate a load of `model`. `link_speed` is in bytes a second.
+    pub fn diagnose(&self, model: Option<ModelRef>, link_speed: Option<u64>) -> Result<Diagnosis, Error> {
+        match self.ask(Request::Doctor { model, link_speed })? {
+            Reply::Diagnosis(diagnosis) => Ok(diagnosis),
             other => Err(unexpected(&other)),
         }
     }

@@ -12,12 +12,13 @@
 
 mod client;
 mod connection;
+pub mod doctor;
 mod error;
 mod lease;
 pub mod protocol;
 pub mod status;
 
-pub use chainload_model::{ModelRef, Tier};
+pub use chainload_model::{ModelRef, ShortRef, Tier};
 pub use client::{Client, LoadOptions};
 pub use error::Error;
 pub use lease::Lease;

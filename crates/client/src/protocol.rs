@@ -3,10 +3,13 @@
 
 use std::{collections::BTreeMap, fmt, path::PathBuf};
 
-use chainload_model::{ModelRef, Tier};
+use chainload_model::{ModelRef, ShortRef, Tier};
 use serde::{Deserialize, Serialize};
 
-use crate::status::{FleetStatus, Rollout, Targets};
+use crate::{
+    doctor::Diagnosis,
+    status::{FleetStatus, Rollout, Targets},
+};
 
 /// Changes only when an old client would misunderstand a new agent. Unknown fields are ignored.
 pub const PROTOCOL: u32 = 1;
@@ -35,6 +38,16 @@ pub enum Request {
         whole_process: bool,
     },
     List,
+    /// Asks which exact version a short digest means.
+    Resolve {
+        model: ShortRef,
+    },
+    Doctor {
+        #[serde(default)]
+        model: Option<ModelRef>,
+        #[serde(default)]
+        link_speed: Option<u64>,
+    },
     Pin {
         model: ModelRef,
     },
@@ -73,6 +86,10 @@ pub enum Reply {
     Versions {
         versions: Vec<CachedVersion>,
     },
+    Resolved {
+        model: ModelRef,
+    },
+    Diagnosis(Diagnosis),
     Status(FleetStatus),
     Rollout(Rollout),
     Done,

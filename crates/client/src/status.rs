@@ -1,4 +1,5 @@
-//! What the fleet is doing. Agents pass these to each other too, so they stay plain structs.
+//! What the fleet is doing. Agents pass these to each other too, as JSON. A new field needs
+//! `#[serde(default)]`, since an older agent will not send it.
 
 use std::{net::SocketAddr, ops::AddAssign};
 
@@ -32,6 +33,8 @@ pub struct Member {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub member: Member,
+    #[serde(default)]
+    pub build: Build,
     pub tiers: Vec<TierUsage>,
     pub loads: Vec<LoadStatus>,
     /// Since the agent started.
@@ -52,6 +55,15 @@ pub struct StorageTrouble {
     /// The same few words for every node with this kind of trouble.
     pub fault: String,
     pub cause: String,
+}
+
+/// What must match, or nearly, for two agents to talk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Build {
+    pub version: String,
+    pub protocol: u16,
+    /// Two while the secret is being changed.
+    pub secrets: u8,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -108,7 +108,7 @@ def test_a_rate_limit_is_waited_out_in_silence(hub, cluster):
         ("org/gated", "hf_stranger", DENIED, "is gated, and the token's account has no", "GatedRepoError"),
         ("org/gated", "", DENIED, "is gated, and there is no token", "GatedRepoError"),
         ("org/absent", "hf_member", NO_SUCH_VERSION, "does not exist", "RepositoryNotFoundError"),
-        ("org/private", "", NO_SUCH_VERSION, "private and there is no token", "RepositoryNotFoundError"),
+        ("org/private", "", NO_SUCH_VERSION, "private and there is no token", "401 Unauthorized"),
     ],
 )
 def test_each_refusal_says_what_is_wrong(hub, cluster, monkeypatch, repo, token, code, phrase, real_error):

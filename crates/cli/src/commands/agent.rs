@@ -156,6 +156,9 @@ struct Access {
     /// Its private key
     #[arg(long, env = "CHAINLOAD_TLS_KEY", value_name = "PATH")]
     tls_key: Option<PathBuf>,
+    /// Read the secret and the TLS files again this often, as SIGHUP does at once [default: never]
+    #[arg(long, env = "CHAINLOAD_RELOAD_EVERY", value_name = "TIME", value_parser = parse_duration)]
+    reload_every: Option<Duration>,
     /// The socket's permissions; whoever may write to it may load, and read the tiers
     #[arg(long, env = "CHAINLOAD_SOCKET_MODE", value_name = "OCTAL", value_parser = parse_mode, default_value = "660")]
     socket_mode: u32,
@@ -203,6 +206,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         advertise: args.advertise,
         metrics_listen: monitoring.metrics_listen,
         security: access.security(args.listen, &registry)?,
+        reload_period: access.reload_every.filter(|period| !period.is_zero()),
         insecure: access.insecure,
         socket: args.socket,
         socket_mode: access.socket_mode,

@@ -2,6 +2,7 @@
 
 mod agent;
 mod completions;
+mod doctor;
 mod ls;
 mod prefetch;
 mod publish;
@@ -34,6 +35,8 @@ pub enum Command {
     Prefetch(prefetch::Args),
     /// Show what the fleet is loading, from where, and who is slow
     Status(status::Args),
+    /// Check whether this node will be fast, and say what to change
+    Doctor(doctor::Args),
     /// List the versions that this node holds
     Ls(ls::Args),
     /// Keep a cached version in memory, even while nobody reads it
@@ -59,6 +62,7 @@ impl Command {
             Self::Resolve(args) => resolve::run(args),
             Self::Prefetch(args) => prefetch::run(args),
             Self::Status(args) => status::run(args),
+            Self::Doctor(args) => doctor::run(args),
             Self::Ls(args) => ls::run(args),
             Self::Pin(it) => Ok(it.socket.client().pin(&it.model)?),
             Self::Unpin(it) => Ok(it.socket.client().unpin(&it.model)?),

@@ -25,7 +25,7 @@ pub fn render(fleet: &FleetStatus, targets: &Targets) -> String {
     if fleet.nodes.len() <= MAX_NODES_LISTED || *targets != Targets::default() {
         sections.push(report.nodes());
     }
-    sections.extend([report.rollouts(), report.trouble()]);
+    sections.extend([report.builds(), report.rollouts(), report.trouble()]);
     sections.retain(|section| !section.is_empty());
     sections.join("\n\n")
 }
@@ -123,6 +123,18 @@ impl Report<'_> {
             if feeders.is_empty() { format!("({})", load.progress.stage) } else { feeders.join(", ") };
         let (done, rate) = (Pace::of([load]).percent(), size(load.progress.bytes_per_second));
         format!("{}\t{done}%\t{rate}/s\t{feeders}", load.model.short())
+    }
+
+    /// One row, except during an upgrade or a change of secret.
+    fn builds(&self) -> String {
+        let mut builds = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.fleet.nodes {
+            builds.entry(&node.build).or_default().push(node.member.node.clone());
+        }
+        let rows = builds.into_iter().map(|(build, nodes)| {
+            format!("{}\t{}\t{}\t{}", build.version, build.protocol, build.secrets, some_of(&nodes))
+        });
+        section("AGENT\tPROTOCOL\tSECRETS\tNODES", rows, MAX_ROWS)
     }
 
     fn rollouts(&self) -> String {

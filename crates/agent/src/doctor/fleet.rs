@@ -1,0 +1,93 @@
+//! Whether this agent can find its peers, and whether they let it in.
+
+use chainload_client::doctor::Finding;
+use chainload_registry::{Backend, Peer};
+use chainload_wire::WireError;
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::PATIENCE;
+use crate::Agent;
+
+/// From its own domain, and as many again from others.
+const PEERS_TRIED: usize = 16;
+
+pub struct Report {
+    pub findings: Vec<Finding>,
+    /// This one included.
+    pub nodes: u64,
+}
+
+pub async fn examine(agent: &Agent) -> Report {
+    let check = "etcd";
+    let lost = |cause: String| {
+        Finding::fail(
+            check,
+            cause,
+            "check --etcd and its credentials; meanwhile only remembered peers are used",
+        )
+    };
+    let (finding, members) = match timeout(PATIENCE, agent.registry.all_members()).await {
+        _ if matches!(agent.config.registry, Backend::Alone) => {
+            (Finding::warn(check, "this agent works alone", "give --etcd, to share loads with a fleet"), None)
+        }
+        Ok(Ok(members)) => {
+            (Finding::ok(check, format!("the registry lists {} agents", members.len())), Some(members))
+        }
+        Ok(Err(error)) => (lost(error.to_string()), None),
+        Err(_) => (lost("it does not answer".to_owned()), None),
+    };
+    let mut peers = members.unwrap_or_else(|| {
+        let view = agent.registry.view().borrow().clone().unwrap_or_default();
+        [view.members, view.seats].concat()
+    });
+    peers.sort_by_key(|peer| peer.addr);
+    peers.dedup_by_key(|peer| peer.addr);
+    peers.retain(|peer| peer.addr != agent.me.addr);
+    fastrand::shuffle(&mut peers);
+
+    let (near, far): (Vec<_>, Vec<_>) = peers.iter().partition(|peer| peer.domain == agent.me.domain);
+    let tried = near.iter().take(PEERS_TRIED).chain(far.iter().take(PEERS_TRIED));
+    let calls = join_all(tried.map(|&peer| async move {
+        let call = timeout(PATIENCE / 2, agent.dialer.dial(peer.addr)).await;
+        (peer, call.unwrap_or_else(|late| Err(WireError::Io(late.into()))).err())
+    }));
+    let mut findings = vec![finding];
+    findings.extend(judge_peers(&calls.await));
+    findings.push(secret(agent));
+    Report { findings, nodes: peers.len() as u64 + 1 }
+}
+
+/// One peer in trouble is that peer's problem. If all of them fail, it is ours.
+fn judge_peers(calls: &[(&Peer, Option<WireError>)]) -> Option<Finding> {
+    let failures: Vec<_> = calls.iter().filter_map(|(peer, error)| Some((peer, error.as_ref()?))).collect();
+    let Some(&(peer, error)) = failures.iter().max_by_key(|(_, error)| error.is_misconfiguration()) else {
+        return (!calls.is_empty())
+            .then(|| Finding::ok("peers", format!("{0} of {0} tried let this agent in", calls.len())));
+    };
+    let found = format!(
+        "{} of {} tried do not let this agent in, such as {}",
+        failures.len(),
+        calls.len(),
+        peer.node
+    );
+    let advice = match error {
+        WireError::Io(cause) => format!("check that {} is up, and open in the firewall ({cause})", peer.addr),
+        refusal => refusal.to_string(),
+    };
+    let judge = if failures.len() == calls.len() { Finding::fail } else { Finding::warn };
+    Some(judge("peers", found, advice))
+}
+
+fn secret(agent: &Agent) -> Finding {
+    let security = &agent.config.security;
+    match security.secret_count() {
+        0 if security.authenticates() => Finding::ok("secret", "none, but peers need a certificate"),
+        0 if agent.config.listen.ip().is_loopback() => {
+            Finding::ok("secret", "none, but it listens only on loopback")
+        }
+        0 => Finding::warn("secret", "none, so anyone can read the cached models", "give --secret-file"),
+        1 => Finding::ok("secret", "one is in force"),
+        _ => Finding::warn("secret", "two are in force", "remove the old one, once every agent has the new"),
+    }
+}

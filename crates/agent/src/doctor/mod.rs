@@ -1,0 +1,81 @@
+//! `chainload doctor`. The agent does the looking, because what counts is its own limits, mounts,
+//! credentials and secret, and not those of whoever asks.
+
+mod estimate;
+mod fleet;
+mod machine;
+mod probe;
+mod storage;
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use chainload_client::{
+    ModelRef,
+    doctor::{Diagnosis, Finding},
+};
+use tokio::{sync::oneshot, time::timeout};
+
+use self::{estimate::Speeds, probe::Machine};
+use crate::Agent;
+
+/// For each thing that may hang: a disk, storage, etcd or a peer.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+impl Agent {
+    /// `link_speed` is in bytes a second, for a link that does not tell its own.
+    pub async fn diagnose(&self, model: Option<&ModelRef>, link_speed: Option<u64>) -> Diagnosis {
+        let (tiers, addr) = (self.config.tiers.clone(), self.config.listen.ip());
+        let addr = if addr.is_unspecified() { self.me.addr.ip() } else { addr };
+        let disk_dir = tiers.disk.as_ref().filter(|tier| tier.cap_bytes > 0).map(|tier| tier.dir.clone());
+        let (machine, disk, storage, fleet) = tokio::join!(
+            apart(move || Machine::probe(&tiers, addr)),
+            apart(move || disk_dir.map(|dir| probe::disk(&dir))),
+            storage::examine(self, model),
+            fleet::examine(self),
+        );
+
+        let mut findings = Vec::new();
+        let link = link_speed.or(machine.as_ref().and_then(|machine| machine.link_speed));
+        let used = self.cache.usage();
+        match &machine {
+            Some(machine) => findings.extend(machine::judge(machine, &used)),
+            None => findings.push(Finding::fail("tiers", "a memory tier hangs", "put it on tmpfs")),
+        }
+        findings.push(machine::judge_link(link, self.config.relay.max_send_rate));
+        let disk = disk.unwrap_or_else(|| Some(Err(std::io::Error::other("it hangs"))));
+        let races_peers = self.config.restore_from_peers;
+        findings.extend(disk.as_ref().map(|disk| machine::judge_disk(disk, &used, link, races_peers)));
+        findings.push(storage.finding);
+        findings.extend(fleet.findings);
+
+        let mut estimate = None;
+        if let Some((model, manifest)) = model.zip(storage.manifest) {
+            let readers = fleet.nodes.min(self.config.relay.storage_readers.into());
+            let speeds = Speeds {
+                link,
+                disk: disk.and_then(Result::ok).and_then(|disk| disk.read_speed),
+                storage: storage.speed.map(|speed| speed * readers),
+                storage_cap: self.config.relay.max_storage_rate,
+                readers,
+                races_peers,
+            };
+            let held = self.list().await.into_iter().find(|version| version.model.digest == model.digest);
+            let finding;
+            (finding, estimate) = estimate::judge(model, manifest.total_bytes(), held, &used, &speeds);
+            findings.push(finding);
+        }
+        Diagnosis { node: self.me.node.clone(), findings, estimate }
+    }
+}
+
+/// On a thread that nothing else needs. `None` if the work hangs.
+async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    let (done, outcome) = oneshot::channel();
+    std::thread::Builder::new().name("doctor".into()).spawn(move || _ = done.send(work())).ok()?;
+    timeout(PATIENCE, outcome).await.ok()?.ok()
+}
+
+fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}

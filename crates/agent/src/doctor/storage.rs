@@ -1,0 +1,84 @@
+//! Whether this agent can read storage, and how fast. Given a version, it reads and verifies a sample.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use chainload_client::{ModelRef, doctor::Finding};
+use chainload_model::{Digest, Manifest};
+use chainload_store::StoreError;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
+
+use super::{PATIENCE, size};
+use crate::Agent;
+
+const MAX_SAMPLE_BYTES: u32 = 256 << 20;
+const MAX_SAMPLE_TIME: Duration = Duration::from_secs(2);
+/// About what a load keeps in flight.
+const IN_FLIGHT_BYTES: u32 = 64 << 20;
+const MAX_IN_FLIGHT: u32 = 16;
+
+pub struct Report {
+    pub finding: Finding,
+    pub manifest: Option<Arc<Manifest>>,
+    /// Bytes a second, to this one node.
+    pub speed: Option<u64>,
+}
+
+pub async fn examine(agent: &Agent, model: Option<&ModelRef>) -> Report {
+    let mut manifest = model.and_then(|model| agent.cache.manifest(model.digest));
+    let trial = async {
+        let Some(model) = model else { return reach(agent).await.map(|()| None) };
+        let manifest = manifest.insert(agent.store.manifest(model).await?.into());
+        sample(agent, model, manifest).await
+    };
+    let store = &agent.store;
+    let fail = |cause: String| {
+        Finding::fail(
+            "storage",
+            format!("{store}: {cause}"),
+            "until that is mended, this node loads only from its peers",
+        )
+    };
+    let (finding, speed) = match timeout(PATIENCE + MAX_SAMPLE_TIME, trial).await {
+        Ok(Ok(None)) => (Finding::ok("storage", format!("{store} answers")), None),
+        Ok(Ok(Some(speed))) => {
+            (Finding::ok("storage", format!("{store} gives this node {}/s", size(speed))), Some(speed))
+        }
+        Ok(Err(error)) => (fail(error.to_string()), None),
+        Err(_) => (fail("it does not answer".to_owned()), None),
+    };
+    Report { finding, manifest, speed }
+}
+
+/// A store that says that it lacks a version has been reached, and has let us in.
+async fn reach(agent: &Agent) -> Result<(), StoreError> {
+    match agent.store.locate(&ModelRef { name: "doctor".to_owned(), digest: Digest::of(b"") }).await {
+        Ok(_) | Err(StoreError::UnknownVersion(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+async fn sample(agent: &Agent, model: &ModelRef, manifest: &Manifest) -> Result<Option<u64>, StoreError> {
+    let location = &agent.store.locate(model).await?;
+    let read = |id| async move {
+        let chunk = manifest.chunk(id);
+        let path = location.path_of(&manifest.files()[chunk.file].path);
+        if Digest::of(&agent.store.read(&path, chunk.offset, chunk.len).await?) != chunk.hash {
+            return Err(StoreError::Invalid(format!("{path} has changed since it was published")));
+        }
+        Ok(u64::from(chunk.len))
+    };
+    let chunks_in = |bytes: u32| (bytes / manifest.chunk_bytes()).max(1);
+    let stride = manifest.chunk_count().div_ceil(chunks_in(MAX_SAMPLE_BYTES)).max(1);
+    let began = Instant::now();
+    let ids = (0..manifest.chunk_count())
+        .step_by(stride as usize)
+        .take_while(|_| began.elapsed() < MAX_SAMPLE_TIME);
+    let reads =
+        stream::iter(ids).map(read).buffer_unordered(chunks_in(IN_FLIGHT_BYTES).min(MAX_IN_FLIGHT) as usize);
+    let bytes = reads.try_fold(0, |sum, bytes| std::future::ready(Ok(sum + bytes))).await?;
+    Ok((bytes > 0).then(|| (bytes as f64 / began.elapsed().as_secs_f64()) as u64))
+}

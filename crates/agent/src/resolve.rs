@@ -1,0 +1,45 @@
+//! Turns a short digest into the one exact version that it can mean.
+
+use std::time::Duration;
+
+use chainload_client::{ModelRef, Refusal, RefusalKind};
+use chainload_model::ShortRef;
+use tokio::time::timeout;
+
+use crate::Agent;
+
+/// A version that is here is not kept waiting for a store that is down.
+const PATIENCE_WITH_A_COPY: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(20);
+
+impl Agent {
+    /// Among the versions that the store lists, and those that this node holds or is loading.
+    pub async fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Refusal> {
+        let held = self.list().await.into_iter().map(|version| version.model);
+        let mut known: Vec<_> = held.chain(self.loads.states().into_iter().map(|load| load.model)).collect();
+        let patience =
+            if known.iter().any(|model| short.matches(model)) { PATIENCE_WITH_A_COPY } else { PATIENCE };
+        let trouble = match timeout(patience, self.store.candidates(short)).await {
+            Ok(Ok(published)) => {
+                known.extend(published);
+                None
+            }
+            Ok(Err(error)) => Some(error.to_string()),
+            Err(_) => Some("it does not answer".to_owned()),
+        };
+        let refuse =
+            |kind, cause: String| Refusal::new(kind, format_args!("{short} on {}: {cause}", self.me.node));
+        match (short.choose(known), trouble) {
+            (Ok(Some(model)), _) => Ok(model),
+            (Err(doubt), _) => Err(refuse(RefusalKind::BadRequest, doubt.to_string())),
+            (Ok(None), None) => Err(refuse(
+                RefusalKind::UnknownVersion,
+                "no version begins so; `chainload versions` lists what is published".to_owned(),
+            )),
+            (Ok(None), Some(cause)) => Err(refuse(
+                RefusalKind::BadRequest,
+                format!("give the whole digest, since the store cannot be listed ({cause})"),
+            )),
+        }
+    }
+}
