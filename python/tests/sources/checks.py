@@ -7,9 +7,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-import chainload
 import numpy
 import safetensors.numpy
+
+import chainload
 
 NO_SUCH_VERSION, BAD_REQUEST, BAD_DATA, DENIED = 66, 2, 65, 77
 

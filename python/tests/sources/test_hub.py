@@ -2,7 +2,6 @@ import subprocess
 import sys
 import time
 
-import chainload
 import pytest
 from checks import (
     BAD_DATA,
@@ -16,6 +15,8 @@ from checks import (
     size,
 )
 from hub import Hub, sha256
+
+import chainload
 
 
 @pytest.fixture

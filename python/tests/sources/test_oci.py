@@ -11,7 +11,6 @@ import urllib.request
 from contextlib import chdir, contextmanager
 from urllib.parse import parse_qs, urlsplit
 
-import chainload
 import oras.client
 import pytest
 from checks import (
@@ -28,6 +27,8 @@ from checks import (
     size,
 )
 from server import Server
+
+import chainload
 
 # The user `me`, with the password `secret`.
 HTPASSWD = "me:$2b$04$3rjGOO5lb5CIRdHynpThjeHLbNX64xybtzHUKr8bWIkf5LEAXNbeW"
