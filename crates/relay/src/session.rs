@@ -46,7 +46,7 @@ pub enum Input {
     Fill(ModelRef, Arc<Fill>, Reply<()>),
     Manifest(Manifest),
     Restored(ChunkId),
-    /// A fetch that found its slot busy.
+    /// A fetch that could not have its slot yet.
     Refetch(Source, ChunkId),
     Fail(RelayError),
     /// What local loads want has changed.
@@ -319,15 +319,17 @@ impl Session {
         let slot = match fill.slot(id) {
             Ok(slot) => slot,
             Err(SlotError::Present) => return answer(Outcome::Landed),
-            // The disk has just won it, which is no fault of this source.
-            Err(SlotError::Busy) if fill.on_disk().contains(id) || fill.holds(id) => {
+            Err(SlotError::Busy) if !fill.on_disk().contains(id) && !fill.holds(id) => {
+                return answer(Outcome::Failed);
+            }
+            // Our own disk has just won it, or a victim has yet to be unlinked. Neither is the source's fault.
+            Err(SlotError::Busy | SlotError::NoRoomYet) => {
                 let inbox = self.inbox.clone();
                 return drop(tokio::spawn(async move {
                     tokio::time::sleep(Node::TICK / 10).await;
                     inbox.send(Input::Refetch(source, id))
                 }));
             }
-            Err(SlotError::Busy) => return answer(Outcome::Failed),
         };
         let chunk = fill.manifest().chunk(id);
         tracing::trace!(chunk = id, ?source, "asked");

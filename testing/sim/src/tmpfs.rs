@@ -148,6 +148,10 @@ impl Medium for Tmpfs {
         Space([PAGE_BYTES; 3])
     }
 
+    fn huge_page_bytes(&self) -> u64 {
+        PAGE_BYTES
+    }
+
     fn place(&self, contents: Contents, is_pinned: bool) -> Replica {
         let folder = Folder {
             contents: copy_of(&contents),
@@ -212,6 +216,11 @@ impl Remains for Unlinking {
 
     fn is_imminent(&self) -> bool {
         true
+    }
+
+    /// A folder here goes all at once.
+    fn is_under_way(&self) -> bool {
+        false
     }
 
     fn poll(&mut self) -> bool {

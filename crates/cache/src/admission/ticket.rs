@@ -12,12 +12,12 @@ use crate::{
     admission::queue::{Delay, Place, Standing},
     ledger::{
         Demotion, Ledger,
-        layout::Shape,
+        layout::{Layout, Shape},
         medium::{Medium, Stored},
         plan::{Hold, Plan, Step},
         version::{Claim, Entry, Purpose},
     },
-    tiers::replica::ReplicaId,
+    tiers::{Space, replica::ReplicaId},
 };
 
 /// The kernel announces no end of an `flock`, so waiting loads look again this often.
@@ -211,16 +211,25 @@ impl Ticket {
     }
 
     fn take_step<M: Medium>(&self, ledger: &mut Ledger<M>, plan: &Plan, step: Step) -> Result<Move, Delay> {
-        // A plan counts on space that is still being freed; a reservation waits until it is.
-        let free = ledger.free();
+        let Request { name, manifest, .. } = &self.request;
+        // A plan counts on space that is still being freed. A reservation waits until it is, or takes it on credit.
+        let afford = |ledger: &Ledger<M>, layout: &Layout, growth: Space| match growth.fits_in(ledger.free())
+        {
+            true => Ok(None),
+            false => ledger.offer_credit(manifest, layout, growth).map(Some).ok_or(MAKING_ROOM),
+        };
         match step {
-            Step::Place(layout) if layout.space.fits_in(free) => {
-                Ok(Move::Claim(ledger.reserve(&self.request.name, &self.request.manifest, layout).replica.id))
+            Step::Place(layout) => {
+                let credit = afford(ledger, &layout, layout.space)?;
+                Ok(Move::Claim(ledger.reserve(name, manifest, layout, credit).replica.id))
             }
-            Step::Resume(id) if ledger.find(id).is_some_and(|(_, entry)| entry.growth().fits_in(free)) => {
+            Step::Resume(id) => {
+                let (_, entry) = ledger.find(id).ok_or(MAKING_ROOM)?;
+                if let Some(credit) = afford(ledger, &entry.replica.layout, entry.growth())? {
+                    ledger.entry_mut(id).expect("just found").credit = Some(credit);
+                }
                 Ok(Move::Claim(id))
             }
-            Step::Place(_) | Step::Resume(_) => Err(MAKING_ROOM),
             Step::Demote(id) => Ok(Move::Demote(id)),
             Step::Evict(victims) => Ok(Move::Evict(victims)),
             Step::Preempt(victims) => {

@@ -14,6 +14,9 @@ pub trait Medium {
     /// What a file's size is rounded up to.
     fn granules(&self) -> Space;
 
+    /// The most that writing one byte can bring into memory.
+    fn huge_page_bytes(&self) -> u64;
+
     /// Gives a new replica its place. It takes no space yet.
     fn place(&self, contents: Contents, pinned: bool) -> Self::Replica;
 }
@@ -46,6 +49,9 @@ pub trait Remains {
 
     /// Is its space worth waiting for?
     fn is_imminent(&self) -> bool;
+
+    /// Is its space coming free, file by file, just now?
+    fn is_under_way(&self) -> bool;
 
     /// Moves on as far as it can without blocking. Returns whether anything is left to do.
     fn poll(&mut self) -> bool;

@@ -2,6 +2,7 @@
 //! which is never held while bytes are copied, hashed or freed. No I/O: that is the [`Medium`]'s.
 
 pub(crate) mod contents;
+pub(crate) mod credit;
 pub(crate) mod layout;
 pub(crate) mod medium;
 pub(crate) mod plan;
@@ -17,6 +18,7 @@ use crate::{
     admission::queue::Queue,
     ledger::{
         contents::Contents,
+        credit::Credit,
         layout::{Layout, Shape},
         medium::{Medium, Remains, Stored},
         plan::{Hold, Plan, Resident},
@@ -128,12 +130,23 @@ impl<M: Medium> Ledger<M> {
             .find(|entry| entry.replica.id == id)
     }
 
+    /// No less than what the tiers really hold.
     pub(crate) fn used(&self) -> Space {
+        self.booked() - self.owed()
+    }
+
+    /// With what a load on credit has yet to get.
+    fn booked(&self) -> Space {
         self.entries().map(|(_, entry)| entry.charge).chain(self.removals.iter().map(Remains::space)).sum()
     }
 
     pub(crate) fn free(&self) -> Space {
-        self.tiers.caps() - self.used()
+        self.tiers.caps() - self.booked()
+    }
+
+    /// What is about to be freed.
+    fn imminent(&self) -> Space {
+        self.removals.iter().filter(|removal| removal.is_imminent()).map(Remains::space).sum()
     }
 
     /// Books a new replica at its whole size. Its folder is made later, outside the lock.
@@ -142,11 +155,15 @@ impl<M: Medium> Ledger<M> {
         name: &str,
         manifest: &Arc<Manifest>,
         layout: Layout,
+        credit: Option<Credit>,
     ) -> &mut Entry<M::Replica> {
-        assert!(layout.space.fits_in(self.free()), "a reservation fits under the caps");
+        let owed = credit.as_ref().map(|credit| credit.owed).unwrap_or_default();
+        assert!((layout.space - owed).fits_in(self.free()), "a reservation fits under the caps");
         let pinned = self.versions.get(&manifest.digest()).is_some_and(|version| version.pinned);
         let contents = Contents::new(self.next_id, name, manifest.clone(), layout);
-        self.insert(self.tiers.place(contents, pinned), pinned)
+        let entry = self.insert(self.tiers.place(contents, pinned), pinned);
+        entry.credit = credit;
+        entry
     }
 
     /// Books a copy in RAM of an accelerator replica, if the space there is free by now.
@@ -158,7 +175,7 @@ impl<M: Medium> Ledger<M> {
         }
         // Tried once: if it fails, the replica is evicted like any other.
         self.entry_mut(id)?.demoted_bytes = None;
-        let claim = self.reserve(&source.name, &source.manifest, layout).claim(Purpose::Demotion);
+        let claim = self.reserve(&source.name, &source.manifest, layout, None).claim(Purpose::Demotion);
         Some(Demotion { source, claim })
     }
 
@@ -225,7 +242,7 @@ impl<M: Medium> Ledger<M> {
                 self.remove(id);
             }
         }
-        self.removals.retain_mut(Remains::poll);
+        self.collect_freed();
     }
 
     /// The state of either the disk or the memory tiers, for the planner.
@@ -246,11 +263,10 @@ impl<M: Medium> Ledger<M> {
                 .demoted_bytes
                 .filter(|_| entry.replica.is_complete() && version.in_memory().count() == 1),
         };
-        let imminent = self.removals.iter().filter(|removal| removal.is_imminent()).map(Remains::space).sum();
         let residents = entries.into_iter().map(resident).collect();
         Plan {
             caps: self.tiers.caps(),
-            used: self.used() - imminent,
+            used: self.booked() - self.imminent(),
             residents,
             may_preempt,
             copy_budget_bytes: u64::MAX,

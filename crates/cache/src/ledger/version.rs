@@ -7,7 +7,7 @@ use tokio::sync::watch;
 
 use crate::{
     Obstacle, Tier,
-    ledger::{medium::Stored, plan::Hold},
+    ledger::{credit::Credit, medium::Stored, plan::Hold},
     load::backup::Backup,
     tiers::{Space, replica::Replica},
 };
@@ -27,6 +27,8 @@ pub(crate) struct Entry<R: Stored = Replica> {
     pub replica: Arc<R>,
     /// The whole layout while it is claimed or complete; otherwise what it really occupies.
     pub charge: Space,
+    /// Set while part of the charge is not free yet.
+    pub credit: Option<Credit>,
     /// The charge has not been reviewed since the last claim.
     reserved: bool,
     /// What it would take in RAM. `None` if it has no part in the accelerator, or a demotion has failed.
@@ -54,7 +56,14 @@ impl<R: Stored> Drop for Claim<R> {
 impl<R: Stored> Entry<R> {
     pub fn new(replica: R, demoted_bytes: Option<u64>) -> Self {
         let charge = replica.layout.space;
-        Self { replica: Arc::new(replica), charge, reserved: true, demoted_bytes, claims: Default::default() }
+        Self {
+            replica: Arc::new(replica),
+            charge,
+            credit: None,
+            reserved: true,
+            demoted_bytes,
+            claims: Default::default(),
+        }
     }
 
     pub fn claim(&mut self, purpose: Purpose) -> Arc<Claim<R>> {
@@ -96,7 +105,7 @@ impl<R: Stored> Entry<R> {
             let Some(real) = self.replica.measure() else { return };
             self.charge = Space(Tier::ALL.map(|tier| self.charge[tier].min(real[tier])));
         }
-        self.reserved = false;
+        (self.reserved, self.credit) = (false, None);
     }
 }
 

@@ -127,7 +127,7 @@ impl Cache {
             let free = ledger.free();
             match plan.admit(&shape, Placement::Only(Tier::Disk), partial) {
                 Step::Place(layout) if layout.space.fits_in(free) => {
-                    return Some(ledger.reserve(&name, &manifest, layout).claim(Purpose::Backup));
+                    return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));
                 }
                 Step::Resume(id) if partial.is_some_and(|(_, growth)| growth.fits_in(free)) => {
                     return Some(ledger.entry_mut(id)?.claim(Purpose::Backup));

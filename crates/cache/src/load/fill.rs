@@ -125,7 +125,7 @@ impl Fill {
     /// # Panics
     /// If the version has no such chunk.
     pub fn slot(&self, id: ChunkId) -> Result<Slot, SlotError> {
-        Ok(Slot::open(&self.claim, id)?.watched_by(&self.cache))
+        Ok(Slot::open(&self.cache, &self.claim, id)?.watched_by(&self.cache))
     }
 
     /// Copies in every missing chunk that the node has in another tier or another version, and returns

@@ -4,10 +4,7 @@
 //! is slow or hangs holds up no fetch. Each node reads in an order of its own, so that when a whole fleet
 //! restarts, its disks read different chunks first and its links pass them on.
 
-use std::{
-    io,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{io, sync::Arc};
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use rustix::fs::{Advice, fadvise};
@@ -43,7 +40,7 @@ impl Fill {
             let _unhurried = cache.stop_read_ahead(&source, &chunks);
             let order = reading_order(&source.manifest, &chunks);
             in_parallel(&order, threads_for(order.len(), &source.manifest), |&id, helper| {
-                if !cancelled.load(Relaxed) && cache.race_for(&source, &claim, id, helper)? {
+                if cache.await_room(&claim, id, &cancelled) && cache.race_for(&source, &claim, id, helper)? {
                     cache.ledger().counters.restored_bytes += u64::from(source.manifest.chunk(id).len);
                     on_landed(id);
                 }
@@ -81,7 +78,7 @@ impl Cache {
         }
         let mut slot = None;
         let was_read = self.read_disk(source, id, helper, |piece| {
-            slot.get_or_insert_with(|| Slot::open(claim, id))
+            slot.get_or_insert_with(|| Slot::open(self, claim, id))
                 .iter_mut()
                 .try_for_each(|slot| slot.write(piece))
         })?;

@@ -15,7 +15,8 @@ use std::{
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use crate::{
-    Cache, CommitError, Slot, SlotError,
+    Cache, CommitError, Slot,
+    admission::ticket::POLL_INTERVAL,
     ledger::version::Claim,
     load::disk_prefetch::await_backup,
     tiers::{replica::Replica, watchdog::Helper},
@@ -109,12 +110,23 @@ impl Cache {
         let threads = if pace == Pace::Urgent { threads_for(pairs.len(), &claim.0.manifest) } else { 1 };
         let copied = AtomicU64::new(0);
         in_parallel(pairs, threads, |pair, helper| {
-            if !cancelled.load(Relaxed) {
+            if self.await_room(claim, pair.to, cancelled) {
                 copied.fetch_add(self.copy(source, claim, pair, pace, helper)?, Relaxed);
             }
             Ok(())
         })?;
         Ok(copied.into_inner())
+    }
+
+    /// Blocks while the chunk's space is still being freed. Returns false if cancelled.
+    pub(super) fn await_room(&self, claim: &Claim, id: ChunkId, cancelled: &AtomicBool) -> bool {
+        while !cancelled.load(Relaxed) {
+            if claim.0.holds(id) || self.ledger().draw(&claim.0, id) {
+                return true;
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        false
     }
 
     fn copy(
@@ -125,10 +137,10 @@ impl Cache {
         pace: Pace,
         helper: &mut Helper,
     ) -> io::Result<u64> {
-        let mut slot = match Slot::open(claim, pair.to) {
+        let mut slot = match Slot::open(self, claim, pair.to) {
             Ok(slot) if pace == Pace::Urgent => slot.watched_by(self),
             Ok(slot) => slot,
-            Err(SlotError::Present | SlotError::Busy) => return Ok(0),
+            Err(_) => return Ok(0),
         };
         let was_read = match source.is_on_disk() {
             true => self.read_disk(source, pair.from, helper, |piece| slot.write(piece))?,

@@ -33,6 +33,8 @@ pub enum SlotError {
     Present,
     #[error("the chunk is being written")]
     Busy,
+    #[error("its space is still being freed")]
+    NoRoomYet,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -51,7 +53,10 @@ struct Turn {
 }
 
 impl Slot {
-    pub(crate) fn open(claim: &Arc<Claim>, id: ChunkId) -> Result<Self, SlotError> {
+    pub(crate) fn open(cache: &Cache, claim: &Arc<Claim>, id: ChunkId) -> Result<Self, SlotError> {
+        if !claim.0.holds(id) && !cache.ledger().draw(&claim.0, id) {
+            return Err(SlotError::NoRoomYet);
+        }
         let mut chunks = claim.0.chunks.lock();
         if chunks.held.contains(id) {
             return Err(SlotError::Present);

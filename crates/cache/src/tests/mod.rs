@@ -2,6 +2,7 @@
 
 mod admission;
 pub(crate) mod crashes;
+mod credit;
 mod disk;
 mod leases;
 mod properties;

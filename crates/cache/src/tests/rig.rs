@@ -90,7 +90,10 @@ impl Model {
 
     pub fn write(&self, fill: &Fill, chunks: impl IntoIterator<Item = ChunkId>) {
         for id in chunks {
-            let mut slot = fill.slot(id).unwrap();
+            let mut slot = wait_for(|| match fill.slot(id) {
+                Err(SlotError::NoRoomYet) => None,
+                opened => Some(opened.unwrap()),
+            });
             for piece in self.chunk(id).chunks(5000) {
                 slot.write(piece).unwrap();
             }

@@ -45,12 +45,18 @@ pub(crate) fn measure(path: &Path) -> u64 {
 
 /// Removes all that it can, read-only folders included, and then reports the first error.
 pub(crate) fn remove_tree(path: &Path) -> io::Result<()> {
+    remove_counting(path, &|_| {})
+}
+
+/// The same, and tells what each file occupied once it is unlinked.
+pub(crate) fn remove_counting(path: &Path, on_freed: &impl Fn(u64)) -> io::Result<()> {
     let removed = fs::symlink_metadata(path).and_then(|found| {
         if !found.is_dir() {
-            return fs::remove_file(path);
+            return fs::remove_file(path).map(|()| on_freed(occupied(&found)));
         }
         set_mode(path, 0o700).or_else(|_| fs::remove_dir_all(path))?;
-        let outcomes: Vec<_> = fs::read_dir(path)?.map(|entry| remove_tree(&entry?.path())).collect();
+        let outcomes: Vec<_> =
+            fs::read_dir(path)?.map(|entry| remove_counting(&entry?.path(), on_freed)).collect();
         outcomes.into_iter().collect::<io::Result<()>>().and_then(|()| fs::remove_dir(path))
     });
     removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })

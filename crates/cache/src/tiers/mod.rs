@@ -16,7 +16,7 @@ use std::{
     ops::{Add, Index, IndexMut, Sub},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 pub use chainload_model::Tier;
@@ -61,6 +61,11 @@ impl Space {
         let mut space = Self::default();
         space[tier] = bytes;
         space
+    }
+
+    /// In each tier.
+    pub fn least(self, other: Self) -> Self {
+        self - (self - other)
     }
 
     pub fn fits_in(self, room: Self) -> bool {
@@ -196,6 +201,17 @@ impl Medium for Tiers {
 
     fn granules(&self) -> Space {
         self.granules
+    }
+
+    fn huge_page_bytes(&self) -> u64 {
+        static BYTES: LazyLock<Option<u64>> = LazyLock::new(|| {
+            std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size")
+                .ok()?
+                .trim()
+                .parse()
+                .ok()
+        });
+        BYTES.unwrap_or(2 << 20)
     }
 
     fn place(&self, contents: Contents, pinned: bool) -> Replica {

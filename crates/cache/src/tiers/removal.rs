@@ -10,6 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
+
 use crate::{
     Tier, crash,
     leases::Leases,
@@ -17,7 +19,7 @@ use crate::{
     tiers::{
         Space,
         extent::{LINGER_PATIENCE, OpenFiles},
-        files::{measure, remove_tree},
+        files::{measure, remove_counting},
         replica::RECORD,
         root::TierPath,
     },
@@ -36,7 +38,11 @@ pub struct Removal {
 enum Stage {
     /// Nobody is given this replica any more, but it may have readers.
     Waiting,
-    Unlinking(JoinHandle<Result<(), (io::Error, Space)>>),
+    Unlinking {
+        thread: JoinHandle<Result<(), (io::Error, Space)>>,
+        /// Of its space, what still has a name.
+        linked: Arc<Mutex<Space>>,
+    },
     Lingering {
         since: Instant,
     },
@@ -59,9 +65,10 @@ impl Removal {
 
     /// On a thread, since freeing hundreds of gigabytes takes seconds.
     fn start_unlinking(&self) -> Stage {
-        let dirs = self.dirs.clone();
-        let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || unlink(&dirs));
-        thread.map_or(Stage::Waiting, Stage::Unlinking)
+        let linked = Arc::new(Mutex::new(self.space));
+        let (dirs, left) = (self.dirs.clone(), linked.clone());
+        let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || unlink(&dirs, &left));
+        thread.map_or(Stage::Waiting, |thread| Stage::Unlinking { thread, linked })
     }
 }
 
@@ -72,17 +79,21 @@ impl Remains for Removal {
 
     fn is_imminent(&self) -> bool {
         match self.stage {
-            Stage::Unlinking(_) => true,
+            Stage::Unlinking { .. } => true,
             Stage::Lingering { since } => since.elapsed() < LINGER_PATIENCE,
             Stage::Waiting | Stage::Failed { .. } => false,
         }
+    }
+
+    fn is_under_way(&self) -> bool {
+        matches!(self.stage, Stage::Unlinking { .. }) && !self.has_warned
     }
 
     fn poll(&mut self) -> bool {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Waiting) {
             Stage::Waiting if self.end_leases() => self.start_unlinking(),
             Stage::Failed { since } if since.elapsed() >= BETWEEN_TRIES => self.start_unlinking(),
-            Stage::Unlinking(thread) if thread.is_finished() => {
+            Stage::Unlinking { thread, .. } if thread.is_finished() => {
                 match thread.join().expect("unlinking does not panic") {
                     Ok(()) => Stage::Lingering { since: Instant::now() },
                     Err((error, left)) => {
@@ -96,6 +107,12 @@ impl Remains for Removal {
             }
             stage => stage,
         };
+        if let Stage::Unlinking { linked, .. } = &self.stage {
+            // In this order, so that a file that is opened and then unlinked is counted at least once.
+            let linked = *linked.lock();
+            let most = self.open_files.space().map_or(self.space, |open| linked + open);
+            self.space = self.space.least(most);
+        }
         if let Stage::Lingering { .. } = self.stage {
             self.space = self.open_files.space().unwrap_or(self.space);
             return self.space != Space::default();
@@ -104,12 +121,25 @@ impl Remains for Removal {
     }
 }
 
+#[cfg(test)]
+impl Removal {
+    /// One that has freed what the test takes out of `linked`, and ends when `until` hangs up.
+    pub(crate) fn by_hand(linked: Arc<Mutex<Space>>, until: std::sync::mpsc::Receiver<()>) -> Self {
+        let (space, thread) = (*linked.lock(), thread::spawn(move || until.recv().or(Ok(()))));
+        Self { stage: Stage::Unlinking { thread, linked }, ..Self::new(Vec::new(), space, Arc::default()) }
+    }
+}
+
 /// An error comes with what is left.
-fn unlink(dirs: &[(Tier, TierPath)]) -> Result<(), (io::Error, Space)> {
-    let remove = |(_, dir): &(Tier, TierPath)| {
+fn unlink(dirs: &[(Tier, TierPath)], linked: &Mutex<Space>) -> Result<(), (io::Error, Space)> {
+    let remove = |(tier, dir): &(Tier, TierPath)| {
         let _ = fs::remove_file(dir.join(RECORD));
         crash::point("record unlinked");
-        remove_tree(dir).err()
+        let on_freed = |bytes| {
+            let mut linked = linked.lock();
+            *linked = *linked - Space::only(*tier, bytes);
+        };
+        remove_counting(dir, &on_freed).err()
     };
     let Some(error) = dirs.iter().filter_map(remove).reduce(|first, _| first) else { return Ok(()) };
     Err((error, dirs.iter().map(|(tier, dir)| Space::only(*tier, measure(dir))).sum()))

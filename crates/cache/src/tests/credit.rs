@@ -1,0 +1,78 @@
+//! Loads that begin while their victims are still being unlinked.
+
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+
+use super::rig::*;
+use crate::{
+    tiers::{
+        Space,
+        files::{measure, remove_counting},
+        removal::Removal,
+    },
+    *,
+};
+
+const FILE: u64 = 4 * CHUNK as u64;
+
+/// A victim whose unlinking the test does, by taking space from the first and dropping the second.
+fn victim(cache: &Cache, bytes: u64) -> (Arc<Mutex<Space>>, mpsc::Sender<()>) {
+    let (linked, (running, until)) = (Arc::new(Mutex::new(Space::only(Tier::Ram, bytes))), mpsc::channel());
+    cache.ledger().removals.push(Removal::by_hand(linked.clone(), until));
+    (linked, running)
+}
+
+fn write_what_fits(model: &Model, fill: &Fill) -> usize {
+    let fits: Vec<_> = fill.missing().iter().filter(|&id| fill.slot(id).is_ok()).collect();
+    model.write(fill, fits.iter().copied());
+    fits.len()
+}
+
+#[tokio::test]
+async fn a_load_fills_the_space_of_each_file_as_that_is_unlinked_and_nobody_else_gets_it() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let (linked, running) = victim(&cache, ONE);
+    let mut admission = Box::pin(model.admit(&cache));
+    assert!(poll_once(&mut admission).await.is_pending());
+
+    *linked.lock() = Space::only(Tier::Ram, 3 * FILE);
+    let fill = admission.await;
+    let small = Model::sized("small", &[2 * CHUNK]);
+    let _queued = queue(&cache, small.request(Placement::Memory)).await;
+    for files_left in [3, 2, 1] {
+        *linked.lock() = Space::only(Tier::Ram, files_left * FILE);
+        assert_eq!(write_what_fits(&model, &fill), 4);
+        assert!(measure(&node.root(Tier::Ram)) + files_left * FILE <= ONE);
+        node.check_books(&cache);
+    }
+    drop(running);
+    model.finish(fill).await;
+    node.check_books(&cache);
+}
+
+#[tokio::test]
+async fn a_load_that_is_cancelled_on_credit_resumes_on_credit() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let (linked, _running) = victim(&cache, 3 * FILE);
+    assert_eq!(write_what_fits(&model, &*model.admit(&cache).await), 4);
+    assert_eq!(write_what_fits(&model, &*model.admit(&cache).await), 0);
+
+    *linked.lock() = Space::only(Tier::Ram, FILE);
+    let fill = model.admit(&cache).await;
+    assert_eq!(write_what_fits(&model, &fill), 8);
+    assert!(measure(&node.root(Tier::Ram)) + FILE <= ONE);
+    node.check_books(&cache);
+}
+
+#[test]
+fn a_removal_gives_back_each_file_that_it_has_unlinked() {
+    let node = Node::new([0, ONE, 0]);
+    let (folder, left) = (node.memory.path().join("folder"), std::cell::RefCell::new(Vec::new()));
+    std::fs::create_dir(&folder).unwrap();
+    ["a", "b"].iter().for_each(|name| std::fs::write(folder.join(name), [1; CHUNK]).unwrap());
+    remove_counting(&folder, &|bytes| left.borrow_mut().push((bytes, measure(&folder)))).unwrap();
+    assert_eq!(left.into_inner(), [(CHUNK as u64, CHUNK as u64), (CHUNK as u64, 0)]);
+}
