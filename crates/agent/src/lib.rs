@@ -11,6 +11,7 @@ mod http;
 mod load;
 mod manage;
 mod metrics;
+mod ports;
 mod reload;
 mod resolve;
 mod rollout;

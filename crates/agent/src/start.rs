@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -10,7 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use chainload_cache::{Cache, Readers};
 use chainload_client::status::Member;
-use chainload_registry::{Peer, Registry, RegistryConfig};
+use chainload_registry::{Backend, Peer, Registry, RegistryConfig};
 use chainload_relay::Relay;
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener};
@@ -25,7 +26,9 @@ use tracing::{info, warn};
 use crate::{
     Agent, Config,
     access::{Access, find_group},
-    http, reload, rollout,
+    http,
+    ports::is_taken_by_another_user,
+    reload, rollout,
     slow_disk::SlowDisk,
     socket::Socket,
     status, upkeep,
@@ -71,9 +74,17 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let socket = Socket::claim(&config.socket)?;
     let agent = assemble(&config)?;
     if let Some(addr) = config.metrics_listen {
-        let listener = http::bind(addr);
-        let listener = listener.with_context(|| format!("cannot listen on {addr} (--metrics-listen)"))?;
-        tokio::spawn(http::serve(agent.clone(), listener));
+        match http::bind(addr) {
+            Err(error) if is_taken_by_another_user(addr, &error) => {
+                warn!(%addr, "another user has taken --metrics-listen; there are no metrics until it lets go");
+                tokio::spawn(serve_metrics_once_free(agent.clone(), addr));
+            }
+            listener => {
+                let listener =
+                    listener.with_context(|| format!("cannot listen on {addr} (--metrics-listen)"))?;
+                tokio::spawn(http::serve(agent.clone(), listener));
+            }
+        }
     }
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
     status::answer_peers(&agent);
@@ -100,14 +111,23 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
     }
     let cache = Cache::open(config.tiers.clone())?;
     cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
-    let listener = Listener::bind(config.listen, config.security.clone())
-        .with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
+    let listener = match Listener::bind(config.listen, config.security.clone()) {
+        Err(error) if is_taken_by_another_user(config.listen, &error) => {
+            warn!(addr = %config.listen, "another user has taken --listen; using another port, which firewalls may block");
+            Listener::bind(SocketAddr::new(config.listen.ip(), 0), config.security.clone())
+        }
+        bound => bound,
+    };
+    let listener = listener.with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
     let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
     let dialer = Dialer::new(config.security.clone(), source);
     let (node, domain) = (config.node.clone(), config.domain.clone());
     let addr = config.advertised(listener.local_addr())?;
 
-    let state_dir = make_state_dir(&config.state_dir).inspect_err(|error| {
+    if let Backend::Directory(dir) = &config.registry {
+        make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;
+    }
+    let state_dir = make_own_dir(&config.state_dir).inspect_err(|error| {
         warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
     });
     let registry = Registry::start(RegistryConfig {
@@ -140,6 +160,15 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
     }))
 }
 
+async fn serve_metrics_once_free(agent: Arc<Agent>, addr: SocketAddr) {
+    loop {
+        match http::bind(addr) {
+            Ok(listener) => return http::serve(agent, listener).await,
+            Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
+        }
+    }
+}
+
 /// Whoever may load may read the tiers, and nobody else.
 fn readers(config: &Config) -> anyhow::Result<Readers> {
     let group = config.socket_group.as_deref().map(find_group).transpose()?;
@@ -151,7 +180,7 @@ fn readers(config: &Config) -> anyhow::Result<Readers> {
 }
 
 /// Anyone else who could write there could point our writes at any file.
-fn make_state_dir(dir: &Path) -> anyhow::Result<PathBuf> {
+fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
     let dir = chainload_paths::make_dirs(dir)?;
     ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
     Ok(dir)

@@ -118,9 +118,10 @@ fn relay(bytes: &[u8]) -> bool {
     RIG.with(|rig| {
         rig.runtime.block_on(async {
             let connection = rig.dialer.dial(rig.relay).await.expect("the relay still answers");
-            // Most control messages get no answer.
+            // Most control messages get no answer, and nor does a report of rot.
             !exchange(connection, bytes).await.is_empty()
                 || bytes.starts_with(&framed(&Hello::Control(sample::manifest().digest())))
+                || bytes == framed(&Hello::Rotten(sample::manifest().digest(), 0))
         })
     })
 }
@@ -137,6 +138,7 @@ fn relay_seeds() -> Vec<Vec<u8>> {
         [framed(&Hello::Chunks { version, is_bulk: false }), numbers.clone()].concat(),
         [framed(&Hello::Chunks { version, is_bulk: true }), numbers].concat(),
         framed(&Hello::Ask(vec![1, 2, 3])),
+        framed(&Hello::Rotten(version, 0)),
         framed(&Hello::LendManifest(model.clone())),
         errand(4),
         errand(200 << 20),

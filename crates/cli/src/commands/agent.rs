@@ -109,7 +109,7 @@ struct Membership {
     /// A file with that user's password
     #[arg(long, env = "CHAINLOAD_ETCD_PASSWORD_FILE", value_name = "PATH")]
     etcd_password_file: Option<PathBuf>,
-    /// Instead of etcd, a directory that the agents of one machine share
+    /// Instead of etcd, a directory that one user's agents on one machine share
     #[arg(long, env = "CHAINLOAD_REGISTRY_DIR", value_name = "DIR")]
     registry_dir: Option<PathBuf>,
 }

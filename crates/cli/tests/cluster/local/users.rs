@@ -32,6 +32,29 @@ fn a_state_folder_that_another_user_made_is_not_written() -> Result<()> {
 }
 
 #[test]
+fn a_registry_folder_that_another_user_could_fill_with_links_is_refused() -> Result<()> {
+    let host = Host::new()?;
+    host.folder("registry", 0o1777)?;
+    assert!(host.agent(&["--registry-dir", "registry"]).is_err());
+    assert!(host.log().contains("other users can write there"), "{}", host.log());
+    Ok(())
+}
+
+#[test]
+fn another_user_cannot_stop_the_restart_by_taking_a_port_but_our_own_clash_is_an_error() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let ours = TcpListener::bind("127.0.0.1:0")?;
+    let addr = ours.local_addr()?.to_string();
+    assert!(host.agent(&["--listen", &addr]).is_err());
+    // A socket's owner is that of its inode.
+    std::os::unix::fs::fchown(&ours, Some(STRANGER), None)?;
+    let _agent = host.agent(&["--listen", &addr, "--metrics-listen", &addr])?;
+    host.load(&host.publish("a", &[10])?)?;
+    drop(ours);
+    wait_until("it has the metrics' port", || std::net::TcpStream::connect(&addr).is_ok())
+}
+
+#[test]
 fn a_client_does_not_believe_another_user_in_a_shared_folder_unless_told_to() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let host = host.unprivileged()?;
@@ -78,9 +101,8 @@ fn bytes_that_fail_their_checksum_are_left_where_nobody_else_can_read_them() -> 
 fn another_users_agent_gets_nothing_over_loopback_but_the_same_users_does() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let model = host.publish("a", &[10])?;
-    host.folder("registry", 0o777)?;
     chown(host.folder("thief", 0o755)?, Some(STRANGER), None)?;
-    let agent = |user, name: &str| {
+    let agent = |user, name: &str, registry| {
         // Each has a `/dev/shm` of its own, in which the host's folder is at the same path.
         let script = format!(
             r#"mount -t tmpfs shm /dev/shm && mkdir $PWD && mount -c --bind . $PWD && cd $PWD &&
@@ -89,26 +111,29 @@ fn another_users_agent_gets_nothing_over_loopback_but_the_same_users_does() -> R
         );
         let (socket, ram) = (format!("{name}/socket"), format!("{name}/ram"));
         let mut agent = host.program(None, "unshare");
-        agent.args(["--mount", "sh", "-c", &script, BINARY, "--node", name, "--registry-dir", "registry"]);
+        agent.args(["--mount", "sh", "-c", &script, BINARY, "--node", name, "--registry-dir", registry]);
         agent.args(["--socket", &socket, "--ram-dir", &ram]);
         let agent = host.start(agent, &socket)?;
-        wait_until("it has joined", || {
-            let status = succeeds(host.command(&["status", "--json", "--socket", "home/socket"]));
-            status.is_ok_and(|status| status.contains(&format!("\"{name}\"")))
+        wait_until("it sees the holder", || {
+            let status = succeeds(host.command(&["status", "--json", "--socket", &socket]));
+            status.is_ok_and(|status| status.contains("\"home\""))
         })?;
-        Command::new("chmod").args(["-Rf", "a+rwX"]).arg(host.path("registry")).status()?;
         anyhow::Ok(agent)
     };
     if host.agent_after("true", &[])?.is_none() {
         return Ok(());
     }
-    let _holder = agent(0, "home")?;
+    let _holder = agent(0, "home", "registry")?;
     host.load(&model)?;
     fs::rename(host.path("store/a"), host.path("store/gone"))?;
     let run = |socket| host.command(&["run", &model, "--socket", socket, "--timeout", "10", "--", "true"]);
-    let _thief = agent(STRANGER, "thief")?;
+    // The thief lists the holder in a registry of its own, where an entry lives while it is locked.
+    assert!(host.program(Some(STRANGER), "cp").args(["-r", "registry", "thief/"]).status()?.success());
+    let entries = files_under(&host.path("thief")).iter().map(File::open).collect::<Result<Vec<_>, _>>()?;
+    entries.iter().try_for_each(File::lock)?;
+    let _thief = agent(STRANGER, "thief", "thief/registry")?;
     assert!(succeeds(run("thief/socket")).is_err());
-    let _friend = agent(0, "friend")?;
+    let _friend = agent(0, "friend", "registry")?;
     succeeds(run("friend/socket")).map(drop)
 }
 
@@ -190,13 +215,12 @@ fn one_readers_wrong_name_does_not_fail_anothers_load() -> Result<()> {
     let store = TcpListener::bind("127.0.0.1:0")?;
     let _agent = host.agent(&["--store", &format!("http://{}", store.local_addr()?)])?;
     let (mut right, mut wrong) = (host.connect()?, host.connect()?);
-    right.say("load", &model)?;
-    right.0.read_line(&mut String::new())?;
-    wrong.say("load", &model.replace("a@", "typo@"))?;
-    wrong.0.read_line(&mut String::new())?;
+    for (line, model) in [(&mut wrong, model.replace("a@", "typo@")), (&mut right, model)] {
+        line.say("load", &model)?;
+        line.0.read_line(&mut String::new())?;
+    }
 
-    // Only now does the store answer, and the first request too late.
-    drop(store.accept()?);
+    // Only now that both are waiting does the store answer.
     let root = host.path("store");
     std::thread::spawn(move || store.incoming().flatten().for_each(|stream| _ = serve_file(stream, &root)));
     let outcome = |line: Line| line.0.lines().map_while(Result::ok).find(|reply| !reply.contains("progress"));
