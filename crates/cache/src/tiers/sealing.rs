@@ -9,14 +9,18 @@ use std::{
     fs::{self, File, Metadata},
     io,
     os::unix::fs::{MetadataExt, symlink},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps};
+use rustix::{
+    fs::{AtFlags, CWD, RenameFlags, Timespec, Timestamps},
+    process::geteuid,
+};
 
 use super::{
     files::{make_dirs, open_for_writing, remove_tree, set_mode, with_parents},
     replica::{MODEL, Replica},
+    root::TierPath,
 };
 use crate::Tier;
 
@@ -67,40 +71,58 @@ impl Replica {
     /// Makes the folders that have changed writable, and removes from them whatever is not the version's.
     pub(crate) fn open_folders(&self) -> io::Result<()> {
         for tier in self.layout.tiers() {
-            let folders = self.folders(tier);
+            let (folders, mut resists) = (self.folders(tier), false);
             for folder in folders.iter().filter(|folder| !is_closed(&self.in_model(tier, folder))) {
                 let path = self.in_model(tier, folder);
                 make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
                 for entry in fs::read_dir(&path)? {
                     let entry = entry?;
-                    let (name, kind) = (folder.join(entry.file_name()), entry.file_type()?);
-                    if kind.is_dir() && folders.contains(&*name) || self.is_own_file(tier, &name, kind) {
+                    let (name, found) = (folder.join(entry.file_name()), entry.metadata()?);
+                    let belongs = found.is_dir() && folders.contains(&*name)
+                        || self.is_own_file(tier, &name, found.file_type());
+                    if belongs && found.uid() == geteuid().as_raw() {
                         continue;
                     }
                     let stray = self.in_model(tier, &name);
-                    // Only a folder of root's can resist, and it changes no file of the version.
-                    let outcome = remove_tree(&stray);
-                    tracing::warn!(?stray, ?outcome, "removing what a reader left in a model's directory");
+                    tracing::warn!(?stray, "removing what a reader left in a model's directory");
+                    resists |= remove_tree(&stray).is_err();
                 }
+            }
+            if resists {
+                self.replace_folders(tier)?;
             }
         }
         Ok(())
     }
 
+    /// A folder that root has made and filled cannot be removed, or even moved. So the version's files are
+    /// linked into new folders, which take the place of the old in one step. Those go with the replica.
+    fn replace_folders(&self, tier: Tier) -> io::Result<()> {
+        let (model, other) =
+            (self.dir(tier).join(MODEL), self.dir(tier).join(chainload_paths::unguessable()?));
+        self.folders(tier).iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
+        for file in self.manifest.files() {
+            match fs::hard_link(model.join(&file.path), other.join(&file.path)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?)
+    }
+
     /// Every file is whole and untouched.
     pub(crate) fn close_folders(&self) -> io::Result<()> {
-        let mut linked =
-            (0..self.layout.files.len()).filter(|&file| self.layout.files[file] != self.layout.home);
+        let linked = (0..self.layout.files.len()).filter(|&file| self.layout.files[file] != self.layout.home);
         let lacks_link =
             |&file: &usize| !self.model_dir().join(&self.manifest.files()[file].path).is_symlink();
-        linked.by_ref().filter(lacks_link).try_for_each(|file| self.finish(file))?;
+        linked.filter(lacks_link).try_for_each(|file| self.finish(file))?;
         self.layout.tiers().try_for_each(|tier| {
             self.folders(tier).iter().try_for_each(|folder| stamp(&self.in_model(tier, folder), FOLDER_MODE))
         })
     }
 
-    fn in_model(&self, tier: Tier, path: &Path) -> super::root::TierPath {
-        self.dir(tier).join(Path::new(MODEL).iter().chain(path).collect::<std::path::PathBuf>())
+    fn in_model(&self, tier: Tier, path: &Path) -> TierPath {
+        self.dir(tier).join(Path::new(MODEL).iter().chain(path).collect::<PathBuf>())
     }
 
     /// The model's folders in one tier, each before those inside it.

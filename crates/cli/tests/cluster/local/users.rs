@@ -209,6 +209,19 @@ fn what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_
 }
 
 #[test]
+fn what_root_leaves_that_an_unprivileged_agent_cannot_remove_is_not_shown_to_the_next_reader() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let host = host.unprivileged()?;
+    let (model, _agent) = (host.publish("a", &[CHUNK; 4])?, host.agent(&[])?);
+    let (_reader, dir) = host.reader(&model)?;
+    let mut clumsy = host.program(None, "sh");
+    clumsy.args(["-c", CLUMSY]).arg(&dir);
+    succeeds(clumsy)?;
+    fs::write(dir.join("1"), "root's own")?;
+    host.load(&model).map(drop)
+}
+
+#[test]
 fn one_readers_wrong_name_does_not_fail_anothers_load() -> Result<()> {
     let host = Host::new()?;
     let model = host.publish("a", &[10])?;
