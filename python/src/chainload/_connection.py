@@ -35,7 +35,9 @@ class Connection:
         """Whoever answers decides which bytes the reader gets, so it must be someone with that right."""
         with self._io():
             self._socket.connect(self._path)
-            _, user, _ = struct.unpack("iII", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+            _, user, _ = struct.unpack(
+                "iII", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+            )
             if os.environ.get(AGENT_UID) == str(user) or is_entrusted_to(self._path, user):
                 return
         raise Denied(

@@ -9,7 +9,7 @@ OTHERS_WRITE = stat.S_IWGRP | stat.S_IWOTH
 
 
 def is_entrusted_to(path: str, user: int) -> bool:
-    """Whether `user` is root or ourselves, or can only be at `path` because one of those gave it the place."""
+    """Whether `user` is root or us, or can only be at `path` because we or root gave it the place."""
     trusted = {0, os.geteuid(), os.stat("/").st_uid}
     if user in trusted:
         return True
