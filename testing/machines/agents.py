@@ -5,7 +5,7 @@ import threading
 
 from layout import METRICS_PORT
 from network import inside
-from process import Daemon
+from process import Daemon, kill_group
 from services import get
 
 
@@ -45,7 +45,7 @@ class Agent(Daemon):
     def power_off(self, keep_disk):
         self.kill()
         for reader in self.readers:
-            reader.kill()
+            kill_group(reader)
         for folder in [self.memory] if keep_disk else [self.memory, self.disk]:
             shutil.rmtree(folder, ignore_errors=True)
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from network import inside
+from process import kill_group
 
 PYTHON = [sys.executable, "-I", "-S"]
 READER, RING = (Path(__file__).resolve().with_name(name) for name in ("reader.py", "ring.py"))
@@ -27,9 +28,10 @@ class Loader:
         for number, model in enumerate(load.models):
             # After a loss of power, the wait still counts from the first asking.
             asked = load.at if self.machine.args.resume else self.record.now()
-            result = (self.through_ring if self.machine.args.ring else self.through_agent)(
-                load, agent, model, asked
-            )
+            if self.machine.args.ring:
+                result = self.through_ring(agent, model)
+            else:
+                result = self.through_agent(load, agent, model, asked)
             self.record.add(
                 "load",
                 node=load.node.name,
@@ -44,11 +46,8 @@ class Loader:
     def through_agent(self, load, agent, model, asked):
         facts, engine = self.machine.models[model], load.engine
         # The shell reports at once, so that a wait leaves out Python's start. A check yields to relaying.
-        reader = (
-            [*PYTHON, READER, str(engine.boot), str(engine.ingest)]
-            if engine
-            else ["nice", "-19", *PYTHON, READER]
-        )
+        reader = [*PYTHON, READER]
+        reader = [*reader, str(engine.boot), str(engine.ingest)] if engine else ["nice", "-n19", *reader]
         command = [self.machine.args.binary, "run", facts["ref"], f"--socket={agent.socket}", *load.flags]
         command += ["--", "sh", "-c", 'echo ready; exec "$@"', "reader", *reader]
         if load.restart or self.machine.plan.fleet.cold_agents or self.machine.args.resume:
@@ -71,7 +70,7 @@ class Loader:
             result["wait"] = checked - asked
         return result
 
-    def through_ring(self, load, agent, model, _asked):
+    def through_ring(self, agent, model):
         places = {place.node: place for place in self.machine.layout.places}
         ring = [places[other.node] for other in self.phase.loads]
         me, after = agent.place, ring[(ring.index(agent.place) + 1) % len(ring)]
@@ -96,9 +95,9 @@ class Loader:
         agent.home.mkdir(parents=True, exist_ok=True)
         with open(agent.log, "ab") as log:
             child = subprocess.Popen(
-                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True, process_group=0
             )
-        timer = threading.Timer(self.time_left(), child.kill)
+        timer = threading.Timer(self.time_left(), kill_group, [child])
         agent.readers.append(child)
         timer.start()
         with child:

@@ -1,5 +1,6 @@
 """A program in the background. A file names it, so that a run can end what an earlier one left behind."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -47,6 +48,12 @@ class Daemon:
         except (OSError, IndexError):
             return 0, 0
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), kib * 1024
+
+
+def kill_group(child):
+    if child.returncode is None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(child.pid, signal.SIGKILL)
 
 
 def stat(pid):
