@@ -1,6 +1,11 @@
-"""Checks a record against the promises. Each check yields a sentence for every breach."""
+"""Checks a record against the promises. Each check yields a sentence for every breach.
+
+As a program, it judges the five promises on a record from standard input. The lab's `chaos` uses it so.
+"""
 
 import collections
+import json
+import sys
 
 EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
 CTIME_LAG_SECONDS = 0.01  # The kernel stamps files by its last tick.
@@ -311,3 +316,10 @@ def summary(history):
         f"{agents} agents, {len(history.of['fault'])} faults, {len(history.loads)} loads, {served} served, "
         f"errors {dict(errors)}, {sum(reads)} reads of {len(reads)} chunks in calm, repeats excused {dict(excused)}"
     ) + (f", slowest beside a crawler {max(wait for _, wait in waits(history)):.1f} s" if waits(history) else "")
+
+
+if __name__ == "__main__":
+    played = History(json.loads(line) for line in sys.stdin)
+    for check, promise in CHECKS.items():
+        for text in check(played) if promise.startswith("promise") else ():
+            print(f"{promise}, {check.__name__}: {text}")

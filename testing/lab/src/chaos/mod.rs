@@ -7,10 +7,11 @@
 mod draw;
 mod record;
 mod round;
+mod verdict;
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
-pub use record::{Got, Record, Request, Round, Sight, TierUse, Violation};
+pub use record::{Got, Record, Request, Round, Sight, TierUse};
 use rustix::process::Signal;
 
 use crate::{Cluster, Model, Shape, Spec, Tiers, model::list_files};
@@ -31,19 +32,23 @@ impl Chaos {
         self.spec.tiers = Tiers { accel: bytes * 5 / 4, ram: bytes * 3 / 2, disk: bytes * 3 / 2 };
         let span = Duration::from_secs_f64(self.spec.floor_seconds(bytes).unwrap_or(1.0));
         let (cluster, mut random) = (Cluster::start(self.spec)?, fastrand::Rng::with_seed(self.seed));
-        let (mut record, mut versions) = (Record { seed: self.seed, ..Record::default() }, Vec::new());
+        let (racks, caps) = (cluster.nodes.iter().map(|node| node.rack).collect(), cluster.spec.tiers);
+        let mut record = Record { racks, caps, chunk_bytes: self.shape.chunk_bytes, ..Record::default() };
+        let mut versions = Vec::new();
         for number in 0..=self.rounds {
             let model = publish_next(&cluster, self.shape, &versions)?;
-            record.versions.insert(model.reference.clone(), Sight::of(&model.source));
+            record.versions.push((model.clone(), Sight::of(&model.source)));
             versions.push(model);
             let clients = draw::clients(&mut random, cluster.nodes.len(), number, span);
             let faults =
                 if number == 0 { Vec::new() } else { draw::faults(&mut random, &cluster.spec, span) };
             let (requests, faults) = round::play(&cluster, &versions, clients, faults)?;
-            let rack_reread_bytes = cluster.reads(&versions[number]).rack_repeated_bytes();
-            record.rounds.push(Round { faults, requests, rack_reread_bytes, tiers: weigh_tiers(&cluster)? });
+            if number == 0 {
+                record.calm_reads = cluster.reads(&versions[0]).0;
+            }
+            record.rounds.push(Round { faults, requests, tiers: weigh_tiers(&cluster)? });
             on_round(number, &record.rounds[number]);
-            if !record.violations().is_empty() {
+            if !record.breaches()?.is_empty() {
                 break;
             }
         }
@@ -67,15 +72,11 @@ fn publish_next(cluster: &Cluster, shape: Shape, earlier: &[Model]) -> anyhow::R
 /// Each agent is held still meanwhile, so that a version on its way out and one on its way in do not
 /// both count.
 fn weigh_tiers(cluster: &Cluster) -> anyhow::Result<Vec<TierUse>> {
-    let (mut tiers, caps) = (Vec::new(), cluster.spec.tiers);
+    let mut tiers = Vec::new();
     for (id, node) in cluster.nodes.iter().enumerate() {
         node.signal(Signal::STOP)?;
-        for (tier, dir, cap_bytes) in [
-            ("accel", &node.accel_dir, caps.accel),
-            ("ram", &node.ram_dir, caps.ram),
-            ("disk", &node.disk_dir, caps.disk),
-        ] {
-            tiers.push(TierUse { node: id, tier, used_bytes: allocated_bytes(dir), cap_bytes });
+        for (tier, dir) in [("accel", &node.accel_dir), ("ram", &node.ram_dir), ("disk", &node.disk_dir)] {
+            tiers.push(TierUse { node: id, tier, used_bytes: allocated_bytes(dir) });
         }
         node.signal(Signal::CONT)?;
     }

@@ -15,7 +15,7 @@ pub struct Args {
     /// Rounds of faults, after one with none
     #[arg(long, env = "CHAINLOAD_ROUNDS", default_value = "10")]
     rounds: usize,
-    /// Write what every client asked and got to this file, as JSON
+    /// Write what every client asked and got to this file, as lines of JSON
     #[arg(long, env = "CHAINLOAD_RECORD", value_name = "PATH")]
     record: Option<PathBuf>,
     #[command(flatten)]
@@ -28,13 +28,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     eprintln!("{} Seed {seed}.", describe(&spec));
     let record = Chaos { spec, shape: args.lab.shape(), seed, rounds: args.rounds }.run(show)?;
     if let Some(path) = &args.record {
-        fs::write(path, serde_json::to_vec(&record)?)
+        fs::write(path, record.to_json_lines())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let violations = record.violations();
-    violations.iter().for_each(|violation| println!("{violation}"));
+    let breaches = record.breaches()?;
+    breaches.iter().for_each(|breach| println!("{breach}"));
     ensure!(
-        violations.is_empty(),
+        breaches.is_empty(),
         "promises were broken; repeat with --seed {seed}, and --log-dir for the logs"
     );
     let requests: usize = record.rounds.iter().map(|round| round.requests.len()).sum();
