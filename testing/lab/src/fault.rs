@@ -57,12 +57,12 @@ pub enum Fault {
     /// The chunks that the nodes send arrive damaged.
     Corrupt,
     /// Storage answers nobody.
-    StorageDown,
+    NoStorage,
     /// Storage answers everybody with an error.
     StorageErrors,
     /// Storage serves one wrong byte in every file of every model.
-    StorageRot,
-    EtcdDown,
+    BadSource,
+    NoEtcd,
     /// etcd is down, and comes back with no data.
     EtcdEmptied,
 }
@@ -89,17 +89,17 @@ impl Fault {
         ("deaf", Self::Deaf),
         ("unplug", Self::Unplug),
         ("corrupt", Self::Corrupt),
-        ("storage-down", Self::StorageDown),
+        ("no-storage", Self::NoStorage),
         ("storage-errors", Self::StorageErrors),
-        ("storage-rot", Self::StorageRot),
-        ("etcd-down", Self::EtcdDown),
+        ("bad-source", Self::BadSource),
+        ("no-etcd", Self::NoEtcd),
         ("etcd-emptied", Self::EtcdEmptied),
     ];
 
     /// Whether it strikes what all nodes share, and so ignores the nodes named.
     pub fn is_shared(self) -> bool {
         use Fault::*;
-        matches!(self, StorageDown | StorageErrors | StorageRot | EtcdDown | EtcdEmptied)
+        matches!(self, NoStorage | StorageErrors | BadSource | NoEtcd | EtcdEmptied)
     }
 }
 
@@ -162,10 +162,10 @@ impl Cluster {
             Fault::Deaf => strike.block(self, move |from, to| inside(to) && is_node(from) && !inside(from)),
             Fault::Unplug => strike.block(self, move |from, to| inside(from) || inside(to)),
             Fault::Corrupt => ports.for_each(|port| strike.set(&port.corrupts)),
-            Fault::StorageDown => strike.block(self, |from, to| from == End::Storage || to == End::Storage),
+            Fault::NoStorage => strike.block(self, |from, to| from == End::Storage || to == End::Storage),
             Fault::StorageErrors => strike.set(&self.storage.refusing),
-            Fault::StorageRot => strike.set(&self.storage.rotten),
-            Fault::EtcdDown | Fault::EtcdEmptied => {
+            Fault::BadSource => strike.set(&self.storage.rotten),
+            Fault::NoEtcd | Fault::EtcdEmptied => {
                 let etcd = self.etcd.as_ref().context("this cluster has no etcd to strike")?;
                 etcd.kill();
                 if fault == Fault::EtcdEmptied {

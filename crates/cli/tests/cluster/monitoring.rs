@@ -66,7 +66,7 @@ fn status_gets_past_a_frozen_spokesman_and_a_dead_etcd() -> Result<()> {
     assert_eq!((fleet.nodes.len(), &*fleet.silent[0].node), (4, "node-1-0"));
     frozen.heal()?;
 
-    let _down = cluster.strike(Fault::EtcdDown, &[])?;
+    let _down = cluster.strike(Fault::NoEtcd, &[])?;
     let text = printed(&cluster, 0, &["status"])?;
     assert!(text.contains("only part of the fleet") && text.contains("node-0-1"), "{text}");
     Ok(())

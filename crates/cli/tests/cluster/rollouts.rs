@@ -111,7 +111,7 @@ fn a_prefetch_stands_aside_before_a_reader_has_its_manifest_but_not_for_a_cached
     cluster.load(0, &old)?.served()?;
     printed(&cluster, 0, &["prefetch", &later.reference, "--detach"])?;
     wait_until("storage is read", || cluster.reads(&later).bytes() > 0)?;
-    let outage = cluster.strike(Fault::StorageDown, &[])?;
+    let outage = cluster.strike(Fault::NoStorage, &[])?;
     for _ in 0..10 {
         cluster.load(0, &old)?.served()?;
     }

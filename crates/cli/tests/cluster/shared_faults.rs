@@ -16,7 +16,7 @@ fn start() -> Result<(Cluster, Model)> {
 #[test]
 fn a_load_that_starts_while_etcd_is_down_is_no_stampede() -> Result<()> {
     let (cluster, model) = start()?;
-    let _down = cluster.strike(Fault::EtcdDown, &[])?;
+    let _down = cluster.strike(Fault::NoEtcd, &[])?;
     all_served(&cluster.load_on(cluster.all(), &model)?)?;
     assert_no_stampede(&cluster, &model, 1);
     Ok(())
@@ -38,7 +38,7 @@ fn etcd_coming_back_empty_is_no_stampede_and_newcomers_still_find_the_rest() -> 
 #[test]
 fn a_node_that_knows_nobody_and_has_no_etcd_loads_from_storage() -> Result<()> {
     let cluster = Cluster::without_agents(Spec { registry: Registry::Etcd, ..spec(&[1]) })?;
-    let _down = cluster.strike(Fault::EtcdDown, &[])?;
+    let _down = cluster.strike(Fault::NoEtcd, &[])?;
     cluster.start_agents([0])?;
     cluster.load(0, &cluster.publish("m", Shape::of(1_000_000))?)?.served().map(drop)
 }
@@ -60,7 +60,7 @@ fn outlast(outage: Fault) -> Result<()> {
 
 #[test]
 fn loads_outlast_storage_that_answers_nothing() -> Result<()> {
-    outlast(Fault::StorageDown)
+    outlast(Fault::NoStorage)
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn loads_outlast_storage_that_answers_with_errors() -> Result<()> {
 #[test]
 fn a_changed_source_fails_every_load_by_name_and_works_once_mended() -> Result<()> {
     let (cluster, model) = start()?;
-    let rot = cluster.strike(Fault::StorageRot, &[])?;
+    let rot = cluster.strike(Fault::BadSource, &[])?;
     for load in cluster.load_on(cluster.all(), &model)? {
         assert!(matches!(load.settled()?, Outcome::Refused { code: Some(65) }), "{}", load.stderr());
         assert!(load.stderr().contains("part-0"), "no file is named: {}", load.stderr());

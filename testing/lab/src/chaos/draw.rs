@@ -40,10 +40,10 @@ pub fn clients(random: &mut Rng, nodes: usize, round: usize, span: Duration) -> 
 
 /// Up to four faults. No node is struck twice, and nor is storage or etcd.
 pub fn faults(random: &mut Rng, spec: &Spec, span: Duration) -> Vec<Planned> {
-    let is_etcd = |fault| matches!(fault, Fault::EtcdDown | Fault::EtcdEmptied);
+    let is_etcd = |fault| matches!(fault, Fault::NoEtcd | Fault::EtcdEmptied);
     // With a rotten source an error is the right answer, and promise 4 would say nothing.
     let mut kinds: Vec<_> = Fault::KINDS.iter().map(|&(_, fault)| fault).collect();
-    kinds.retain(|&fault| fault != Fault::StorageRot && (spec.registry == Registry::Etcd || !is_etcd(fault)));
+    kinds.retain(|&fault| fault != Fault::BadSource && (spec.registry == Registry::Etcd || !is_etcd(fault)));
     let mut spared: Vec<_> = (0..spec.node_count()).collect();
     random.shuffle(&mut spared);
 
@@ -59,7 +59,7 @@ pub fn faults(random: &mut Rng, spec: &Spec, span: Duration) -> Vec<Planned> {
             Victims::Nodes(spared.split_off(spared.len().saturating_sub(random.usize(1..=2))))
         };
         // Loads must end while the lasting faults are in force, so those may not stop or slow them all.
-        let must_end = matches!(fault, Fault::StorageDown | Fault::StorageErrors | Fault::SlowUplink(_));
+        let must_end = matches!(fault, Fault::NoStorage | Fault::StorageErrors | Fault::SlowUplink(_));
         let lasts = (must_end || random.bool()).then(|| span.mul_f64(3.0 * random.f64()));
         faults.push(Planned { fault, victims, at: span.mul_f64(1.5 * random.f64()), lasts });
     }
