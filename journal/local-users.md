@@ -1,0 +1,70 @@
+# Other users on the machine, and memory that changes
+
+The first design trusted everything on its own machine. A set of short scripts showed what that cost: an unprivileged
+user could swap a tier's parent and have a root agent overwrite any file, stand in for the agent, hang every `run`
+with one `flock`, or fetch a private model over loopback. An agent short of descriptors evicted a model under its
+reader. Bytes that changed in memory went to every later reader with exit code 0.
+
+The tests are in `crates/cli/tests/cluster/local/`. They use only the binary and the socket, so the same tests were run
+against 7e4c547: 26 of the 27 fail there. (The scrub's test fails only for want of its flag.) The one that passes guards
+against a mistake that the fix nearly made, described below.
+
+## Paths
+Handles alone are not enough, because readers open their files by path. Checking ancestors alone would be enough if
+nobody ever changed a mode. So the agent does both. It reaches a tier through `/proc/self/fd/N`, wrapped in a type that
+keeps the handle alive. The alternative, `openat` everywhere, would have changed every call and the `Device` trait, for no
+more safety: below the root, only the agent's user can write.
+
+A handle to a deleted folder is useless for ever, where the old code simply made the folder again. Cleaners of `/dev/shm` do
+delete it. So the root is renewed under the same descriptor number.
+
+Refusing an unsafe path turns an attack on bytes into an attack on start-up: whoever makes `/dev/shm/chainload` first
+keeps the agent out. So the default moves aside, and so does the peer port if another user holds it. A socket that the
+operator puts in `/tmp` itself cannot move, since clients must find it. That gets a warning.
+
+Looking for relatives found three more: the state folder beside the socket, the socket's own lock file, and
+`--registry-dir`, whose sweep of dead entries would have emptied any folder that a link pointed it at.
+
+## Locks
+Anyone who can open a file can `flock` it exclusively. The options for the lease were:
+
+| option | why not, or why |
+| --- | --- |
+| give the lease file the socket's group | a user who may load could still hang every other reader |
+| `fcntl` read locks, since a write lock needs write access | breaks every existing client, and strangers could still hold a lease |
+| pass a descriptor over the socket | awkward in many languages, and `/proc/self/fd` reopens it |
+| **a file for each reader, with a random name, in a folder that nobody can list** | the protocol is unchanged, and the lock never has to block |
+
+The tier's own lock needed only a mode: nobody else may open the root.
+
+## Who answers the socket
+"Root or myself" would refuse the systemd unit, whose agent has its own user. "The owner of the socket's folder"
+would accept whoever made `/tmp/chainload` first. The rule that separates them is how the user got there: by
+a folder that root gave it, or through one that anybody can write. A folder in `/tmp` that root made and then gave away looks the same as a
+stolen one, so it needs `CHAINLOAD_AGENT_UID`.
+
+## Readers that write
+Read-only folders stop the agent's own user, but not root, and in containers most readers are root. The immutable flag would stop
+root, but needs a capability, and leaves files that `rm -rf` cannot remove. Hashing at each `run` would turn a restart of milliseconds into
+a minute. So files get a fixed modification time, and `run` costs one `stat` for each. The state is in the file system, so it needs
+no record and survives a restart.
+
+## Mending
+The old answer to rot in memory was to drop the replica. With a live reader and room for only one copy, the next reader would then wait
+for as long as the first lives. So rotten chunks are forgotten instead, and the replica is an unfinished load again. That reuses resuming, and
+adds one rule: a file that readers can open is written only with bytes that are already verified.
+
+A peer's accusation costs the accused one hash. Checking the whole version each time would let one bad network card keep its neighbours hashing.
+The first version of this check deadlocked, because a `while let` kept a lock's guard. The test with a corrupting relay caught it.
+
+## Leases
+The root of both bugs was `Option`: "could not read" and "dead" were both `None`. Now death needs the kernel's word, from
+`/proc` or from `kill(pid, 0)`. The price is that doubt keeps memory: a version that spans both tiers stays, with a warning, if the tier
+with its leases has vanished.
+
+## Many files
+FIGURES
+
+## What is left
+- A bit that flips in memory without a write reaches readers until a peer or the scrub meets it.
+- A running reader sees what root writes into its files, until the next load mends them.
