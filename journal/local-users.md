@@ -63,7 +63,17 @@ The root of both bugs was `Option`: "could not read" and "dead" were both `None`
 with its leases has vanished.
 
 ## Many files
-FIGURES
+Sealing ran on the agent's one thread, and an empty file was charged nothing. Now a large directory is sealed on another thread,
+and each file and folder is charged 1 KiB. With 200,000 empty files, on a busy machine, alternating three times:
+
+| | 7e4c547 | now |
+| --- | --- | --- |
+| slowest `/healthz` during the load | 1.17, 1.25, 1.57 s | 0.09, 0.09, 0.15 s |
+| charged | 4 MB | 209 MB, where the kernel's slab grew by about 190 MB |
+| the load itself | 1.3, 1.3, 1.6 s | 2.6, 2.5, 3.5 s |
+| a second `run` of 40,000 files | 7, 6, 9 ms | 132, 130, 182 ms |
+
+The last row is the price of the stamps: some 3.3 µs a file, which would be 4 ms for a checkpoint of 1,200.
 
 ## What is left
 - A bit that flips in memory without a write reaches readers until a peer or the scrub meets it.

@@ -8,4 +8,5 @@ mod leases;
 mod properties;
 mod race;
 mod rig;
+mod rot;
 mod tiers;

@@ -1,0 +1,75 @@
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::Path,
+    time::Duration,
+};
+
+use super::rig::*;
+use crate::{tiers::files::set_mode, *};
+
+/// Spoils a file's first chunk as bad memory would, with no trace on the file.
+fn rot(dir: &Path, model: &Model, file: usize) {
+    let path = dir.join(&model.manifest.files()[file].path);
+    let modified = fs::metadata(&path).unwrap().modified().unwrap();
+    set_mode(&path, 0o644).unwrap();
+    let opened = File::options().write(true).open(&path).unwrap();
+    opened.write_all_at(&[!model.files[file][0]], 0).and_then(|()| opened.set_modified(modified)).unwrap();
+    set_mode(&path, 0o444).unwrap();
+}
+
+#[tokio::test]
+async fn one_true_report_finds_all_the_rot_before_the_next_reader_and_a_false_one_costs_nothing() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let cache = node.open();
+    let reader = model.load(&cache).await;
+    [0, 3, 99].into_iter().for_each(|chunk| cache.doubt(model.digest(), chunk));
+    assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+
+    [0, 2].into_iter().for_each(|file| rot(&reader.dir, &model, file));
+    let fill = model.admit(&cache).await;
+    cache.doubt(model.digest(), 0);
+    assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
+    assert_eq!(Vec::from_iter(fill.missing().iter()), [0, 8]);
+    assert_eq!(model.finish(fill).await.dir, reader.dir);
+}
+
+#[tokio::test]
+async fn a_file_that_is_being_mended_never_shows_unverified_bytes() {
+    use chainload_model::{Digest, Manifest};
+    // Large enough to be received straight into its file, were that still private.
+    let (node, mut model) = (Node::new([4 << 20, 0, 0]), Model::sized("a", &[1 << 20]));
+    let (files, hash) = (model.manifest.files().to_vec(), Digest::of(&model.files[0]));
+    model.manifest = Manifest::new(1 << 20, files, vec![hash]).unwrap().into();
+    let cache = node.open();
+    let reader = model.load(&cache).await;
+    rot(&reader.dir, &model, 0);
+    let fill = model.admit(&cache).await;
+    cache.doubt(model.digest(), 0);
+    assert!(fill.seal().await.is_err());
+
+    let mut slot = fill.slot(0).unwrap();
+    slot.write(&vec![7; 1 << 20]).unwrap();
+    assert!(slot.commit().is_err());
+    assert!(fs::read(&files_under(&reader.dir)[0]).unwrap()[1..] == model.files[0][1..]);
+}
+
+#[tokio::test]
+async fn the_scrub_keeps_to_its_period_and_its_rate_and_stops_for_a_load() {
+    let (node, [a, b]) = (Node::new([2 * ONE, 0, 0]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    let reader = a.load(&cache).await;
+    let round = |period| -> Duration {
+        let mut scrubber = Scrubber::new(cache.clone(), period);
+        (0..16).map(|_| scrubber.step().unwrap()).sum()
+    };
+    assert_eq!(round(Duration::from_secs(160)), Duration::from_secs(160));
+    assert!(a.manifest.total_bytes() as f64 / round(Duration::from_nanos(1)).as_secs_f64() < 100.1e6);
+
+    rot(&reader.dir, &a, 3);
+    let loading = b.admit(&cache).await;
+    assert_eq!(Scrubber::new(cache.clone(), Duration::from_secs(1)).step(), None);
+    drop(loading);
+    round(Duration::from_secs(1));
+    assert_eq!(a.load(&cache).await.fetched_chunks, 1);
+}
