@@ -13,6 +13,8 @@ from mmap import PAGESIZE
 from models import NAMES
 from network import ETCD, STORE
 
+VIEWS = ["denied", "empty", "stale"]
+
 
 @contextmanager
 def crash(cluster, node, rng, versions):
@@ -118,6 +120,23 @@ def lose_storage(cluster, node, rng, versions):
 
 
 @contextmanager
+def wrong_view(cluster, nodes, view):
+    cluster.store.views |= {node.ip: view for node in nodes}
+    yield
+    for node in nodes:
+        del cluster.store.views[node.ip]
+
+
+@contextmanager
+def misread_storage(cluster, node, rng, versions):
+    """In a storm its peers may be out of reach, so its own loads may fail. Nobody else's may."""
+    view = rng.choice(VIEWS)
+    with cluster.record.span("excuse", cause="absence" if view == "empty" else "source", node=node.name):
+        with wrong_view(cluster, [node], view):
+            yield
+
+
+@contextmanager
 def etcd_down(cluster, node, rng, versions):
     cluster.etcd.kill()
     cluster.etcd.wait()
@@ -182,7 +201,7 @@ def readers_killed(cluster, node, rng, versions):
 
 # Promise 4 holds even if these never heal. A disabling one takes its own node out of it.
 DISABLING = [crash, freeze, reboot, bad_memory, crawl, lose_storage]
-LASTING = [*DISABLING, partition, partition, etcd_down, etcd_frozen]
+LASTING = [*DISABLING, misread_storage, misread_storage, partition, partition, etcd_down, etcd_frozen]
 ALL = [*LASTING, crash, reboot, store_outage, store_overwritten, readers_frozen, readers_killed]
 
 

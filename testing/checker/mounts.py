@@ -1,6 +1,7 @@
-"""One node's store directory hangs, and comes back. Its files are FIFOs meanwhile, so opening one never returns."""
+"""One node's store directory hangs, and comes back. Meanwhile its folders are FUSE mounts that nobody serves."""
 
 import contextlib
+import ctypes
 import os
 import pathlib
 import shutil
@@ -12,6 +13,7 @@ from load import Load, await_answers, finish
 from record import wait_until
 
 GIVE_UP_SECONDS, RETRY_SECONDS = 12, 30  # From docs/stores.md.
+LIBC, MNT_DETACH = ctypes.CDLL(None, use_errno=True), 2
 LOAD_SECONDS = 10  # As beside a crawler: for a load that takes one.
 
 
@@ -60,26 +62,26 @@ def served_within(seconds, loads, why):
 def is_stuck(node):
     for thread in pathlib.Path(f"/proc/{node.agent.pid}/task").iterdir():
         with contextlib.suppress(OSError):
-            if (thread / "wchan").read_text() in ("wait_for_partner", "fifo_open"):
+            if (thread / "wchan").read_text() in ("fuse_get_req", "request_wait_answer"):
                 return True
     return False
 
 
 class Mount:
-    """A copy of the store's index, with a FIFO for each file of these versions."""
+    """A copy of the store, with a dead mount over the folder of each of these versions."""
 
     def __init__(self, source, root, versions):
-        self.source, self.root = source, root
-        self.paths = [f"{version.folder}/{path}" for version in versions for path in version.files]
+        self.root, self.servers = root, {}
         shutil.copytree(source / ".chainload", root / ".chainload")
-        for path in self.paths:
-            (root / path).parent.mkdir(parents=True, exist_ok=True)
-            os.mkfifo(root / path)
+        for version in versions:
+            folder = bytes(shutil.copytree(source / version.folder, root / version.folder))
+            self.servers[folder] = os.open("/dev/fuse", os.O_RDWR)
+            options = f"fd={self.servers[folder]},rootmode=40000,user_id=0,group_id=0,allow_other"
+            if LIBC.mount(b"dead", folder, b"fuse", ctypes.c_ulong(0), options.encode()):
+                raise OSError(ctypes.get_errno(), "cannot mount FUSE")
 
     def come_back(self, calls_end):
-        for path in self.paths:
-            fifo = (self.root / path).rename(self.root / "fifo")
-            os.link(self.source / path, self.root / path)
+        for folder, server in self.servers.items():
+            LIBC.umount2(folder, MNT_DETACH)
             if calls_end:
-                with contextlib.suppress(OSError):  # Nobody waits on this one.
-                    os.close(os.open(fifo, os.O_WRONLY | os.O_NONBLOCK))
+                os.close(server)

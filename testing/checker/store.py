@@ -22,6 +22,7 @@ class Store(http.server.ThreadingHTTPServer):
         super().__init__((STORE, 8000), Handler)
         self.root, self.record = root, record
         self.trouble = None
+        self.views = {}  # By address, for nodes that see the store wrongly.
         self.lookout = None
         self.bytes_sent = collections.Counter()  # By address and path.
         self.free_at = 0
@@ -70,10 +71,15 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if store.trouble == "busy":
             return self.head(503, 0)
         path = urllib.parse.unquote(self.path).lstrip("/")
+        view = store.views.get(self.client_address[0])
+        if view in ("denied", "empty"):
+            return self.head(403 if view == "denied" else 404, 0)
         try:
             data = (store.root / path).read_bytes()
         except OSError:
             return self.head(404, 0)
+        if view == "stale" and data and not path.startswith(".chainload/"):
+            data = data[:-1] + bytes([data[-1] ^ 1])
         start, end = 0, len(data)
         if wanted := re.fullmatch(r"bytes=(\d+)-(\d*)", self.headers.get("Range", "")):
             start, end = int(wanted[1]), min(end, int(wanted[2] or end) + 1)

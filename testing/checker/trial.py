@@ -17,6 +17,7 @@ import fleets
 import mounts
 import rollouts
 import tiers
+import views
 from cluster import Cluster
 from network import shell
 from record import Record
@@ -25,7 +26,9 @@ from storm import Storm
 STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
-DIRECTED = {module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets, council, mounts)}
+DIRECTED = {
+    module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets, council, mounts, views)
+}
 STRETCHES = ["storms", *DIRECTED]
 
 
