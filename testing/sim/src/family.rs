@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use crate::{
     Scenario, crowded::draw_crowded, draw, draw::draw_wide, run, sites::draw_sited, uneven::draw_uneven,
+    views::draw_views,
 };
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -24,11 +25,13 @@ pub enum Family {
     Uneven,
     /// Roomy, with racks in sites, and sites in larger ones.
     Sited,
+    /// Roomy, with hosts that see storage or the time differently.
+    Views,
 }
 
 impl Family {
     /// The families that the tests play. The core does not yet keep promise 5 on `Uneven`.
-    pub const ALL: [Self; 4] = [Self::Roomy, Self::Crowded, Self::Wide, Self::Sited];
+    pub const ALL: [Self; 5] = [Self::Roomy, Self::Crowded, Self::Wide, Self::Sited, Self::Views];
 
     pub fn draw(self, seed: u64) -> Scenario {
         match self {
@@ -37,6 +40,7 @@ impl Family {
             Self::Wide => draw_wide(seed),
             Self::Uneven => draw_uneven(seed),
             Self::Sited => draw_sited(seed),
+            Self::Views => draw_views(seed),
         }
     }
 

@@ -18,6 +18,7 @@ mod scenario;
 mod sites;
 mod tmpfs;
 mod uneven;
+mod views;
 mod world;
 
 pub use chainload_chain::Time;

@@ -82,6 +82,23 @@ impl World<'_> {
                 format!("host {host} failed with {failure:?}, though its storage is good"),
             );
         }
+        // Nor may it fail while a sound host could have helped, unless other faults keep them apart.
+        let is_view = |fault| matches!(fault, Fault::Denied | Fault::BadSource(_));
+        let can_help = |other: &HostId| {
+            let agent = &self.hosts[*other];
+            let is_settled = !self.scenario.fleet.cold_agents || agent.started + ms(500) < self.agenda.now;
+            let was_always_sound =
+                agent.well_since.is_zero() && !agent.faults.iter().any(|&(_, fault)| is_view(fault));
+            agent.is_running && is_settled && was_always_sound
+        };
+        if !self.scenario.has_fault(|fault| !is_view(fault) && !matches!(fault, Fault::ClockAhead(_)))
+            && let Some(helper) = (0..self.hosts.len()).find(can_help)
+        {
+            self.violate(
+                "loading from peers",
+                format!("host {host} failed, though {helper} can read storage"),
+            );
+        }
     }
 
     /// Whether this fault, about to strike this host, is a failure in the words of promise 5.
@@ -94,7 +111,7 @@ impl World<'_> {
         let rack_of = &self.network.rack_of;
         let mut rack = (0..self.hosts.len()).filter(|&other| rack_of[other] == rack_of[host]);
         match fault {
-            Fault::Starve(_) => false,
+            Fault::Starve(_) | Fault::ClockAhead(_) => false,
             Fault::Slow(share) => share <= FAILED_SHARE && has_carried(host),
             Fault::SlowUplink(share) => share <= FAILED_SHARE && rack.any(has_carried),
             _ => true,

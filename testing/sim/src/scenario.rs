@@ -143,6 +143,8 @@ pub enum Fault {
     BadSource(u32),
     /// Storage gives them nothing, not even a manifest, as with a bad credential or a missing mount.
     Denied,
+    /// The wall clock is this far ahead. That is no failure.
+    ClockAhead(Time),
     NoEtcd,
     /// Every registration is lost, for everyone.
     EtcdEmptied,

@@ -36,6 +36,8 @@ pub struct Head {
     channels: BTreeMap<Source, Channel>,
     /// Chunks that our own storage has failed to give us once. The second time, it is blamed.
     doubted: ChunkSet,
+    /// Read before any other, because other loads wait to hear whether it can be.
+    checked: Option<ChunkId>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
     /// How long the last read took.
@@ -68,6 +70,11 @@ impl Head {
 
     pub fn grant(&mut self, chunks: &ChunkSet) {
         self.granted.add_all(chunks);
+    }
+
+    pub fn check(&mut self, chunk: ChunkId) {
+        self.granted.insert(chunk);
+        self.checked = Some(chunk);
     }
 
     /// Returns the tail of what we have not claimed.
@@ -117,8 +124,10 @@ impl Head {
         }
         while needs.jam.has_room()
             && let Some(chunk) = self
-                .granted
-                .iter()
+                .checked
+                .filter(|&chunk| self.granted.contains(chunk))
+                .into_iter()
+                .chain(self.granted.iter())
                 .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
             let Some(source) = self.free_channel(use_lenders, rate, scale, now) else { break };

@@ -34,6 +34,8 @@ const CUT_OFF: Time = ms(20_000);
 const ASIDE: Time = ms(20_000);
 /// For this long after the last sign of it, we tell planners that we are choked.
 const CHOKED: Time = ms(5000);
+/// With nothing landing, our storage may since have been mended, and be the only way left. A planner gives up sooner.
+const BLAMED: Time = ms(20_000);
 
 pub struct Member {
     pub follower: Follower,
@@ -50,6 +52,7 @@ pub struct Member {
     seeker: Seeker,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
     blame: Option<Failure>,
+    blamed_until: Time,
     cut_off_until: Option<Time>,
     /// A node whose link is choked hears its followers late and misjudges them, so it stands aside.
     pub choked_ago: Option<Time>,
@@ -69,6 +72,7 @@ impl Member {
             plan: Plan::default(),
             seeker: Seeker::default(),
             blame: None,
+            blamed_until: Time::ZERO,
             cut_off_until: None,
             choked_ago: None,
         }
@@ -151,6 +155,7 @@ impl Member {
             self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
             self.follower.news.gained.insert(chunk);
             self.follower.news.lost.remove(chunk);
+            self.blamed_until = lines.now + BLAMED;
         }
         if let Some(failure) = failure {
             self.blame_storage(failure, lines);
@@ -240,6 +245,13 @@ impl Member {
             self.seeker.tick(lines);
         }
 
+        if self.blamed_until < lines.now {
+            match self.want {
+                // A seeker has kept trying its own storage, and no peer has been able to help.
+                Want::Manifest => self.obey(Order::GiveUp, lines),
+                _ => self.blame = None,
+            }
+        }
         self.cut_off_until.take_if(|until| *until < lines.now);
         self.gauge = self.meter.read(self.load.as_ref(), lines);
         self.follower.set_gauge(self.gauge);
@@ -323,10 +335,8 @@ impl Member {
                     load.head.give_back(usize::MAX);
                 }
             }
-            (Order::Check(chunk), Some(load))
-                if load.is_running && self.blame.is_none() && load.needs.wanted.contains(chunk) =>
-            {
-                load.head.grant(&[chunk].into_iter().collect());
+            (Order::Check(chunk), Some(load)) if load.is_running && load.needs.wanted.contains(chunk) => {
+                load.head.check(chunk);
             }
             (Order::GiveUp, load) => {
                 let Some(failure) = self.blame.take().filter(|_| self.want != Want::Nothing) else { return };
@@ -343,7 +353,7 @@ impl Member {
     fn blame_storage(&mut self, failure: Failure, lines: &mut Lines) {
         if self.blame.is_none() {
             lines.note(Note::Blamed(failure.clone()));
-            self.blame = Some(failure);
+            (self.blame, self.blamed_until) = (Some(failure), lines.now + BLAMED);
         }
     }
 

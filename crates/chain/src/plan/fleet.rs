@@ -107,12 +107,15 @@ impl FleetPlanner {
         domains.into_iter().flat_map(|domain| domain.lenders.iter().copied())
     }
 
+    /// Whether any node that wants the version can read its own storage, as far as we know.
+    fn can_anyone_read(&self) -> bool {
+        self.roster.unblamed().any(|domain| domain.storage_failures == 0)
+    }
+
     /// Where seekers get a manifest that no node has, and how many may go there at once.
     fn manifest_source(&self, budget: Budget) -> (Source, usize) {
         match self.lenders().next() {
-            Some(lender) if self.roster.unblamed().all(|domain| domain.storage_failures > 0) => {
-                (Source::Lender(lender), 1)
-            }
+            Some(lender) if !self.can_anyone_read() => (Source::Lender(lender), 1),
             _ => (Source::Storage, budget.readers.div_ceil(2) as usize),
         }
     }
@@ -123,13 +126,13 @@ impl FleetPlanner {
             (None, Some(_)) => Hope::Lenders,
             (None, None) => Hope::Nobody,
         };
-        if let Some(order) = self.inquiry.poll(self.missing(hope), hope, lines.now) {
+        if let Some(order) = self.inquiry.poll(self.missing(), hope, lines.now) {
             self.roster.tell_all(&Message::Order(order), lines);
         }
     }
 
     /// What those who blame their storage are stuck on.
-    fn missing(&self, hope: Hope) -> Option<Missing> {
+    fn missing(&self) -> Option<Missing> {
         let domains = || self.roster.present().map(|entry| &entry.standing);
         if !domains().any(|domain| domain.blame.by_any) || self.roster.awaits_census() {
             return None;
@@ -140,7 +143,7 @@ impl FleetPlanner {
         let mut lacking = ChunkSet::all(count.min(MAX_CHUNKS));
         self.roster.present().for_each(|entry| lacking.remove_all(&entry.have));
         let blamed = domains().filter_map(|domain| domain.blame.chunk).filter(|&c| lacking.contains(c)).min();
-        blamed.or(lacking.min().filter(|_| hope != Hope::Loaders)).map(Missing::Chunk)
+        blamed.or(lacking.min().filter(|_| !self.can_anyone_read())).map(Missing::Chunk)
     }
 
     fn poll_census(&mut self, lines: &mut Lines) {

@@ -11,6 +11,8 @@ use crate::{Time, ms, talk::Order};
 
 /// A returned chunk waits for the next grant, and heads ask for one every second.
 const BEFORE_CHECK: Time = ms(2000);
+/// In a mass restart, the node that can help may be a moment later than the one that needs it.
+const LEAST_PATIENCE: Time = ms(1500);
 /// Orders are repeated for those who arrive meanwhile.
 const REPEAT: Time = ms(500);
 /// Bounds the wait for loaders that cannot reach storage at all, and for thousands of lenders to take turns.
@@ -49,10 +51,10 @@ impl Inquiry {
         self.missing = known.or(missing.map(|missing| (missing, now)));
         let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
         let order = match (missing, hope, now - since) {
-            (_, Hope::Nobody, _) => Order::GiveUp,
+            (_, Hope::Nobody, waited) if waited >= LEAST_PATIENCE => Order::GiveUp,
             (_, _, waited) if waited >= PATIENCE => Order::GiveUp,
             (Missing::Manifest, Hope::Lenders, waited) if waited >= MANIFEST_PATIENCE => Order::GiveUp,
-            (Missing::Chunk(chunk), Hope::Loaders, waited) if waited >= BEFORE_CHECK => Order::Check(chunk),
+            (Missing::Chunk(chunk), _, waited) if waited >= BEFORE_CHECK => Order::Check(chunk),
             _ => return None,
         };
         if matches!(order, Order::GiveUp) {
@@ -75,10 +77,10 @@ mod tests {
     }
 
     #[test]
-    fn loads_are_given_up_at_once_only_if_nobody_is_left_to_try() {
+    fn loads_are_given_up_soon_only_if_nobody_is_left_to_try() {
         let chunk = |_| Some(Missing::Chunk(7));
-        assert_eq!(first_order(chunk, Hope::Nobody), Some((0, "GiveUp".into())));
-        assert_eq!(first_order(chunk, Hope::Lenders), Some((10_000, "GiveUp".into())));
+        assert_eq!(first_order(chunk, Hope::Nobody), Some((1500, "GiveUp".into())));
+        assert_eq!(first_order(chunk, Hope::Lenders), Some((2000, "Check(7)".into())));
         assert_eq!(first_order(chunk, Hope::Loaders), Some((2000, "Check(7)".into())));
         assert_eq!(first_order(|_| None, Hope::Nobody), None);
     }

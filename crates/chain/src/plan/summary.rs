@@ -84,9 +84,11 @@ impl DomainPlanner {
             // These reach the fleet planner as chunks that we hold.
             restoring: ChunkSet::default(),
             loaders: loaders().filter(|standing| standing.loaders > 0).count() as u32,
-            lenders: members()
-                .filter(|s| s.since.is_none())
-                .flat_map(|s| s.lenders.clone())
+            lenders: self
+                .roster
+                .present()
+                .filter(|entry| entry.standing.since.is_none() || !entry.is_complete())
+                .flat_map(|entry| entry.standing.lenders.clone())
                 .take(MAX_LENDERS)
                 .collect(),
             storage_failures: self.storage_failures(),

@@ -1,11 +1,23 @@
 //! Storage is sound, but some nodes see it wrongly or not at all. They are named, and nobody fails for them.
 
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, path::Path, process::Command};
 
 use anyhow::Result;
-use chainload_lab::{Cluster, Load, NodeId, Shape, Spec, wait_until};
+use chainload_lab::{Cluster, Load, Model, NodeId, Shape, Spec, wait_until};
 
-use crate::{BINARY, cli::printed, monitoring::get};
+use crate::{BINARY, MODEL_BYTES, all_served, cli::printed, monitoring::get, spec};
+
+/// A copy of the store in which every chunk of the model is wrong.
+fn stale_mirror(cluster: &Cluster, model: &Model, mirror: &Path) -> Result<()> {
+    Command::new("cp").arg("-rT").arg(cluster.store_dir()).arg(mirror).status()?;
+    for entry in walkdir::WalkDir::new(mirror.join(&model.folder)).into_iter().flatten() {
+        if let Ok(mut bytes) = fs::read(entry.path()) {
+            bytes.iter_mut().step_by(1000).for_each(|byte| *byte = !*byte);
+            fs::write(entry.path(), bytes)?;
+        }
+    }
+    Ok(())
+}
 
 /// The node's log, its metrics and another node's `status` all give the cause.
 fn assert_named(cluster: &Cluster, node: NodeId, asked: NodeId, cause: &str) -> Result<()> {
@@ -20,6 +32,28 @@ fn assert_named(cluster: &Cluster, node: NodeId, asked: NodeId, cause: &str) -> 
 
 fn until_it_says(load: &Load, cause: &str) -> Result<()> {
     wait_until(&format!("`run` says {cause:?}"), || load.stderr().contains(cause))
+}
+
+#[test]
+fn one_sound_node_feeds_those_with_an_empty_mount_and_a_stale_mirror() -> Result<()> {
+    let mut cluster = Cluster::without_agents(spec(&[2, 1]))?;
+    let (empty, stale) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES / 2))?;
+    stale_mirror(&cluster, &model, stale.path())?;
+    cluster.nodes[0].store_url = empty.path().display().to_string();
+    cluster.nodes[2].store_url = stale.path().display().to_string();
+    cluster.start_agents(cluster.all())?;
+    all_served(&cluster.load_on(cluster.all(), &model)?)?;
+    assert_named(&cluster, 0, 1, "is not published")?;
+    assert_named(&cluster, 2, 1, "has changed since it was published")
+}
+
+#[test]
+fn a_lone_loader_with_no_storage_gets_everything_through_an_idle_node() -> Result<()> {
+    let (mut cluster, empty) = (Cluster::without_agents(Spec::new(BINARY, &[3]))?, tempfile::tempdir()?);
+    cluster.nodes[..2].iter_mut().for_each(|node| node.store_url = empty.path().display().to_string());
+    cluster.start_agents(cluster.all())?;
+    cluster.load(0, &cluster.publish("m", Shape::of(1_000_000))?)?.served().map(drop)
 }
 
 #[test]

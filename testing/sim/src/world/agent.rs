@@ -298,8 +298,11 @@ impl World<'_> {
             Some(_) if copy.is_admitted => Want::Chunks,
             _ => Want::Nothing,
         };
+        let ahead =
+            self.share_of(host, |f| if let Fault::ClockAhead(by) = f { by.as_secs_f64() } else { 0.0 });
+        let ahead = Time::from_secs_f64(ahead);
         let manifest = copy.has_manifest.then(|| self.manifests[model].clone());
-        let wall_ms = self.agenda.now.as_millis() as u64;
+        let wall_ms = (self.agenda.now + ahead).as_millis() as u64;
         Stock { manifest, have: copy.have.clone(), want, wall_ms, ..Stock::default() }
     }
 }

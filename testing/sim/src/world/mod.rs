@@ -151,7 +151,7 @@ impl<'a> World<'a> {
             strikes: Vec::new(),
             last_waited: Time::ZERO,
             has_failures: !scenario.is_strict
-                && scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_))),
+                && scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_) | Fault::ClockAhead(_))),
             uplink_bytes: vec![0; racks],
             site_bytes: vec![0; fleet.sites.count()],
             dropped_bytes: vec![0; racks],

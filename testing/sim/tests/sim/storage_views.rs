@@ -38,6 +38,29 @@ fn a_lone_loader_gets_everything_through_the_one_idle_host_that_can_read_it() {
 }
 
 #[test]
+fn a_sound_host_that_starts_a_moment_later_is_waited_for() {
+    for view in VIEWS {
+        let mut restart = racks(&[1, 1]).at(0.0, for_good(Who::Host(0), view));
+        restart.fleet.cold_agents = true;
+        assert_all_finish(2, 1.2, restart.at(0.0, load(0)).at(0.8, load(1)));
+    }
+}
+
+#[test]
+fn a_host_whose_load_was_cancelled_still_lends() {
+    let denied = racks(&[2]).at(0.0, for_good(Who::Host(0), Fault::Denied));
+    assert_all_finish(1, 1.2, denied.at(0.1, LOAD_ALL).at(1.0, Step::Cancel(Who::Host(1), 0)));
+}
+
+#[test]
+fn a_denied_host_does_not_wait_for_ever_on_one_that_cannot_reach_storage() {
+    let denied = racks(&[1, 1]).at(0.0, for_good(Who::Host(0), Fault::Denied)).at(0.1, LOAD_ALL);
+    for report in play(denied.at(1.0, for_good(Who::Host(1), Fault::NoStorage))) {
+        assert_eq!((report.failed_loads, report.waits.len()), (1, 1), "{report}");
+    }
+}
+
+#[test]
 fn each_new_load_tries_storage_again() {
     for view in VIEWS {
         let mended = racks(&[4, 4]).at(0.0, for_seconds(8.0, Who::All, view));
