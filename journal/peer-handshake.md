@@ -29,5 +29,11 @@ We broke each rule on purpose. With plain oldest-first, `a_flood_displaces_itsel
 With a single pool, all the first tests still passed, because a crowd of members in one process knocks before
 the listener looks. `a_member_that_has_knocked_outlasts_a_flood_from_its_own_address` was added, and does fail.
 
+The second rule was wrong. A knock can be recorded, and 512 replays of one shut the port for as long as their sender
+liked. Remembering nonces would not do, since whoever holds a member's port for a minute collects thousands. Instead, if a
+full house of callers is not half admitted in 3 s, callers displace each other as strangers do, for the next ten minutes.
+So an attack still costs 3 s once, and a real crowd that gets fewer than 85 handshakes a second may have to dial again.
+The health endpoint, where 190 silent connections failed a liveness probe, now displaces by the same rule.
+
 Still open: if over 512 members have connected and not one has yet sent its first packet, some are dropped and
 must dial again. So may a slow member be, by a flood from hundreds of addresses.

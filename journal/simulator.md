@@ -31,6 +31,8 @@ supplies the other side: folders and locks that outlive the agent, and unlinking
 the real `flock` and files, the disk tier, chunks shared between versions, and caps lowered at a restart; the cache's
 own tests and `chainload chaos` have real files.
 
+The **views** one has hosts that see storage or the time differently: see [storage-views](storage-views.md).
+
 The **uneven** one (`--family uneven`) has the roomy one's loads, and in half of the seeds its faults, on a fleet as
 people have them. It draws the scale, from the target's own 100 Gb/s and 4 MiB chunks down to a ten-thousandth; queues
 of 2 ms to 1 s, in which small messages and requests wait or do not; nodes and uplinks at a half, a quarter or a tenth,

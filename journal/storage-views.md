@@ -1,0 +1,86 @@
+# When nodes see storage differently
+
+Two nodes with a bad credential failed 14 of 16 loads. The first node to see a permanent error announced it, the
+planners passed it on, and everyone believed it. The error then blamed the healthy nodes' storage.
+
+## The principle that was wrong
+
+We had treated "the source is bad" as a fact that one node can observe. A node can only observe that *its view* of the
+source is bad. The rule now is that **a load fails only on its own node's evidence, and only when nobody else can
+help.** The message that carried a failure between nodes is gone, so no plan can fail a healthy node's load.
+
+What remains is to decide when nobody can help. These options were weighed on paper, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| A vote, or two witnesses in different racks | A healthy minority is outvoted. One expired credential can cover most of a fleet. |
+| Every node goes on reading until it fails for itself | One rotten chunk near the end has every node read the model. |
+| Pass the bad chunk from reader to reader | Two planner round trips for each of 400 nodes, one after another. |
+| Have everyone try each chunk that anyone doubts | A denied read is free, but each denied node would cost one chunk from every healthy one. |
+| **Pass it on, and if it is still missing after 2 s, have everyone try it** | Costs nothing while the trouble is local, and a chunk or two for each node when it is not. |
+
+Lenders needed a change too. They were sent a path that the borrower had looked up, so a borrower with no storage could
+not borrow, and they did not lend manifests. They now look the version up themselves, and withdraw when their own storage fails.
+
+On the referee's 16 nodes, over three seeds on a busy machine, the slowest wait was 7.0 to 7.5 s with two nodes denied,
+four unmounted or a rack stale (floor 6.4 s), and 10.4 to 10.8 s with 12 of 16 denied (floor 10 s). Storage was read at
+most 1.09 times. A source that was bad for everyone failed every load after 0.22 to 0.28 copies.
+
+The cost is that a mistyped digest is reported after 1.5 to 3 s instead of at once. With very many idle agents, a bad
+source is reported after 10 s, and until then lenders go on reading the rest of the model, once.
+
+## Why 210,000 seeds and a clean independent check missed it
+
+Both rigs were written with the same belief as the code, and neither could express its opposite.
+
+- The simulator's `BadSource` was drawn only for all hosts at once, and even that was not the limit: `is_rotten(chunk)`
+  did not take a host. A manifest could not be refused at all.
+- Its judge excused a failed load if *anyone* had lately read that chunk wrong. That is the bug, written as a rule. More
+  seeds could only have confirmed it.
+- The checker's one HTTP store gave every client the same answer. Its author worked from the documents, which said
+  that a forbidden file "fails the load" and never said whose.
+- The faults that did strike one node's storage (no route, errors, a hung mount) were all transient, and so took the
+  other path through the code. They made the area look covered.
+
+Seeds explore orderings of the faults that we thought of. A useful question for each shared thing is whether two nodes
+could disagree about it.
+
+## What drawing these faults found
+
+The `views` family denies storage, or makes it stale, for a host, a rack, a random half, all but one, the planner or the
+heads. It also sets clocks ahead. Its judge demands that a failed load's own host saw the fault, and that, with no other
+fault in the seed, no load fails while any sound host is running. The first fix passed every older seed and both referee
+scenarios, and still had these:
+
+| seeds | what happened | fix |
+| --- | --- | --- |
+| a real cluster | A node that started 100 ms before its peers gave up in 10 ms. | Wait 1.5 s for newcomers. |
+| 573, 656, 737 | The only sound host had cancelled its load, and former loaders did not lend. | They lend unless they hold everything. |
+| 1448 | Storage was mended, but the host kept its blame and waited on a peer that could not read. | Blame lapses after 20 s without a chunk. |
+| 1650, 3192 | A sound reader took the lowest chunks first, and did not reach the doubted one in 10 s. | It is read first, through lenders too. |
+| 5454, 11442 | A denied host could get the manifest from no peer, and neither failed nor loaded. | It fails after 20 s. |
+| 7860, 8207 | A denied host waited for ever on a loader with no route to storage. | Such a loader is waited for only 10 s. |
+
+After these fixes, 20,000 seeds pass. Skewed clocks found nothing. The checker's `views` stretch finds 66 breaches in the old binary on one seed, and
+its storms now draw these faults too.
+
+## What the rigs still assume away
+
+- **Every node's record of a version is the same.** A mirror whose record names another folder is not drawn.
+- **Storage is equally fast for all, and never throttles one client.** Links differ, but there is no 429 for one node.
+- **Every node has the same secret, protocol and flags.** Real tests cover one wrong secret, but no seed does.
+- **Every node agrees on who is in which domain,** apart from staleness. Two agents never share a name or an address.
+- **Clocks run at the same rate,** though they may disagree.
+- **Peers do not lie in control messages.** The fuzzer shows that a lie causes no panic, not that loads survive it.
+- **A node's own memory, disk and descriptors never fail in the simulator,** and there are no local users in it.
+- **A proxy in front of storage never answers 200 with an error page.** It would look like wrong bytes, which is drawn.
+
+## Hung mounts, and strangers
+
+Tests used named pipes to stand for a hung mount, which hid that a publisher could plant one: 24 stuck opens closed a
+directory store until a restart. Pipes are now refused, the tests mount FUSE with no server, and a call that is given up on
+no longer holds a place. The disk tier and the store share one watchdog, with two policies. A disk stays given up until
+every stuck call is back, because a stuck write may yet land. A store is only read and has no stand-in, so it is tried again.
+
+For links that leave the store, we considered following those that root owns. But root unpacks other people's
+archives, so no link may leave.
