@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ChunkId, Digest, MAX_CHUNKS};
 
 const MAGIC: &[u8] = b"chainload manifest 1\n";
+/// The first format, and then the headers. A version that has none keeps the first.
+const MAGIC_WITH_HEADERS: &[u8] = b"chainload manifest 2\n";
 
 /// Always valid: paths are sorted, distinct and stay inside their directory, and every chunk has a hash.
 #[derive(Debug)]
@@ -23,6 +25,9 @@ struct Body {
     chunk_bytes: u32,
     files: Vec<FileEntry>,
     hashes: Vec<Digest>,
+    /// One for each file, or else empty.
+    #[serde(skip)]
+    headers: Vec<Option<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,10 +61,18 @@ impl Manifest {
     pub const MAX_ENCODED_BYTES: usize = 256 << 20;
     /// A chunk is sometimes held whole in a buffer.
     pub const MAX_CHUNK_BYTES: u32 = 256 << 20;
+    /// Of all files together. A checkpoint of 100,000 tensors has about 13 MB.
+    pub const MAX_HEADER_BYTES: usize = 32 << 20;
 
     /// `files` are sorted by path, and `hashes` follow them chunk by chunk.
     pub fn new(chunk_bytes: u32, files: Vec<FileEntry>, hashes: Vec<Digest>) -> Result<Self, ManifestError> {
-        let body = Body { chunk_bytes, files, hashes };
+        let body = Body { chunk_bytes, files, hashes, headers: Vec::new() };
+        Self::validate(Digest::of(&body.encode()), body)
+    }
+
+    /// Adds each file's safetensors header, if it has one. They become part of the version.
+    pub fn with_headers(self, headers: Vec<Option<String>>) -> Result<Self, ManifestError> {
+        let body = Body { headers, ..self.body };
         Self::validate(Digest::of(&body.encode()), body)
     }
 
@@ -67,9 +80,14 @@ impl Manifest {
         if Digest::of(bytes) != expected {
             return Err(ManifestError::Tampered);
         }
-        let encoded = bytes.strip_prefix(MAGIC).ok_or(ManifestError::Malformed("unknown format"))?;
-        let body: Body =
-            postcard::from_bytes(encoded).map_err(|_| ManifestError::Malformed("undecodable"))?;
+        let body = match (bytes.strip_prefix(MAGIC), bytes.strip_prefix(MAGIC_WITH_HEADERS)) {
+            (Some(encoded), _) => postcard::from_bytes(encoded),
+            (_, Some(encoded)) => {
+                postcard::from_bytes(encoded).map(|(body, headers)| Body { headers, ..body })
+            }
+            _ => return Err(ManifestError::Malformed("unknown format; upgrade this agent")),
+        };
+        let body = body.map_err(|_| ManifestError::Malformed("undecodable"))?;
         // Otherwise what we pass on to peers would have another digest.
         if body.encode() != bytes {
             return Err(ManifestError::Malformed("not in canonical form"));
@@ -91,6 +109,20 @@ impl Manifest {
 
     pub fn files(&self) -> &[FileEntry] {
         &self.body.files
+    }
+
+    pub fn find(&self, path: &str) -> Option<usize> {
+        self.files().binary_search_by(|file| file.path.as_str().cmp(path)).ok()
+    }
+
+    /// The JSON at the start of a safetensors file. Versions in the first format have none.
+    pub fn header(&self, file: usize) -> Option<&str> {
+        self.body.headers.get(file)?.as_deref()
+    }
+
+    /// An upper bound on what the headers add to the encoding.
+    pub fn header_bytes(&self) -> usize {
+        self.body.headers.iter().map(|header| header.as_ref().map_or(1, |it| it.len() + 6)).sum()
     }
 
     pub fn total_bytes(&self) -> u64 {
@@ -120,6 +152,9 @@ impl Manifest {
             return Err(ManifestError::Malformed("the chunk size is not between 1 byte and 256 MiB"));
         }
         check_paths(&body.files)?;
+        if !body.headers.is_empty() && body.headers.len() != body.files.len() {
+            return Err(ManifestError::Malformed("the headers do not match the files"));
+        }
         let (mut first_chunks, mut count) = (Vec::with_capacity(body.files.len()), 0u64);
         for file in &body.files {
             first_chunks.push(count as ChunkId);
@@ -137,7 +172,11 @@ impl Manifest {
 
 impl Body {
     fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, MAGIC.to_vec()).expect("a Vec takes any length")
+        let encoded = match self.headers.iter().any(Option::is_some) {
+            true => postcard::to_extend(&(self, &self.headers), MAGIC_WITH_HEADERS.to_vec()),
+            false => postcard::to_extend(self, MAGIC.to_vec()),
+        };
+        encoded.expect("a Vec takes any length")
     }
 }
 
@@ -180,6 +219,22 @@ mod tests {
             let files: Vec<_> = paths.iter().map(|&path| (path, 1)).collect();
             assert!(matches!(manifest(&files), Err(ManifestError::Path(_))), "{paths:?}");
         }
+    }
+
+    #[test]
+    fn headers_are_part_of_the_version_and_one_without_any_keeps_the_first_format() {
+        let with = |header: Option<&str>| {
+            let headers = vec![None, header.map(Into::into)];
+            manifest(&[("a", 0), ("b", 0)]).unwrap().with_headers(headers).unwrap()
+        };
+        let first_format = b"chainload manifest 1\n\x0a\x02\x01a\0\x01b\0\0";
+        assert_eq!(with(None).encode(), first_format);
+        assert_eq!(Manifest::decode(first_format, with(None).digest()).unwrap().header(1), None);
+
+        let second = with(Some("{}"));
+        assert_ne!(second.digest(), with(Some("{ }")).digest());
+        let decoded = Manifest::decode(&second.encode(), second.digest()).unwrap();
+        assert_eq!((decoded.header(0), decoded.header(1)), (None, Some("{}")));
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod catalog;
 mod credentials;
 mod directory;
 mod error;
+mod headers;
 mod inside;
 mod mount;
 mod patience;
@@ -21,6 +22,7 @@ mod publish;
 mod remote;
 mod selection;
 mod source;
+mod upload;
 
 use std::{fmt, path::PathBuf, sync::Arc};
 

@@ -82,7 +82,8 @@ impl Store {
 
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
-        self.enter(name, &manifest, Location { folder: folder.to_owned(), ..Location::default() }).await
+        let location = Location { folder: folder.to_owned(), ..Location::default() };
+        self.enter(name, &self.add_headers(manifest, &location).await?, location).await
     }
 
     async fn publish_from_source(
@@ -102,7 +103,7 @@ impl Store {
         let hashes = self.sources.hash(&listing, chunk_bytes, progress).await?;
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
-        self.enter(name, &manifest, location).await
+        self.enter(name, &self.add_headers(manifest, &location).await?, location).await
     }
 
     async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<Listed>, StoreError> {

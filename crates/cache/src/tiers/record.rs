@@ -55,7 +55,7 @@ impl Record {
 /// An upper bound on the record's file, without encoding the manifest.
 pub(crate) fn most_bytes(manifest: &Manifest, home: Tier) -> u64 {
     let files: usize = manifest.files().iter().map(|file| file.path.len() + 16).sum();
-    ((512 + files + 32 * manifest.chunk_count() as usize) * copies(home)) as u64
+    ((512 + files + manifest.header_bytes() + 32 * manifest.chunk_count() as usize) * copies(home)) as u64
 }
 
 fn copies(home: Tier) -> usize {

@@ -2,6 +2,7 @@ use std::time::Instant;
 
 use chainload_model::Manifest;
 use chainload_store::{DEFAULT_CHUNK_BYTES, Selection};
+use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
 use crate::{
@@ -28,14 +29,20 @@ pub struct Args {
     /// The unit that is checked and relayed; part of the version [default: 4MiB]
     #[arg(long, env = "CHAINLOAD_CHUNK_SIZE", value_name = "SIZE", value_parser = parse_chunk_size)]
     chunk_size: Option<u32>,
+    /// PATH is a local folder, such as a compile cache: copy it into the store first
+    #[arg(long, env = "CHAINLOAD_UPLOAD", value_parser = BoolishValueParser::new())]
+    upload: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     // Says why nothing happens while a source's rate limit is waited out.
     let warnings =
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(tracing::Level::WARN);
     warnings.without_time().with_target(false).init();
+    if args.upload {
+        args.path = args.store.with(async |store| store.upload(args.path.as_ref(), &args.name).await)?;
+    }
     let (mut meter, started) = (Meter::new(&args.name), Instant::now());
     let progress = |done, total| {
         let rate = done as f64 / started.elapsed().as_secs_f64();

@@ -124,3 +124,38 @@ async fn a_source_that_shrank_or_went_is_a_permanent_error() {
     assert!(matches!(store.read("b", 0, 6).await, Err(StoreError::Missing(_))));
     assert!(matches!(store.read("../a", 0, 6).await, Err(StoreError::Invalid(_))));
 }
+
+#[tokio::test]
+async fn the_manifest_carries_the_header_of_each_true_safetensors_file() {
+    let framed = |length: u64, rest: &str| [&length.to_le_bytes(), rest.as_bytes()].concat();
+    let long = format!("{{{}}}", " ".repeat(3 * CHUNK_BYTES as usize));
+    let files = [
+        ("a.bin", framed(2, "{}")),
+        ("cut.safetensors", framed(3, "{}")),
+        ("long.safetensors", framed(long.len() as u64, &format!("{long}data"))),
+        ("not-json.safetensors", framed(2, "no")),
+        ("tiny.safetensors", vec![1]),
+    ];
+    let root = tempfile::tempdir().unwrap();
+    write(&root.path().join("m"), &files);
+    let store = open(root.path());
+    let model = publish(&store, "m", "m").await;
+    let manifest = store.manifest(&model).await.unwrap();
+    assert_eq!([0, 1, 2, 3, 4].map(|file| manifest.header(file)), [None, None, Some(&*long), None, None]);
+    assert_holds(&store, &model, &files).await;
+}
+
+#[tokio::test]
+async fn an_upload_copies_files_but_not_links_and_never_changes_an_earlier_one() {
+    let (root, local) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let store = open(root.path());
+    symlink("/etc/passwd", local.path().join("link")).unwrap();
+    let mut uploads = Vec::new();
+    for files in [1, 2].map(|byte| [("deep/empty", vec![]), ("kernel.so", vec![byte; 2500])]) {
+        write(local.path(), &files);
+        uploads.push((publish(&store, &store.upload(local.path(), "m").await.unwrap(), "m").await, files));
+    }
+    for (model, files) in uploads {
+        assert_holds(&store, &model, &files).await;
+    }
+}
