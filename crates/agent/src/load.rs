@@ -4,7 +4,6 @@
 use std::{
     collections::BTreeMap,
     io,
-    path::PathBuf,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
@@ -12,7 +11,7 @@ use std::{
     time::Instant,
 };
 
-use chainload_cache::{AdmitError, Fill, Offer, Placement, Priority, Request, SealError};
+use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Stage};
 use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{RelayError, TransferStatus};
@@ -36,6 +35,8 @@ type PerVersion<T> = SharedWork<Digest, (String, Result<T, Refusal>)>;
 pub struct LoadState {
     pub model: ModelRef,
     pub priority: Priority,
+    /// It only waits for files of a version that some reader has already.
+    pub is_onlooker: bool,
     step: Step,
 }
 
@@ -52,39 +53,38 @@ enum Step {
 }
 
 /// One reader's or one rollout's wish for a version. It shows in status until it is dropped.
-pub struct Load<'a> {
-    agent: &'a Arc<Agent>,
+pub struct Load {
+    pub agent: Arc<Agent>,
     id: u64,
-    model: ModelRef,
+    pub model: ModelRef,
     priority: Priority,
+    pub is_onlooker: bool,
 }
 
-impl<'a> Load<'a> {
-    pub fn begin(agent: &'a Arc<Agent>, model: ModelRef, priority: Priority) -> Self {
+impl Load {
+    pub fn begin(agent: &Arc<Agent>, model: ModelRef, priority: Priority) -> Self {
+        Self::new(agent, model, priority, false)
+    }
+
+    pub fn look_on(agent: &Arc<Agent>, model: ModelRef) -> Self {
+        Self::new(agent, model, Priority::Reader, true)
+    }
+
+    fn new(agent: &Arc<Agent>, model: ModelRef, priority: Priority, is_onlooker: bool) -> Self {
         let id = agent.loads.next_id.fetch_add(1, Ordering::Relaxed);
-        let load = Self { agent, id, model, priority };
+        let load = Self { agent: agent.clone(), id, model, priority, is_onlooker };
         load.enter(Step::Asked);
         load
     }
 
-    /// The version stays in place while the fill is held.
-    pub async fn for_reader(
-        &self,
-        placement: Placement,
-        no_wait: bool,
-    ) -> Result<(Arc<Fill>, PathBuf, Offer), Refusal> {
-        let fill = self.admit(self.manifest().await?, placement, no_wait).await?;
-        let dir = match self.complete(&fill).await {
-            Ok(dir) => dir.expect("a version in memory has a directory"),
-            Err(refusal) => {
-                drop(fill);
-                // Whoever hears this may try a smaller version at once.
-                self.agent.cache.given_back().await;
-                return Err(refusal);
-            }
-        };
-        let offer = fill.offer_lease().map_err(|error| from_tier(self.agent, &self.model, &error))?;
-        Ok((fill, dir, offer))
+    /// Completes a version in memory, and makes its stable path lead there.
+    pub async fn show_whole(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
+        self.complete(fill).await?;
+        fill.show(View::Whole).map(drop).map_err(|error| self.tier_failed(&error))
+    }
+
+    pub fn tier_failed(&self, error: &io::Error) -> Refusal {
+        from_tier(&self.agent, &self.model, error)
     }
 
     /// Stands aside whenever a reader needs the node's link or the space, and then carries on.
@@ -106,7 +106,7 @@ impl<'a> Load<'a> {
                 biased;
                 () = rival_appears => {}
                 () = fill.preempted() => {}
-                outcome = self.complete(&fill) => return outcome.map(drop),
+                outcome = self.complete(&fill) => return outcome,
             }
             tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
         }
@@ -145,17 +145,34 @@ impl<'a> Load<'a> {
         }
     }
 
-    async fn admit(
+    pub async fn admit(
         &self,
         manifest: Arc<Manifest>,
         placement: Placement,
         no_wait: bool,
     ) -> Result<Arc<Fill>, Refusal> {
-        let (name, total_bytes) = (self.model.name.clone(), manifest.total_bytes());
-        let request = Request { name, manifest, placement, priority: self.priority, no_wait };
-        let admitted = self.agent.cache.admit(request, |reason| {
-            tracing::info!(model = %self.model.short(), waiting_for = %reason, "load queued");
-            self.enter(Step::Queued { total_bytes, waiting_for: reason.to_string() });
+        Ok(Self::admit_together(&[self], vec![manifest], placement, no_wait).await?.remove(0))
+    }
+
+    /// The first load speaks for all.
+    pub async fn admit_together(
+        loads: &[&Self],
+        manifests: Vec<Arc<Manifest>>,
+        placement: Placement,
+        no_wait: bool,
+    ) -> Result<Vec<Arc<Fill>>, Refusal> {
+        let (first, total_bytes) = (loads[0], manifests[0].total_bytes());
+        let request = |(load, manifest): (&&Self, _)| Request {
+            name: load.model.name.clone(),
+            manifest,
+            placement,
+            priority: load.priority,
+            no_wait,
+        };
+        let requests = loads.iter().zip(manifests).map(request).collect();
+        let admitted = first.agent.cache.admit_together(requests, |reason| {
+            tracing::info!(model = %first.model.short(), waiting_for = %reason, "load queued");
+            first.enter(Step::Queued { total_bytes, waiting_for: reason.to_string() });
         });
         admitted.await.map_err(|error| {
             let kind = match error {
@@ -163,16 +180,17 @@ impl<'a> Load<'a> {
                 AdmitError::WouldWait(_) => RefusalKind::NoRoom,
                 AdmitError::Io(_) => RefusalKind::Failed,
             };
-            self.agent.refusal(kind, &self.model, error)
+            let others = if loads.len() > 1 { "with the versions that go with it, " } else { "" };
+            first.agent.refusal(kind, &first.model, format_args!("{others}{error}"))
         })
     }
 
-    async fn complete(&self, fill: &Arc<Fill>) -> Result<Option<PathBuf>, Refusal> {
+    async fn complete(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
         // More than one transfer only if the one that we joined was into another tier, or chunks have rotted.
         loop {
             match fill.seal().await {
-                Ok(dir) => return Ok(dir),
-                Err(SealError::Io(error)) => return Err(from_tier(self.agent, &self.model, &error)),
+                Ok(_) => return Ok(()),
+                Err(SealError::Io(error)) => return Err(self.tier_failed(&error)),
                 Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
             }
             self.share(&self.agent.loads.transfers, |agent, model| transfer(agent, model, fill.clone()))
@@ -181,12 +199,17 @@ impl<'a> Load<'a> {
     }
 
     fn enter(&self, step: Step) {
-        let state = LoadState { model: self.model.clone(), priority: self.priority, step };
+        let state = LoadState {
+            model: self.model.clone(),
+            priority: self.priority,
+            is_onlooker: self.is_onlooker,
+            step,
+        };
         self.agent.loads.states.send_modify(|all| drop(all.insert(self.id, state)));
     }
 }
 
-impl Drop for Load<'_> {
+impl Drop for Load {
     fn drop(&mut self) {
         self.agent.loads.states.send_modify(|all| drop(all.remove(&self.id)));
     }

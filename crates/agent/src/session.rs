@@ -6,10 +6,10 @@ use std::{
 };
 
 use anyhow::Context;
-use chainload_cache::{Placement, Priority};
+use chainload_cache::Placement;
 use chainload_client::{
-    ModelRef, Refusal, RefusalKind, Tier,
-    protocol::{Envelope, PROTOCOL, Reply, Request},
+    ModelRef, Progress, Refusal, RefusalKind, Tier,
+    protocol::{Envelope, Offer, PROTOCOL, Reply, Request},
 };
 use futures::{SinkExt, StreamExt};
 use tokio::{
@@ -22,11 +22,19 @@ use tokio::{
 use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
 use tracing::{info, warn};
 
-use crate::{Agent, clients::Silence, load::Load};
+use crate::{
+    Agent,
+    clients::Silence,
+    early,
+    load::Load,
+    reader::{Grant, Reader},
+};
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A connection that says nothing, or reads nothing, gives up its place.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each takes a descriptor until the client has its locks.
+const MAX_VERSIONS: usize = 32;
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
 
 type Requests<'a> = FramedRead<ReadHalf<'a>, LinesCodec>;
@@ -72,14 +80,26 @@ impl Session<'_> {
     /// A [`Refusal`] is for the client to hear. Any other error means that it has gone.
     async fn handle(&mut self, request: Request) -> anyhow::Result<Reply> {
         let agent = self.agent;
-        if !matches!(
-            request,
-            Request::Load { .. } | Request::List | Request::Resolve { .. } | Request::Status { .. }
-        ) {
+        let is_for_a_reader =
+            matches!(request, Request::Load { .. } | Request::Wait { .. } | Request::Describe { .. });
+        if !is_for_a_reader
+            && !matches!(request, Request::List | Request::Resolve { .. } | Request::Status { .. })
+        {
             agent.access.require_admin(self.client).await?;
         }
         match request {
-            Request::Load { model, tier, no_wait } => self.load(model, tier, no_wait).await?,
+            Request::Load { model, tier, no_wait, early, with } => {
+                self.load(model, with, tier, no_wait, early).await?
+            }
+            Request::Wait { model, until } => {
+                let load = Arc::new(Load::look_on(agent, model));
+                self.attend(early::wait(&load, until), || load.progress()).await.context("it hung up")??;
+            }
+            Request::Describe { model, file } => {
+                let load = Load::look_on(agent, model);
+                let described = self.attend(early::describe(&load, &file), || load.progress()).await;
+                return Ok(described.context("it hung up")??);
+            }
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Reply::Versions { versions: agent.list().await }),
             Request::Resolve { model } => return Ok(Reply::Resolved { model: agent.resolve(&model).await? }),
@@ -100,24 +120,43 @@ impl Session<'_> {
         Ok(Reply::Done)
     }
 
-    async fn load(&mut self, model: ModelRef, tier: Option<Tier>, no_wait: bool) -> anyhow::Result<()> {
+    /// Reports on `work` until it ends. `None` if the client goes first.
+    async fn attend<T>(
+        &mut self,
+        work: impl Future<Output = T>,
+        progress: impl Fn() -> Progress,
+    ) -> Option<T> {
+        // Side by side, so that a client that does not read its reports cannot hold up a shared transfer.
+        tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            _ = report(progress, &mut self.replies) => None,
+            _ = self.requests.next() => None,
+        }
+    }
+
+    async fn load(
+        &mut self,
+        model: ModelRef,
+        with: Vec<ModelRef>,
+        tier: Option<Tier>,
+        no_wait: bool,
+        early: bool,
+    ) -> anyhow::Result<()> {
+        if with.len() >= MAX_VERSIONS {
+            return Err(bad_request(format_args!("a load takes at most {MAX_VERSIONS} versions")).into());
+        }
         let placement = match tier {
             Some(Tier::Accel) => Placement::Only(Tier::Accel),
             Some(Tier::Ram) | None => Placement::Memory,
             Some(Tier::Disk) => return Err(bad_request("readers are served only from memory").into()),
         };
         let (agent, asked, name) = (self.agent, Instant::now(), model.short());
-        let load = Load::begin(agent, model.clone(), Priority::Reader);
-        // Side by side, so that a client that does not read its reports cannot hold up a shared transfer.
-        let outcome = tokio::select! {
-            biased;
-            outcome = load.for_reader(placement, no_wait) => Some(outcome),
-            _ = report(&load, &mut self.replies) => None,
-            _ = self.requests.next() => None,
-        };
-        drop(load);
+        let reader = Reader::begin(agent, model.clone(), with);
+        let outcome = self.attend(reader.serve(placement, no_wait, early), || reader.progress()).await;
+        drop(reader);
         let seconds = asked.elapsed().as_secs_f64();
-        let (fill, path, offer) = match outcome {
+        let grants = match outcome {
             Some(Ok(ready)) => ready,
             Some(Err(refusal)) => {
                 warn!(model = %name, kind = ?refusal.kind, seconds, cause = %refusal, "load refused");
@@ -131,16 +170,18 @@ impl Session<'_> {
             }
         };
         agent.metrics.served(seconds);
-        send(&mut self.replies, &Reply::Ready { path, lease: offer.path.clone() }).await?;
-        info!(model = %name, seconds, pid = self.client.pid(), "load served");
+        let Offer { path, lease } = grants[0].offer();
+        let with = grants[1..].iter().map(Grant::offer).collect();
+        send(&mut self.replies, &Reply::Ready { path, lease, with }).await?;
+        info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
-        // Until the client has its lock, only `fill` and `offer` keep the version in place.
         let Request::Leased { whole_process } = self.listen().await?.context("it hung up")?? else {
             return Err(bad_request("only `leased` may follow `ready`").into());
         };
         // A process in another pid namespace appears as 0, and has only its lock.
         if let Some(pid) = self.client.pid().filter(|&pid| whole_process && pid > 0)
-            && let Err(error) = fill.tie_to_process(pid.unsigned_abs())
+            && let Err(error) =
+                grants.iter().try_for_each(|grant| grant.fill.tie_to_process(pid.unsigned_abs()))
         {
             return Err(agent
                 .refusal(RefusalKind::Failed, &model, format_args!("cannot record its lease: {error}"))
@@ -150,10 +191,10 @@ impl Session<'_> {
     }
 }
 
-async fn report(load: &Load<'_>, replies: &mut Replies<'_>) -> anyhow::Result<()> {
+async fn report(progress: impl Fn() -> Progress, replies: &mut Replies<'_>) -> anyhow::Result<()> {
     loop {
         sleep(BETWEEN_REPORTS).await;
-        send(replies, &Reply::Progress(load.progress())).await?;
+        send(replies, &Reply::Progress(progress())).await?;
     }
 }
 

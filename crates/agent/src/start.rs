@@ -87,6 +87,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         }
     }
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
+    crate::early::resume(&agent);
     status::answer_peers(&agent);
     upkeep::start(&agent, config.scrub_period);
     let Member { node, domain, addr } = &agent.me;

@@ -218,7 +218,7 @@ fn by_version(states: Vec<LoadState>, transfers: &[TransferStatus]) -> Vec<LoadS
                 fleet_planner: transfer.and_then(|transfer| transfer.chain.fleet_planner),
             }
         });
-        load.readers += u32::from(state.priority == Priority::Reader);
+        load.readers += u32::from(state.priority == Priority::Reader && !state.is_onlooker);
         if matches!(progress.stage, Stage::Restoring | Stage::Fetching) {
             load.progress = progress;
         }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use chainload_model::{ChunkId, ChunkSet, Digest, Manifest};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
 
@@ -95,6 +95,22 @@ impl Cache {
         while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_PATIENCE {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    pub fn is_leased(&self, version: Digest) -> bool {
+        self.ledger().versions.get(&version).is_some_and(|version| version.in_memory().any(Entry::is_leased))
+    }
+
+    /// The versions whose readers may still be waiting for files.
+    pub fn leased_early(&self) -> Vec<ModelRef> {
+        let is_early = |entry: &Entry| entry.replica.was_opened_early() && entry.is_leased();
+        let ledger = self.ledger();
+        ledger
+            .versions
+            .values()
+            .filter(|it| it.in_memory().any(is_early))
+            .map(|it| it.model.clone())
+            .collect()
     }
 
     pub fn manifest(&self, version: Digest) -> Option<Arc<Manifest>> {

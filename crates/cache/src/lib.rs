@@ -40,6 +40,8 @@ pub use load::slot::{CommitError, Slot, SlotError};
 pub use recovery::scrub::Scrubber;
 pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};
 pub use tiers::device::{Device, Region, SharedMemory, Window};
+pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;
 pub use tiers::root::Readers;
+pub use tiers::stable_path::View;
 pub use tiers::{Config, OpenError, Tier, TierConfig};

@@ -50,7 +50,7 @@ fn code(error: &anyhow::Error) -> u8 {
     }
     match error.downcast_ref() {
         Some(Error::Refused(refusal)) => match refusal.kind {
-            RefusalKind::BadRequest => BAD_REQUEST,
+            RefusalKind::BadRequest | RefusalKind::NoSuchFile => BAD_REQUEST,
             RefusalKind::BadManifest | RefusalKind::BadSource => BAD_DATA,
             RefusalKind::UnknownVersion | RefusalKind::NotCached => NO_SUCH_VERSION,
             RefusalKind::TooLarge => TOO_LARGE,

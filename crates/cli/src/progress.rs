@@ -16,13 +16,19 @@ const BETWEEN_LINES: Duration = Duration::from_secs(5);
 pub struct Meter {
     label: String,
     started: Instant,
+    may_draw: bool,
     bar: Option<ProgressBar>,
     last_line: Option<Instant>,
 }
 
 impl Meter {
     pub fn new(label: impl Into<String>) -> Self {
-        Self { label: label.into(), started: Instant::now(), bar: None, last_line: None }
+        Self { may_draw: io::stderr().is_terminal(), ..Self::in_lines(label) }
+    }
+
+    /// For a terminal that another program writes to as well.
+    pub fn in_lines(label: impl Into<String>) -> Self {
+        Self { label: label.into(), started: Instant::now(), may_draw: false, bar: None, last_line: None }
     }
 
     /// `total_bytes` is zero while it is unknown.
@@ -34,7 +40,7 @@ impl Meter {
             0 => detail.to_owned(),
             _ => format!("{} of {}, {detail}", size(done_bytes), size(total_bytes)),
         };
-        if io::stderr().is_terminal() {
+        if self.may_draw {
             let bar = self.bar.get_or_insert_with(|| new_bar(&self.label));
             bar.update(|state| {
                 state.set_len(total_bytes.max(1));

@@ -1,6 +1,6 @@
 use std::{
     io::ErrorKind,
-    path::PathBuf,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
@@ -9,7 +9,7 @@ use crate::{
     CachedVersion, Error, Lease, ModelRef, Progress, ShortRef, Stage, Tier,
     connection::Connection,
     doctor::Diagnosis,
-    protocol::{Reply, Request},
+    protocol::{Offer, Reply, Request},
     status::{FleetStatus, Rollout, Targets},
 };
 
@@ -36,6 +36,8 @@ pub struct LoadOptions {
     pub timeout: Option<Duration>,
     /// Keep the lease until this process ends, even if the [`Lease`] is dropped or its descriptor closed.
     pub whole_process: bool,
+    /// Return before the weights have arrived. [`Client::load_early`] sets this, and can wait for them.
+    pub early: bool,
 }
 
 impl Client {
@@ -53,17 +55,59 @@ impl Client {
         &self,
         model: &ModelRef,
         options: &LoadOptions,
-        mut on_progress: impl FnMut(&Progress),
+        on_progress: impl FnMut(&Progress),
     ) -> Result<Lease, Error> {
-        let deadline = options.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        Ok(self.load_with(model, &[], options, on_progress)?.remove(0))
+    }
+
+    /// Loads several versions under one admission, and returns `model`'s lease first. Loading them one by one
+    /// could deadlock with another reader that does the same.
+    pub fn load_with(
+        &self,
+        model: &ModelRef,
+        with: &[ModelRef],
+        options: &LoadOptions,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<Vec<Lease>, Error> {
+        self.persist(options.timeout, on_progress, |deadline, on_progress| {
+            self.try_load(model, with, options, deadline, on_progress)
+        })
+    }
+
+    pub(crate) fn socket(&self) -> &Path {
+        &self.socket
+    }
+
+    /// Like a load, this outlasts any absence of the agent.
+    pub(crate) fn ask_patiently(
+        &self,
+        request: &Request,
+        timeout: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<Reply, Error> {
+        self.persist(timeout, on_progress, |deadline, on_progress| {
+            let mut connection = Connection::open(&self.socket, deadline)?;
+            connection.send(request.clone())?;
+            outcome(&mut connection, deadline, on_progress)
+        })
+    }
+
+    /// Makes an attempt with each life of the agent. One gives `None` at the deadline.
+    fn persist<T>(
+        &self,
+        timeout: Option<Duration>,
+        mut on_progress: impl FnMut(&Progress),
+        attempt: impl Fn(Option<Instant>, &mut dyn FnMut(Progress)) -> Result<Option<T>, Error>,
+    ) -> Result<T, Error> {
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let (mut last, mut last_heard) = (Progress::default(), Instant::now());
         loop {
-            let attempt = self.try_load(model, options, deadline, |progress| {
+            let attempt = attempt(deadline, &mut |progress| {
                 on_progress(&progress);
                 (last, last_heard) = (progress, Instant::now());
             });
             match attempt {
-                Ok(Some(lease)) => return Ok(lease),
+                Ok(Some(result)) => return Ok(result),
                 Ok(None) => return Err(Error::TimedOut { last }),
                 Err(Error::NoAgent { .. }) => {}
                 Err(error) => return Err(error),
@@ -150,28 +194,31 @@ impl Client {
     fn try_load(
         &self,
         model: &ModelRef,
+        with: &[ModelRef],
         options: &LoadOptions,
         deadline: Option<Instant>,
-        mut on_progress: impl FnMut(Progress),
-    ) -> Result<Option<Lease>, Error> {
+        on_progress: &mut dyn FnMut(Progress),
+    ) -> Result<Option<Vec<Lease>>, Error> {
         let mut connection = Connection::open(&self.socket, deadline)?;
         connection.send(Request::Load {
             model: model.clone(),
             tier: options.tier,
             no_wait: options.no_wait,
+            early: options.early,
+            with: with.into(),
         })?;
-        let lease = loop {
-            match connection.receive(deadline)? {
-                Some(Reply::Progress(progress)) => on_progress(progress),
-                Some(Reply::Ready { path, lease }) => break Lease::take(path, lease),
-                Some(other) => return Err(unexpected(&other)),
-                None => return Ok(None),
+        let leases: Result<_, _> = match outcome(&mut connection, deadline, on_progress)? {
+            Some(Reply::Ready { path, lease, with: others }) if others.len() == with.len() => {
+                let offers = [Offer { path, lease }].into_iter().chain(others);
+                offers.map(|offer| Lease::take(offer.path, offer.lease)).collect()
             }
+            Some(other) => return Err(unexpected(&other)),
+            None => return Ok(None),
         };
         // An answer proves that the same agent kept the version in place until we had our lock.
         connection.send(Request::Leased { whole_process: options.whole_process })?;
         match connection.receive(deadline)? {
-            Some(Reply::Done) => lease.map(Some),
+            Some(Reply::Done) => leases.map(Some),
             Some(other) => Err(unexpected(&other)),
             None => Ok(None),
         }
@@ -193,7 +240,21 @@ impl Client {
     }
 }
 
-fn unexpected(reply: &Reply) -> Error {
+/// The first reply that is not a report of progress. `None` at the deadline.
+fn outcome(
+    connection: &mut Connection,
+    deadline: Option<Instant>,
+    on_progress: &mut dyn FnMut(Progress),
+) -> Result<Option<Reply>, Error> {
+    loop {
+        match connection.receive(deadline)? {
+            Some(Reply::Progress(progress)) => on_progress(progress),
+            other => return Ok(other),
+        }
+    }
+}
+
+pub(crate) fn unexpected(reply: &Reply) -> Error {
     Error::Protocol(format!("unexpected {reply:?}"))
 }
 
@@ -218,7 +279,7 @@ mod tests {
             for (path, confirmation) in [("/stale", ""), ("/fresh", "{\"event\":\"done\"}\n")] {
                 let mut stream = listener.accept().unwrap().0;
                 let mut requests = BufReader::new(stream.try_clone().unwrap()).lines();
-                let ready = Reply::Ready { path: path.into(), lease: lock_path.clone() };
+                let ready = Reply::Ready { path: path.into(), lease: lock_path.clone(), with: Vec::new() };
                 requests.next();
                 writeln!(stream, "{}", serde_json::to_string(&ready).unwrap()).unwrap();
                 requests.next();

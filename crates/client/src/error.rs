@@ -21,6 +21,8 @@ pub enum Error {
     TimedOut { last: Progress },
     #[error("cannot lock {path}; the agent's directories must be visible here, at the same paths")]
     Lease { path: PathBuf, source: io::Error },
+    #[error("cannot read {path}")]
+    File { path: PathBuf, source: io::Error },
     #[error("the agent's reply makes no sense ({0}); use the same release for client and agent")]
     Protocol(String),
 }

@@ -13,6 +13,7 @@
 mod client;
 mod connection;
 pub mod doctor;
+mod early;
 mod error;
 mod lease;
 pub mod protocol;
@@ -20,8 +21,10 @@ pub mod status;
 
 pub use chainload_model::{ModelRef, ShortRef, Tier};
 pub use client::{Client, LoadOptions};
+pub use early::{ARRIVING_VARIABLE, Arriving, Files, Tensor};
 pub use error::Error;
 pub use lease::Lease;
 pub use protocol::{CachedVersion, Holder, Progress, Refusal, RefusalKind, Stage};
+pub use safetensors::Dtype;
 
 pub const DEFAULT_SOCKET: &str = "/run/chainload/agent.sock";

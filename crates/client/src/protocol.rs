@@ -30,6 +30,21 @@ pub enum Request {
         tier: Option<Tier>,
         #[serde(default)]
         no_wait: bool,
+        /// Be ready once every file but the weights is there.
+        #[serde(default)]
+        early: bool,
+        /// More versions, which are admitted together with `model` or not at all.
+        #[serde(default)]
+        with: Vec<ModelRef>,
+    },
+    /// For a version that was loaded early. It is answered with [`Reply::Done`].
+    Wait {
+        model: ModelRef,
+        until: Until,
+    },
+    Describe {
+        model: ModelRef,
+        file: String,
     },
     /// Follows [`Reply::Ready`], once the client holds the lock.
     Leased {
@@ -74,6 +89,15 @@ pub enum Request {
     },
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Until {
+    Whole,
+    File(String),
+    /// At least this many have arrived.
+    Files(usize),
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Reply {
@@ -82,6 +106,14 @@ pub enum Reply {
     Ready {
         path: PathBuf,
         lease: PathBuf,
+        /// The same for each version in the request's `with`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        with: Vec<Offer>,
+    },
+    File {
+        size: u64,
+        /// The JSON at the start of a safetensors file, if the manifest has it.
+        header: Option<String>,
     },
     Versions {
         versions: Vec<CachedVersion>,
@@ -96,6 +128,12 @@ pub enum Reply {
     Error(Refusal),
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub path: PathBuf,
+    pub lease: PathBuf,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub stage: Stage,
@@ -106,7 +144,7 @@ pub struct Progress {
     pub waiting_for: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// Reported by the client itself, while no agent answers.
@@ -159,6 +197,7 @@ pub enum RefusalKind {
     /// It does not fit now, and the client would not wait.
     NoRoom,
     NotCached,
+    NoSuchFile,
     /// Leased, pinned or loading.
     InUse,
     Denied,

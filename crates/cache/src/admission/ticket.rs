@@ -34,9 +34,9 @@ const MAKING_ROOM: Delay = (WaitingFor::Eviction, Standing::Moving);
 
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
 pub struct Ticket {
-    request: Request,
-    shape: Shape,
-    place: Place,
+    pub(super) request: Request,
+    pub(super) shape: Shape,
+    pub(crate) place: Place,
     has_demoted: bool,
     waits_for_disk_since: Option<Duration>,
     doubted_since: Option<Duration>,
@@ -177,6 +177,12 @@ impl Ticket {
             }
             return Err((WaitingFor::OtherLoad, Standing::Aside));
         }
+        // Those ahead may be waiting for an early reader, whose load must therefore not wait for them.
+        let awaited =
+            own(ledger, &self.request).find(|it| it.is_awaited() && it.replica.layout.satisfies(placement));
+        if let Some(awaited) = awaited {
+            return Ok(Move::Claim(awaited.replica.id));
+        }
         turn?;
         if !placement.is_disk() && is_demoting(ledger) {
             return Err(MAKING_ROOM);
@@ -247,7 +253,7 @@ impl Ticket {
         }
     }
 
-    fn explain<M: Medium>(&self, ledger: &Ledger<M>, plan: &Plan) -> WaitingFor {
+    pub(super) fn explain<M: Medium>(&self, ledger: &Ledger<M>, plan: &Plan) -> WaitingFor {
         let tiers = self.request.placement.tiers();
         let in_the_way =
             plan.residents.iter().filter(|resident| tiers.iter().any(|&tier| resident.space[tier] > 0));
@@ -263,7 +269,7 @@ impl Ticket {
     }
 }
 
-fn own<'l, M: Medium>(
+pub(super) fn own<'l, M: Medium>(
     ledger: &'l Ledger<M>,
     request: &Request,
 ) -> impl Iterator<Item = &'l Entry<M::Replica>> + use<'l, M> {

@@ -21,6 +21,8 @@ use crate::{Holder, crash};
 /// Exists for as long as the replica may be leased. Each reader's file has this name and a suffix.
 const LEASE: &str = "lease";
 const TIE_PREFIX: &str = "tied-";
+/// With the name of another replica's folder, a link to that one's root. Its leases count for this one too.
+const HEIR_PREFIX: &str = "heir-of-";
 /// In a replica's folder in its other tier, a link to the root of the tier that has the leases.
 const HOME_LINK: &str = "home";
 
@@ -58,7 +60,20 @@ impl Leases<'_> {
     }
 
     pub fn are_held(self) -> bool {
-        self.live().map_or_else(|error| error.kind() != ErrorKind::NotFound, |mut live| live.next().is_some())
+        self.are_held_here()
+            || self.forebears().map_or_else(is_doubt, |all| all.iter().any(|it| Leases(it).are_held_here()))
+    }
+
+    /// From now on, whoever leases `other`, or a replica that it has inherited from, leases this one too.
+    pub fn inherit(self, other: Leases) -> io::Result<()> {
+        for forebear in other.forebears()?.iter().map(PathBuf::as_path).chain([other.0]) {
+            let (Some(root), Some(name)) = (forebear.parent(), forebear.file_name()) else { continue };
+            let link = self.0.join(format!("{HEIR_PREFIX}{}", name.display()));
+            if self.0.file_name() != Some(name) && !link.is_symlink() && Leases(forebear).are_held_here() {
+                symlink(root, link)?;
+            }
+        }
+        Ok(())
     }
 
     /// If nobody holds a lease, makes sure that nobody ever will.
@@ -94,6 +109,24 @@ impl Leases<'_> {
         pids.into_iter().map(|pid| Holder { pid, command: process::command_of(pid) }).collect()
     }
 
+    fn are_held_here(self) -> bool {
+        self.live().map_or_else(is_doubt, |mut live| live.next().is_some())
+    }
+
+    fn forebears(self) -> io::Result<Vec<PathBuf>> {
+        let mut folders = Vec::new();
+        for entry in fs::read_dir(self.0)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_string_lossy().strip_prefix(HEIR_PREFIX) {
+                match chainload_paths::resolve(&fs::read_link(entry.path())?) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    root => folders.push(root?.join(name)),
+                }
+            }
+        }
+        Ok(folders)
+    }
+
     /// An item for each lease that may be alive. Removes the dead ones on its way.
     fn live(self) -> io::Result<impl Iterator<Item = ()>> {
         let may_be_alive = |entry: fs::DirEntry| {
@@ -116,6 +149,10 @@ impl Drop for Offer {
         // Closing would not do if a fork has just copied the descriptor.
         let _ = self.lock.unlock();
     }
+}
+
+fn is_doubt(error: io::Error) -> bool {
+    error.kind() != ErrorKind::NotFound
 }
 
 fn is_lock(entry: &fs::DirEntry) -> bool {

@@ -49,6 +49,10 @@ impl Contents {
         self.chunks.lock().held.contains(id)
     }
 
+    pub fn holds_file(&self, file: usize) -> bool {
+        self.chunks.lock().held.contains_range(self.manifest.chunks_of_file(file))
+    }
+
     pub fn is_complete(&self) -> bool {
         self.chunks.lock().held.len() == u64::from(self.manifest.chunk_count())
     }

@@ -7,7 +7,7 @@ use chainload_model::Manifest;
 use crate::{
     Placement,
     Tier::{self, Accel, Disk, Ram},
-    tiers::{Space, record},
+    tiers::{Space, early::link_pages, record},
 };
 
 /// On disk a version is one file, in which each of its files starts at a multiple of this.
@@ -44,11 +44,16 @@ impl Shape {
         };
         let chunks = u64::from(manifest.chunk_count());
         let inode_bytes = count_inodes(manifest).saturating_sub(FREE_INODES) * INODE_BYTES;
+        let early_pages: u64 =
+            manifest.files().iter().enumerate().map(|(at, it)| link_pages(at, &it.path)).sum();
         for tier in Tier::ALL {
             let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);
             // A disk also spends blocks on the folder, and on the list of the data file's extents.
-            let file_system =
-                if tier == Disk { round(1) + round(16 * chunks + 1) } else { round(inode_bytes) };
+            let file_system = if tier == Disk {
+                round(1) + round(16 * chunks + 1)
+            } else {
+                round(inode_bytes) + early_pages * round(1)
+            };
             shape.bookkeeping[tier] = round(record::most_bytes(manifest, tier)) + round(chunks) + file_system;
             let files: u64 = (0..manifest.files().len()).map(|file| shape.size(file, tier)).sum();
             shape.whole[tier] = shape.bookkeeping[tier] + files;

@@ -92,13 +92,18 @@ impl<R: Stored> Entry<R> {
         self.replica.is_leased()
     }
 
+    /// A reader that started early waits for the rest. Its lease keeps the whole reservation.
+    pub fn is_awaited(&self) -> bool {
+        !self.replica.is_complete() && self.growth() == Space::default() && self.is_leased()
+    }
+
     /// The space it lacks for a claim.
     pub fn growth(&self) -> Space {
         self.replica.layout.space - self.charge
     }
 
     pub fn give_back_unused(&mut self) {
-        if !self.reserved || self.is_claimed() {
+        if !self.reserved || self.is_claimed() || self.is_awaited() {
             return;
         }
         if !self.replica.is_complete() {

@@ -4,35 +4,28 @@ use std::{
     io,
     path::PathBuf,
     sync::{
-        Arc, LazyLock,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Instant,
 };
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use tokio::sync::watch;
 
 use crate::{
-    AdmitError, Cache, Offer, Request, Slot, SlotError, Tier, WaitingFor,
-    admission::ticket::{POLL_INTERVAL, Ticket, Verdict},
-    ledger::version::Claim,
-    load::restore::Pace,
-    tiers::replica::Replica,
+    Arrivals, Cache, Offer, Slot, SlotError, Tier, View, admission::ticket::POLL_INTERVAL,
+    ledger::version::Claim, load::restore::Pace, tiers::replica::Replica,
 };
 
 /// Looking at a file takes some 3 µs, so up to here the caller's thread can do it.
 const QUICK_FILES: usize = 2048;
-
-/// What admission counts its time from.
-static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Fills of one version share one reservation and one set of chunks. It cannot be evicted while any of
 /// them, or any of their slots, lives. After that, an unfinished one keeps its chunks and gives back the rest.
 pub struct Fill {
     pub(super) cache: Cache,
     pub(super) claim: Arc<Claim>,
-    preempted: Option<watch::Receiver<()>>,
+    pub(super) preempted: Option<watch::Receiver<()>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,54 +40,8 @@ pub enum SealError {
 #[derive(Default)]
 pub(super) struct CancelOnDrop(pub Arc<AtomicBool>);
 
-/// Leaves the queue on drop.
-struct Queued<'a>(&'a Cache, Ticket);
-
-impl Cache {
-    /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
-    /// each new reason for waiting. Drop the future to leave the queue.
-    pub async fn admit(
-        &self,
-        request: Request,
-        mut on_wait: impl FnMut(&WaitingFor),
-    ) -> Result<Arc<Fill>, AdmitError> {
-        let (digest, for_disk) = (request.manifest.digest(), request.placement.is_disk());
-        let mut queued = Queued(self, Ticket::take(&mut self.ledger(), request)?);
-        let mut told = None;
-        let fill = loop {
-            let is_unsaved = |ledger: &mut _, id| self.is_on_its_way_to_disk(ledger, id);
-            let verdict = queued.1.poll(&mut self.ledger(), EPOCH.elapsed(), is_unsaved);
-            let reason = match verdict {
-                Verdict::Enter(claim, preempted) => break Fill { cache: self.clone(), claim, preempted },
-                Verdict::Refuse(error) => return Err(error),
-                Verdict::Wait(reason) => reason,
-                Verdict::Demote(demotion) => {
-                    self.demote(demotion);
-                    WaitingFor::Eviction
-                }
-            };
-            if told.as_ref() != Some(&reason) {
-                on_wait(told.insert(reason));
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        };
-        drop(queued);
-        let replica = fill.replica().clone();
-        if for_disk {
-            let cache = self.clone();
-            tokio::task::spawn_blocking(move || cache.create_on_disk(replica))
-                .await
-                .map_err(io::Error::other)??;
-        } else {
-            self.back_up(&mut self.ledger(), digest);
-            replica.create()?;
-        }
-        Ok(Arc::new(fill))
-    }
-}
-
 impl Fill {
-    fn replica(&self) -> &Arc<Replica> {
+    pub(super) fn replica(&self) -> &Arc<Replica> {
         &self.claim.0
     }
 
@@ -186,6 +133,30 @@ impl Fill {
         Ok(Some(self.replica().model_dir().shown()))
     }
 
+    /// Readies a version in memory for readers that take its files as they land, and tells which have.
+    pub async fn open_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
+        let (cache, replica) = (self.cache.clone(), self.replica().clone());
+        tokio::task::spawn_blocking(move || cache.open_early(&replica)).await??;
+        Ok(self.replica().arrivals.subscribe())
+    }
+
+    /// The same, without looking at the files again if this agent has opened it early already.
+    pub async fn follow_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
+        let arrivals = self.replica().arrivals.subscribe();
+        if arrivals.borrow().is_some() { Ok(arrivals) } else { self.open_early().await }
+    }
+
+    /// What readers are given. [`Self::show`] makes it lead to this fill's files.
+    pub fn stable_path(&self) -> PathBuf {
+        self.replica().stable_path().shown()
+    }
+
+    /// Returns false if a reader is using the stable path, and would lose files by it.
+    pub fn show(&self, view: View) -> io::Result<bool> {
+        let _ledger = self.cache.ledger();
+        self.replica().show(view)
+    }
+
     /// Keep the offer and this fill until the reader has taken its lock.
     pub fn offer_lease(&self) -> io::Result<Offer> {
         let leases = self.replica().leases().ok_or(io::ErrorKind::Unsupported)?;
@@ -197,12 +168,6 @@ impl Fill {
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.
     pub fn tie_to_process(&self, pid: u32) -> io::Result<()> {
         self.replica().leases().map_or(Ok(()), |leases| leases.tie_to_process(pid))
-    }
-}
-
-impl Drop for Queued<'_> {
-    fn drop(&mut self) {
-        self.1.leave(&mut self.0.ledger());
     }
 }
 

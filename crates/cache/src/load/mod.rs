@@ -1,5 +1,6 @@
 //! How bytes get into a tier: from a peer or storage, or from another tier.
 
+pub(crate) mod admit;
 pub(crate) mod backup;
 pub(crate) mod disk_prefetch;
 pub(crate) mod fill;

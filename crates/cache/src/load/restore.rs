@@ -65,7 +65,7 @@ impl Cache {
                 && (pace == Pace::Urgent || !(source.is_on_disk() || is_other_version(source)))
         });
         sources.sort_by_key(|source| (source.is_on_disk(), is_other_version(source)));
-        let mut copied = 0;
+        let (mut copied, besides_weights) = (0, target.manifest.chunks_besides_weights());
         for source in sources {
             let missing = ChunkSet::all(target.manifest.chunk_count()).without(&target.held());
             if missing.is_empty() {
@@ -73,11 +73,13 @@ impl Cache {
             }
             // What is spared the disk is still worth copying from memory.
             let missing = if source.is_on_disk() { missing.without(spared) } else { missing };
-            let pairs = if is_other_version(&source) {
+            let mut pairs = if is_other_version(&source) {
                 shared_chunks(&source, target, &missing)
             } else {
                 source.held().common(&missing).iter().map(|id| Pair { from: id, to: id }).collect()
             };
+            // An engine can start on the other files.
+            pairs.sort_by_key(|pair| !besides_weights.contains(pair.to));
             copied += self.copy_all(&source, claim, &pairs, pace, cancelled)?;
         }
         Ok(copied)

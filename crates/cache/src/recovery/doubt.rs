@@ -53,11 +53,25 @@ impl Cache {
             return Ok(());
         }
         replica.open_folders()?;
-        for file in (0..replica.layout.files.len()).filter(|&file| !replica.is_untouched(file)) {
+        self.finish_whole_files(replica)?;
+        if replica.is_complete() { replica.close_folders() } else { Ok(()) }
+    }
+
+    /// Blocks. The same for a reader that takes files as they land.
+    pub(crate) fn open_early(&self, replica: &Replica) -> io::Result<()> {
+        self.settle_doubts(replica)?;
+        let _turn = replica.checking.lock();
+        self.finish_whole_files(replica)?;
+        replica.open_early()
+    }
+
+    fn finish_whole_files(&self, replica: &Replica) -> io::Result<()> {
+        let is_unfinished = |&file: &usize| replica.holds_file(file) && !replica.is_untouched(file);
+        for file in (0..replica.layout.files.len()).filter(is_unfinished) {
             let rotten = find_rotten(replica, &replica.manifest.chunks_of_file(file).collect())?;
             if rotten.is_empty() { replica.finish(file)? } else { self.forget(replica, &rotten) }
         }
-        if replica.is_complete() { replica.close_folders() } else { Ok(()) }
+        Ok(())
     }
 
     /// Blocks.

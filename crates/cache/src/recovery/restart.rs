@@ -48,7 +48,7 @@ impl Ledger {
                             "kept while readers may hold it through the tier that `home` in it links to"
                         );
                     }
-                    remains.push(Removal::new(dirs, space, Arc::default()));
+                    remains.push(Removal::new(dirs, self.tiers.links().cloned(), space, Arc::default()));
                 }
             }
         }

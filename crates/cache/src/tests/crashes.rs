@@ -98,7 +98,7 @@ async fn a_kill_at_any_step_loses_no_loaded_version_and_leaks_nothing() {
     assert_eq!(steps.len(), 10, "every kind of step was tried: {steps:?}");
 }
 
-fn is_unlocked(dir: &Path) -> bool {
+pub(super) fn is_unlocked(dir: &Path) -> bool {
     let dir = std::fs::File::open(dir).unwrap();
     dir.try_lock().is_ok() && dir.unlock().is_ok()
 }

@@ -4,6 +4,7 @@ mod admission;
 pub(crate) mod crashes;
 mod credit;
 mod disk;
+mod early;
 mod leases;
 mod properties;
 mod race;

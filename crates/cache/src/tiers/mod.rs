@@ -1,6 +1,7 @@
 //! Space in the three tiers, and the directory that an agent owns in each.
 
 pub(crate) mod device;
+pub(crate) mod early;
 pub(crate) mod extent;
 pub(crate) mod files;
 pub(crate) mod record;
@@ -8,6 +9,7 @@ pub(crate) mod removal;
 pub(crate) mod replica;
 pub(crate) mod root;
 mod sealing;
+pub(crate) mod stable_path;
 pub(crate) mod watchdog;
 
 use std::{
@@ -146,6 +148,11 @@ impl Tiers {
 
     pub fn root(&self, tier: Tier) -> Option<&TierPath> {
         self.roots[tier as usize].as_ref()
+    }
+
+    /// Where the versions' stable paths are.
+    pub(crate) fn links(&self) -> Option<&TierPath> {
+        Tier::MEMORY.into_iter().find_map(|tier| self.root(tier))
     }
 
     /// Such a tier works until it is slow or full, so the operator had better hear of it now.

@@ -22,6 +22,7 @@ use crate::{
         files::{measure, remove_counting},
         replica::RECORD,
         root::TierPath,
+        stable_path::remove_link_to,
     },
 };
 
@@ -29,6 +30,8 @@ const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 pub struct Removal {
     dirs: Vec<(Tier, TierPath)>,
+    /// Where a stable path may lead here from.
+    links: Option<TierPath>,
     space: Space,
     open_files: Arc<OpenFiles>,
     stage: Stage,
@@ -52,9 +55,14 @@ enum Stage {
 }
 
 impl Removal {
-    pub(crate) fn new(dirs: Vec<(Tier, TierPath)>, space: Space, open_files: Arc<OpenFiles>) -> Self {
+    pub(crate) fn new(
+        dirs: Vec<(Tier, TierPath)>,
+        links: Option<TierPath>,
+        space: Space,
+        open_files: Arc<OpenFiles>,
+    ) -> Self {
         open_files.announce_eviction();
-        Self { dirs, space, open_files, stage: Stage::Waiting, has_warned: false }
+        Self { dirs, links, space, open_files, stage: Stage::Waiting, has_warned: false }
     }
 
     fn end_leases(&self) -> bool {
@@ -65,6 +73,9 @@ impl Removal {
 
     /// On a thread, since freeing hundreds of gigabytes takes seconds.
     fn start_unlinking(&self) -> Stage {
+        if let Some(links) = &self.links {
+            self.dirs.iter().for_each(|(_, dir)| remove_link_to(dir, links));
+        }
         let linked = Arc::new(Mutex::new(self.space));
         let (dirs, left) = (self.dirs.clone(), linked.clone());
         let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || unlink(&dirs, &left));
@@ -126,7 +137,10 @@ impl Removal {
     /// One that has freed what the test takes out of `linked`, and ends when `until` hangs up.
     pub(crate) fn by_hand(linked: Arc<Mutex<Space>>, until: std::sync::mpsc::Receiver<()>) -> Self {
         let (space, thread) = (*linked.lock(), thread::spawn(move || until.recv().or(Ok(()))));
-        Self { stage: Stage::Unlinking { thread, linked }, ..Self::new(Vec::new(), space, Arc::default()) }
+        Self {
+            stage: Stage::Unlinking { thread, linked },
+            ..Self::new(Vec::new(), None, space, Arc::default())
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 //! - `record`: the manifest and the layout;
 //! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
 //! - in memory, the leases and `model/`, where files in the other tier appear as links;
+//! - if a reader has started early, the links of [`super::early`];
 //! - on disk, `data`: all the files end to end.
 //!
 //! A killed agent loses only the chunks it had not marked. On disk the marks are hints, since power
@@ -24,6 +25,7 @@ use std::{
 
 use chainload_model::{ChunkId, ChunkSet};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::{
     Device, Extent, Region, SharedMemory, Tier, crash,
@@ -32,6 +34,7 @@ use crate::{
     tiers::{
         Space, Tiers,
         device::ExposedFile,
+        early::Arrivals,
         extent::OpenFiles,
         files::{make_dirs, measure, open_for_writing, with_parents},
         record::{BOOT, Record},
@@ -66,7 +69,9 @@ pub struct Replica {
     pub(crate) checking: Mutex<()>,
     /// Its memory's file system filled up, below the cap.
     ran_out: AtomicBool,
+    pub(crate) arrivals: watch::Sender<Arrivals>,
     open_files: Arc<OpenFiles>,
+    links: Option<TierPath>,
     dirs: [Option<TierPath>; 3],
     accel: Arc<dyn Device>,
     watchdog: Arc<Watchdog>,
@@ -102,7 +107,9 @@ impl Replica {
             doubted: Mutex::default(),
             checking: Mutex::default(),
             ran_out: AtomicBool::new(false),
+            arrivals: watch::Sender::default(),
             open_files: Arc::default(),
+            links: tiers.links().cloned(),
             dirs,
             accel: tiers.accel.clone(),
             watchdog: tiers.watchdog.clone(),
@@ -228,6 +235,10 @@ impl Replica {
         // Unmapped outside both locks.
         let region = ends_file.then(|| self.regions.lock().remove(&file));
         drop(region);
+        if ends_file {
+            // If this fails, the file opens once the version is whole.
+            let _ = self.update_gate(file);
+        }
         Ok(())
     }
 
@@ -246,7 +257,9 @@ impl Replica {
     /// Returns whether it was held. A mark that cannot be cleared only costs another failed check.
     pub fn forget(&self, id: ChunkId) -> bool {
         let _ = self.open_marks().and_then(|marks| marks.write_all_at(&[0], id.into()));
-        self.set_held(id, false)
+        let was_held = self.set_held(id, false);
+        let _ = self.update_gate(self.manifest.chunk(id).file);
+        was_held
     }
 
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
@@ -271,6 +284,10 @@ impl Replica {
 
     pub(crate) fn dir(&self, tier: Tier) -> &TierPath {
         self.dirs[tier as usize].as_ref().expect("a layout uses only tiers that are on")
+    }
+
+    pub(crate) fn links(&self) -> &TierPath {
+        self.links.as_ref().expect("a replica in memory has a tier there")
     }
 
     fn open_marks(&self) -> io::Result<File> {
@@ -326,6 +343,6 @@ impl Stored for Replica {
 
     fn remove(&self, charge: Space) -> Removal {
         let dirs = self.layout.tiers().map(|tier| (tier, self.dir(tier).clone())).collect();
-        Removal::new(dirs, charge, self.open_files.clone())
+        Removal::new(dirs, self.links.clone(), charge, self.open_files.clone())
     }
 }

@@ -38,15 +38,16 @@ impl Replica {
             Err(_) if entry.size == 0 => with_parents(&path, open_for_writing).map(drop)?,
             found => found.map(drop)?,
         }
+        if self.layout.files[file] != self.layout.home {
+            match with_parents(&self.model_dir().join(&entry.path), |link| symlink(path.shown(), link)) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                linked => linked?,
+            }
+        }
+        // Last, because it says that the file is finished.
         stamp(&path, FILE_MODE)?;
         crate::crash::point("file made read-only");
-        if self.layout.files[file] == self.layout.home {
-            return Ok(());
-        }
-        match with_parents(&self.model_dir().join(&entry.path), |link| symlink(path.shown(), link)) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            linked => linked,
-        }
+        Ok(())
     }
 
     /// Whether readers may have the file open.
@@ -133,8 +134,7 @@ impl Replica {
     }
 
     fn is_own_file(&self, tier: Tier, name: &Path, kind: fs::FileType) -> bool {
-        let find = |name| self.manifest.files().binary_search_by(|file| file.path.as_str().cmp(name)).ok();
-        let Some(file) = name.to_str().and_then(find) else { return false };
+        let Some(file) = name.to_str().and_then(|name| self.manifest.find(name)) else { return false };
         match self.layout.files[file] == tier {
             true => kind.is_file(),
             false => {

@@ -49,6 +49,8 @@ pub enum Command {
     Evict(VersionOnNode),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
+    #[command(name = run::watcher::SUBCOMMAND, hide = true)]
+    WatchEarly(run::watcher::Args),
 }
 
 impl Command {
@@ -68,6 +70,7 @@ impl Command {
             Self::Unpin(it) => Ok(it.socket.client().unpin(&it.model)?),
             Self::Evict(it) => Ok(it.socket.client().evict(&it.model)?),
             Self::Completions(args) => completions::run(args),
+            Self::WatchEarly(args) => run::watcher::run(args),
         }
     }
 }

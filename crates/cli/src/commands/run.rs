@@ -1,17 +1,27 @@
 //! `run` takes the lease and then becomes the command, so nothing stands between the command and its
 //! streams, signals and exit code.
 
+mod compile_cache;
+pub mod watcher;
+mod words;
+
 use std::{
-    ffi::{OsStr, OsString},
+    ffi::OsString,
     io,
-    os::unix::process::CommandExt,
+    os::{fd::OwnedFd, unix::process::CommandExt},
     process::Command,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use chainload_client::{Error, LoadOptions, Progress, Stage, Tier};
+use chainload_client::{
+    ARRIVING_VARIABLE, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Stage, Tier,
+};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
+use self::{
+    compile_cache::CompileCache,
+    words::{Labelled, substitute},
+};
 use super::VersionOnNode;
 use crate::{progress::Meter, units};
 
@@ -19,6 +29,12 @@ use crate::{progress::Meter, units};
 pub struct Args {
     #[command(flatten)]
     version: VersionOnNode,
+    /// Start the command before the weights have arrived; each opens once it is verified
+    #[arg(long, env = "CHAINLOAD_EARLY", value_parser = BoolishValueParser::new())]
+    early: bool,
+    /// Load another version too, such as a draft model; its directory replaces {LABEL}
+    #[arg(long, env = "CHAINLOAD_WITH", value_name = "LABEL=NAME@DIGEST", value_delimiter = ',')]
+    with: Vec<Labelled>,
     /// The slowest memory tier that will do
     #[arg(long, env = "CHAINLOAD_TIER", default_value = "ram")]
     #[arg(value_parser = PossibleValuesParser::new(["accel", "ram"]).try_map(|tier| tier.parse::<Tier>()))]
@@ -29,6 +45,8 @@ pub struct Args {
     /// Exit with 124 if the model is not ready in this time, such as 90 or 5m
     #[arg(long, env = "CHAINLOAD_TIMEOUT", value_name = "TIME", value_parser = units::parse_duration)]
     timeout: Option<Duration>,
+    #[command(flatten)]
+    compile_cache: compile_cache::Flags,
     /// The model's directory replaces {}, and is in $CHAINLOAD_MODEL_DIR; {{}} is a plain {}
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -42,28 +60,65 @@ pub struct CannotStart {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let (client, began) = (args.version.socket.client(), Instant::now());
+    let time_left = || args.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
+    let versions = [vec![Labelled { label: String::new(), model: args.version.model }], args.with].concat();
+    if let Some(at) =
+        (1..versions.len()).find(|&at| versions[..at].iter().any(|it| it.label == versions[at].label))
+    {
+        let cause = format!("--with gives the label {} twice", versions[at].label);
+        return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
+    }
+    let models: Vec<_> = versions.iter().map(|version| version.model.clone()).collect();
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
         timeout: args.timeout,
         whole_process: true,
+        early: args.early,
     };
-    let label = args.version.model.short();
+    let mut cache = CompileCache::new(args.compile_cache, client.clone());
+    let label = models[0].short();
     let mut meter = Meter::new(&label);
-    let show = |progress: &Progress| meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
-    let lease = args.version.socket.client().load(&args.version.model, &options, show);
-    let lease = lease.map_err(|error| match error {
+    let leases = client.load_with(&models[0], &models[1..], &options, |progress| {
+        meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
+        if matches!(progress.stage, Stage::Restoring | Stage::Fetching) {
+            cache.begin();
+        }
+    });
+    let leases = leases.map_err(|error| explain(error, &label))?;
+    meter.finish(if args.early { "ready to start" } else { "ready" });
+
+    let held = || versions.iter().zip(&leases);
+    let directories: Vec<_> = held().map(|(version, lease)| (&*version.label, lease.path())).collect();
+    let words: Vec<_> = args.command.iter().map(|word| substitute(word, &directories)).collect();
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
+    command.envs(cache.install(time_left())).env_remove(ARRIVING_VARIABLE);
+    if args.early {
+        let arriving: Vec<_> =
+            held().map(|(version, lease)| client.arriving(&version.model, lease)).collect();
+        let arriving = serde_json::to_string(&arriving)?;
+        watcher::start(&arriving, time_left())?;
+        command.env(ARRIVING_VARIABLE, arriving);
+    }
+    let _inherited = leases.iter().map(bequeath).collect::<io::Result<Vec<_>>>()?;
+    Err(CannotStart { program: words[0].clone(), source: command.exec() }.into())
+}
+
+/// The copy stays open across exec, and its number is beyond those that shell scripts redirect.
+fn bequeath(lease: &Lease) -> io::Result<OwnedFd> {
+    let copy = rustix::io::fcntl_dupfd_cloexec(lease, 100).or_else(|_| rustix::io::dup(lease))?;
+    rustix::io::fcntl_setfd(&copy, rustix::io::FdFlags::empty())?;
+    Ok(copy)
+}
+
+/// A refusal names the model already.
+fn explain(error: Error, label: &str) -> anyhow::Error {
+    match error {
         Error::Refused(_) => anyhow::Error::new(error),
         _ => anyhow::Error::new(error).context(format!("cannot load {label}")),
-    })?;
-    meter.finish("ready");
-
-    // The copy stays open across exec, and its number is beyond those that shell scripts redirect.
-    let inherited = rustix::io::fcntl_dupfd_cloexec(&lease, 100).or_else(|_| rustix::io::dup(&lease))?;
-    rustix::io::fcntl_setfd(&inherited, rustix::io::FdFlags::empty())?;
-    let words: Vec<_> = args.command.iter().map(|word| substitute(word, lease.path().as_os_str())).collect();
-    let source = Command::new(&words[0]).args(&words[1..]).env("CHAINLOAD_MODEL_DIR", lease.path()).exec();
-    Err(CannotStart { program: words[0].clone(), source }.into())
+    }
 }
 
 fn detail(progress: &Progress) -> String {
@@ -72,10 +127,4 @@ fn detail(progress: &Progress) -> String {
         (None, Stage::Fetching) => format!("{}/s", units::size(progress.bytes_per_second)),
         (None, stage) => stage.to_string(),
     }
-}
-
-fn substitute(word: &OsStr, directory: &OsStr) -> OsString {
-    let Some(text) = word.to_str() else { return word.to_owned() };
-    let fill_in = |part: &str| part.split("{}").map(OsStr::new).collect::<Vec<_>>().join(directory);
-    text.split("{{}}").map(fill_in).collect::<Vec<_>>().join(OsStr::new("{}"))
 }

@@ -1,0 +1,122 @@
+//! Versions that readers hold before they are whole.
+//!
+//! The lease keeps such a load going, and no connection or helper process does. So the weights arrive whoever
+//! is killed, and the next agent finds the load again by its lease.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use chainload_cache::{Arrivals, Fill, Placement, Priority, View};
+use chainload_client::{
+    Refusal, RefusalKind,
+    protocol::{Reply, Until},
+};
+use chainload_model::Manifest;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use tokio::{sync::watch, time::sleep};
+use tracing::{info, warn};
+
+use crate::{Agent, load::Load};
+
+/// The kernel announces no end of a lease.
+const BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
+
+/// A load that shows each file as it lands. It moves only while one of its methods is awaited.
+pub struct Arrival {
+    load: Arc<Load>,
+    fill: Arc<Fill>,
+    /// `None` if the version was whole from the start.
+    files: Option<watch::Receiver<Arrivals>>,
+    whole: Shared<BoxFuture<'static, Result<(), Refusal>>>,
+}
+
+impl Arrival {
+    pub async fn begin(load: Arc<Load>, fill: Arc<Fill>) -> Result<Self, Refusal> {
+        let files = match fill.is_complete() {
+            true => None,
+            false if load.is_onlooker => Some(fill.follow_early().await),
+            false => Some(fill.open_early().await),
+        };
+        let files = files.transpose().map_err(|error| load.tier_failed(&error))?;
+        let whole = {
+            let (load, fill) = (load.clone(), fill.clone());
+            async move {
+                let _in_order = load.agent.relay.in_order(load.model.digest);
+                load.show_whole(&fill).await
+            }
+        };
+        Ok(Self { load, fill, files, whole: whole.boxed().shared() })
+    }
+
+    /// Ends once enough files open through the version's stable path.
+    pub async fn until(&mut self, enough: impl Fn(&BTreeSet<usize>) -> bool) -> Result<(), Refusal> {
+        let shown_early = async {
+            let files = self.files.as_mut()?;
+            files.wait_for(|files| files.as_ref().is_some_and(&enough)).await.ok()?;
+            // If this fails or is refused, the reader merely waits for the whole version.
+            self.fill.show(View::Early).ok()?.then_some(())
+        };
+        tokio::select! {
+            biased;
+            whole = self.whole.clone() => whole,
+            Some(()) = shown_early => Ok(()),
+        }
+    }
+
+    /// Carries on in the background, for as long as anyone leases the version.
+    pub fn carry_on(self) {
+        if self.whole.peek().is_none() {
+            tokio::spawn(async move { while_leased(&self.load, self.whole.clone()).await });
+        }
+    }
+}
+
+/// Takes up the early loads that an earlier agent left.
+pub fn resume(agent: &Arc<Agent>) {
+    for model in agent.cache.leased_early() {
+        let load = Arc::new(Load::begin(agent, model, Priority::Reader));
+        tokio::spawn(async move { while_leased(&load, wait(&load, Until::Whole)).await });
+    }
+}
+
+pub async fn wait(load: &Arc<Load>, until: Until) -> Result<(), Refusal> {
+    let manifest = load.manifest().await?;
+    let (file, count) = match until {
+        Until::Whole => (None, usize::MAX),
+        Until::File(path) => (Some(find(load, &manifest, &path)?), 0),
+        Until::Files(count) => (None, count),
+    };
+    let fill = load.admit(manifest, Placement::Memory, false).await?;
+    let enough = |files: &BTreeSet<_>| files.len() >= count && file.is_none_or(|file| files.contains(&file));
+    Arrival::begin(load.clone(), fill).await?.until(enough).await
+}
+
+pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
+    let manifest = load.manifest().await?;
+    let file = find(load, &manifest, path)?;
+    Ok(Reply::File { size: manifest.files()[file].size, header: manifest.header(file).map(Into::into) })
+}
+
+async fn while_leased(load: &Load, whole: impl Future<Output = Result<(), Refusal>>) {
+    let model = &load.model;
+    let abandoned = async {
+        while load.agent.cache.is_leased(model.digest) {
+            sleep(BETWEEN_LEASE_CHECKS).await;
+        }
+    };
+    tokio::select! {
+        outcome = whole => match outcome {
+            Ok(()) => info!(model = %model.short(), "an early load is whole"),
+            Err(refusal) => warn!(model = %model.short(), cause = %refusal, "an early load has failed"),
+        },
+        () = abandoned => info!(model = %model.short(), "an early load's readers have gone"),
+    }
+}
+
+fn find(load: &Load, manifest: &Manifest, path: &str) -> Result<usize, Refusal> {
+    let missing =
+        || load.agent.refusal(RefusalKind::NoSuchFile, &load.model, format_args!("it has no file {path:?}"));
+    manifest.find(path).ok_or_else(missing)
+}

@@ -1,0 +1,101 @@
+//! A directory for readers that start before the version is whole. It is made of links:
+//!
+//! ```text
+//! early/PATH  ->  arrived/N  ->  model/PATH
+//! ```
+//!
+//! `early/` is complete before any reader is shown it, and never changes, so no listing is ever partial.
+//! `arrived/N` is made only once file N is verified, and until then opening it fails with ENOENT. No process
+//! holds the gate shut, so it stays shut whoever dies.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, ErrorKind},
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
+
+use super::{
+    files::{make_dirs, set_mode, with_parents},
+    replica::{MODEL, Replica},
+    root::TierPath,
+};
+use crate::crash;
+
+pub(crate) const EARLY: &str = "early";
+const ARRIVED: &str = "arrived";
+/// A tmpfs keeps a shorter link in its inode, and charges a page for any other.
+const LONG_LINK_BYTES: usize = 128;
+
+/// The files that open, by their places in the manifest. `None` until this agent has opened the replica early.
+pub type Arrivals = Option<BTreeSet<usize>>;
+
+impl Replica {
+    pub(crate) fn was_opened_early(&self) -> bool {
+        self.home().join(EARLY).exists()
+    }
+
+    /// Makes the directory, or brings it up to date with the chunks that are held.
+    pub(crate) fn open_early(&self) -> io::Result<()> {
+        make_dirs(&self.home().join(ARRIVED))?;
+        let (top, files) = (self.home().join(EARLY), self.manifest.files());
+        for (file, entry) in files.iter().enumerate() {
+            with_parents(&top.join(&entry.path), |place| link(&to_gate(file, &entry.path), place))?;
+            crash::point("name listed");
+        }
+        let folders: BTreeSet<_> =
+            files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect();
+        folders.into_iter().try_for_each(|folder| set_mode(&top.join(folder), 0o555))?;
+        self.arrivals.send_if_modified(|arrivals| arrivals.get_or_insert_default().is_empty());
+        (0..files.len()).try_for_each(|file| self.update_gate(file))
+    }
+
+    pub(crate) fn complete_early_view(&self) -> io::Result<()> {
+        let has_all = self.arrivals.borrow().as_ref().is_some_and(|it| it.len() == self.layout.files.len());
+        if has_all || !self.was_opened_early() { Ok(()) } else { self.open_early() }
+    }
+
+    /// Due whenever a file may have become whole, or ceased to be.
+    pub(crate) fn update_gate(&self, file: usize) -> io::Result<()> {
+        let mut outcome = Ok(());
+        // The channel's lock also keeps two threads from deciding about one gate at once.
+        self.arrivals.send_if_modified(|arrivals| {
+            let Some(arrived) = arrivals else { return false };
+            if !(self.holds_file(file) && self.is_untouched(file)) {
+                outcome = fs::remove_file(self.gate(file)).or_else(excuse(ErrorKind::NotFound));
+                return arrived.remove(&file);
+            }
+            outcome = link(&to_file(&self.manifest.files()[file].path), &self.gate(file));
+            crash::point("gate opened");
+            outcome.is_ok() && arrived.insert(file)
+        });
+        outcome
+    }
+
+    fn gate(&self, file: usize) -> TierPath {
+        self.home().join(ARRIVED).join(file.to_string())
+    }
+}
+
+/// The pages that a file's two links may take.
+pub(crate) fn link_pages(file: usize, path: &str) -> u64 {
+    let is_long = |target: &PathBuf| target.as_os_str().len() >= LONG_LINK_BYTES;
+    [to_gate(file, path), to_file(path)].into_iter().filter(is_long).count() as u64
+}
+
+fn to_gate(file: usize, path: &str) -> PathBuf {
+    format!("{}{ARRIVED}/{file}", "../".repeat(path.split('/').count())).into()
+}
+
+fn to_file(path: &str) -> PathBuf {
+    format!("../{MODEL}/{path}").into()
+}
+
+fn link(target: &Path, place: &Path) -> io::Result<()> {
+    symlink(target, place).or_else(excuse(ErrorKind::AlreadyExists))
+}
+
+fn excuse(kind: ErrorKind) -> impl Fn(io::Error) -> io::Result<()> {
+    move |error| if error.kind() == kind { Ok(()) } else { Err(error) }
+}

@@ -1,0 +1,106 @@
+//! The path that readers are given: a link named for the version, in the root of the first memory tier.
+//!
+//! It is the same wherever the version lies and however often it is loaded, and it leads only to that version.
+//! It moves to whichever replica was handed out last. The readers of the one before follow it there, so that
+//! replica inherits their leases. Links are moved and removed under the ledger's lock.
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
+
+use chainload_model::Digest;
+
+use super::{
+    early::EARLY,
+    replica::{MODEL, Replica},
+    root::TierPath,
+};
+use crate::{crash, leases::Leases};
+
+/// A new link has this name until it replaces the old one.
+const DRAFT: &str = "new-link";
+/// Begins the name of a link to the other memory tier's root.
+const ALIAS_PREFIX: &str = "tier-";
+
+/// How a reader sees a replica.
+#[derive(Clone, Copy, PartialEq)]
+pub enum View {
+    /// It must be sealed.
+    Whole,
+    /// Files appear as they are verified. It must have been opened early.
+    Early,
+}
+
+impl Replica {
+    pub(crate) fn stable_path(&self) -> TierPath {
+        self.links().join(self.manifest.digest().to_string())
+    }
+
+    /// Points the stable path here. Returns false instead if that would take files away from a reader.
+    pub(crate) fn show(&self, view: View) -> io::Result<bool> {
+        let (link, folder) = (self.stable_path(), if view == View::Whole { MODEL } else { EARLY });
+        let current = match fs::canonicalize(&link) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            found => Some(found?),
+        };
+        if current == Some(self.home().join(folder).shown()) {
+            return Ok(true);
+        }
+        let leased = current.as_deref().and_then(Path::parent).filter(|home| Leases(home).are_held());
+        match (view, leased) {
+            (View::Early, Some(_)) => return Ok(false),
+            (View::Whole, Some(home)) => Leases(self.home()).inherit(Leases(home))?,
+            (_, None) => {}
+        }
+        if view == View::Whole {
+            // For a reader that has a descriptor or its working directory there.
+            self.complete_early_view()?;
+        }
+        self.links().renew_root()?;
+        let draft = self.links().join(DRAFT);
+        let _ = fs::remove_file(&draft);
+        symlink(self.way_from_links()?.join(folder), &draft)?;
+        crash::point("link drafted");
+        fs::rename(draft, link).map(|()| true)
+    }
+
+    /// A short path, because a tmpfs charges a page for a long link.
+    fn way_from_links(&self) -> io::Result<PathBuf> {
+        let (root, folder) =
+            (self.home().shown_root(), self.home().file_name().expect("a folder has a name"));
+        if root == self.links().shown_root() {
+            return Ok(folder.into());
+        }
+        let alias = format!("{ALIAS_PREFIX}{}", Digest::of(root.as_os_str().as_encoded_bytes()).short());
+        match symlink(root, self.links().join(&alias)) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(Path::new(&alias).join(folder)),
+        }
+    }
+}
+
+/// Removes the stable path if it leads to the replica in `folder`, and then the links that nothing needs.
+pub(crate) fn remove_link_to(folder: &Path, links: &Path) {
+    let Ok(names) =
+        fs::read_dir(links).and_then(|all| all.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>())
+    else {
+        return;
+    };
+    let (aliases, others): (Vec<_>, Vec<_>) =
+        names.iter().partition(|name| name.to_string_lossy().starts_with(ALIAS_PREFIX));
+    let mut targets = Vec::new();
+    for name in others {
+        let Ok(target) = fs::read_link(links.join(name)) else { continue };
+        if name == DRAFT || target.parent().and_then(Path::file_name) == folder.file_name() {
+            let _ = fs::remove_file(links.join(name));
+        } else {
+            targets.push(target);
+        }
+    }
+    for alias in aliases.into_iter().filter(|alias| !targets.iter().any(|target| target.starts_with(alias))) {
+        let _ = fs::remove_file(links.join(alias));
+    }
+}

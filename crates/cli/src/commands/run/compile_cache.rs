@@ -1,0 +1,117 @@
+//! Gives the command its own writable copy of a published compile cache.
+//!
+//! The engine can always compile again, so nothing here can fail a run. The cache never queues for space, and
+//! asks for it only after the model has its own.
+
+use std::{
+    env, fs, io,
+    path::{Path, PathBuf},
+    sync::mpsc::{self, Receiver},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Context;
+use chainload_client::{Client, Error, Lease, LoadOptions, ModelRef};
+
+use crate::{output, units};
+
+const VLLM_ROOT: &str = "VLLM_CACHE_ROOT";
+
+#[derive(clap::Args)]
+pub struct Flags {
+    /// Give the command a writable copy of this published compile cache; it starts without one that cannot be had
+    #[arg(long, env = "CHAINLOAD_COMPILE_CACHE", value_name = "NAME@DIGEST")]
+    compile_cache: Option<ModelRef>,
+    /// Where the copy goes [default: vLLM's place, $VLLM_CACHE_ROOT or ~/.cache/vllm]
+    #[arg(long, env = "CHAINLOAD_COMPILE_CACHE_DIR", value_name = "DIR")]
+    compile_cache_dir: Option<PathBuf>,
+    /// How long a model that is ready waits for its compile cache
+    #[arg(long, env = "CHAINLOAD_COMPILE_CACHE_WAIT", value_name = "TIME", default_value = "10s")]
+    #[arg(value_parser = units::parse_duration)]
+    compile_cache_wait: Duration,
+}
+
+pub struct CompileCache {
+    flags: Flags,
+    client: Client,
+    load: Option<Receiver<Result<Lease, Error>>>,
+}
+
+impl CompileCache {
+    pub fn new(flags: Flags, client: Client) -> Self {
+        Self { flags, client, load: None }
+    }
+
+    /// Loads it beside the model. Only the first call counts.
+    pub fn begin(&mut self) {
+        let (Some(cache), None) = (self.flags.compile_cache.clone(), &self.load) else { return };
+        let (client, (sender, load)) = (self.client.clone(), mpsc::channel());
+        let options = LoadOptions { no_wait: true, ..LoadOptions::default() };
+        _ = thread::Builder::new().spawn(move || sender.send(client.load(&cache, &options, |_| {})));
+        self.load = Some(load);
+    }
+
+    /// Waits no longer than `time_left`. Returns a variable for the command, if it needs one to find the cache.
+    pub fn install(mut self, time_left: Option<Duration>) -> Option<(&'static str, PathBuf)> {
+        self.begin();
+        if let (Some(cache), Some(load)) = (&self.flags.compile_cache, &self.load)
+            && let Err(error) = self.copy(load, time_left.unwrap_or(Duration::MAX))
+        {
+            output::note(format_args!(
+                "warning: starting without the compile cache {}: {error:#}",
+                cache.short()
+            ));
+        }
+        self.flags.compile_cache_dir.filter(|_| env::var_os(VLLM_ROOT).is_none()).map(|dir| (VLLM_ROOT, dir))
+    }
+
+    fn copy(&self, load: &Receiver<Result<Lease, Error>>, time_left: Duration) -> anyhow::Result<()> {
+        let lease = load.recv_timeout(self.flags.compile_cache_wait.min(time_left)).ok();
+        let lease = lease.context("it did not arrive in time (--compile-cache-wait)")??;
+        let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
+        let place = place.context("there is no home directory; give --compile-cache-dir")?;
+        install(lease.path(), &place).with_context(|| format!("cannot copy it to {}", place.display()))
+    }
+}
+
+fn vllms_place() -> Option<PathBuf> {
+    let caches =
+        || env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or(env::home_dir().map(|it| it.join(".cache")));
+    env::var_os(VLLM_ROOT).map(PathBuf::from).or_else(|| Some(caches()?.join("vllm")))
+}
+
+/// The engine never sees a file half written, or a new folder half filled.
+fn install(cache: &Path, place: &Path) -> io::Result<()> {
+    fs::create_dir_all(place)?;
+    let draft = tempfile::Builder::new().prefix(".chainload-").tempdir_in(place)?;
+    copy_folder(cache, draft.path())?;
+    merge(draft.path(), place)
+}
+
+fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let target = to.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            fs::create_dir(&target)?;
+            copy_folder(&entry.path(), &target)?;
+        } else {
+            // `fs::copy` would make it read-only, as the original is.
+            io::copy(&mut fs::File::open(entry.path())?, &mut fs::File::create_new(target)?)?;
+        }
+    }
+    Ok(())
+}
+
+/// What is already there stays, unless the cache has a file of that name.
+fn merge(from: &Path, to: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
+        let target = to.join(entry.file_name());
+        match fs::rename(entry.path(), &target) {
+            Err(_) if target.is_dir() => merge(&entry.path(), &target)?,
+            moved => moved?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! The versions that a command is given, and how its words name them.
+
+use std::{
+    ffi::{OsStr, OsString},
+    path::Path,
+    str::FromStr,
+};
+
+use chainload_client::ModelRef;
+
+/// `LABEL=NAME@DIGEST`. The main version has the empty label.
+#[derive(Clone)]
+pub struct Labelled {
+    pub label: String,
+    pub model: ModelRef,
+}
+
+impl Labelled {
+    pub fn variable(&self) -> String {
+        let separator = if self.label.is_empty() { "" } else { "_" };
+        format!("CHAINLOAD_MODEL_DIR{separator}{}", self.label.to_uppercase())
+    }
+}
+
+impl FromStr for Labelled {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let is_plain = |c| matches!(c, 'a'..='z' | '0'..='9' | '_');
+        match text.split_once('=') {
+            Some((label, model)) if !label.is_empty() && label.chars().all(is_plain) => {
+                Ok(Self { label: label.into(), model: model.parse()? })
+            }
+            _ => anyhow::bail!("use LABEL=NAME@DIGEST, with a label of a-z, 0-9 and _"),
+        }
+    }
+}
+
+/// Puts each directory in place of its `{label}`. `{{}}` is a plain `{}`, and other braces stay as they are.
+pub fn substitute(word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
+    let Some(mut rest) = word.to_str() else { return word.to_owned() };
+    let mut result = OsString::new();
+    while let Some((before, after)) = rest.split_once('{') {
+        let directories = directories.iter().map(|(label, path)| (format!("{label}}}"), path.as_os_str()));
+        let mut choices = directories.chain([("{}}".to_owned(), OsStr::new("{}"))]);
+        let chosen = choices.find_map(|(pattern, value)| Some((value, after.strip_prefix(&pattern)?)));
+        let (value, after) = chosen.unwrap_or((OsStr::new("{"), after));
+        result.extend([OsStr::new(before), value]);
+        rest = after;
+    }
+    result.push(rest);
+    result
+}
+
+#[test]
+fn only_known_labels_are_replaced() {
+    let directories = [("", Path::new("/{draft}")), ("draft", Path::new("/d"))];
+    let word = substitute(OsStr::new(r#"{"model":"{draft}"} {} {{}} {other} {"#), &directories);
+    assert_eq!(word, r#"{"model":"/d"} /{draft} {} {other} {"#);
+}

@@ -1,0 +1,67 @@
+use std::{collections::VecDeque, fs, io, path::Path, time::Duration};
+
+use super::Arriving;
+use crate::{
+    Error,
+    protocol::{Request, Until},
+};
+
+/// A version's files as they land, and otherwise in order of name. It ends after an error.
+pub struct Files<'a> {
+    version: &'a Arriving,
+    timeout: Option<Duration>,
+    count: usize,
+    awaited: VecDeque<String>,
+}
+
+impl<'a> Files<'a> {
+    pub(super) fn new(version: &'a Arriving, timeout: Option<Duration>) -> Result<Self, Error> {
+        let mut names = Vec::new();
+        let listed = list(&version.path, "", &mut names);
+        listed.map_err(|source| Error::File { path: version.path.clone(), source })?;
+        names.sort();
+        Ok(Self { version, timeout, count: names.len(), awaited: names.into() })
+    }
+
+    pub(super) fn have_all_arrived(&self) -> bool {
+        self.awaited.iter().all(|name| self.has_arrived(name))
+    }
+
+    fn has_arrived(&self, name: &str) -> bool {
+        self.version.path.join(name).is_file()
+    }
+
+    fn take_arrived(&mut self) -> Option<String> {
+        let at = self.awaited.iter().position(|name| self.has_arrived(name))?;
+        self.awaited.remove(at)
+    }
+
+    fn wait(&mut self) -> Result<String, Error> {
+        let until = Until::Files(self.count - self.awaited.len() + 1);
+        self.version.ask(Request::Wait { model: self.version.model.clone(), until }, self.timeout)?;
+        let missing =
+            || Error::File { path: self.version.path.clone(), source: io::ErrorKind::NotFound.into() };
+        self.take_arrived().ok_or_else(missing)
+    }
+}
+
+impl Iterator for Files<'_> {
+    type Item = Result<String, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.awaited.front()?;
+        Some(self.take_arrived().map_or_else(|| self.wait().inspect_err(|_| self.awaited.clear()), Ok))
+    }
+}
+
+fn list(folder: &Path, prefix: &str, names: &mut Vec<String>) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = format!("{prefix}{}", entry.file_name().display());
+        match entry.file_type()?.is_dir() {
+            true => list(&entry.path(), &format!("{name}/"), names)?,
+            false => names.push(name),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! Reading a version while its weights arrive.
+//!
+//! The directory alone says what has arrived: a file that opens is whole and verified. The agent is asked
+//! only to wake us, or to say why the load has failed, so any wait simply carries on with the next agent.
+
+mod files;
+mod tensors;
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+pub use files::Files;
+use serde::{Deserialize, Serialize};
+pub use tensors::Tensor;
+
+use crate::{
+    Client, Error, Lease, LoadOptions, ModelRef, Progress,
+    client::unexpected,
+    protocol::{Reply, Request, Until},
+};
+
+/// How `run --early` tells its command what is arriving: a JSON list of [`Arriving`].
+pub const ARRIVING_VARIABLE: &str = "CHAINLOAD_ARRIVING";
+
+/// A leased version whose weights may still be on their way. They keep coming whether or not anyone waits.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Arriving {
+    socket: PathBuf,
+    model: ModelRef,
+    path: PathBuf,
+    /// Under `run --early`, the command has it instead.
+    #[serde(skip)]
+    _lease: Option<Lease>,
+}
+
+impl Client {
+    /// Like [`Self::load`], but returns as soon as every file but the weights is there.
+    pub fn load_early(
+        &self,
+        model: &ModelRef,
+        options: &LoadOptions,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<Arriving, Error> {
+        let lease = self.load(model, &LoadOptions { early: true, ..options.clone() }, on_progress)?;
+        let arriving = self.arriving(model, &lease);
+        Ok(Arriving { _lease: Some(lease), ..arriving })
+    }
+
+    /// For waiting on a version while `lease`, or a copy of it, is held elsewhere.
+    pub fn arriving(&self, model: &ModelRef, lease: &Lease) -> Arriving {
+        let socket = std::path::absolute(self.socket()).unwrap_or_else(|_| self.socket().into());
+        Arriving { socket, model: model.clone(), path: lease.path().into(), _lease: None }
+    }
+}
+
+impl Arriving {
+    /// What `run --early` started this process with, the main version first. Otherwise, nothing.
+    pub fn inherited() -> Result<Vec<Self>, Error> {
+        let Ok(list) = std::env::var(ARRIVING_VARIABLE) else { return Ok(Vec::new()) };
+        serde_json::from_str(&list).map_err(|error| Error::Protocol(format!("{ARRIVING_VARIABLE}: {error}")))
+    }
+
+    pub fn model(&self) -> &ModelRef {
+        &self.model
+    }
+
+    /// A directory that lists every file. Opening one that has not arrived fails with `NotFound`.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Waits for one file, named by its path in the version, and returns where it is.
+    pub fn wait_for(&self, file: &str, timeout: Option<Duration>) -> Result<PathBuf, Error> {
+        let path = self.path.join(file);
+        if !path.is_file() {
+            self.ask(Request::Wait { model: self.model.clone(), until: Until::File(file.into()) }, timeout)?;
+        }
+        Ok(path)
+    }
+
+    /// Waits for the whole version.
+    pub fn wait(&self, timeout: Option<Duration>, on_progress: impl FnMut(&Progress)) -> Result<(), Error> {
+        if Files::new(self, None)?.have_all_arrived() {
+            return Ok(());
+        }
+        let request = Request::Wait { model: self.model.clone(), until: Until::Whole };
+        Client::new(&self.socket).ask_patiently(&request, timeout, on_progress).map(drop)
+    }
+
+    /// Each file's path in the version, as it lands. `timeout` bounds the wait for each.
+    pub fn files(&self, timeout: Option<Duration>) -> Result<Files<'_>, Error> {
+        Files::new(self, timeout)
+    }
+
+    /// Each tensor of each safetensors file, as the file lands. Nothing is copied.
+    pub fn tensors(
+        &self,
+        timeout: Option<Duration>,
+    ) -> Result<impl Iterator<Item = Result<Tensor, Error>>, Error> {
+        let read = |file: String| match file.ends_with(".safetensors") {
+            true => Tensor::all_in(&self.path.join(file)),
+            false => Ok(Vec::new()),
+        };
+        Ok(self.files(timeout)?.flat_map(move |file| match file.and_then(read) {
+            Ok(tensors) => tensors.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        }))
+    }
+
+    /// The JSON header of a safetensors file. It waits for the file only if the manifest lacks the header.
+    pub fn header(&self, file: &str, timeout: Option<Duration>) -> Result<String, Error> {
+        if !self.path.join(file).is_file() {
+            match self.ask(Request::Describe { model: self.model.clone(), file: file.into() }, timeout)? {
+                Reply::File { header: Some(header), .. } => return Ok(header),
+                Reply::File { header: None, .. } => {}
+                other => return Err(unexpected(&other)),
+            }
+        }
+        let path = self.wait_for(file, timeout)?;
+        read_header(&path).map_err(|source| Error::File { path, source })
+    }
+
+    fn ask(&self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {
+        Client::new(&self.socket).ask_patiently(&request, timeout, |_| {})
+    }
+}
+
+fn read_header(path: &Path) -> io::Result<String> {
+    let (mut file, mut length) = (File::open(path)?, [0; 8]);
+    file.read_exact(&mut length)?;
+    io::read_to_string(file.take(u64::from_le_bytes(length)))
+}
