@@ -3,9 +3,11 @@
 import os
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
+from held_store import HeldStore
 
 BINARY = os.environ.get("CHAINLOAD_TEST_BINARY", "chainload")
 
@@ -31,6 +33,7 @@ class Agent:
             **flags,
         }
         self.argv = [BINARY, "agent", *(f"--{k.replace('_', '-')}={v}" for k, v in options.items())]
+        self.children = []
         self.start()
 
     def start(self):
@@ -43,6 +46,13 @@ class Agent:
     def command(self, verb, *args, **kwargs):
         argv = [BINARY, verb, "--socket", self.socket, *args]
         return subprocess.run(argv, stdout=subprocess.PIPE, text=True, **kwargs)
+
+    def spawn(self, verb, *args, socket=None, **kwargs):
+        """A command that is killed when the test ends."""
+        argv = [BINARY, verb, "--socket", socket or self.socket, *args]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self.children.append(subprocess.Popen(argv, text=True, **pipes | kwargs))
+        return self.children[-1]
 
 
 class Cluster:
@@ -73,6 +83,10 @@ class Cluster:
     def command(self, *args, **kwargs):
         return subprocess.run([BINARY, *args], capture_output=True, text=True, **kwargs)
 
+    def upload(self, name, folder):
+        argv = [BINARY, "publish", folder, "--upload", "--store", self.store, "--name", name]
+        return subprocess.check_output(argv, text=True).split()[-1]
+
     def add_agent(self, domain="rack", **flags):
         self.agents.append(Agent(self, f"node{len(self.agents)}", domain, flags))
         return self.agents[-1]
@@ -85,4 +99,20 @@ def cluster():
         cluster = Cluster(Path(directory))
         yield cluster
         for agent in cluster.agents:
+            for process in agent.children:
+                process.kill()
+                process.wait()
             agent.kill()
+
+
+@pytest.fixture
+def held(cluster):
+    store = HeldStore(cluster.store)
+    yield store
+    store.close()
+
+
+def wait_until(condition):
+    """The test's own timeout bounds it."""
+    while not condition():
+        time.sleep(0.002)

@@ -8,6 +8,7 @@ from ._errors import (
     Denied,
     Error,
     NoRoom,
+    NoSuchFile,
     ProtocolError,
     TimedOut,
     TooLarge,
@@ -15,6 +16,7 @@ from ._errors import (
 )
 from ._model import Model
 from ._progress import Progress
+from ._version import Version, inherited
 
 __all__ = [
     "DEFAULT_SOCKET",
@@ -25,10 +27,13 @@ __all__ = [
     "Error",
     "Model",
     "NoRoom",
+    "NoSuchFile",
     "Progress",
     "ProtocolError",
     "TimedOut",
     "TooLarge",
     "UnknownVersion",
+    "Version",
+    "inherited",
     "open",
 ]

@@ -13,6 +13,10 @@ class UnknownVersion(Error, LookupError):
     """Nobody has published this version."""
 
 
+class NoSuchFile(Error, LookupError):
+    """The version has no file of that name."""
+
+
 class BadManifest(Error):
     """The version's manifest is damaged or unsafe."""
 
@@ -47,6 +51,7 @@ class TimedOut(Error, TimeoutError):
 REFUSALS: dict[str, type[Error]] = {
     "bad_request": BadRequest,
     "unknown_version": UnknownVersion,
+    "no_such_file": NoSuchFile,
     "bad_manifest": BadManifest,
     "bad_source": BadSource,
     "too_large": TooLarge,

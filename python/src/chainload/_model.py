@@ -4,22 +4,18 @@ import fcntl
 import os
 from pathlib import Path
 
+from ._version import Version
 
-class Model:
+
+class Model(Version):
     """One version, kept in memory until it is closed or the process ends.
 
     The lease is a shared `flock`, so it outlives the agent and needs no renewing. It is a bare descriptor
     on purpose: an engine usually keeps only the path, and collecting this object must not end its lease.
     """
 
-    ref: str
-    """`NAME@DIGEST`."""
-    path: Path
-    """A read-only directory with exactly the version's files."""
-
-    def __init__(self, ref: str, path: Path, lock_path: Path) -> None:
-        self.ref = ref
-        self.path = path
+    def __init__(self, ref: str, path: Path, socket: str, lock_path: Path) -> None:
+        super().__init__(ref, path, socket)
         self._lock: int | None = os.open(lock_path, os.O_RDONLY)
         try:
             fcntl.flock(self._lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -45,6 +41,3 @@ class Model:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
-
-    def __repr__(self) -> str:
-        return f"<chainload.Model {self.ref} at {self.path}>"

@@ -1,0 +1,123 @@
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from ._agent import ask
+from ._errors import Error
+from ._progress import Progress
+
+ARRIVING_VARIABLE = "CHAINLOAD_ARRIVING"
+
+
+class Version:
+    """A leased version's directory, whose weights may still be on their way.
+
+    They keep coming whether or not anyone waits, and every wait carries on when the agent restarts. A wait
+    raises `TimedOut`, or the `Error` that ended the load.
+    """
+
+    ref: str
+    """`NAME@DIGEST`."""
+    path: Path
+    """A read-only directory that lists exactly the version's files. One that opens is whole and verified."""
+
+    def __init__(self, ref: str, path: Path, socket: str) -> None:
+        self.ref = ref
+        self.path = path
+        self._socket = os.path.abspath(socket)
+
+    def names(self) -> list[str]:
+        """Every file's path in the version, in order, whether or not it has arrived."""
+
+        def fail(cause: OSError) -> None:
+            raise Error(f"cannot list {self.path}: {cause.strerror}; has its lease ended?") from cause
+
+        walk = os.walk(self.path, onerror=fail)
+        return sorted(
+            str(Path(folder, name).relative_to(self.path)) for folder, _, names in walk for name in names
+        )
+
+    def has_arrived(self, name: str) -> bool:
+        return os.access(self.path / name, os.F_OK)
+
+    def wait_for(self, name: str, timeout: float | None = None) -> Path:
+        """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
+        if not self.has_arrived(name):
+            self._ask("done", name, timeout, op="wait", until={"file": name})
+        return self.path / name
+
+    def wait(
+        self, timeout: float | None = None, on_progress: Callable[[Progress], object] | None = None
+    ) -> None:
+        """Waits for the whole version."""
+        if not all(map(self.has_arrived, self.names())):
+            self._ask("done", "all", timeout, on_progress, op="wait", until="whole")
+
+    def files(self, timeout: float | None = None) -> Iterator[str]:
+        """Each file's name as it lands, and otherwise in order. `timeout` bounds the wait for each."""
+        awaited = self.names()
+        for count in range(1, len(awaited) + 1):
+            name = next(filter(self.has_arrived, awaited), None)
+            if name is None:
+                self._ask("done", "the next file", timeout, op="wait", until={"files": count})
+                name = next(filter(self.has_arrived, awaited), None)
+            if name is None:
+                raise Error(f"files are missing from {self.path}; has its lease ended?")
+            awaited.remove(name)
+            yield name
+
+    def tensors(self, framework: str = "pt", timeout: float | None = None) -> Iterator[tuple[str, Any]]:
+        """Each safetensors tensor and its name, as its file lands. This needs the `safetensors` package."""
+        from safetensors import safe_open
+
+        for name in self.files(timeout):
+            if name.endswith(".safetensors"):
+                with safe_open(self.path / name, framework) as file:
+                    yield from ((key, file.get_tensor(key)) for key in file.offset_keys())
+
+    def size(self, name: str, timeout: float | None = None) -> int:
+        """A file's size in bytes, without waiting for it."""
+        if self.has_arrived(name):
+            return (self.path / name).stat().st_size
+        return int(self._ask("file", name, timeout, op="describe", file=name)["size"])
+
+    def header(self, name: str, timeout: float | None = None) -> dict[str, Any]:
+        """A safetensors file's verified header. It waits for the file only if the manifest lacks it."""
+        text = None
+        if not self.has_arrived(name):
+            text = self._ask("file", name, timeout, op="describe", file=name)["header"]
+        if text is None:
+            with self.wait_for(name, timeout).open("rb") as file:
+                text = file.read(min(int.from_bytes(file.read(8), "little"), self.size(name)))
+        return dict(json.loads(text))
+
+    def _ask(
+        self,
+        event: str,
+        subject: str,
+        timeout: float | None,
+        on_progress: Callable[[Progress], object] | None = None,
+        **request: object,
+    ) -> dict[str, Any]:
+        return ask(
+            self._socket,
+            {"model": self.ref, **request},
+            event,
+            lambda _, reply: reply,
+            subject=f"{subject} of {self.ref}",
+            timeout=timeout,
+            on_progress=on_progress,
+        )
+
+    def __repr__(self) -> str:
+        return f"<chainload.{type(self).__name__} {self.ref} at {self.path}>"
+
+
+def inherited() -> list[Version]:
+    """What `chainload run --early` started this process with, the main version first. Otherwise, nothing."""
+    versions = json.loads(os.environ.get(ARRIVING_VARIABLE, "[]"))
+    return [Version(it["model"], Path(it["path"]), it["socket"]) for it in versions]

@@ -1,0 +1,73 @@
+"""Lets a compile cache serve every version of one architecture.
+
+vLLM hashes the model's path into the cache's key, and our path names the version. Compiled graphs take the
+weights as inputs, so in place of the path we hash everything about the version except the weights' values.
+"""
+
+import copy
+import fnmatch
+import functools
+import hashlib
+import json
+import os
+import sys
+from typing import Any
+
+from .._version import Version
+
+# Only these get the shared key. Others use the same hash to tell models apart, as `system_fingerprint` does.
+CACHES = ("vllm.compilation.", "vllm.model_executor.warmup.", "vllm.v1.worker.startup_plan")
+# These often change between versions, and shape no graph. Any other file might.
+IRRELEVANT = [
+    "*.index.json",
+    "*.md",
+    "chat_template.*",
+    "generation_config.json",
+    "tokenizer*",
+    "trainer_state.json",
+]
+# More than settings or code would take: probably weights, in a format whose shapes we cannot see.
+MAX_HASHED_BYTES = 16 << 20
+
+
+def share_between_versions(version: Version) -> None:
+    from vllm.config import VllmConfig
+
+    original = VllmConfig.compute_hash
+
+    def compute_hash(config: Any, *args: Any, **kwargs: Any) -> Any:
+        is_for_a_cache = sys._getframe(1).f_globals.get("__name__", "").startswith(CACHES)
+        is_ours = getattr(config.model_config, "model", None) == str(version.path)
+        if is_for_a_cache and is_ours and not _may_freeze_weights(config) and architecture(version):
+            config = copy.copy(config)
+            vars(config)["model_config"] = copy.copy(config.model_config)
+            vars(config.model_config)["model"] = architecture(version)
+        return original(config, *args, **kwargs)
+
+    VllmConfig.compute_hash = compute_hash
+
+
+@functools.cache
+def architecture(version: Version) -> str | None:
+    """A digest of the settings, the code, and the tensors' names, types and shapes; `None` if in doubt."""
+    tensors: dict[str, object] = {}
+    others: dict[str, str] = {}
+    for name in version.names():
+        if name.endswith(".safetensors"):
+            header = version.header(name)
+            header.pop("__metadata__", None)
+            folder = os.path.dirname(name)
+            tensors |= {f"{folder}/{key}": [it["dtype"], it["shape"]] for key, it in header.items()}
+        elif not any(fnmatch.fnmatch(name, pattern) for pattern in IRRELEVANT):
+            if version.size(name) > MAX_HASHED_BYTES:
+                return None
+            others[name] = hashlib.sha256(version.wait_for(name).read_bytes()).hexdigest()
+    return hashlib.sha256(json.dumps([tensors, others], sort_keys=True).encode()).hexdigest()
+
+
+def _may_freeze_weights(config: Any) -> bool:
+    """Inductor's freezing folds weights into compiled code. On a CPU, `max_autotune` turns it on."""
+    from torch._inductor import config as inductor
+
+    options = config.compilation_config.inductor_compile_config
+    return bool(inductor.freezing or options.get("freezing") or options.get("max_autotune"))

@@ -1,0 +1,128 @@
+"""Reading a version while its weights arrive."""
+
+import json
+import os
+import subprocess
+import sys
+
+import numpy
+import pytest
+from conftest import wait_until
+from safetensors.numpy import save
+
+import chainload
+from chainload.vllm.cache_key import architecture
+
+TENSORS = {f"layer{n}": numpy.random.default_rng().random((100, 1000), "float32") for n in range(3)}
+SHARDS = {f"model-{n}.safetensors": save({name: TENSORS[name]}) for n, name in enumerate(TENSORS)}
+FILES = {"config.json": b"{}", "empty": b"", **SHARDS}
+FIRST, SECOND, THIRD = SHARDS
+
+
+@pytest.fixture
+def ref(cluster):
+    return cluster.publish("llama", FILES)
+
+
+@pytest.fixture
+def agent(cluster, held):
+    return cluster.add_agent(store=held.url)
+
+
+@pytest.fixture
+def model(ref, agent):
+    with chainload.open(ref, socket=agent.socket, early=True) as model:
+        yield model
+
+
+def test_every_name_size_and_header_is_known_before_any_weights_are_read(model):
+    assert model.names() == sorted(os.listdir(model.path)) == sorted(FILES)
+    assert (model.path / "config.json").read_bytes() == b"{}"
+    assert model.size(THIRD) == len(FILES[THIRD])
+    assert model.header(THIRD) == {
+        "layer2": {"dtype": "F32", "shape": [100, 1000], "data_offsets": [0, 400000]}
+    }
+    with pytest.raises(FileNotFoundError):
+        (model.path / THIRD).open()
+
+
+def test_files_and_tensors_come_as_they_land_across_an_agents_restart(model, agent, held):
+    files, tensors = model.files(), model.tensors("numpy")
+    assert [next(files), next(files)] == ["config.json", "empty"]
+    for shard, name in zip(SHARDS, TENSORS, strict=True):
+        agent.kill()
+        agent.start()
+        held.release(shard)
+        assert next(files) == shard
+        key, tensor = next(tensors)
+        assert key == name and (tensor == TENSORS[name]).all()
+    assert next(files, None) is next(tensors, None) is None
+    agent.kill()
+    model.wait(timeout=0)
+
+
+def test_the_weights_keep_coming_though_nobody_waits_and_the_agent_restarts(model, agent, held):
+    agent.kill()
+    agent.start()
+    held.release_all()
+    wait_until(lambda: all(map(model.has_arrived, FILES)))
+
+
+def test_a_wait_says_why_it_failed(cluster, model, held):
+    with pytest.raises(chainload.TimedOut, match=FIRST):
+        model.wait_for(FIRST, timeout=0.05)
+    with pytest.raises(chainload.TimedOut):
+        list(model.files(timeout=0.05))
+    with pytest.raises(chainload.NoSuchFile):
+        model.wait_for("other.safetensors")
+    (cluster.store / "llama" / SECOND).write_bytes(bytes(len(FILES[SECOND])))
+    held.release_all()
+    with pytest.raises(chainload.BadSource, match=SECOND):
+        model.wait_for(SECOND)
+    assert not model.has_arrived(SECOND)
+
+
+PATIENT = f"""
+import os, pathlib, sys
+from safetensors import safe_open
+import chainload
+from chainload.vllm.patience import Awaited, make_files_wait
+
+make_files_wait(Awaited(chainload.inherited()))
+folder = pathlib.Path(sys.argv[1])
+print([(it.is_file(), os.path.getsize(it)) for it in sorted(folder.glob("*.safetensors"))], flush=True)
+assert not (folder / "other.safetensors").exists()
+print(len((folder / "{FIRST}").read_bytes()), flush=True)
+print(safe_open(folder / "{SECOND}", "numpy").keys(), flush=True)
+"""
+
+
+def test_under_the_plug_in_files_look_whole_and_opening_one_waits(ref, agent, held):
+    engine = agent.spawn("run", ref, "--early", "--", sys.executable, "-c", PATIENT, "{}")
+    assert engine.stdout.readline() == f"{[(True, len(shard)) for shard in SHARDS.values()]}\n"
+    held.release(FIRST)
+    assert engine.stdout.readline() == f"{len(FILES[FIRST])}\n"
+    held.release(SECOND)
+    assert engine.stdout.readline() == "['layer1']\n"
+    assert engine.wait() == 0
+
+
+def test_the_plug_in_does_nothing_outside_an_early_run():
+    script = "import chainload.vllm; before = open; chainload.vllm.register(); assert open is before"
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stderr == b""
+
+
+def test_only_versions_that_differ_in_nothing_but_values_share_a_cache_key(cluster, agent):
+    def key(name, changes):
+        with chainload.open(cluster.publish(name, FILES | changes), socket=agent.socket, early=True) as model:
+            return architecture(model)
+
+    today, layer = key("today", {}), TENSORS["layer0"]
+    assert today == key("tomorrow", {FIRST: save({"layer0": layer + 1}), "README.md": b"new"})
+    others = [
+        {FIRST: save({"layer0": layer.reshape(1000, 100)})},
+        {FIRST: save({"layer0": layer.astype("float16")})},
+        {"config.json": json.dumps({"rope_theta": 1}).encode()},
+        {"custom_model.py": b"pass"},
+    ]
+    assert len({today, *(key(f"other{n}", changes) for n, changes in enumerate(others))}) == 5
