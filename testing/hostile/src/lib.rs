@@ -3,6 +3,7 @@
 //! `scripts/fuzz` drives these targets by coverage, and `tests/quick.rs` by blind mutation. Seeds
 //! come from the real encoders, so they follow any change of format.
 
+mod codec;
 mod decoders;
 mod fleet;
 mod sample;
@@ -25,7 +26,8 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
+    codec::CODEC,
     decoders::MANIFEST,
     decoders::FRAMES,
     decoders::SOCKET,
