@@ -39,6 +39,8 @@ pub struct NodeStatus {
     pub loads: Vec<LoadStatus>,
     /// Since the agent started.
     pub received: Sources,
+    /// What those from peers and storage took on the wire. It is less where they travelled coded.
+    pub wire_bytes: u64,
     /// By rollout id.
     pub staging: Vec<(String, Staging)>,
     pub storage_trouble: Option<StorageTrouble>,

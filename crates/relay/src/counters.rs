@@ -12,6 +12,8 @@ use tracing::{info, warn};
 pub enum Count {
     ReceivedBytes(Supplier),
     SentBytes,
+    WireReceivedBytes,
+    WireSentBytes,
     LentBytes,
     CorruptChunks,
     ControlMessages,
@@ -43,6 +45,8 @@ impl Count {
         match self {
             Self::ReceivedBytes(_) => ("received_bytes", "Verified chunks, by where they came from"),
             Self::SentBytes => ("sent_bytes", "Chunks and manifests sent to peers"),
+            Self::WireReceivedBytes => ("wire_received_bytes", "Chunks received, at their size on the wire"),
+            Self::WireSentBytes => ("wire_sent_bytes", "What was sent to peers, at its size on the wire"),
             Self::LentBytes => ("lent_bytes", "Read from storage for other nodes"),
             Self::CorruptChunks => ("corrupt_chunks", "Chunks from peers that failed their checksum"),
             Self::ControlMessages => ("control_messages", "Control messages sent"),

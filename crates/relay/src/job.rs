@@ -4,13 +4,14 @@ use std::{fmt::Display, io};
 
 use chainload_cache::{CommitError, Slot};
 use chainload_chain::{Event, Outcome, Source};
+use chainload_codec::Malformed;
 use chainload_model::{Chunk, ChunkId};
 use chainload_store::{Store, StoreError};
 use tokio::io::AsyncRead;
 
 use crate::{
     RelayError,
-    alarm::Alarm,
+    coding::Decoder,
     session::{Inbox, Input},
 };
 
@@ -33,16 +34,19 @@ impl Job {
     pub async fn receive(
         &mut self,
         from: &mut (impl AsyncRead + Unpin),
-        alarm: &mut Alarm,
+        decoder: &mut Decoder,
     ) -> io::Result<()> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
         while let spare @ [_, ..] = slot.spare().inspect_err(|error| self.fail_cache(error))? {
-            match alarm.read(from, spare).await {
+            match decoder.read(from, spare).await {
+                Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Malformed>()) => {
+                    self.outcome = Outcome::Corrupt;
+                    return Err(error);
+                }
                 Err(error) => {
                     self.slot = Some(slot);
                     return Err(error);
                 }
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Ok(count) => slot.advance(count).inspect_err(|error| self.fail_cache(error))?,
             }
         }

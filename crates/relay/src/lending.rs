@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Count, Shared,
     alarm::Alarm,
+    coding::{Content, Decoder},
     job::Job,
     protocol::{Hello, step},
     session::{self, Input},
@@ -35,14 +36,17 @@ struct Errand {
     offset: u64,
     len: u32,
     hash: Digest,
+    takes_coding: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     StillReading,
-    /// The bytes follow.
+    /// The bytes follow, bare.
     Read,
     Failed,
+    /// They follow as `coding` says.
+    ReadCoded,
 }
 
 /// Connections to lenders, between errands.
@@ -64,12 +68,14 @@ impl Lenders {
             None => step(shared.call(lender, &Hello::Lend)).await?,
         };
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
-        let errand = Errand { model: model.clone(), file, id: job.id, offset, len, hash };
+        let takes_coding = shared.may_code();
+        let errand = Errand { model: model.clone(), file, id: job.id, offset, len, hash, takes_coding };
         step(frame::write(&mut connection, &errand)).await?;
         loop {
             match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
                 Reply::StillReading => continue,
-                Reply::Read => receive(&mut connection, lender, job, shared).await?,
+                Reply::Read => receive(&mut connection, lender, job, false, shared).await?,
+                Reply::ReadCoded => receive(&mut connection, lender, job, true, shared).await?,
                 Reply::Failed => {}
             }
             self.0.lock().entry(lender).or_default().push(connection);
@@ -84,10 +90,12 @@ async fn receive(
     connection: &mut Connection,
     lender: SocketAddr,
     job: &mut Job,
+    is_coded: bool,
     shared: &Shared,
 ) -> io::Result<()> {
-    let (mut alarm, mut stalls) = (Alarm::new(connection)?, 0);
-    while let Err(error) = job.receive(connection, &mut alarm).await {
+    let (mut decoder, mut stalls) = (Decoder::new(Alarm::new(connection)?), 0);
+    decoder.expect(job.chunk.len, is_coded);
+    while let Err(error) = job.receive(connection, &mut decoder).await {
         stalls += 1;
         if error.kind() != io::ErrorKind::TimedOut || stalls > MAX_STALLS {
             return Err(error);
@@ -95,7 +103,8 @@ async fn receive(
         tokio::time::timeout(CALL, shared.call(lender, &Hello::Lend)).await??;
         tracing::debug!(%lender, "a lent chunk has stalled, but its lender is there");
     }
-    alarm.set(1)
+    shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
+    decoder.alarm.set(1)
 }
 
 /// After a failure that would come again, the planner has to find another lender.
@@ -111,7 +120,8 @@ pub async fn lend(
     folder: &mut Option<(ModelRef, Location)>,
     shared: &Arc<Shared>,
 ) -> io::Result<()> {
-    let Errand { model, file, id, offset, len, hash } = frame::read(connection, MAX_FRAME_BYTES).await?;
+    let Errand { model, file, id, offset, len, hash, takes_coding } =
+        frame::read(connection, MAX_FRAME_BYTES).await?;
     if len > Manifest::MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
     }
@@ -133,8 +143,8 @@ pub async fn lend(
     loop {
         let reply = match tokio::time::timeout(STILL_READING, &mut read).await {
             Ok(Ok((chunk, _room))) => {
-                frame::write(connection, &Reply::Read).await?;
-                return shared.send_bytes(connection, chunk.bytes()).await;
+                frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;
+                return shared.send_chunk(connection, Content::Read(chunk.bytes()), takes_coding).await;
             }
             Ok(Err(failure)) => {
                 stop_lending(&model, failure, shared);

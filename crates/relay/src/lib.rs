@@ -4,6 +4,7 @@
 //! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
 
 mod alarm;
+mod coding;
 mod control;
 mod counters;
 mod job;
@@ -49,6 +50,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 pub use trouble::{StorageFault, StorageTrouble};
 
 use crate::{
+    coding::Buffers,
     counters::Counters,
     protocol::MAX_MESSAGE_BYTES,
     session::{Handle, Input},
@@ -65,6 +67,8 @@ pub struct RelayConfig {
     /// Nodes in the whole fleet that may read storage at once.
     pub storage_readers: u32,
     pub stealing: bool,
+    /// Off, chunks to and from this agent travel as they are.
+    pub coding: bool,
     /// Off, each domain reads storage for itself.
     pub cross_domain: bool,
 }
@@ -112,6 +116,7 @@ struct Shared {
     in_order: Mutex<Vec<Digest>>,
     send_throttle: Throttle,
     lending_bytes: Semaphore,
+    buffers: Buffers,
     counters: Counters,
     troubles: Troubles,
     peaks: Peaks,
@@ -140,6 +145,7 @@ impl Relay {
             sessions: Mutex::default(),
             in_order: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
+            buffers: Buffers::default(),
             counters: Counters::default(),
             troubles: Troubles::default(),
             peaks: Peaks::default(),

@@ -21,8 +21,9 @@ use tokio::{
 use crate::{
     Count, Shared,
     alarm::Alarm,
+    coding::Decoder,
     job::Job,
-    protocol::{Hello, step},
+    protocol::{Hello, Request, step},
     threads,
 };
 
@@ -106,27 +107,32 @@ async fn stream(
     shared: &Shared,
 ) -> io::Result<()> {
     let connection = step(shared.call(peer, &hello)).await?;
-    let mut alarm = Alarm::new(&connection)?;
+    let mut decoder = Decoder::new(Alarm::new(&connection)?);
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
         let mut batch = Vec::new();
         while jobs.recv_many(&mut batch, 256).await > 0 {
-            let numbers: Vec<u8> = batch.iter().flat_map(|job| job.id.to_le_bytes()).collect();
-            batch.drain(..).for_each(|job| _ = asked.send(job));
-            writer.write_all(&numbers).await?;
+            let takes_coding = shared.may_code();
+            let request = |job: &Job| Request { chunk: job.id, takes_coding }.to_bytes();
+            let requests: Vec<u8> = batch.iter().flat_map(request).collect();
+            batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding)));
+            writer.write_all(&requests).await?;
             writer.flush().await?;
         }
         Ok(())
     };
     let receive = async {
-        while let Some(mut job) = tokio::time::timeout(IDLE, awaited.recv()).await? {
-            job.receive(&mut reader, &mut alarm).await?;
+        while let Some((mut job, takes_coding)) = tokio::time::timeout(IDLE, awaited.recv()).await? {
+            decoder.expect(job.chunk.len, takes_coding);
+            let received = job.receive(&mut reader, &mut decoder).await;
+            shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
             queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
             if job.outcome == Outcome::Corrupt {
                 tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");
                 shared.counters.add(Count::CorruptChunks, 1);
             }
+            received?;
         }
         Ok(())
     };

@@ -20,7 +20,7 @@ const TRIES_TO_TELL: u32 = 5;
 pub enum Hello {
     /// Frames of [`chainload_chain::Message`], both ways.
     Control(Digest),
-    /// Chunk numbers of four bytes one way, and the chunks' bare bytes the other, in order.
+    /// [`Request`]s of four bytes one way, and the chunks the other, in order: see `coding`.
     /// A chunk that cannot be served ends the connection. A bulk stream gets a thread at each end.
     Chunks { version: Digest, is_bulk: bool },
     /// Answered by a length of four bytes, and the manifest.
@@ -33,6 +33,23 @@ pub enum Hello {
     Rotten(Digest, ChunkId),
     /// Like `Manifest`, but read from storage on the caller's behalf.
     LendManifest(ModelRef),
+}
+
+/// A chunk's number, whose top bit says whether the answer may be coded.
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub chunk: ChunkId,
+    pub takes_coding: bool,
+}
+
+impl Request {
+    pub fn to_bytes(self) -> [u8; 4] {
+        (self.chunk | u32::from(self.takes_coding) << 31).to_le_bytes()
+    }
+
+    pub fn from_bits(bits: u32) -> Self {
+        Self { chunk: bits << 1 >> 1, takes_coding: bits >> 31 == 1 }
+    }
 }
 
 impl Shared {

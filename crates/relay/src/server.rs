@@ -4,21 +4,21 @@
 use std::{io, net::IpAddr, sync::Arc};
 
 use chainload_cache::Extent;
-use chainload_model::{ChunkId, Digest, Manifest};
+use chainload_model::{Digest, Manifest};
 use chainload_wire::{Connection, Listener, frame};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, BufReader};
 
 use crate::{
-    Count, Shared, lending,
+    Shared,
+    coding::Content,
+    lending,
     manifests::manifest_from_storage,
     pacing::Pacing,
-    protocol::{Hello, MAX_MESSAGE_BYTES, step},
+    protocol::{Hello, MAX_MESSAGE_BYTES, Request, step},
     session::{self, Input},
     threads,
 };
 
-/// Under a rate cap, small enough that every stream keeps hearing from us.
-const CAPPED_PIECE_BYTES: usize = 32 << 10;
 /// Frees what a peer that vanished without a word would hold for ever.
 const ABANDONED: std::time::Duration = std::time::Duration::from_secs(300);
 
@@ -93,11 +93,11 @@ async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) 
     let mut last = None;
     loop {
         unless_abandoned(async {
-            let chunk = next_request(&mut connection, &mut last).await?;
-            last = shared.cache.chunk_in_memory(version, chunk);
+            let request = Request::from_bits(next_request(&mut connection, &mut last).await?);
+            last = shared.cache.chunk_in_memory(version, request.chunk);
             match &last {
-                Some(extent) => send_extent(connection.get_mut(), extent, shared).await,
-                None => send_from_disk(connection.get_mut(), version, chunk, shared).await,
+                Some(extent) => send_extent(connection.get_mut(), extent, request, shared).await,
+                None => send_from_disk(connection.get_mut(), version, request, shared).await,
             }
         })
         .await?;
@@ -105,15 +105,12 @@ async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) 
 }
 
 /// Meanwhile keeps the last chunk's file open, since the next is likely to be in it too.
-async fn next_request(
-    connection: &mut BufReader<Connection>,
-    last: &mut Option<Extent>,
-) -> io::Result<ChunkId> {
+async fn next_request(connection: &mut BufReader<Connection>, last: &mut Option<Extent>) -> io::Result<u32> {
     let mut request = std::pin::pin!(connection.read_u32_le());
     if let Some(extent) = last {
         tokio::select! {
             biased;
-            chunk = &mut request => return chunk,
+            request = &mut request => return request,
             () = extent.evicted() => *last = None,
         }
     }
@@ -123,54 +120,36 @@ async fn next_request(
 async fn send_from_disk(
     connection: &mut Connection,
     version: Digest,
-    chunk: ChunkId,
+    request: Request,
     shared: &Shared,
 ) -> io::Result<()> {
     let cache = shared.cache.clone();
-    let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, chunk)).await?;
+    let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, request.chunk)).await?;
     let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
     shared.peaks.begin_disk_chunk(chunk.bytes().len() as u32);
-    shared.send_bytes(connection, chunk.bytes()).await
+    shared.send_chunk(connection, Content::Read(chunk.bytes()), request.takes_coding).await
 }
 
-async fn send_extent(connection: &mut Connection, extent: &Extent, shared: &Shared) -> io::Result<()> {
+async fn send_extent(
+    connection: &mut Connection,
+    extent: &Extent,
+    request: Request,
+    shared: &Shared,
+) -> io::Result<()> {
     shared.peaks.begin_chunk(extent.len);
-    let len = extent.len as usize;
-    for start in (0..len).step_by(shared.piece_bytes()) {
-        let piece = shared.piece_bytes().min(len - start);
-        shared.pay(piece).await;
-        tokio::select! {
-            biased;
-            sent = connection.send_file(&extent.file, extent.offset + start as u64, piece) => sent?,
-            () = extent.overdue() => return Err(io::ErrorKind::TimedOut.into()),
-        }
+    tokio::select! {
+        biased;
+        sent = shared.send_chunk(connection, Content::Cached(extent), request.takes_coding) => sent,
+        () = extent.overdue() => Err(io::ErrorKind::TimedOut.into()),
     }
-    Ok(())
 }
 
 impl Shared {
-    pub(crate) async fn send_bytes(&self, connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
-        for piece in bytes.chunks(self.piece_bytes()) {
-            self.pay(piece.len()).await;
-            connection.write_all(piece).await?;
-        }
-        connection.flush().await
-    }
-
     fn is_in_domain(&self, ip: IpAddr) -> bool {
         self.view
             .borrow()
             .iter()
             .flat_map(|view| &view.members)
             .any(|peer| peer.addr.ip() == ip.to_canonical())
-    }
-
-    fn piece_bytes(&self) -> usize {
-        if self.config.max_send_rate.is_some() { CAPPED_PIECE_BYTES } else { usize::MAX }
-    }
-
-    async fn pay(&self, bytes: usize) {
-        self.send_throttle.take(bytes).await;
-        self.counters.add(Count::SentBytes, bytes as u64);
     }
 }

@@ -4,6 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use rustix::net::SendFlags;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -59,6 +60,15 @@ impl Connection {
             Stream::Plain(socket) => socket.tcp(),
             Stream::Encrypted(stream) => stream.get_ref().0.get_ref().tcp(),
         }
+    }
+
+    /// Writes a few bytes that should share a packet with those that are written next.
+    pub async fn write_ahead(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        if let Stream::Plain(socket) = &self.stream {
+            let send = || Ok(rustix::net::send(socket.tcp(), bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?);
+            bytes = &bytes[socket.tcp().async_io(Interest::WRITABLE, send).await?..];
+        }
+        self.write_all(bytes).await
     }
 
     /// Sends part of a file that is in memory, without copying it unless it has to be encrypted.

@@ -68,6 +68,7 @@ impl Rig {
                 max_storage_rate: None,
                 storage_readers: 32,
                 stealing: true,
+                coding: true,
                 cross_domain: true,
             };
             // Without a view it makes no plans, so it never calls an address that the bytes name.
@@ -128,10 +129,10 @@ fn relay(bytes: &[u8]) -> bool {
 
 fn relay_seeds() -> Vec<Vec<u8>> {
     let version = sample::manifest().digest();
-    let numbers = [0u32, 14, 15].map(u32::to_le_bytes).concat();
+    let numbers = [0u32, 14 | 1 << 31, 15].map(u32::to_le_bytes).concat();
     let model = sample::lent_model();
     let errand = |len: u32| {
-        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent")))].concat()
+        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent"), true))].concat()
     };
     let mut seeds = vec![
         framed(&Hello::Manifest(version)),

@@ -133,6 +133,9 @@ struct Transfers {
     /// Whether idle chains take over the unread ranges of slow ones
     #[arg(long, env = "CHAINLOAD_STEALING", value_name = "BOOL", action = ArgAction::Set, default_value_t = true)]
     stealing: bool,
+    /// Whether weights travel losslessly compressed, on links where that is quicker
+    #[arg(long, env = "CHAINLOAD_CODING", value_name = "BOOL", action = ArgAction::Set, default_value_t = true)]
+    coding: bool,
     /// Whether domains feed each other, instead of each reading storage
     #[arg(long, env = "CHAINLOAD_CROSS_DOMAIN", action = ArgAction::Set, default_value_t = true)]
     cross_domain: bool,
@@ -224,6 +227,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             max_storage_rate: transfers.max_storage_rate,
             storage_readers: transfers.storage_readers,
             stealing: transfers.stealing,
+            coding: transfers.coding,
             cross_domain: transfers.cross_domain,
         },
     })

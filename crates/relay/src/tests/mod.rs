@@ -23,6 +23,7 @@ fn relay(dir: &Path) -> Arc<Shared> {
         max_storage_rate: None,
         storage_readers: 1,
         stealing: true,
+        coding: true,
         cross_domain: true,
     };
     let ram = Some(TierConfig { dir: dir.into(), cap_bytes: 1 << 20 });

@@ -49,6 +49,7 @@ struct Domain {
     nodes: usize,
     pace: Pace,
     received: Sources,
+    wire_bytes: u64,
 }
 
 impl Report<'_> {
@@ -89,12 +90,12 @@ impl Report<'_> {
     fn domains(&self) -> String {
         let mut domains: Vec<_> = self.by_domain().into_iter().collect();
         domains.sort_by_key(|(_, domain)| (domain.pace.loads == 0, domain.pace.percent()));
-        let rows = domains.into_iter().map(|(name, Domain { nodes, pace, received })| {
+        let rows = domains.into_iter().map(|(name, Domain { nodes, pace, received, wire_bytes })| {
             let sources =
-                [received.tier, received.domain, received.fleet, received.storage].map(size_or_dash);
+                [received.tier, received.domain, received.fleet, received.storage, wire_bytes].map(size_or_dash);
             format!("{name}\t{nodes}\t{}\t{}", pace.cells(), sources.join("\t"))
         });
-        let header = "DOMAIN\tNODES\tLOADS\tDONE\tRATE EACH\tFROM TIERS\tDOMAIN\tOTHER DOMAINS\tSTORAGE";
+        let header = "DOMAIN\tNODES\tLOADS\tDONE\tRATE EACH\tFROM TIERS\tDOMAIN\tOTHER DOMAINS\tSTORAGE\tON WIRE";
         section(header, rows, MAX_ROWS)
     }
 
@@ -214,6 +215,7 @@ impl Report<'_> {
             let domain = domains.entry(&node.member.domain).or_default();
             domain.nodes += 1;
             domain.received += node.received;
+            domain.wire_bytes += node.wire_bytes;
             node.loads.iter().for_each(|load| domain.pace.add(load));
         }
         domains

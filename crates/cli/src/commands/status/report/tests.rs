@@ -62,6 +62,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
             tiers: vec![TierUsage { tier: Tier::Ram, used_bytes: 700 * GB, cap_bytes: 1400 * GB }],
             loads: (rack < 25).then(load).into_iter().collect(),
             received,
+            wire_bytes: received.storage + (received.domain + received.fleet) / 3 * 2,
             staging: vec![("id".into(), staging)],
             storage_trouble: None,
             refusals: Vec::new(),
