@@ -125,6 +125,7 @@ impl Agent {
                 fleet: received(Supplier::Fleet),
                 storage: received(Supplier::Storage),
             },
+            wire_bytes: self.relay.count(Count::WireReceivedBytes),
             staging: self.rollouts.staging(),
             storage_trouble: self
                 .relay

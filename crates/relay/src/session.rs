@@ -361,10 +361,10 @@ impl Session {
             Source::Storage | Source::Lender(_) => (Supplier::Storage, &mut status.bytes_from_storage),
         };
         *total += bytes;
-self.shared.counters.add(Count::ReceivedBytes(supplier), bytes);
-if source == Source::Storage {
-self.shared.counters.add(Count::WireReceivedBytes, bytes);
-}
+        self.shared.counters.add(Count::ReceivedBytes(supplier), bytes);
+        if source == Source::Storage {
+            self.shared.counters.add(Count::WireReceivedBytes, bytes);
+        }
     }
 
     /// Returns false if the session has ended.

@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 pub use cluster::Cluster;
 pub use fault::{Fault, Strike};
 pub use load::{Load, Outcome};
-pub use model::{Model, Shape};
+pub use model::{Data, Model, Shape};
 pub use node::Node;
 pub use schedule::{Blow, Planned, Victims};
 pub use spec::{Rates, Registry, Spec, Tiers};

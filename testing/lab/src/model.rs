@@ -1,12 +1,14 @@
-//! Models of fresh random bytes, and the check of a copy against them.
+//! Models of fresh bytes, and the check of a copy against them.
 
 use std::{
+    fmt,
     fs::{self, File},
     io::{self, Read, Write},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
+use chainload_codec::synthetic::{Format, Weights};
 use serde::Serialize;
 
 const BLOCK_BYTES: usize = 1 << 20;
@@ -28,18 +30,52 @@ pub struct Shape {
     pub bytes: u64,
     pub files: usize,
     pub chunk_bytes: u64,
+    pub data: Data,
+}
+
+/// What a model is made of. The weights are made up, and as compressible as trained ones.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Data {
+    Bf16,
+    Fp16,
+    Fp32,
+    Fp8,
+    /// Bytes that cannot be compressed
+    Random,
+}
+
+impl Data {
+    fn weights(self) -> Option<Weights> {
+        Some(Weights::new(match self {
+            Self::Bf16 => Format::Bf16,
+            Self::Fp16 => Format::Fp16,
+            Self::Fp32 => Format::Fp32,
+            Self::Fp8 => Format::Fp8,
+            Self::Random => return None,
+        }))
+    }
+}
+
+impl fmt::Display for Data {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Random => write!(f, "random bytes"),
+            weights => write!(f, "made-up {} weights", format!("{weights:?}").to_uppercase()),
+        }
+    }
 }
 
 impl Shape {
     /// A few files, in chunks small enough that a small model has many.
     pub fn of(bytes: u64) -> Self {
-        Self { bytes, files: 7, chunk_bytes: 64 << 10 }
+        Self { bytes, files: 7, chunk_bytes: 64 << 10, data: Data::Random }
     }
 
     /// Writes bytes that no cache can have seen, in files of unequal sizes, some in a nested folder.
     pub fn write(&self, dir: &Path) -> io::Result<()> {
         let (mut random, mut block) = (fastrand::Rng::new(), vec![0; BLOCK_BYTES]);
-        let mut unwritten = self.bytes;
+        let (mut unwritten, weights) = (self.bytes, self.data.weights());
         for number in 0..self.files {
             let files_left = (self.files - number) as u64;
             let share = unwritten / files_left;
@@ -50,7 +86,10 @@ impl Shape {
             let mut file = File::create(folder.join(format!("part-{number:05}.bin")))?;
             while size > 0 {
                 let block = &mut block[..size.min(BLOCK_BYTES as u64) as usize];
-                random.fill(block);
+                match &weights {
+                    Some(weights) => weights.fill(block, &mut random),
+                    None => random.fill(block),
+                }
                 file.write_all(block)?;
                 size -= block.len() as u64;
             }

@@ -46,13 +46,21 @@ fn the_demo_loads_cold_from_one_copy_and_then_warm() -> Result<()> {
 fn the_benchmark_counts_what_each_mode_reads_and_cannot_beat_the_floor() -> Result<()> {
     for (mode, copies) in [("direct", 4.0), ("cold", 1.0), ("warm", 0.0), ("prefetched", 0.0)] {
         let report: serde_json::Value =
-            printed_by(&format!("bench {SMALL} --json --mode {mode}"))?.parse()?;
+            printed_by(&format!("bench {SMALL} --json --data random --mode {mode}"))?.parse()?;
         assert_eq!(report["storage_copies"], copies, "{report}");
         assert!(
             copies == 0.0 || report["slowest_seconds"].as_f64() > report["floor_seconds"].as_f64(),
             "{report}"
         );
     }
+    Ok(())
+}
+
+#[test]
+fn the_benchmark_sends_weights_by_default_in_fewer_bytes_than_they_have() -> Result<()> {
+    let report: serde_json::Value = printed_by(&format!("bench {SMALL} --json"))?.parse()?;
+    assert_eq!(report["data"], "bf16");
+    assert!(report["received_ratio"].as_f64().is_some_and(|ratio| ratio < 0.95), "{report}");
     Ok(())
 }
 
@@ -68,6 +76,14 @@ fn the_benchmark_times_a_rebooted_node_apart_from_the_healthy() -> Result<()> {
 fn every_promise_holds_under_chaos() -> Result<()> {
     let printed =
         printed_by("chaos --seed 1 --rounds 4 --nodes 6 --racks 2 --model-size 4MB --files 5 --real-etcd")?;
+    assert!(printed.starts_with("all five promises held"), "{printed}");
+    Ok(())
+}
+
+#[test]
+fn every_promise_holds_under_chaos_with_coded_chunks() -> Result<()> {
+    let printed =
+        printed_by("chaos --seed 2 --rounds 4 --nodes 6 --racks 2 --model-size 4MB --files 5 --data bf16")?;
     assert!(printed.starts_with("all five promises held"), "{printed}");
     Ok(())
 }

@@ -49,6 +49,9 @@ struct Restart {
     /// The fleet's storage budget.
     #[arg(long, default_value_t = 32)]
     readers: u32,
+    /// The share of its size that a chunk takes between agents: 0.68 for BF16, 0.85 for FP8.
+    #[arg(long, default_value_t = 1.0)]
+    coded_size: f64,
     /// Loads start at random within this many seconds.
     #[arg(long, default_value_t = 0.0)]
     spread: f64,
@@ -84,7 +87,7 @@ fn main() -> ExitCode {
     };
     let result = run(&scenario, trace);
     match &result {
-        Ok(report) => println!("floor     {:.2} s\n{report}", scenario.floor()),
+        Ok(report) => println!("raw floor {:.2} s\n{report}", scenario.floor()),
         Err(violation) => println!("{violation}"),
     }
     ExitCode::from(u8::from(result.is_err()))
@@ -104,8 +107,9 @@ impl Restart {
             Fleet { cold_agents: self.cold, readers: self.readers, ..Fleet::larkspur(racks, self.scale) };
         let model =
             Model { bytes: self.model_mb * 1_000_000, files: self.files, chunk_bytes: self.chunk_kib << 10 };
-        (0..self.nodes).fold(Scenario { seed: self.seed, ..Scenario::new(fleet, model) }, |scenario, host| {
-            scenario.at(rng.f64() * self.spread, Step::Load(Who::Host(host), 0))
-        })
+        (0..self.nodes).fold(
+            Scenario { seed: self.seed, coded_size: self.coded_size, ..Scenario::new(fleet, model) },
+            |scenario, host| scenario.at(rng.f64() * self.spread, Step::Load(Who::Host(host), 0)),
+        )
     }
 }

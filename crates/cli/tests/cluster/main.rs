@@ -10,6 +10,7 @@ mod cli;
 mod companions;
 mod doctor;
 mod early;
+mod coding;
 mod hanging_disk;
 mod local;
 mod monitoring;

@@ -1,7 +1,7 @@
 //! Without faults: who reads storage, and how often (promise 5).
 
 use anyhow::Result;
-use chainload_lab::{Cluster, Fault, Rates, Shape, Spec, wait_until};
+use chainload_lab::{Cluster, Data, Fault, Rates, Shape, Spec, wait_until};
 
 use crate::{MODEL_BYTES, all_served, assert_read_once, spec, under_way};
 
@@ -141,7 +141,7 @@ fn several_models_load_at_once_with_no_throttle_in_between() -> Result<()> {
 /// Only large chunks are written through a mapping, and read and relayed on threads of their own.
 #[test]
 fn large_chunks_that_straddle_huge_pages_are_read_once_and_relayed() -> Result<()> {
-    let shape = Shape { bytes: 100_000_000, files: 3, chunk_bytes: 5_000_001 };
+    let shape = Shape { bytes: 100_000_000, files: 3, chunk_bytes: 5_000_001, data: Data::Random };
     let mut spec = Spec { rates: Rates::default(), ..spec(&[3]) };
     spec.tiers.ram = 2 * shape.bytes;
     let cluster = Cluster::start(spec)?;

@@ -12,7 +12,7 @@ use super::{HEADER_BYTES, PIECE_BYTES};
 use crate::{Count, Shared};
 
 /// Chunks that are being sent coded at once; any more go bare. That bounds their buffers at 24 MiB.
-pub const MAX_BUFFERS: usize = 64;
+const MAX_BUFFERS: usize = 64;
 /// A block that turns out not to shrink overruns its place for a moment.
 const BUFFER_BYTES: usize = PIECE_BYTES + 2 * BLOCK_BYTES;
 /// In a chunk, and at most one for each piece.
@@ -34,7 +34,7 @@ pub enum Content<'a> {
 /// The idle buffers for coded pieces. Each takes memory from its first use on.
 pub struct Buffers(Mutex<Vec<Vec<u8>>>);
 
-struct Buffer<'a> {
+pub struct Buffer<'a> {
     bytes: Vec<u8>,
     home: &'a Buffers,
 }
@@ -150,7 +150,7 @@ impl Default for Buffers {
 }
 
 impl Buffers {
-    fn take(&self) -> Option<Buffer<'_>> {
+    pub fn take(&self) -> Option<Buffer<'_>> {
         let mut bytes = self.0.lock().pop()?;
         bytes.clear();
         bytes.reserve_exact(BUFFER_BYTES);

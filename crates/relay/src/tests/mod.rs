@@ -1,5 +1,6 @@
 //! A real relay, and peers that the tests play by hand.
 
+mod coding;
 mod floods;
 mod lenders;
 
@@ -26,7 +27,7 @@ fn relay(dir: &Path) -> Arc<Shared> {
         coding: true,
         cross_domain: true,
     };
-    let ram = Some(TierConfig { dir: dir.into(), cap_bytes: 1 << 20 });
+    let ram = Some(TierConfig { dir: dir.into(), cap_bytes: 16 << 20 });
     let cache = Cache::open(Config { ram, ..Config::default() }).unwrap();
     let (listener, dialer) = (listener(), Dialer::new(Security::new(None, None).unwrap(), None));
     let store = Store::open(dir.to_str().unwrap()).unwrap();

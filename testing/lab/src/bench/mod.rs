@@ -26,6 +26,7 @@ pub struct Report {
     pub loading_nodes: usize,
     pub model_bytes: u64,
     pub rates: Rates,
+    /// For bytes that are sent as they are. Coded weights can beat it.
     pub floor_seconds: Option<f64>,
     /// Of the nodes that no fault named, or of all if there are none.
     pub slowest_seconds: f64,

@@ -160,10 +160,12 @@ impl<'a> World<'a> {
         let is_remote = stream.from.is_some_and(|from| self.network.rack_of[from] != rack);
         let sites: Vec<_> = self.sites_entered(&stream).collect();
         for flight in &mut stream.flying {
-            let Flight { cargo, read, hop, .. } =
+            let Flight { cargo, read, hop, bytes, .. } =
                 std::mem::replace(flight, Flight::failed(flight.cargo, now));
             let [unread, unsent] =
                 [read, hop].map(|it| it.map_or(0, |it| self.network.refund(it, now) as u64));
+            // The accounts are in raw bytes.
+            let unsent = ((unsent as f64 / self.scenario.coded_size) as u64).min(bytes as u64);
             // A lender cannot have passed on what it had not read.
             let unreceived = unread.max(unsent);
             self.received_bytes -= unreceived;
@@ -284,7 +286,9 @@ impl<'a> World<'a> {
             }
         }
         if let Some(from) = from.filter(|_| failure.is_none()) {
-            hop = Some(self.network.carry(from, to, payload, now));
+            let coded =
+                chunk.map(|_| Payload::Chunk((bytes as f64 * self.scenario.coded_size).ceil() as usize));
+            hop = Some(self.network.carry(from, to, coded.unwrap_or(payload), now));
             self.hosts[from].sent_bytes += bytes as u64;
             if self.network.rack_of[from] != self.network.rack_of[to] && chunk.is_some() {
                 self.uplink_bytes[self.network.rack_of[to]] += bytes as u64;

@@ -15,3 +15,14 @@ fn a_young_fast_link_does_not_wait_for_batches_of_offers() {
     let mean = slowest.sum::<Time>().as_secs_f64() / reports.len() as f64;
     assert!(mean < 1.25 * floor, "{mean} simulated seconds, against a floor of {floor}");
 }
+
+#[test]
+fn coded_chunks_beat_the_raw_floor_though_heads_read_raw_bytes() {
+    let model = Model { bytes: 100_000_000_000, files: 20, chunk_bytes: 64 << 20 };
+    let restart = Scenario::new(Fleet::larkspur(vec![16, 16], 1.0), model).at(0.0, Step::Load(Who::All, 0));
+    let floor = restart.floor();
+    for report in play(Scenario { coded_size: 0.68, ..restart }) {
+        let slowest = report.waits.iter().map(|wait| wait.took.as_secs_f64()).fold(0.0, f64::max);
+        assert!((0.68..0.8).contains(&(slowest / floor)), "{slowest} simulated seconds, against {floor}");
+    }
+}

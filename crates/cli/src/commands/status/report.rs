@@ -91,11 +91,12 @@ impl Report<'_> {
         let mut domains: Vec<_> = self.by_domain().into_iter().collect();
         domains.sort_by_key(|(_, domain)| (domain.pace.loads == 0, domain.pace.percent()));
         let rows = domains.into_iter().map(|(name, Domain { nodes, pace, received, wire_bytes })| {
-            let sources =
-                [received.tier, received.domain, received.fleet, received.storage, wire_bytes].map(size_or_dash);
+            let sources = [received.tier, received.domain, received.fleet, received.storage, wire_bytes]
+                .map(size_or_dash);
             format!("{name}\t{nodes}\t{}\t{}", pace.cells(), sources.join("\t"))
         });
-        let header = "DOMAIN\tNODES\tLOADS\tDONE\tRATE EACH\tFROM TIERS\tDOMAIN\tOTHER DOMAINS\tSTORAGE\tON WIRE";
+        let header =
+            "DOMAIN\tNODES\tLOADS\tDONE\tRATE EACH\tFROM TIERS\tDOMAIN\tOTHER DOMAINS\tSTORAGE\tON WIRE";
         section(header, rows, MAX_ROWS)
     }
 

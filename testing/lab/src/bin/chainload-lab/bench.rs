@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use chainload_lab::{
-    Cluster, Fault, Planned,
+    Cluster, Data, Fault, Planned,
     bench::{Report, Restart},
 };
 use clap::builder::BoolishValueParser;
@@ -47,6 +47,7 @@ enum Mode {
 #[derive(serde::Serialize)]
 struct Json<'a> {
     mode: Mode,
+    data: Data,
     agent_flags: &'a [String],
     #[serde(flatten)]
     report: &'a Report,
@@ -60,7 +61,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     eprintln!("{}", describe(&spec));
     let cluster =
         if args.mode == Mode::Direct { Cluster::without_agents(spec) } else { Cluster::start(spec) }?;
-    let model = cluster.publish("bench", args.lab.shape())?;
+    let shape = args.lab.shape(Data::Bf16);
+    let model = cluster.publish("bench", shape)?;
     let nodes = (0..loaders).map(|loader| loader * nodes / loaders).collect();
     let restart = Restart { cluster: &cluster, model: &model, nodes, timeout: args.timeout };
     let report = match args.mode {
@@ -78,18 +80,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     if args.json {
-        let json = Json { mode: args.mode, agent_flags: &cluster.spec.agent_args, report: &report };
+        let json = Json {
+            mode: args.mode,
+            data: shape.data,
+            agent_flags: &cluster.spec.agent_args,
+            report: &report,
+        };
         println!("{}", serde_json::to_string(&json)?);
         return Ok(());
     }
-    println!("{}", summary(&report));
+    println!("{}", summary(&report, shape.data));
     Ok(())
 }
 
-fn summary(report: &Report) -> String {
+fn summary(report: &Report, data: Data) -> String {
     let Report { loading_nodes, storage_copies, rack_rereads, median_seconds, slowest_seconds, .. } = report;
     let mut lines = vec![
-        format!("loaded {} on {loading_nodes} nodes, every byte checked", size(report.model_bytes)),
+        format!("loaded {} of {data} on {loading_nodes} nodes, every byte checked", size(report.model_bytes)),
         format!(
             "storage served {storage_copies:.3} copies, {rack_rereads:.3} of them to a rack that had one"
         ),
@@ -104,7 +111,9 @@ fn summary(report: &Report) -> String {
     lines.extend(
         report.slowest_struck_seconds.map(|seconds| format!("struck nodes waited up to {seconds:.3} s")),
     );
-    lines.extend(report.floor_seconds.map(|floor| format!("floor {floor:.3} s")));
+    lines.extend(
+        report.floor_seconds.map(|floor| format!("raw floor {floor:.3} s, the least for random bytes")),
+    );
     lines.push(format!("median {median_seconds:.3} s\nslowest {slowest_seconds:.3} s"));
     lines.join("\n")
 }

@@ -1,7 +1,10 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use chainload_lab::chaos::{Chaos, Got, Round};
+use chainload_lab::{
+    Data,
+    chaos::{Chaos, Got, Round},
+};
 
 use crate::lab_flags::{LabFlags, describe};
 
@@ -26,7 +29,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (spec, seed) = (args.lab.spec(1)?, args.seed.unwrap_or_else(|| fastrand::u32(..).into()));
     ensure!(spec.rates.node.is_some(), "chaos needs throttled links, to slow and cut them");
     eprintln!("{} Seed {seed}.", describe(&spec));
-    let record = Chaos { spec, shape: args.lab.shape(), seed, rounds: args.rounds }.run(show)?;
+    let record = Chaos { spec, shape: args.lab.shape(Data::Random), seed, rounds: args.rounds }.run(show)?;
     if let Some(path) = &args.record {
         fs::write(path, record.to_json_lines())
             .with_context(|| format!("cannot write {}", path.display()))?;

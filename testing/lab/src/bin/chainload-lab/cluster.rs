@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use chainload_lab::Cluster;
+use chainload_lab::{Cluster, Data};
 
 use crate::lab_flags::{LabFlags, describe, size};
 
@@ -14,7 +14,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut spec = args.lab.spec(2)?;
     (spec.tiers.accel, spec.tiers.disk) = (spec.tiers.ram / 2, spec.tiers.ram * 2);
     let cluster = Cluster::start(spec)?;
-    let model = cluster.publish("demo", args.lab.shape())?;
+    let model = cluster.publish("demo", args.lab.shape(Data::Bf16))?;
     let (first, last) = (&cluster.nodes[0], &cluster.nodes[cluster.nodes.len() - 1]);
     let binary = std::path::absolute(&cluster.spec.binary)?;
     println!(

@@ -3,7 +3,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_lab::{Cluster, Fault, Model, NodeId, PATIENCE, bench::Restart};
+use chainload_lab::{Cluster, Data, Fault, Model, NodeId, PATIENCE, bench::Restart};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 
 use crate::lab_flags::{LabFlags, describe, size};
@@ -19,9 +19,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     anyhow::ensure!(spec.rates.node.is_some(), "the demo needs throttled links; `bench` does not");
     println!("{}", describe(&spec));
     let cluster = Cluster::start(spec)?;
-    let model = cluster.publish("demo", args.lab.shape())?;
+    let shape = args.lab.shape(Data::Bf16);
+    let model = cluster.publish("demo", shape)?;
     let (nodes, spec) = (cluster.nodes.len(), &cluster.spec);
-    println!("Published {} of random bytes as {}", size(model.bytes), model.reference);
+    println!("Published {} of {} as {}", size(model.bytes), shape.data, model.reference);
 
     println!("\nCold restart: all {nodes} servers ask for it at once.");
     let floor = spec.floor_seconds(model.bytes).expect("node links are throttled");
@@ -30,7 +31,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut board = Board::new(&cluster, &model);
     let cold = restart.with_agents(Vec::new(), |ready| board.show(ready))?;
     let (slowest, copies) = (cold.slowest_seconds, cold.storage_copies);
-    println!("  slowest wait   {slowest:.2} s, {:.2} times the floor of {floor:.2} s", slowest / floor);
+    println!("  slowest wait   {slowest:.2} s, {:.2} times the raw floor", slowest / floor);
+    println!("  raw floor      {floor:.2} s: the least that these links need for random bytes");
+    let wire = cold.received_ratio.expect("node links are throttled");
+    println!("  on the wire    {wire:.2} bytes for each byte delivered");
     println!("  from storage   {copies:.2} copies, for {nodes} servers");
     println!("  checked        every byte on every server");
     let direct_rates = [spec.rates.storage.map(|rate| rate / nodes as u64), spec.rates.storage_per_node];

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use chainload_lab::{Rates, Registry, Shape, Spec, Tiers};
+use chainload_lab::{Data, Rates, Registry, Shape, Spec, Tiers};
 use clap::builder::{BoolishValueParser, RangedU64ValueParser};
 
 use crate::product;
@@ -38,9 +38,12 @@ pub struct LabFlags {
     /// Limit no rate, and put no proxy between agents
     #[arg(long, env = "CHAINLOAD_UNTHROTTLED", value_parser = BoolishValueParser::new())]
     unthrottled: bool,
-    /// Bytes of fresh random model
+    /// Bytes of fresh model
     #[arg(long, env = "CHAINLOAD_MODEL_SIZE", value_name = "SIZE", default_value = "64MB", value_parser = parse_size)]
     model_size: u64,
+    /// What the model is made of [default: bf16, but random for chaos]
+    #[arg(long, env = "CHAINLOAD_DATA", value_enum)]
+    data: Option<Data>,
     /// Files in the model
     #[arg(long, env = "CHAINLOAD_FILES", default_value = "40", value_parser = at_least_one())]
     files: usize,
@@ -86,8 +89,9 @@ impl LabFlags {
         })
     }
 
-    pub fn shape(&self) -> Shape {
-        Shape { bytes: self.model_size, files: self.files, chunk_bytes: self.chunk_size }
+    pub fn shape(&self, default: Data) -> Shape {
+        let data = self.data.unwrap_or(default);
+        Shape { bytes: self.model_size, files: self.files, chunk_bytes: self.chunk_size, data }
     }
 }
 

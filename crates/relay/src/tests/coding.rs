@@ -1,0 +1,151 @@
+//! Peers that send odd codings, and what a relay sends on.
+
+use std::sync::Arc;
+
+use chainload_cache::{Fill, Placement, Priority};
+use chainload_chain::{Outcome, Source};
+use chainload_codec::{
+    best, max_coded_len,
+    synthetic::{Format, Weights},
+};
+use chainload_model::{Digest, FileEntry, Manifest};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+};
+
+use super::{listener, relay};
+use crate::{
+    Hello, Shared,
+    alarm::Alarm,
+    coding::{Decoder, PIECE_BYTES},
+    job::Job,
+    protocol::Request,
+};
+
+/// A relay that is loading a version of one chunk.
+struct Loader {
+    relay: Arc<Shared>,
+    fill: Arc<Fill>,
+    _dir: TempDir,
+}
+
+impl Loader {
+    async fn new(raw: &[u8]) -> Self {
+        let dir = TempDir::new().unwrap();
+        let files = vec![FileEntry { path: "a".into(), size: raw.len() as u64 }];
+        let manifest = Arc::new(Manifest::new(raw.len() as u32, files, vec![Digest::of(raw)]).unwrap());
+        let (relay, placement, priority) = (relay(dir.path()), Placement::Memory, Priority::Reader);
+        let request =
+            chainload_cache::Request { name: "m".into(), manifest, placement, priority, no_wait: true };
+        let fill = relay.cache.admit(request, |_| {}).await.unwrap();
+        Self { relay, fill, _dir: dir }
+    }
+
+    /// Is sent `answer`, by a peer that then hangs up.
+    async fn receive(&self, answer: &[u8]) -> Outcome {
+        let mut peer = listener();
+        let (addr, chunk) = (peer.local_addr(), self.fill.manifest().chunk(0));
+        let (dialed, mut accepted) = tokio::join!(self.relay.dialer.dial(addr), peer.accept());
+        let slot = self.fill.slot(0).unwrap();
+        let mut job = Job::new(Source::Peer(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
+        let receive = async {
+            let mut connection = dialed.unwrap();
+            let mut decoder = Decoder::new(Alarm::new(&connection)?);
+            decoder.expect(chunk.len, true);
+            job.receive(&mut connection, &mut decoder).await
+        };
+        _ = tokio::join!(receive, async move { accepted.write_all(answer).await });
+        job.outcome.clone()
+    }
+
+    /// All that it sends for the chunk. A new thread serves it, which has CPU to spare until its first reading.
+    async fn answer(&self, takes_coding: bool) -> Vec<u8> {
+        let hello = Hello::Chunks { version: self.fill.manifest().digest(), is_bulk: true };
+        let (mut connection, mut answer) =
+            (self.relay.call(self.relay.me, &hello).await.unwrap(), Vec::new());
+        connection.write_all(&Request { chunk: 0, takes_coding }.to_bytes()).await.unwrap();
+        connection.shutdown().await.unwrap();
+        connection.read_to_end(&mut answer).await.unwrap();
+        answer
+    }
+}
+
+fn weights(len: usize) -> Vec<u8> {
+    Weights::new(Format::Bf16).draw(len, 1)
+}
+
+fn framed(coded: &[u8]) -> Vec<u8> {
+    [&(coded.len() as u32).to_le_bytes(), coded].concat()
+}
+
+fn coded(raw: &[u8]) -> Vec<u8> {
+    let mut coded = Vec::new();
+    best().encode(raw, &mut coded);
+    coded
+}
+
+fn bare(raw: &[u8]) -> Vec<u8> {
+    [&[0; 4], raw].concat()
+}
+
+#[tokio::test]
+async fn a_chunk_may_turn_bare_after_any_piece() {
+    // Large enough to be received in a mapping, which is made ready a part at a time.
+    let raw = weights(9 * PIECE_BYTES + 777);
+    for pieces in [0, 1, 9, 10] {
+        let (start, rest) = raw.split_at(raw.len().min(pieces * PIECE_BYTES));
+        let mut answer: Vec<_> = start.chunks(PIECE_BYTES).flat_map(|piece| framed(&coded(piece))).collect();
+        answer.extend(if rest.is_empty() { Vec::new() } else { bare(rest) });
+        assert_eq!(Loader::new(&raw).await.receive(&answer).await, Outcome::Landed, "{pieces}");
+    }
+}
+
+#[tokio::test]
+async fn a_bloated_coding_does_not_travel_on() {
+    let raw = weights(50_000);
+    let (loader, stored) = (Loader::new(&raw).await, [&[0], &raw[..]].concat());
+    assert_eq!(loader.receive(&framed(&stored)).await, Outcome::Landed);
+    assert!(loader.answer(true).await == framed(&coded(&raw)));
+    assert!(loader.answer(false).await == raw);
+}
+
+#[tokio::test]
+async fn a_padded_endless_or_wrong_coding_is_corrupt_and_is_not_served() {
+    let raw = weights(50_000);
+    let (loader, sound) = (Loader::new(&raw).await, coded(&raw));
+    let mut flipped = sound.clone();
+    flipped[1000] ^= 1;
+    for answer in [
+        framed(&[&sound[..], &[0]].concat()),
+        framed(&sound[..sound.len() - 1]),
+        framed(&flipped),
+        (max_coded_len(raw.len()) as u32 + 1).to_le_bytes().into(),
+        u32::MAX.to_le_bytes().into(),
+    ] {
+        assert_eq!(loader.receive(&answer).await, Outcome::Corrupt);
+        assert_eq!(loader.answer(true).await, b"");
+    }
+    assert_eq!(loader.receive(&framed(&sound)[..1000]).await, Outcome::Failed);
+    assert_eq!(loader.receive(&framed(&sound)).await, Outcome::Landed);
+}
+
+#[tokio::test]
+async fn random_bytes_go_as_they_are() {
+    let raw: Vec<_> = (0..20_000u32).flat_map(|at| *Digest::of(&at.to_le_bytes()).as_bytes()).collect();
+    let loader = Loader::new(&raw).await;
+    assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
+    assert!(loader.answer(true).await == bare(&raw));
+}
+
+#[tokio::test]
+async fn chunks_go_bare_while_every_buffer_is_in_use() {
+    let raw = weights(PIECE_BYTES);
+    let loader = Loader::new(&raw).await;
+    assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
+    let taken: Vec<_> = std::iter::from_fn(|| loader.relay.buffers.take()).take(1000).collect();
+    assert!(loader.answer(true).await == bare(&raw));
+    drop(taken);
+    assert!(loader.answer(true).await == framed(&coded(&raw)));
+}
