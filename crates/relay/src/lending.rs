@@ -68,7 +68,7 @@ impl Lenders {
             None => step(shared.call(lender, &Hello::Lend)).await?,
         };
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
-        let takes_coding = shared.may_code();
+        let takes_coding = shared.may_code(len as usize);
         let errand = Errand { model: model.clone(), file, id: job.id, offset, len, hash, takes_coding };
         step(frame::write(&mut connection, &errand)).await?;
         loop {

@@ -113,7 +113,7 @@ async fn stream(
     let ask = async {
         let mut batch = Vec::new();
         while jobs.recv_many(&mut batch, 256).await > 0 {
-            let takes_coding = shared.may_code();
+            let takes_coding = shared.may_code(batch.iter().map(|job| job.chunk.len as usize).sum());
             let request = |job: &Job| Request { chunk: job.id, takes_coding }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding)));

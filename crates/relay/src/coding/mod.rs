@@ -22,8 +22,8 @@ pub const PIECE_BYTES: usize = 4 * chainload_codec::BLOCK_BYTES;
 const HEADER_BYTES: usize = size_of::<u32>();
 
 impl Shared {
-    /// Whether the calling thread should code or decode now.
-    pub(crate) fn may_code(&self) -> bool {
-        self.config.coding && headroom::is_spare()
+    /// Whether the calling thread should code or decode now. It is about to move `bytes` more, either way.
+    pub(crate) fn may_code(&self, bytes: usize) -> bool {
+        self.config.coding && headroom::is_spare(bytes)
     }
 }

@@ -47,11 +47,13 @@ impl Shared {
         takes_coding: bool,
     ) -> io::Result<()> {
         let (len, mut sent) = (content.len(), 0);
-        if takes_coding {
+        if self.may_code(len) && takes_coding && content.is_promising()? {
             sent = self.send_pieces(connection, content).await?;
             if sent == len {
                 return Ok(());
             }
+        }
+        if takes_coding {
             self.pay(HEADER_BYTES, 0).await;
             connection.write_ahead(&[0; HEADER_BYTES]).await?;
         }
@@ -73,10 +75,11 @@ impl Shared {
 
     /// Returns how much of the chunk they cover.
     async fn send_pieces(&self, connection: &mut Connection, content: Content<'_>) -> io::Result<usize> {
-        let is_worthwhile = self.may_code() && content.is_promising()?;
-        let Some(mut buffer) = is_worthwhile.then(|| self.buffers.take()).flatten() else { return Ok(0) };
+        let Some(mut buffer) = self.buffers.take() else { return Ok(0) };
         let (coded, mut sent) = (&mut buffer.bytes, 0);
-        for piece in parts(0..content.len(), PIECE_BYTES).take_while(|_| self.may_code()) {
+        for piece in
+            parts(0..content.len(), PIECE_BYTES).take_while(|piece| piece.start == 0 || self.may_code(0))
+        {
             coded.resize(HEADER_BYTES, 0);
             content.inspect(piece.clone(), |raw| chainload_codec::best().encode(raw, coded))?;
             let header = ((coded.len() - HEADER_BYTES) as u32).to_le_bytes();

@@ -133,7 +133,8 @@ async fn a_padded_endless_or_wrong_coding_is_corrupt_and_is_not_served() {
 
 #[tokio::test]
 async fn random_bytes_go_as_they_are() {
-    let raw: Vec<_> = (0..20_000u32).flat_map(|at| *Digest::of(&at.to_le_bytes()).as_bytes()).collect();
+    let mut raw = vec![0; 3 * PIECE_BYTES];
+    fastrand::Rng::with_seed(1).fill(&mut raw);
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
     assert!(loader.answer(true).await == bare(&raw));
