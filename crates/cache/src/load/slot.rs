@@ -11,7 +11,7 @@ use chainload_model::{ChunkId, Digest};
 use crate::{
     Cache, Window, crash,
     ledger::version::Claim,
-    tiers::{device::StagedWindow, files::open_for_writing, watchdog::hangs},
+    tiers::{coded::DiskWindow, files::open_for_writing, watchdog::hangs},
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.
@@ -151,7 +151,7 @@ impl Turn {
         let window = if replica.is_on_disk() {
             let (path, start) = replica.locate(chunk.file);
             let file = self.watch(move || open_for_writing(&path))?;
-            StagedWindow::open(file.into(), start + chunk.offset, chunk.len)
+            DiskWindow::open(file, start + chunk.offset, chunk)
         } else {
             replica.region(chunk.file)?.window(chunk.offset, chunk.len)?
         };

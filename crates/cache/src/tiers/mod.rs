@@ -1,5 +1,6 @@
 //! Space in the three tiers, and the directory that an agent owns in each.
 
+pub(crate) mod coded;
 pub(crate) mod device;
 pub(crate) mod early;
 pub(crate) mod extent;

@@ -1,13 +1,19 @@
 //! A disk can hang as well as fail. So whatever a load or a peer needs of it goes through a watchdog, on a
 //! thread that holds no slot and no claim. While it hangs, the disk's chunks count as absent.
 
-use std::{io, os::unix::fs::FileExt, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use chainload_model::ChunkId;
 pub(crate) use chainload_watchdog::{Unheard, Watchdog};
 use rustix::io::Errno;
 
-use crate::{Cache, tiers::replica::Replica};
+use crate::{
+    Cache,
+    tiers::{
+        coded::{Unpacked, Unpacker, read_place},
+        replica::Replica,
+    },
+};
 
 /// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
@@ -54,7 +60,7 @@ impl Cache {
         answer.ok()
     }
 
-    /// Hands `take` the unverified bytes of a disk replica's chunk, and returns whether it had them all.
+    /// Hands `take` the raw, unverified bytes of a disk replica's chunk, and returns whether it had them all.
     /// Only `take`'s errors are errors.
     pub(crate) fn read_disk(
         &self,
@@ -63,25 +69,28 @@ impl Cache {
         helper: &mut Helper,
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<bool> {
-        let len = replica.manifest.chunk(id).len as usize;
+        let chunk = replica.manifest.chunk(id);
+        let (len, mut unpacker) = (chunk.len as usize, Unpacker::new(chunk));
         for start in (0..len).step_by(PIECE_BYTES) {
             let (source, mut piece) = (replica.clone(), std::mem::take(&mut helper.buffer));
             piece.resize(PIECE_BYTES.min(len - start), 0);
             let read = move || {
                 let extent = source.extent(id)?;
-                extent.file.read_exact_at(&mut piece, extent.offset + start as u64).map(|()| piece)
+                read_place(&extent.file, extent.offset + start as u64, &mut piece).map(|()| piece)
             };
             match self.ask_disk_through(helper, read) {
                 Some(Ok(piece)) => helper.buffer = piece,
-                Some(Err(error)) if !is_out_of_descriptors(&error) => {
-                    self.report_rot(replica, id);
-                    return Ok(false);
-                }
+                Some(Err(error)) if !is_out_of_descriptors(&error) => break,
                 Some(Err(_)) | None => return Ok(false),
             }
-            take(&helper.buffer)?;
+            match unpacker.feed(&helper.buffer, &mut take)? {
+                Unpacked::Partly => {}
+                Unpacked::Wholly => return Ok(true),
+                Unpacked::Malformed => break,
+            }
         }
-        Ok(true)
+        self.report_rot(replica, id);
+        Ok(false)
     }
 }
 

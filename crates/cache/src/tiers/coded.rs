@@ -1,0 +1,122 @@
+//! How a chunk lies on disk: coded, if that saves reading a block, and otherwise as it is.
+//!
+//! Either way it starts at its raw offset, so it needs no index, and a coded one leaves a hole after it.
+//! A coding follows a header: half of the chunk's hash, which no raw chunk can start with, and its length.
+//! A header that is torn or rotten only makes the chunk fail its checksum.
+
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+use chainload_codec::BLOCK_BYTES;
+use chainload_model::{Chunk, Digest};
+
+use crate::{Window, ledger::layout::DISK_ALIGN_BYTES};
+
+const TAG_BYTES: usize = 16;
+const HEADER_BYTES: usize = TAG_BYTES + size_of::<u32>();
+/// Decoded at a time: little enough to be copied and hashed while it is still in the CPU's cache.
+const PIECE_BYTES: usize = 4 * BLOCK_BYTES;
+
+/// Gathers a chunk in a buffer, and writes it to the disk once it is verified.
+pub(crate) struct DiskWindow {
+    raw: Vec<u8>,
+    hash: Digest,
+    file: File,
+    offset: u64,
+}
+
+/// Turns what lies in a chunk's place back into its raw bytes, which are still unverified.
+pub(crate) struct Unpacker {
+    chunk: Chunk,
+    read: usize,
+    coded_len: Option<usize>,
+    /// Of a coding that is longer than one read.
+    gathered: Vec<u8>,
+}
+
+pub(crate) enum Unpacked {
+    Partly,
+    Wholly,
+    Malformed,
+}
+
+impl DiskWindow {
+    pub fn open(file: File, offset: u64, chunk: Chunk) -> Box<dyn Window> {
+        Box::new(Self { raw: vec![0; chunk.len as usize], hash: chunk.hash, file, offset })
+    }
+}
+
+impl Window for DiskWindow {
+    fn bytes(&mut self) -> &mut [u8] {
+        &mut self.raw
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let coded = pack(&self.raw, self.hash);
+        self.file.write_all_at(coded.as_ref().unwrap_or(&self.raw), self.offset)
+    }
+}
+
+/// Whatever lies past the end of the file counts as a hole, since the file may end with a coded chunk.
+pub(crate) fn read_place(file: &File, mut offset: u64, mut place: &mut [u8]) -> io::Result<()> {
+    while !place.is_empty() {
+        match rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut *place, offset))? {
+            0 => break,
+            count => (place, offset) = (&mut place[count..], offset + count as u64),
+        }
+    }
+    place.fill(0);
+    Ok(())
+}
+
+fn pack(raw: &[u8], hash: Digest) -> Option<Vec<u8>> {
+    let codec = chainload_codec::best();
+    raw.chunks(PIECE_BYTES).any(|piece| codec.is_promising(piece)).then_some(())?;
+    let mut coded = Vec::with_capacity(raw.len());
+    coded.extend(&hash.0[..TAG_BYTES]);
+    coded.resize(HEADER_BYTES, 0);
+    codec.encode(raw, &mut coded);
+    let len = (coded.len() - HEADER_BYTES) as u32;
+    coded[TAG_BYTES..HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
+    let blocks = |bytes: &[u8]| (bytes.len() as u64).div_ceil(DISK_ALIGN_BYTES);
+    (blocks(&coded) < blocks(raw)).then_some(coded)
+}
+
+impl Unpacker {
+    pub fn new(chunk: Chunk) -> Self {
+        Self { chunk, read: 0, coded_len: None, gathered: Vec::new() }
+    }
+
+    /// `read` is the next part of the chunk's place. Only `take`'s errors are errors.
+    pub fn feed(
+        &mut self,
+        read: &[u8],
+        mut take: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<Unpacked> {
+        let (raw_len, is_first) = (self.chunk.len as usize, self.read == 0);
+        self.read += read.len();
+        let mut bytes = read;
+        let after_tag = bytes.strip_prefix(&self.chunk.hash.0[..TAG_BYTES]).filter(|_| is_first);
+        if let Some((&len, rest)) = after_tag.and_then(<[u8]>::split_first_chunk) {
+            (self.coded_len, bytes) = (Some(u32::from_le_bytes(len) as usize), rest);
+        }
+        let Some(coded_len) = self.coded_len else {
+            take(bytes)?;
+            return Ok(if self.read == raw_len { Unpacked::Wholly } else { Unpacked::Partly });
+        };
+        if bytes.len() < coded_len || !is_first {
+            self.gathered.extend_from_slice(bytes);
+            bytes = &self.gathered;
+        }
+        let Some(mut coded) = bytes.get(..coded_len) else { return Ok(Unpacked::Partly) };
+        let mut piece = vec![0; raw_len.min(PIECE_BYTES)];
+        for start in (0..raw_len).step_by(PIECE_BYTES) {
+            let piece = &mut piece[..PIECE_BYTES.min(raw_len - start)];
+            match chainload_codec::best().decode(coded, piece) {
+                Ok(rest) => coded = rest,
+                Err(_) => return Ok(Unpacked::Malformed),
+            }
+            take(piece)?;
+        }
+        Ok(Unpacked::Wholly)
+    }
+}
