@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     Count, Shared,
     alarm::Alarm,
-    coding::{Decoder, forward},
+    coding::Decoder,
     job::Job,
     protocol::{Hello, Request, step},
     threads,
@@ -133,14 +133,6 @@ async fn stream(
                 shared.counters.add(Count::CorruptChunks, 1);
             }
             received?;
-            if let Hello::Chunks { version, .. } = hello
-                && job.outcome == Outcome::Landed
-                && decoder.was_all_coded()
-                && forward::is_tried("forward")
-            {
-                decoder.coded.truncate(decoder.end);
-                decoder.coded = forward::keep((version, job.id), std::mem::take(&mut decoder.coded));
-            }
         }
         Ok(())
     };

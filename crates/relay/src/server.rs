@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, BufReader};
 
 use crate::{
     Shared,
-    coding::{Content, forward},
+    coding::Content,
     lending,
     manifests::manifest_from_storage,
     pacing::Pacing,
@@ -95,12 +95,6 @@ async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) 
         unless_abandoned(async {
             let request = Request::from_bits(next_request(&mut connection, &mut last).await?);
             last = shared.cache.chunk_in_memory(version, request.chunk);
-            if let (Some(extent), Some(answer), true) =
-                (&last, forward::find((version, request.chunk)), request.takes_coding)
-            {
-                shared.peaks.begin_chunk(extent.len);
-                return shared.send_for(connection.get_mut(), &answer, extent.len as usize).await;
-            }
             match &last {
                 Some(extent) => send_extent(connection.get_mut(), extent, request, shared).await,
                 None => send_from_disk(connection.get_mut(), version, request, shared).await,

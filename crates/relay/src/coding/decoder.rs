@@ -16,10 +16,7 @@ pub struct Decoder {
     /// Raw bytes of the chunk that have yet to be handed out.
     left: usize,
     /// Its first `filled` bytes are what has come of `next`.
-    pub coded: Vec<u8>,
-    /// Where that starts, and where the next will. When forwarding, the whole answer is kept.
-    start: usize,
-    pub end: usize,
+    coded: Vec<u8>,
     filled: usize,
     /// A piece that did not fit where it was wanted, and how much of it has been handed out since.
     spilled: (Vec<u8>, usize),
@@ -37,17 +34,12 @@ enum Next {
 impl Decoder {
     pub fn new(alarm: Alarm) -> Self {
         let (coded, spilled) = Default::default();
-        Self { alarm, next: Next::Bare, left: 0, coded, start: 0, end: 0, filled: 0, spilled, wire_bytes: 0 }
+        Self { alarm, next: Next::Bare, left: 0, coded, filled: 0, spilled, wire_bytes: 0 }
     }
 
     /// Begins the next chunk.
     pub fn expect(&mut self, len: u32, takes_coding: bool) {
-        self.end = 0;
         (self.left, self.next) = (len as usize, if takes_coding { Next::Header } else { Next::Bare });
-    }
-
-    pub fn was_all_coded(&self) -> bool {
-        matches!(self.next, Next::Piece(_))
     }
 
     /// Those read since the last call.
@@ -103,7 +95,7 @@ impl Decoder {
                 (&mut self.spilled.0[..], 0)
             }
         };
-        if chainload_codec::best().decode(&self.coded[self.start..][..len], place) != Ok(&[]) {
+        if chainload_codec::best().decode(&self.coded[..len], place) != Ok(&[]) {
             return Err(malformed());
         }
         if !is_last {
@@ -113,9 +105,7 @@ impl Decoder {
     }
 
     fn read_header(&mut self, at: usize, left: usize) -> io::Result<()> {
-        self.next = match u32::from_le_bytes(*self.coded[self.start + at..].first_chunk().expect("filled"))
-            as usize
-        {
+        self.next = match u32::from_le_bytes(*self.coded[at..].first_chunk().expect("filled")) as usize {
             0 => Next::Bare,
             len if len <= max_coded_len(left.min(PIECE_BYTES)) => Next::Piece(len),
             _ => return Err(malformed()),
@@ -124,10 +114,9 @@ impl Decoder {
     }
 
     async fn fill(&mut self, from: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<()> {
-        self.start = if super::forward::is_tried("forward") { self.end } else { 0 };
-        self.coded.resize(self.coded.len().max(self.start + len), 0);
+        self.coded.resize(self.coded.len().max(len), 0);
         while self.filled < len {
-            let room = &mut self.coded[self.start..][self.filled..len];
+            let room = &mut self.coded[self.filled..len];
             // A header usually comes with the end of the chunk before it, and then needs no alarm.
             let at_once = (len == HEADER_BYTES).then(|| from.read(room).now_or_never()).flatten();
             let count = match at_once {
@@ -136,7 +125,7 @@ impl Decoder {
             };
             self.filled += self.count(count)?;
         }
-        (self.filled, self.end) = (0, self.start + len);
+        self.filled = 0;
         Ok(())
     }
 

@@ -8,7 +8,6 @@
 //! padded or bloated coding goes no further than one hop, and no coded chunk is kept.
 
 mod decoder;
-pub mod forward;
 mod headroom;
 mod sender;
 
@@ -25,6 +24,6 @@ const HEADER_BYTES: usize = size_of::<u32>();
 impl Shared {
     /// Whether the calling thread should code or decode now. It is about to move `bytes` more, either way.
     pub(crate) fn may_code(&self, bytes: usize) -> bool {
-        self.config.coding && (forward::is_tried("always") || headroom::is_spare(bytes))
+        self.config.coding && headroom::is_spare(bytes)
     }
 }

@@ -91,12 +91,7 @@ impl Shared {
     }
 
     /// Sends `bytes`, which stand for `raw_len` of a chunk's.
-    pub(crate) async fn send_for(
-        &self,
-        connection: &mut Connection,
-        bytes: &[u8],
-        raw_len: usize,
-    ) -> io::Result<()> {
+    async fn send_for(&self, connection: &mut Connection, bytes: &[u8], raw_len: usize) -> io::Result<()> {
         let raw_before = |at| at * raw_len / bytes.len();
         for part in parts(0..bytes.len(), self.write_bytes()) {
             self.pay(part.len(), raw_before(part.end) - raw_before(part.start)).await;
