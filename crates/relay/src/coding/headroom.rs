@@ -1,8 +1,9 @@
 //! Whether a thread has CPU to spare for coding.
 //!
 //! Coding trades CPU for bytes on the wire, so it pays while the threads at both ends are waiting for the
-//! link. One that is nearly always running, or queueing for a core, is the bottleneck itself. Near that
-//! limit, coded and bare chunks alternate in the mix that keeps both link and thread busy.
+//! link. One that is nearly always awake is the bottleneck itself, and one that queues for a core longer
+//! than it runs would take the CPU from others that are. Near those limits, coded and bare chunks alternate
+//! in the mix that keeps both link and thread busy. A new thread counts as busy until it has been seen idle.
 //!
 //! A busy thread still codes if its time goes on something else, such as the many packets of a slow link.
 //! To stop would then give it next to nothing, and would lose a third of the link.
@@ -16,13 +17,13 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 
 /// A thread that the CPU limits is still asleep now and then, on a lock or between requests.
-const MAX_DEMAND: f64 = 0.8;
+const MAX_DEMAND: f64 = 0.7;
 /// CPU-seconds a byte. Beside this, coding's 0.1 to 0.3 a GB is about what its smaller packets save.
 const DWARFS_CODING: f64 = 3e-9;
 /// A reading costs about 10 µs.
-const INTERVAL: Duration = Duration::from_millis(20);
+const INTERVAL: Duration = Duration::from_millis(10);
 /// Long enough that one late wake-up does not pass for a shortage.
-const MEMORY: Duration = Duration::from_millis(200);
+const MEMORY: Duration = Duration::from_millis(100);
 
 thread_local! {
     static GAUGE: RefCell<Gauge> = RefCell::new(Gauge::new(Instant::now(), Clocks::read()));
@@ -42,7 +43,6 @@ struct Clocks {
 }
 
 struct Gauge {
-    began: Instant,
     last: (Instant, Clocks),
     /// Since `last`.
     bytes: usize,
@@ -53,13 +53,14 @@ struct Gauge {
 
 impl Gauge {
     fn new(now: Instant, clocks: Clocks) -> Self {
-        Self { began: now, last: (now, clocks), bytes: 0, pace: Clocks::default(), byte_rate: 0.0 }
+        let pace = Clocks { running: 1.0, queueing: 0.0 };
+        Self { last: (now, clocks), bytes: 0, pace, byte_rate: 2.0 / DWARFS_CODING }
     }
 
     fn is_spare(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
         let (interval, before) = (now - self.last.0, self.last.1);
         if interval >= INTERVAL {
-            let weight = interval.div_duration_f64(MEMORY.min(now - self.began)).min(1.0);
+            let weight = interval.div_duration_f64(MEMORY).min(1.0);
             let blend =
                 |mean: &mut f64, amount: f64| *mean += (amount / interval.as_secs_f64() - *mean) * weight;
             let clocks = read();
@@ -73,7 +74,7 @@ impl Gauge {
         }
         self.bytes += bytes;
         let Clocks { running, queueing } = self.pace;
-        running + queueing < MAX_DEMAND || running > self.byte_rate * DWARFS_CODING
+        (running + queueing < MAX_DEMAND && queueing < running) || running > self.byte_rate * DWARFS_CODING
     }
 }
 
@@ -105,19 +106,15 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_thread_stops_coding_at_its_first_reading_and_resumes_when_it_has_time() {
-        assert_eq!(
-            verdicts(1 << 20, [(20, 1.0, 0.0), (1000, 0.95, 0.0), (100, 0.4, 0.0)]),
-            [false, false, true]
-        );
+    fn a_thread_codes_only_once_it_has_been_seen_idle_and_stops_when_it_is_busy() {
+        let stretches = [(1, 0.0, 0.0), (1000, 0.8, 0.0), (100, 0.4, 0.0), (100, 1.0, 0.0)];
+        assert_eq!(verdicts(1 << 20, stretches), [false, false, true, false]);
     }
 
     #[test]
-    fn a_short_wait_for_a_core_does_not_stop_coding_but_a_long_one_does() {
-        assert_eq!(
-            verdicts(1 << 17, [(1000, 0.1, 0.1), (100, 0.1, 0.9), (300, 0.1, 0.9)]),
-            [true, true, false]
-        );
+    fn a_short_wait_for_a_core_does_not_stop_coding_but_a_crowded_machine_does() {
+        let stretches = [(1000, 0.2, 0.0), (10, 0.1, 0.9), (300, 0.2, 0.3)];
+        assert_eq!(verdicts(1 << 18, stretches), [true, true, false]);
     }
 
     #[test]
@@ -126,10 +123,13 @@ mod tests {
     }
 
     #[test]
-    fn the_kernel_reports_a_spinning_thread_as_busy() {
+    fn the_kernel_tells_a_sleeping_thread_from_a_spinning_one() {
         let began = Instant::now();
-        while is_spare(1 << 20) {
-            assert!(began.elapsed() < Duration::from_secs(60));
+        for should_sleep in [true, false] {
+            while is_spare(1 << 20) != should_sleep {
+                assert!(began.elapsed() < Duration::from_secs(60));
+                std::thread::sleep(INTERVAL * u32::from(should_sleep));
+            }
         }
     }
 }

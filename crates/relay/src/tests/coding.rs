@@ -1,6 +1,6 @@
 //! Peers that send odd codings, and what a relay sends on.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use chainload_cache::{Fill, Placement, Priority};
 use chainload_chain::{Outcome, Source};
@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
+    time::sleep,
 };
 
 use super::{listener, relay};
@@ -60,9 +61,27 @@ impl Loader {
         job.outcome.clone()
     }
 
-    /// All that it sends for the chunk. A new thread serves it, which has CPU to spare until its first reading.
+    /// The relay runs on the test's thread.
+    async fn until_it_may_code(&self) {
+        while !self.relay.may_code(0) {
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Its first answer that is not bare. It codes only once it has found that it has CPU to spare.
+    async fn coded_answer(&self) -> Vec<u8> {
+        for _ in 0..100 {
+            match self.answer(true).await {
+                answer if answer.starts_with(&[0; 4]) => self.until_it_may_code().await,
+                answer => return answer,
+            }
+        }
+        panic!("it never codes");
+    }
+
+    /// All that it sends for the chunk.
     async fn answer(&self, takes_coding: bool) -> Vec<u8> {
-        let hello = Hello::Chunks { version: self.fill.manifest().digest(), is_bulk: true };
+        let hello = Hello::Chunks { version: self.fill.manifest().digest(), is_bulk: false };
         let (mut connection, mut answer) =
             (self.relay.call(self.relay.me, &hello).await.unwrap(), Vec::new());
         connection.write_all(&Request { chunk: 0, takes_coding }.to_bytes()).await.unwrap();
@@ -107,7 +126,7 @@ async fn a_bloated_coding_does_not_travel_on() {
     let raw = weights(50_000);
     let (loader, stored) = (Loader::new(&raw).await, [&[0], &raw[..]].concat());
     assert_eq!(loader.receive(&framed(&stored)).await, Outcome::Landed);
-    assert!(loader.answer(true).await == framed(&coded(&raw)));
+    assert!(loader.coded_answer().await == framed(&coded(&raw)));
     assert!(loader.answer(false).await == raw);
 }
 
@@ -137,6 +156,7 @@ async fn random_bytes_go_as_they_are() {
     fastrand::Rng::with_seed(1).fill(&mut raw);
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
+    loader.until_it_may_code().await;
     assert!(loader.answer(true).await == bare(&raw));
 }
 
@@ -146,7 +166,8 @@ async fn chunks_go_bare_while_every_buffer_is_in_use() {
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
     let taken: Vec<_> = std::iter::from_fn(|| loader.relay.buffers.take()).take(1000).collect();
+    loader.until_it_may_code().await;
     assert!(loader.answer(true).await == bare(&raw));
     drop(taken);
-    assert!(loader.answer(true).await == framed(&coded(&raw)));
+    assert!(loader.coded_answer().await == framed(&coded(&raw)));
 }
