@@ -3,8 +3,6 @@
 //!
 //! `cargo run --release -p chainload-codec --example measure [FILE]`
 
-mod rivals;
-
 use std::time::{Duration, Instant};
 
 use chainload_codec::{
@@ -17,38 +15,18 @@ const PIECE_BYTES: [usize; 2] = [256 << 10, 32 << 10];
 /// Eight-bit weights share a scale in blocks of 128 by 128.
 const SCALED_TOGETHER: usize = 128 * 128;
 
-trait Contender {
-    fn name(&self) -> &'static str;
-    fn encode(&mut self, raw: &[u8], coded: &mut Vec<u8>);
-    fn decode(&mut self, coded: &[u8], raw: &mut [u8]);
-}
-
-impl Contender for &dyn Codec {
-    fn name(&self) -> &'static str {
-        Codec::name(*self)
-    }
-
-    fn encode(&mut self, raw: &[u8], coded: &mut Vec<u8>) {
-        Codec::encode(*self, raw, coded);
-    }
-
-    fn decode(&mut self, coded: &[u8], raw: &mut [u8]) {
-        Codec::decode(*self, coded, raw).expect("a sound coding");
-    }
-}
-
 fn main() {
     let file = std::env::args().nth(1).map(|path| std::fs::read(path).expect("a readable file"));
     println!("| data | codec | size | encode | decode | size at 32 KiB | encode | decode |");
     for format in Format::ALL {
-        compare(&format!("synthetic {format:?}"), format, &Weights::new(format).draw(SYNTHETIC_BYTES, 1));
+        compare(&format!("synthetic {format:?}"), &Weights::new(format).draw(SYNTHETIC_BYTES, 1));
         if let Some(file) = &file {
-            compare(&format!("real {format:?}"), format, &cast(file, format));
+            compare(&format!("real {format:?}"), &cast(file, format));
         }
     }
     let mut random = vec![0; SYNTHETIC_BYTES];
     fastrand::fill(&mut random);
-    compare("random bytes", Format::Bf16, &random);
+    compare("random bytes", &random);
 }
 
 fn cast(safetensors: &[u8], format: Format) -> Vec<u8> {
@@ -64,12 +42,11 @@ fn cast(safetensors: &[u8], format: Format) -> Vec<u8> {
     bytes
 }
 
-fn compare(name: &str, format: Format, raw: &[u8]) {
-    let ours = available().iter().map(|&codec| Box::new(codec) as Box<dyn Contender>);
-    for mut contender in ours.chain(rivals::all(format)) {
-        print!("| {name} | {} |", contender.name());
+fn compare(name: &str, raw: &[u8]) {
+    for &codec in available() {
+        print!("| {name} | {} |", codec.name());
         for piece_bytes in PIECE_BYTES {
-            let (size, encoding, decoding) = measure(&mut *contender, raw, piece_bytes);
+            let (size, encoding, decoding) = measure(codec, raw, piece_bytes);
             let per_gb = |time: Duration| time.as_secs_f64() / raw.len() as f64 * 1e9;
             print!(
                 " {:.3} | {:.3} | {:.3} |",
@@ -82,16 +59,16 @@ fn compare(name: &str, format: Format, raw: &[u8]) {
     }
 }
 
-fn measure(contender: &mut dyn Contender, raw: &[u8], piece_bytes: usize) -> (usize, Duration, Duration) {
+fn measure(codec: &dyn Codec, raw: &[u8], piece_bytes: usize) -> (usize, Duration, Duration) {
     let (mut coded, mut decoded) = (Vec::new(), vec![0; piece_bytes]);
     let (mut size, mut encoding, mut decoding) = (0, Duration::ZERO, Duration::ZERO);
     for piece in raw.chunks(piece_bytes) {
         coded.clear();
         let piece = &piece.to_vec()[..];
         let began = Instant::now();
-        contender.encode(piece, &mut coded);
+        codec.encode(piece, &mut coded);
         let encoded = Instant::now();
-        contender.decode(&coded, &mut decoded[..piece.len()]);
+        codec.decode(&coded, &mut decoded[..piece.len()]).expect("a sound coding");
         (size, encoding, decoding) =
             (size + coded.len(), encoding + (encoded - began), decoding + encoded.elapsed());
         assert!(decoded[..piece.len()] == *piece);
