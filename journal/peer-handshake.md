@@ -32,7 +32,8 @@ the listener looks. `a_member_that_has_knocked_outlasts_a_flood_from_its_own_add
 The second rule was wrong. A knock can be recorded, and 512 replays of one shut the port for as long as their sender
 liked. Remembering nonces would not do, since whoever holds a member's port for a minute collects thousands. Instead, if a
 full house of callers is not half admitted in 3 s, callers displace each other as strangers do, for the next ten minutes.
-So an attack still costs 3 s once, and a real crowd that gets fewer than 85 handshakes a second may have to dial again.
+A greeting that is heard twice has the same effect at once. So an attack with hundreds of different recordings still costs 3 s once,
+and a real crowd that gets fewer than 85 handshakes a second may have to dial again.
 The health endpoint, where 190 silent connections failed a liveness probe, now displaces by the same rule.
 
 Still open: if over 512 members have connected and not one has yet sent its first packet, some are dropped and

@@ -2,6 +2,7 @@
 //! chunks, and this one loads from them.
 
 use std::{
+    cell::RefCell,
     io,
     sync::{Arc, LazyLock},
     time::Duration,
@@ -22,6 +23,11 @@ const PATIENCE: Duration = Duration::from_secs(12);
 static POOL: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().thread_name("mount").build().expect("it opens nothing"));
 
+thread_local! {
+    /// Starting a thread for each read would cost more than a small read does. It ends with the pool's idle thread.
+    static HELPER: RefCell<Helper> = RefCell::new(Helper::with_patience(PATIENCE));
+}
+
 pub struct Mount {
     calls: Arc<Semaphore>,
     watchdog: Arc<Watchdog>,
@@ -41,7 +47,7 @@ impl Mount {
         let (watchdog, inner) = (self.watchdog.clone(), self.watchdog.clone());
         let call = POOL.spawn_blocking(move || {
             let _permit = permit;
-            watchdog.attempt(&mut Helper::with_patience(PATIENCE), move || work(&inner))
+            HELPER.with_borrow_mut(|helper| watchdog.attempt(helper, move || work(&inner)))
         });
         let hangs = |_| io::Error::new(io::ErrorKind::TimedOut, "the store's directory hangs");
         call.await.map_err(io::Error::other)?.map_err(hangs)?

@@ -93,6 +93,11 @@ impl Caller {
         Ok(Self { tcp, credentials, key, protocol, greetings })
     }
 
+    /// No dialer sends the same one twice.
+    pub fn greeting(&self) -> &[u8] {
+        &self.greetings[..self.greetings.len() / 2]
+    }
+
     /// The listener's second step.
     pub async fn admit(self) -> Result<Connection, WireError> {
         let Self { mut tcp, credentials, key, protocol, greetings } = self;

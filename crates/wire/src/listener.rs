@@ -5,6 +5,7 @@
 //! rest wait in the kernel's backlog, so a crowd of members is never turned away. But knocks can be recorded and
 //! replayed, so once a full house of callers has got nowhere, they displace each other as strangers do.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -46,6 +47,8 @@ pub struct Listener {
     /// When room for callers ran out, and how many have been admitted since.
     stall: Option<(Instant, usize)>,
     distrusts_until: Instant,
+    /// The greetings of the latest callers. One that comes again shows a replay before it has cost anything.
+    heard: VecDeque<Vec<u8>>,
     accepted: usize,
     paused_until: Option<Instant>,
     quiet_until: Instant,
@@ -79,6 +82,7 @@ impl Listener {
             caller_crowd: Crowd::new(2 * capacity),
             stall: None,
             distrusts_until: Instant::now(),
+            heard: VecDeque::new(),
             accepted: 0,
             paused_until: None,
             quiet_until: Instant::now(),
@@ -177,6 +181,11 @@ impl Listener {
         match outcome {
             Ok(Progress::Admitted(connection)) => return Some(connection),
             Ok(Progress::Knocked(caller)) => {
+                if self.heard.iter().any(|greeting| greeting == caller.greeting()) {
+                    self.distrusts_until = Instant::now() + DISTRUST;
+                }
+                self.heard.truncate(self.capacity);
+                self.heard.push_front(caller.greeting().to_vec());
                 let task = self.callers.spawn(step(peer, caller.admit()));
                 let displaced = self.caller_crowd.add(peer.ip(), task);
                 self.report_displaced(displaced);
