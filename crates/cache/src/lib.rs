@@ -10,8 +10,13 @@ mod crash;
 mod leases;
 mod ledger;
 mod load;
+mod manage;
+mod open;
 pub mod policy;
+mod queue;
 mod recovery;
+mod request;
+mod space;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -24,24 +29,26 @@ pub mod books {
         admission::ticket::{POLL_INTERVAL, Ticket, Verdict},
         ledger::{
             Demotion, Ledger,
-            contents::Contents,
+            contents::{Contents, ReplicaId},
             medium::{Medium, Remains, Stored},
             version::Claim,
         },
-        tiers::{Space, replica::ReplicaId},
+        space::Space,
     };
 }
 
-pub use admission::request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
-pub use cache::{Cache, Parts};
+pub use cache::Cache;
+pub use chainload_model::Tier;
 pub use leases::Offer;
 pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
+pub use open::Parts;
 pub use recovery::scrub::Scrubber;
+pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
 pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};
 pub use tiers::device::{Device, Region, SharedMemory, Window};
 pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;
 pub use tiers::root::Readers;
 pub use tiers::stable_path::View;
-pub use tiers::{Config, OpenError, Tier, TierConfig};
+pub use tiers::{Config, OpenError, TierConfig};

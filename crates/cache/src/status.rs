@@ -5,7 +5,7 @@ use std::{fmt, io};
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tier, admission::request::join};
+use crate::{Tier, request::join};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VersionStatus {

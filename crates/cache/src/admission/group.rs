@@ -5,18 +5,17 @@
 
 use std::time::Duration;
 
-use super::{
-    queue::{Delay, Standing},
-    ticket::{Ticket, own},
-};
 use crate::{
     AdmitError, Obstacle, Request, WaitingFor,
+    admission::ticket::{Ticket, own},
     ledger::{
         Ledger,
+        contents::ReplicaId,
         medium::Medium,
         plan::{Hold, Step},
     },
-    tiers::{Space, replica::ReplicaId},
+    queue::{Delay, Standing},
+    space::Space,
 };
 
 pub(crate) struct Group {

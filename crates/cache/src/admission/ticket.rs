@@ -1,7 +1,7 @@
 //! Lets loads in. A load gets its whole reservation or none of it, so loads cannot deadlock. No I/O.
 //!
 //! A load that needs no new space does not wait for its turn: a restarting server must not wait behind
-//! a load that is waiting for it. Only a [drain](super::drain) holds it back, and not for good.
+//! a load that is waiting for it. Only a [drain](crate::queue) holds it back, and not for good.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,15 +9,16 @@ use tokio::sync::watch;
 
 use crate::{
     AdmitError, Obstacle, Placement, Priority, Request, Tier, WaitingFor,
-    admission::queue::{Delay, Place, Standing},
     ledger::{
         Demotion, Ledger,
+        contents::ReplicaId,
         layout::{Layout, Shape},
         medium::{Medium, Stored},
         plan::{Hold, Plan, Step},
         version::{Claim, Entry, Purpose},
     },
-    tiers::{Space, replica::ReplicaId},
+    queue::{Delay, Place, Standing},
+    space::Space,
 };
 
 /// The kernel announces no end of an `flock`, so waiting loads look again this often.

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
 use parking_lot::Mutex;
 
-use crate::{
-    Tier,
-    ledger::layout::Layout,
-    tiers::{Space, replica::ReplicaId},
-};
+use crate::{Tier, ledger::layout::Layout, space::Space};
+
+/// Later replicas have higher ids.
+pub type ReplicaId = u64;
 
 pub struct Contents {
     pub id: ReplicaId,

@@ -16,7 +16,7 @@ use crate::{
         layout::Layout,
         medium::{Medium, Remains},
     },
-    tiers::Space,
+    space::Space,
 };
 
 /// A load waits until it can write this part of itself. With less, it would only stall its chain.

@@ -7,7 +7,8 @@ use chainload_model::Manifest;
 use crate::{
     Placement,
     Tier::{self, Accel, Disk, Ram},
-    tiers::{Space, early::link_pages, record},
+    ledger::links::link_pages,
+    space::Space,
 };
 
 /// On disk a version is one file, in which each of its files starts at a multiple of this.
@@ -54,7 +55,7 @@ impl Shape {
             } else {
                 round(inode_bytes) + early_pages * round(1)
             };
-            shape.bookkeeping[tier] = round(record::most_bytes(manifest, tier)) + round(chunks) + file_system;
+            shape.bookkeeping[tier] = round(most_record_bytes(manifest, tier)) + round(chunks) + file_system;
             let files: u64 = (0..manifest.files().len()).map(|file| shape.size(file, tier)).sum();
             shape.whole[tier] = shape.bookkeeping[tier] + files;
         }
@@ -148,4 +149,15 @@ impl Layout {
     pub fn tiers(&self) -> impl Iterator<Item = Tier> {
         Tier::ALL.into_iter().filter(|&tier| self.space[tier] > 0)
     }
+}
+
+/// An upper bound on a replica's record, without encoding the manifest.
+fn most_record_bytes(manifest: &Manifest, home: Tier) -> u64 {
+    let files: usize = manifest.files().iter().map(|file| file.path.len() + 16).sum();
+    ((512 + files + manifest.header_bytes() + 32 * manifest.chunk_count() as usize) * record_copies(home))
+        as u64
+}
+
+pub(crate) fn record_copies(home: Tier) -> usize {
+    if home == Tier::Disk { 2 } else { 1 }
 }

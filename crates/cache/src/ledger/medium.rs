@@ -3,7 +3,7 @@
 
 use std::ops::Deref;
 
-use crate::{ledger::contents::Contents, tiers::Space};
+use crate::{ledger::contents::Contents, space::Space};
 
 /// The tiers of one node.
 pub trait Medium {

@@ -4,6 +4,7 @@
 pub(crate) mod contents;
 pub(crate) mod credit;
 pub(crate) mod layout;
+pub(crate) mod links;
 pub(crate) mod medium;
 pub(crate) mod plan;
 pub(crate) mod version;
@@ -15,27 +16,23 @@ use tokio::sync::{broadcast, watch};
 
 use crate::{
     Counters, Obstacle, Tier,
-    admission::queue::Queue,
     ledger::{
-        contents::Contents,
+        contents::{Contents, ReplicaId},
         credit::Credit,
         layout::{Layout, Shape},
         medium::{Medium, Remains, Stored},
         plan::{Hold, Plan, Resident},
-        version::{Claim, Entry, Purpose, Version, held_by},
+        version::{Backup, Claim, Entry, Purpose, Version, held_by},
     },
-    load::backup::Backup,
     policy::Policy,
-    tiers::{
-        Space, Tiers,
-        replica::{Replica, ReplicaId},
-    },
+    queue::Queue,
+    space::Space,
 };
 
 /// Losses not yet heard. A receiver that lags is told so, and should look at every version again.
 const LOSS_BACKLOG: usize = 64;
 
-pub struct Ledger<M: Medium = Tiers> {
+pub struct Ledger<M: Medium> {
     pub(crate) tiers: M,
     pub(crate) versions: BTreeMap<Digest, Version<M::Replica>>,
     pub(crate) removals: Vec<<M::Replica as Stored>::Remains>,
@@ -47,7 +44,7 @@ pub struct Ledger<M: Medium = Tiers> {
 }
 
 /// A copy to make, from the accelerator to RAM. Drop it when that has ended, and refresh the ledger.
-pub struct Demotion<R: Stored = Replica> {
+pub struct Demotion<R: Stored> {
     pub source: Arc<R>,
     pub claim: Arc<Claim<R>>,
 }

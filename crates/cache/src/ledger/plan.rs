@@ -6,8 +6,11 @@
 use crate::{
     Obstacle, Placement,
     Tier::{Accel, Ram},
-    ledger::layout::{Layout, Shape},
-    tiers::{Space, replica::ReplicaId},
+    ledger::{
+        contents::ReplicaId,
+        layout::{Layout, Shape},
+    },
+    space::Space,
 };
 
 #[derive(Clone, Debug)]

@@ -8,12 +8,11 @@ use tokio::sync::watch;
 use crate::{
     Obstacle, Tier,
     ledger::{credit::Credit, medium::Stored, plan::Hold},
-    load::backup::Backup,
-    tiers::{Space, replica::Replica},
+    space::Space,
 };
 
 /// Always has a replica: at most one on disk, and more than one in memory only while it moves.
-pub(crate) struct Version<R: Stored = Replica> {
+pub(crate) struct Version<R: Stored> {
     pub model: ModelRef,
     pub manifest: Arc<Manifest>,
     pub entries: Vec<Entry<R>>,
@@ -23,7 +22,16 @@ pub(crate) struct Version<R: Stored = Replica> {
     pub preempt: watch::Sender<()>,
 }
 
-pub(crate) struct Entry<R: Stored = Replica> {
+/// Whether a thread is writing a version to disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Backup {
+    Idle,
+    Running,
+    /// The disk was full or failing. The version's next load tries again.
+    GaveUp,
+}
+
+pub(crate) struct Entry<R: Stored> {
     pub replica: Arc<R>,
     /// The whole layout while it is claimed or complete; otherwise what it really occupies.
     pub charge: Space,
@@ -37,7 +45,7 @@ pub(crate) struct Entry<R: Stored = Replica> {
 }
 
 /// Keeps a replica, and its whole reservation, in place. Only a claim's holder writes chunks.
-pub struct Claim<R: Stored = Replica>(pub Arc<R>);
+pub struct Claim<R: Stored>(pub Arc<R>);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {

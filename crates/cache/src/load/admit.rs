@@ -11,9 +11,9 @@ use crate::{
     AdmitError, Cache, Fill, Request, WaitingFor,
     admission::{
         group::Group,
-        queue::Place,
         ticket::{POLL_INTERVAL, Ticket, Verdict},
     },
+    queue::Place,
 };
 
 /// What admission counts its time from.

@@ -14,24 +14,15 @@ use chainload_model::Digest;
 use crate::{
     Cache, Placement, Tier,
     admission::ticket::POLL_INTERVAL,
+    cache::{Claim, Demotion, Entry, Ledger, Version},
     ledger::{
-        Demotion, Ledger,
+        contents::ReplicaId,
         layout::Shape,
         plan::Step,
-        version::{Claim, Entry, Purpose, Version, held_by},
+        version::{Backup, Purpose, held_by},
     },
     load::restore::Pace,
-    tiers::replica::ReplicaId,
 };
-
-/// Whether a thread is writing a version to disk.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Backup {
-    Idle,
-    Running,
-    /// The disk was full or failing. The version's next load tries again.
-    GaveUp,
-}
 
 impl Cache {
     /// Starts copying an accelerator replica to RAM.

@@ -8,10 +8,8 @@ use parking_lot::MutexGuard;
 
 use crate::{
     Cache,
-    tiers::{
-        replica::{DATA, Replica},
-        watchdog::{Helper, PATIENCE, hangs},
-    },
+    recovery::disk::{Helper, PATIENCE, hangs},
+    tiers::replica::{DATA, Replica},
 };
 
 /// For one piece: 128 MiB / 20 s = 7 MB/s, as for reads. A busy disk may take seconds to sync even a small file.

@@ -13,8 +13,8 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use tokio::sync::watch;
 
 use crate::{
-    Arrivals, Cache, Offer, Slot, SlotError, Tier, View, admission::ticket::POLL_INTERVAL,
-    ledger::version::Claim, load::restore::Pace, tiers::replica::Replica,
+    Arrivals, Cache, Offer, Slot, SlotError, Tier, View, admission::ticket::POLL_INTERVAL, cache::Claim,
+    load::restore::Pace, tiers::replica::Replica,
 };
 
 /// Looking at a file takes some 3 µs, so up to here the caller's thread can do it.

@@ -11,12 +11,13 @@ use rustix::fs::{Advice, fadvise};
 
 use crate::{
     Cache, CommitError, Fill, Slot,
-    ledger::version::Claim,
+    cache::Claim,
     load::{
         fill::CancelOnDrop,
         restore::{in_parallel, threads_for},
     },
-    tiers::{replica::Replica, watchdog::Helper},
+    recovery::disk::Helper,
+    tiers::replica::Replica,
 };
 
 /// The order is shuffled within runs of this many chunks. That is 40 times what a 100 Gb/s link has in flight,

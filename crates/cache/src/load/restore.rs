@@ -15,11 +15,8 @@ use std::{
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use crate::{
-    Cache, CommitError, Slot,
-    admission::ticket::POLL_INTERVAL,
-    ledger::version::Claim,
-    load::disk_prefetch::await_backup,
-    tiers::{replica::Replica, watchdog::Helper},
+    Cache, CommitError, Slot, admission::ticket::POLL_INTERVAL, cache::Claim,
+    load::disk_prefetch::await_backup, recovery::disk::Helper, tiers::replica::Replica,
 };
 
 /// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.
@@ -83,22 +80,6 @@ impl Cache {
             copied += self.copy_all(&source, claim, &pairs, pace, cancelled)?;
         }
         Ok(copied)
-    }
-
-    /// A chunk of `source` could not be read, or failed its checksum.
-    pub(crate) fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
-        if !source.is_on_disk() {
-            return self.doubt_chunk(source, id);
-        }
-        let forget = |source: Arc<Replica>| self.ask_disk(move || source.forget(id)) == Some(true);
-        // Unless it was only evicted under our feet.
-        if self.ledger().find(source.id).is_none() || !forget(source.clone()) {
-            return;
-        }
-        tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
-        let mut ledger = self.ledger();
-        ledger.counters.rotten_chunks += 1;
-        let _ = ledger.losses.send(source.manifest.digest());
     }
 
     fn copy_all(

@@ -9,9 +9,11 @@ use std::{
 use chainload_model::{ChunkId, Digest};
 
 use crate::{
-    Cache, Window, crash,
-    ledger::version::Claim,
-    tiers::{coded::DiskWindow, files::open_for_writing, watchdog::hangs},
+    Cache, Window,
+    cache::Claim,
+    crash,
+    recovery::disk::hangs,
+    tiers::{coded::DiskWindow, files::open_for_writing},
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.

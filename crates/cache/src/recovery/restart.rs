@@ -3,20 +3,22 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use chainload_model::{ChunkSet, Digest, Manifest};
+use chainload_watchdog::{Unheard, Watchdog};
 
 use crate::{
     Tier,
+    cache::Ledger,
     leases::Leases,
-    ledger::{Ledger, contents::Contents, layout::Shape},
+    ledger::{contents::Contents, layout::Shape},
+    recovery::disk::Helper,
+    space::Space,
     tiers::{
-        Space,
         files::measure,
         open_root, probe_granule,
-        record::{BOOT, Record},
+        record::{BOOT, RECORD, Record},
         removal::Removal,
-        replica::{MARKS, RECORD, Replica},
+        replica::{MARKS, Replica},
         root::TierPath,
-        watchdog::{Helper, Unheard, Watchdog},
     },
 };
 

@@ -14,11 +14,9 @@ use rustix::fs::{Advice, fadvise};
 
 use crate::{
     Cache,
-    recovery::doubt::is_sound,
-    tiers::{
-        replica::{Replica, ReplicaId},
-        watchdog::Helper,
-    },
+    ledger::contents::ReplicaId,
+    recovery::{disk::Helper, doubt::is_sound},
+    tiers::replica::Replica,
 };
 
 /// Some 3% of a core, or of an NVMe drive. A version of 640 GB takes just under two hours.

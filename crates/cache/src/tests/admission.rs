@@ -5,7 +5,7 @@ use crate::{
         layout::Shape,
         plan::{Hold, Plan, Resident, Step},
     },
-    tiers::Space,
+    space::Space,
     *,
 };
 

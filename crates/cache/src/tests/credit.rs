@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 
 use super::rig::*;
 use crate::{
+    space::Space,
     tiers::{
-        Space,
         files::{measure, remove_counting},
         removal::Removal,
     },

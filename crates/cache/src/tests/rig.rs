@@ -14,7 +14,7 @@ use chainload_model::{ChunkId, Digest, FileEntry, Manifest};
 use tempfile::TempDir;
 
 use crate::{
-    load::backup::Backup,
+    ledger::version::Backup,
     tiers::files::{measure, remove_tree},
     *,
 };

@@ -13,20 +13,20 @@ use std::{
     fs,
     io::{self, ErrorKind},
     os::unix::fs::symlink,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use super::{
     files::{make_dirs, set_mode, with_parents},
-    replica::{MODEL, Replica},
+    replica::Replica,
     root::TierPath,
 };
-use crate::crash;
+use crate::{
+    crash,
+    ledger::links::{ARRIVED, to_file, to_gate},
+};
 
 pub(crate) const EARLY: &str = "early";
-const ARRIVED: &str = "arrived";
-/// A tmpfs keeps a shorter link in its inode, and charges a page for any other.
-const LONG_LINK_BYTES: usize = 128;
 
 /// The files that open, by their places in the manifest. `None` until this agent has opened the replica early.
 pub type Arrivals = Option<BTreeSet<usize>>;
@@ -76,20 +76,6 @@ impl Replica {
     fn gate(&self, file: usize) -> TierPath {
         self.home().join(ARRIVED).join(file.to_string())
     }
-}
-
-/// The pages that a file's two links may take.
-pub(crate) fn link_pages(file: usize, path: &str) -> u64 {
-    let is_long = |target: &PathBuf| target.as_os_str().len() >= LONG_LINK_BYTES;
-    [to_gate(file, path), to_file(path)].into_iter().filter(is_long).count() as u64
-}
-
-fn to_gate(file: usize, path: &str) -> PathBuf {
-    format!("{}{ARRIVED}/{file}", "../".repeat(path.split('/').count())).into()
-}
-
-fn to_file(path: &str) -> PathBuf {
-    format!("../{MODEL}/{path}").into()
 }
 
 fn link(target: &Path, place: &Path) -> io::Result<()> {

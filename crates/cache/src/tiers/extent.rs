@@ -13,10 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{
-    Tier,
-    tiers::{Space, files::occupied},
-};
+use crate::{Tier, space::Space, tiers::files::occupied};
 
 /// A send from an evicted file ends within a chunk's time. One that takes longer is stuck on its peer.
 pub(crate) const LINGER_PATIENCE: Duration = Duration::from_secs(1);

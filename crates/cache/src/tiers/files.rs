@@ -7,6 +7,9 @@ use std::{
     path::Path,
 };
 
+/// Of a file that readers may have.
+pub(crate) const FILE_MODE: u32 = 0o444;
+
 /// A new file is private, since it is about to hold bytes that nobody has verified.
 pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
@@ -60,4 +63,12 @@ pub(crate) fn remove_counting(path: &Path, on_freed: &impl Fn(u64)) -> io::Resul
         outcomes.into_iter().collect::<io::Result<()>>().and_then(|()| fs::remove_dir(path))
     });
     removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Opens a read-only file for writing, and gives it its proper size.
+pub(crate) fn open_for_mending(path: &Path, size: u64) -> io::Result<File> {
+    set_mode(path, 0o644)?;
+    let file = open_for_writing(path);
+    set_mode(path, FILE_MODE)?;
+    file.and_then(|file| file.set_len(size).map(|()| file))
 }

@@ -11,22 +11,22 @@ pub(crate) mod replica;
 pub(crate) mod root;
 mod sealing;
 pub(crate) mod stable_path;
-pub(crate) mod watchdog;
 
 use std::{
     fs::{self, TryLockError},
     io,
-    ops::{Add, Index, IndexMut, Sub},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
 };
 
-pub use chainload_model::Tier;
+use chainload_model::Tier;
+use chainload_watchdog::Watchdog;
 
 use crate::{
     ledger::{contents::Contents, medium::Medium},
-    tiers::{device::Device, files::occupied, replica::Replica, root::TierPath, watchdog::Watchdog},
+    space::Space,
+    tiers::{device::Device, files::occupied, replica::Replica, root::TierPath},
 };
 
 /// The kernel's numbers for tmpfs, ramfs and hugetlbfs.
@@ -53,63 +53,6 @@ pub enum OpenError {
     InUse { tier: Tier, dir: PathBuf },
     #[error("cannot write to the {tier} tier in {dir}: {cause}; fix that, or choose another --{tier}-dir")]
     Unwritable { tier: Tier, dir: PathBuf, cause: io::Error },
-}
-
-/// A number of bytes in each tier. Subtraction stops at zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Space(pub [u64; 3]);
-
-impl Space {
-    pub fn only(tier: Tier, bytes: u64) -> Self {
-        let mut space = Self::default();
-        space[tier] = bytes;
-        space
-    }
-
-    /// In each tier.
-    pub fn least(self, other: Self) -> Self {
-        self - (self - other)
-    }
-
-    pub fn fits_in(self, room: Self) -> bool {
-        self - room == Self::default()
-    }
-}
-
-impl Index<Tier> for Space {
-    type Output = u64;
-
-    fn index(&self, tier: Tier) -> &u64 {
-        &self.0[tier as usize]
-    }
-}
-
-impl IndexMut<Tier> for Space {
-    fn index_mut(&mut self, tier: Tier) -> &mut u64 {
-        &mut self.0[tier as usize]
-    }
-}
-
-impl Add for Space {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self(Tier::ALL.map(|tier| self[tier].saturating_add(other[tier])))
-    }
-}
-
-impl Sub for Space {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self(Tier::ALL.map(|tier| self[tier].saturating_sub(other[tier])))
-    }
-}
-
-impl std::iter::Sum for Space {
-    fn sum<I: Iterator<Item = Self>>(spaces: I) -> Self {
-        spaces.fold(Self::default(), Add::add)
-    }
 }
 
 /// The open tiers. Each stays locked against other agents for as long as this lives.

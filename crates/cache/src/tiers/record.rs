@@ -5,15 +5,16 @@
 
 use std::{fs, io, os::unix::fs::FileExt, path::Path, sync::LazyLock};
 
-use chainload_model::{Digest, Manifest};
+use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tier, tiers::files::open_for_writing};
+use crate::{Tier, ledger::layout::record_copies, tiers::files::open_for_writing};
 
 /// Memory replicas from another boot are not trusted: their "memory" was a disk, and was never synced.
 pub(crate) static BOOT: LazyLock<String> =
     LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
+pub(crate) const RECORD: &str = "record";
 const MAGIC: &[u8] = b"chainload replica 1\n";
 
 #[derive(Serialize, Deserialize)]
@@ -29,13 +30,13 @@ impl Record {
     pub fn write(&self, path: &Path, home: Tier) -> io::Result<()> {
         let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("a Vec takes any length");
         bytes.extend(Digest::of(&bytes).0);
-        open_for_writing(path)?.write_all_at(&bytes.repeat(copies(home)), 0)
+        open_for_writing(path)?.write_all_at(&bytes.repeat(record_copies(home)), 0)
     }
 
     /// Mends a damaged copy from the sound one.
     pub fn read(path: &Path, home: Tier) -> Option<Self> {
         let bytes = fs::read(path).ok()?;
-        let copy_bytes = (bytes.len() / copies(home)).max(1);
+        let copy_bytes = (bytes.len() / record_copies(home)).max(1);
         let record = bytes.chunks(copy_bytes).find_map(Self::decode)?;
         if bytes.chunks(copy_bytes).any(|copy| *copy != bytes[..copy_bytes])
             && let Err(error) = record.write(path, home)
@@ -50,14 +51,4 @@ impl Record {
         (Digest::of(body).0 == *checksum).then_some(())?;
         postcard::from_bytes(body.strip_prefix(MAGIC)?).ok()
     }
-}
-
-/// An upper bound on the record's file, without encoding the manifest.
-pub(crate) fn most_bytes(manifest: &Manifest, home: Tier) -> u64 {
-    let files: usize = manifest.files().iter().map(|file| file.path.len() + 16).sum();
-    ((512 + files + manifest.header_bytes() + 32 * manifest.chunk_count() as usize) * copies(home)) as u64
-}
-
-fn copies(home: Tier) -> usize {
-    if home == Tier::Disk { 2 } else { 1 }
 }

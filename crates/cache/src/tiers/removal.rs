@@ -16,11 +16,11 @@ use crate::{
     Tier, crash,
     leases::Leases,
     ledger::medium::Remains,
+    space::Space,
     tiers::{
-        Space,
         extent::{LINGER_PATIENCE, OpenFiles},
         files::{measure, remove_counting},
-        replica::RECORD,
+        record::RECORD,
         root::TierPath,
         stable_path::remove_link_to,
     },

@@ -24,38 +24,33 @@ use std::{
 };
 
 use chainload_model::{ChunkId, ChunkSet};
+use chainload_watchdog::Watchdog;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
     Device, Extent, Region, SharedMemory, Tier, crash,
     leases::Leases,
-    ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, medium::Stored},
+    ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, links::MODEL, medium::Stored},
+    space::Space,
     tiers::{
-        Space, Tiers,
+        Tiers,
         device::ExposedFile,
         early::Arrivals,
         extent::OpenFiles,
-        files::{make_dirs, measure, open_for_writing, with_parents},
-        record::{BOOT, Record},
+        files::{make_dirs, measure, open_for_mending, open_for_writing, with_parents},
+        record::{BOOT, RECORD, Record},
         removal::Removal,
         root::TierPath,
-        sealing::open_for_mending,
-        watchdog::Watchdog,
     },
 };
 
 /// Unfinished files kept open between chunks, for each replica being filled. Chunks come roughly in order.
 const KEPT_REGIONS: usize = 128;
-pub(crate) const RECORD: &str = "record";
 pub(crate) const MARKS: &str = "marks";
-pub(crate) const MODEL: &str = "model";
 /// Exists from when a rotten chunk is found in memory until all the others have been checked.
 pub(crate) const DOUBTED: &str = "doubted";
 pub(crate) const DATA: &str = "data";
-
-/// Later replicas have higher ids.
-pub type ReplicaId = u64;
 
 pub struct Replica {
     contents: Contents,

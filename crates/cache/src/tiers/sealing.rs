@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File, Metadata},
+    fs::{self, Metadata},
     io,
     os::unix::fs::{MetadataExt, symlink},
     path::{Path, PathBuf},
@@ -18,15 +18,14 @@ use rustix::{
 };
 
 use super::{
-    files::{make_dirs, open_for_writing, remove_tree, set_mode, with_parents},
-    replica::{MODEL, Replica},
+    files::{FILE_MODE, make_dirs, open_for_mending, open_for_writing, remove_tree, set_mode, with_parents},
+    replica::Replica,
     root::TierPath,
 };
-use crate::Tier;
+use crate::{Tier, ledger::links::MODEL};
 
 /// The start of 2000. Some archive formats cannot hold a time before 1980.
 const STAMP: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
-const FILE_MODE: u32 = 0o444;
 const FOLDER_MODE: u32 = 0o555;
 
 impl Replica {
@@ -142,14 +141,6 @@ impl Replica {
             }
         }
     }
-}
-
-/// Opens a read-only file for writing, and gives it its proper size.
-pub(crate) fn open_for_mending(path: &Path, size: u64) -> io::Result<File> {
-    set_mode(path, 0o644)?;
-    let file = open_for_writing(path);
-    set_mode(path, FILE_MODE)?;
-    file.and_then(|file| file.set_len(size).map(|()| file))
 }
 
 fn stamp(path: &Path, mode: u32) -> io::Result<()> {

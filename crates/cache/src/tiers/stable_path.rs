@@ -13,12 +13,8 @@ use std::{
 
 use chainload_model::Digest;
 
-use super::{
-    early::EARLY,
-    replica::{MODEL, Replica},
-    root::TierPath,
-};
-use crate::{crash, leases::Leases};
+use super::{early::EARLY, replica::Replica, root::TierPath};
+use crate::{crash, leases::Leases, ledger::links::MODEL};
 
 /// A new link has this name until it replaces the old one.
 const DRAFT: &str = "new-link";

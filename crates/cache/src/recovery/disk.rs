@@ -4,7 +4,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use chainload_model::ChunkId;
-pub(crate) use chainload_watchdog::{Unheard, Watchdog};
+use chainload_watchdog::Unheard;
 use rustix::io::Errno;
 
 use crate::{
@@ -58,6 +58,22 @@ impl Cache {
             }
         }
         answer.ok()
+    }
+
+    /// A chunk of `source` could not be read, or failed its checksum.
+    pub(crate) fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
+        if !source.is_on_disk() {
+            return self.doubt_chunk(source, id);
+        }
+        let forget = |source: Arc<Replica>| self.ask_disk(move || source.forget(id)) == Some(true);
+        // Unless it was only evicted under our feet.
+        if self.ledger().find(source.id).is_none() || !forget(source.clone()) {
+            return;
+        }
+        tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
+        let mut ledger = self.ledger();
+        ledger.counters.rotten_chunks += 1;
+        let _ = ledger.losses.send(source.manifest.digest());
     }
 
     /// Hands `take` the raw, unverified bytes of a disk replica's chunk, and returns whether it had them all.

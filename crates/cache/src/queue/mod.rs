@@ -1,10 +1,12 @@
 //! Whose turn it is for space: readers before prefetches, and otherwise in order of arrival.
 
+mod drain;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use chainload_model::{Digest, ModelRef};
 
-use crate::{Placement, Priority, Request, WaitingFor, admission::drain::Drains, tiers::Space};
+use crate::{Placement, Priority, Request, WaitingFor, queue::drain::Drains, space::Space};
 
 #[derive(Default)]
 pub(crate) struct Queue {

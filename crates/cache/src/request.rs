@@ -5,7 +5,7 @@ use std::{fmt, io, sync::Arc};
 use chainload_model::{Manifest, ModelRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{Tier, tiers::Space};
+use crate::{Tier, space::Space};
 
 #[derive(Clone, Debug)]
 pub struct Request {
