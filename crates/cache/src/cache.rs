@@ -14,7 +14,7 @@ use tokio::sync::broadcast;
 use crate::{
     Extent, Readers, Tier,
     admission::ticket::POLL_INTERVAL,
-    ledger::{self, medium::Remains, version::held_by},
+    ledger::{self, backend::PendingRemoval, version::held_by},
     tiers::{Tiers, replica::Replica},
 };
 
@@ -53,7 +53,7 @@ impl Cache {
         let is_pending = |ledger: &mut Ledger| {
             ledger.refresh();
             ledger.entries().any(|(_, entry)| entry.replica.has_run_out())
-                || ledger.removals.iter().any(Remains::is_imminent)
+                || ledger.removals.iter().any(PendingRemoval::is_imminent)
         };
         let began = Instant::now();
         while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_PATIENCE {

@@ -3,6 +3,23 @@
 //! A load is [`Cache::admit`], which reserves the whole version; [`Fill::restore`], which copies what
 //! the node already has; a [`Slot`] for each chunk still missing; and [`Fill::seal`], which gives the
 //! directory. `docs/tiers.md` has the rules, and what a crash does at each step.
+//!
+//! Each module imports only from those listed before it. These do no I/O: `space`, `request`, `status`,
+//! `policy`, `queue`, `ledger` and `admission`. These work on files: `leases`, `tiers`, `cache`, `recovery`,
+//! `load`, `manage` and `open`.
+//!
+//! | word | meaning |
+//! | --- | --- |
+//! | replica | one copy of a version, in memory or on disk |
+//! | ledger | the list of replicas, with an *entry* for each and the space that it is *charged* |
+//! | claim | keeps a replica in place while the agent works on it; a [`Fill`] is a load's claim |
+//! | lease | keeps a replica in place while a reader uses it |
+//! | pin | keeps a version in place until an operator lets it go |
+//! | slot | the right to write one chunk |
+//! | finish, seal | give readers one file, and the whole directory |
+//! | restore | copy chunks that the node already has |
+//! | demotion, backup | a copy from the accelerator to RAM, and from memory to disk |
+//! | removal | giving a replica's space back; an *eviction* is the removal of one that was still of use |
 
 mod admission;
 mod cache;
@@ -24,13 +41,13 @@ mod tiers;
 
 /// Accounting, admission and eviction without their I/O. [`Cache`] runs them on files, and the simulator
 /// on a model.
-pub mod books {
+pub mod decisions {
     pub use crate::{
         admission::ticket::{POLL_INTERVAL, Ticket, Verdict},
         ledger::{
             Demotion, Ledger,
+            backend::{PendingRemoval, StoredReplica, TierBackend},
             contents::{Contents, ReplicaId},
-            medium::{Medium, Remains, Stored},
             version::Claim,
         },
         space::Space,

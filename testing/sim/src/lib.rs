@@ -1,4 +1,4 @@
-//! Runs the shipped [`chainload_chain::Node`]s and the cache's [`chainload_cache::books`] on a virtual
+//! Runs the shipped [`chainload_chain::Node`]s and the cache's [`chainload_cache::decisions`] on a virtual
 //! clock and a model of a fleet.
 //!
 //! A [`Scenario`] is written by hand or drawn from a seed, and [`run`] plays it while checking the

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_cache::{
     AdmitError, Placement, Priority, Tier, WaitingFor,
-    books::{Claim, Contents, POLL_INTERVAL, ReplicaId, Space},
+    decisions::{Claim, Contents, POLL_INTERVAL, ReplicaId, Space},
 };
 use chainload_model::{ChunkSet, Manifest};
 

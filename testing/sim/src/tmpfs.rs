@@ -9,7 +9,7 @@ use std::{
 };
 
 use chainload_cache::{
-    books::{Contents, Ledger, Medium, Remains, ReplicaId, Space, Stored},
+    decisions::{Contents, Ledger, PendingRemoval, ReplicaId, Space, StoredReplica, TierBackend},
     policy::ReuseGap,
 };
 use chainload_model::{ChunkId, ChunkSet};
@@ -137,7 +137,7 @@ impl Replica {
     }
 }
 
-impl Medium for Tmpfs {
+impl TierBackend for Tmpfs {
     type Replica = Replica;
 
     fn caps(&self) -> Space {
@@ -176,8 +176,8 @@ impl Deref for Replica {
     }
 }
 
-impl Stored for Replica {
-    type Remains = Unlinking;
+impl StoredReplica for Replica {
+    type Removal = Unlinking;
 
     fn is_leased(&self) -> bool {
         self.folder().leases > 0
@@ -209,7 +209,7 @@ impl Stored for Replica {
     }
 }
 
-impl Remains for Unlinking {
+impl PendingRemoval for Unlinking {
     fn space(&self) -> Space {
         self.space
     }

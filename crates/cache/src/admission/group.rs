@@ -10,8 +10,8 @@ use crate::{
     admission::ticket::{Ticket, own},
     ledger::{
         Ledger,
+        backend::TierBackend,
         contents::ReplicaId,
-        medium::Medium,
         plan::{Hold, Step},
     },
     queue::{Delay, Standing},
@@ -25,7 +25,7 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub fn take<M: Medium>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Result<Self, AdmitError> {
+    pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Result<Self, AdmitError> {
         let mut group = Self { tickets: Vec::new(), no_wait: requests.iter().any(|request| request.no_wait) };
         for request in requests {
             let mut ticket = Ticket::take(ledger, Request { no_wait: true, ..request });
@@ -42,7 +42,7 @@ impl Group {
     }
 
     /// Gives the order in which the tickets should now enter, or else what they wait for.
-    pub fn poll<M: Medium>(
+    pub fn poll<M: TierBackend>(
         &self,
         ledger: &mut Ledger<M>,
         now: Duration,
@@ -71,7 +71,7 @@ impl Group {
         if self.no_wait { Err(AdmitError::WouldWait(reason)) } else { Ok(reason) }
     }
 
-    fn check_room<M: Medium>(
+    fn check_room<M: TierBackend>(
         &self,
         ledger: &Ledger<M>,
         absent: &[&Ticket],
@@ -79,13 +79,14 @@ impl Group {
     ) -> Result<Option<Delay>, AdmitError> {
         let Some(largest) = absent.first() else { return Ok(None) };
         let fits = |room: Space| {
-            let place = |room, it: &&Ticket| Some(room - it.shape.place(it.request.placement, room)?.space);
+            let place = |room, it: &&Ticket| Some(room - it.sizes.place(it.request.placement, room)?.space);
             absent.iter().try_fold(room, place).is_some()
         };
         let (mut plan, mut ours) = (ledger.plan(false, true), Space::default());
         let waiting_for = largest.explain(ledger, &plan);
-        for resident in plan.residents.iter_mut().filter(|resident| present.contains(&Some(resident.id))) {
-            (resident.hold, ours) = (Hold::Kept(Obstacle::Loading), ours + resident.space);
+        for candidate in plan.candidates.iter_mut().filter(|candidate| present.contains(&Some(candidate.id)))
+        {
+            (candidate.hold, ours) = (Hold::Kept(Obstacle::Loading), ours + candidate.space);
         }
         if !fits(plan.caps - ours) {
             let requests: Vec<_> = self.tickets.iter().map(|ticket| &ticket.request).collect();
@@ -100,7 +101,7 @@ impl Group {
 }
 
 /// A replica that would do, and that has all the space it needs.
-fn in_place<M: Medium>(ledger: &Ledger<M>, request: &Request) -> Option<ReplicaId> {
+fn in_place<M: TierBackend>(ledger: &Ledger<M>, request: &Request) -> Option<ReplicaId> {
     let suitable = own(ledger, request).filter(|entry| entry.replica.layout.satisfies(request.placement));
     let reserved = suitable.filter(|it| it.replica.is_complete() || it.is_loading() || it.is_awaited());
     reserved.min_by_key(|entry| entry.replica.layout.home).map(|entry| entry.replica.id)

@@ -11,9 +11,9 @@ use crate::{
     AdmitError, Obstacle, Placement, Priority, Request, Tier, WaitingFor,
     ledger::{
         Demotion, Ledger,
+        backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
-        layout::{Layout, Shape},
-        medium::{Medium, Stored},
+        layout::{Layout, Sizes},
         plan::{Hold, Plan, Step},
         version::{Claim, Entry, Purpose},
     },
@@ -36,14 +36,14 @@ const MAKING_ROOM: Delay = (WaitingFor::Eviction, Standing::Moving);
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
 pub struct Ticket {
     pub(super) request: Request,
-    pub(super) shape: Shape,
+    pub(super) sizes: Sizes,
     pub(crate) place: Place,
     has_demoted: bool,
     waits_for_disk_since: Option<Duration>,
     doubted_since: Option<Duration>,
 }
 
-pub enum Verdict<R: Stored> {
+pub enum Verdict<R: StoredReplica> {
     /// A prefetch hears on the channel when a reader needs its space.
     Enter(Arc<Claim<R>>, Option<watch::Receiver<()>>),
     Wait(WaitingFor),
@@ -59,12 +59,12 @@ enum Move {
 }
 
 impl Ticket {
-    pub fn take<M: Medium>(ledger: &mut Ledger<M>, request: Request) -> Result<Self, AdmitError> {
-        let (shape, caps) = (Shape::new(&request.manifest, ledger.tiers.granules()), ledger.tiers.caps());
-        if holding(ledger, &request).is_none() && shape.place(request.placement, caps).is_none() {
+    pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, request: Request) -> Result<Self, AdmitError> {
+        let (sizes, caps) = (Sizes::new(&request.manifest, ledger.tiers.granules()), ledger.tiers.caps());
+        if holding(ledger, &request).is_none() && sizes.place(request.placement, caps).is_none() {
             let tiers = request.placement.tiers();
             return Err(AdmitError::NeverFits {
-                needed_bytes: shape.whole(tiers[0])[tiers[0]],
+                needed_bytes: sizes.whole(tiers[0])[tiers[0]],
                 largest_file_bytes: request.manifest.files().iter().map(|file| file.size).max().unwrap_or(0),
                 caps: tiers.into_iter().map(|tier| (tier, caps[tier])).collect(),
             });
@@ -72,7 +72,7 @@ impl Ticket {
         let place = ledger.queue.join(&request);
         Ok(Self {
             request,
-            shape,
+            sizes,
             place,
             has_demoted: false,
             waits_for_disk_since: None,
@@ -81,7 +81,7 @@ impl Ticket {
     }
 
     /// Due every [`POLL_INTERVAL`]. All of a ledger's tickets count `now` from the same moment.
-    pub fn poll<M: Medium>(
+    pub fn poll<M: TierBackend>(
         &mut self,
         ledger: &mut Ledger<M>,
         now: Duration,
@@ -116,7 +116,7 @@ impl Ticket {
         }
     }
 
-    pub fn leave<M: Medium>(&self, ledger: &mut Ledger<M>) {
+    pub fn leave<M: TierBackend>(&self, ledger: &mut Ledger<M>) {
         ledger.queue.leave(self.place);
     }
 
@@ -127,7 +127,7 @@ impl Ticket {
             && now < *self.doubted_since.get_or_insert(now) + LETTING_GO
     }
 
-    fn enter<M: Medium>(&self, ledger: &mut Ledger<M>, id: ReplicaId) -> Verdict<M::Replica> {
+    fn enter<M: TierBackend>(&self, ledger: &mut Ledger<M>, id: ReplicaId) -> Verdict<M::Replica> {
         let (digest, is_prefetch) =
             (self.request.manifest.digest(), self.request.priority == Priority::Prefetch);
         let purpose = if is_prefetch { Purpose::Prefetch } else { Purpose::Reader };
@@ -136,7 +136,7 @@ impl Ticket {
         Verdict::Enter(claim, is_prefetch.then(|| ledger.versions[&digest].preempt.subscribe()))
     }
 
-    fn check_drain<M: Medium>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
+    fn check_drain<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
         let Some(space) = holding(ledger, &self.request).map(|entry| entry.charge) else { return Ok(()) };
         if self.request.priority == Priority::Prefetch
             || ledger.versions[&self.request.manifest.digest()].pinned
@@ -146,7 +146,7 @@ impl Ticket {
         ledger.queue.check_drain(self.place, space, now)
     }
 
-    fn attempt<M: Medium>(&self, ledger: &mut Ledger<M>) -> Result<Move, Delay> {
+    fn attempt<M: TierBackend>(&self, ledger: &mut Ledger<M>) -> Result<Move, Delay> {
         let Request { placement, priority, .. } = self.request;
         let turn = ledger.queue.check_turn(self.place);
         let loading = own(ledger, &self.request).find(|entry| entry.is_loading());
@@ -191,24 +191,24 @@ impl Ticket {
         let partial = own(ledger, &self.request).find(|entry| entry.replica.layout.satisfies(placement));
         let partial = partial.map(|entry| (entry.replica.id, entry.growth()));
         let plan = self.plan(ledger);
-        self.take_step(ledger, &plan, plan.admit(&self.shape, placement, partial))
+        self.take_step(ledger, &plan, plan.admit(&self.sizes, placement, partial))
     }
 
     /// Moves a cached version up to the accelerator if no other has to leave memory for it.
-    fn promote<M: Medium>(&self, ledger: &mut Ledger<M>, id: ReplicaId) -> Result<Move, Delay> {
+    fn promote<M: TierBackend>(&self, ledger: &mut Ledger<M>, id: ReplicaId) -> Result<Move, Delay> {
         if is_demoting(ledger) {
             return if self.has_demoted { Err(MAKING_ROOM) } else { Ok(Move::Claim(id)) };
         }
-        let mut plan = self.plan(ledger).among(|resident| resident.id != id);
+        let mut plan = self.plan(ledger).among(|candidate| candidate.id != id);
         let left = plan.copy_budget_bytes.checked_sub(self.request.manifest.total_bytes());
         plan.copy_budget_bytes = left.unwrap_or(0);
-        match left.and_then(|_| plan.promote(&self.shape)) {
+        match left.and_then(|_| plan.promote(&self.sizes)) {
             Some(step) => self.take_step(ledger, &plan, step),
             None => Ok(Move::Claim(id)),
         }
     }
 
-    fn plan<M: Medium>(&self, ledger: &Ledger<M>) -> Plan {
+    fn plan<M: TierBackend>(&self, ledger: &Ledger<M>) -> Plan {
         let Request { placement, priority, .. } = self.request;
         let mut plan = ledger.plan(placement.is_disk(), priority == Priority::Reader);
         if (placement, priority) == (Placement::Memory, Priority::Reader) {
@@ -217,7 +217,12 @@ impl Ticket {
         plan
     }
 
-    fn take_step<M: Medium>(&self, ledger: &mut Ledger<M>, plan: &Plan, step: Step) -> Result<Move, Delay> {
+    fn take_step<M: TierBackend>(
+        &self,
+        ledger: &mut Ledger<M>,
+        plan: &Plan,
+        step: Step,
+    ) -> Result<Move, Delay> {
         let Request { name, manifest, .. } = &self.request;
         // A plan counts on space that is still being freed. A reservation waits until it is, or takes it on credit.
         let afford = |ledger: &Ledger<M>, layout: &Layout, growth: Space| match growth.fits_in(ledger.free())
@@ -254,23 +259,23 @@ impl Ticket {
         }
     }
 
-    pub(super) fn explain<M: Medium>(&self, ledger: &Ledger<M>, plan: &Plan) -> WaitingFor {
+    pub(super) fn explain<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &Plan) -> WaitingFor {
         let tiers = self.request.placement.tiers();
         let in_the_way =
-            plan.residents.iter().filter(|resident| tiers.iter().any(|&tier| resident.space[tier] > 0));
-        let held_by = in_the_way.filter_map(|resident| {
-            let obstacle = match resident.hold {
+            plan.candidates.iter().filter(|candidate| tiers.iter().any(|&tier| candidate.space[tier] > 0));
+        let held_by = in_the_way.filter_map(|candidate| {
+            let obstacle = match candidate.hold {
                 Hold::Free => return None,
                 Hold::Prefetch => Obstacle::Loading,
                 Hold::Kept(obstacle) => obstacle,
             };
-            Some((ledger.find(resident.id)?.0.model.clone(), obstacle))
+            Some((ledger.find(candidate.id)?.0.model.clone(), obstacle))
         });
-        WaitingFor::Space { needed_bytes: self.shape.whole(tiers[0])[tiers[0]], held_by: held_by.collect() }
+        WaitingFor::Space { needed_bytes: self.sizes.whole(tiers[0])[tiers[0]], held_by: held_by.collect() }
     }
 }
 
-pub(super) fn own<'l, M: Medium>(
+pub(super) fn own<'l, M: TierBackend>(
     ledger: &'l Ledger<M>,
     request: &Request,
 ) -> impl Iterator<Item = &'l Entry<M::Replica>> + use<'l, M> {
@@ -278,12 +283,12 @@ pub(super) fn own<'l, M: Medium>(
 }
 
 /// The best complete replica that would do.
-fn holding<'l, M: Medium>(ledger: &'l Ledger<M>, request: &Request) -> Option<&'l Entry<M::Replica>> {
+fn holding<'l, M: TierBackend>(ledger: &'l Ledger<M>, request: &Request) -> Option<&'l Entry<M::Replica>> {
     own(ledger, request)
         .filter(|entry| entry.replica.is_complete() && entry.replica.layout.satisfies(request.placement))
         .min_by_key(|entry| entry.replica.layout.home)
 }
 
-fn is_demoting<M: Medium>(ledger: &Ledger<M>) -> bool {
+fn is_demoting<M: TierBackend>(ledger: &Ledger<M>) -> bool {
     ledger.entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Demotion))
 }

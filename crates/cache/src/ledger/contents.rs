@@ -22,7 +22,7 @@ pub struct Contents {
 pub(crate) struct Chunks {
     pub held: ChunkSet,
     /// Those that a slot is writing.
-    pub claimed: ChunkSet,
+    pub writing: ChunkSet,
     /// Verified bytes.
     pub bytes: Space,
 }

@@ -1,6 +1,6 @@
 //! Lets a load begin while its victims are still being unlinked, which for 640 GB of small pages takes 37 s.
 //!
-//! The load is booked at its whole size, so that nobody else can take the space, and owes the part that is
+//! The load is charged at its whole size, so that nobody else can take the space, and owes the part that is
 //! not free yet. Until that is paid, it draws each page before writing it, and is refused those that would
 //! pass the cap. Nothing is free while anything is owed, so a tier has one debtor at most.
 
@@ -12,9 +12,9 @@ use crate::{
     Tier,
     ledger::{
         Ledger,
+        backend::{PendingRemoval, TierBackend},
         contents::Contents,
         layout::Layout,
-        medium::{Medium, Remains},
     },
     space::Space,
 };
@@ -30,7 +30,7 @@ pub(crate) struct Credit {
     pages: HashSet<(usize, u64)>,
 }
 
-impl<M: Medium> Ledger<M> {
+impl<M: TierBackend> Ledger<M> {
     /// The credit on which a replica could begin, if it lacks `growth` and not all of that is free.
     pub(crate) fn offer_credit(&self, manifest: &Manifest, layout: &Layout, growth: Space) -> Option<Credit> {
         let sizes = manifest
@@ -39,7 +39,8 @@ impl<M: Medium> Ledger<M> {
             .zip(&layout.files)
             .map(|(file, &tier)| Space::only(tier, file.size))
             .sum();
-        let freeing = self.removals.iter().filter(|removal| removal.is_under_way()).map(Remains::space).sum();
+        let freeing =
+            self.removals.iter().filter(|removal| removal.is_under_way()).map(PendingRemoval::space).sum();
         // What it holds already, and all that is not the bytes of its files.
         let drawn = (layout.space - growth) + (layout.space - sizes);
         let owed = growth - self.free();
@@ -71,7 +72,7 @@ impl<M: Medium> Ledger<M> {
             return true;
         }
         // A victim that cannot be removed after all is made up for by others.
-        if !(self.booked() - self.imminent()).fits_in(self.tiers.caps()) {
+        if !(self.charged() - self.imminent()).fits_in(self.tiers.caps()) {
             self.shrink_to_caps();
         }
         false
@@ -79,8 +80,8 @@ impl<M: Medium> Ledger<M> {
 
     /// Moves removals on, and pays off what they have freed.
     pub(super) fn collect_freed(&mut self) {
-        self.removals.retain_mut(Remains::poll);
-        let excess = self.booked() - self.tiers.caps();
+        self.removals.retain_mut(PendingRemoval::poll);
+        let excess = self.charged() - self.tiers.caps();
         for entry in self.versions.values_mut().flat_map(|version| &mut version.entries) {
             entry.credit.take_if(|credit| {
                 credit.owed = credit.owed.least(excess);

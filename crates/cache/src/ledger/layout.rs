@@ -28,16 +28,16 @@ pub struct Layout {
 }
 
 /// A version's sizes, rounded as each tier rounds them.
-pub(crate) struct Shape {
+pub(crate) struct Sizes {
     manifest: Arc<Manifest>,
     granules: Space,
     bookkeeping: Space,
     whole: Space,
 }
 
-impl Shape {
+impl Sizes {
     pub fn new(manifest: &Arc<Manifest>, granules: Space) -> Self {
-        let mut shape = Self {
+        let mut sizes = Self {
             manifest: manifest.clone(),
             granules,
             bookkeeping: Space::default(),
@@ -55,11 +55,11 @@ impl Shape {
             } else {
                 round(inode_bytes) + early_pages * round(1)
             };
-            shape.bookkeeping[tier] = round(most_record_bytes(manifest, tier)) + round(chunks) + file_system;
-            let files: u64 = (0..manifest.files().len()).map(|file| shape.size(file, tier)).sum();
-            shape.whole[tier] = shape.bookkeeping[tier] + files;
+            sizes.bookkeeping[tier] = round(most_record_bytes(manifest, tier)) + round(chunks) + file_system;
+            let files: u64 = (0..manifest.files().len()).map(|file| sizes.size(file, tier)).sum();
+            sizes.whole[tier] = sizes.bookkeeping[tier] + files;
         }
-        shape
+        sizes
     }
 
     /// What it takes to hold all of the version in one tier.

@@ -1,11 +1,11 @@
 //! Every replica, what it is charged, and who is using it. All of this is under the cache's one lock,
-//! which is never held while bytes are copied, hashed or freed. No I/O: that is the [`Medium`]'s.
+//! which is never held while bytes are copied, hashed or freed. No I/O: that is the [`TierBackend`]'s.
 
+pub(crate) mod backend;
 pub(crate) mod contents;
 pub(crate) mod credit;
 pub(crate) mod layout;
 pub(crate) mod links;
-pub(crate) mod medium;
 pub(crate) mod plan;
 pub(crate) mod version;
 
@@ -17,11 +17,11 @@ use tokio::sync::{broadcast, watch};
 use crate::{
     Counters, Obstacle, Tier,
     ledger::{
+        backend::{PendingRemoval, StoredReplica, TierBackend},
         contents::{Contents, ReplicaId},
         credit::Credit,
-        layout::{Layout, Shape},
-        medium::{Medium, Remains, Stored},
-        plan::{Hold, Plan, Resident},
+        layout::{Layout, Sizes},
+        plan::{Candidate, Hold, Plan},
         version::{Backup, Claim, Entry, Purpose, Version, held_by},
     },
     policy::Policy,
@@ -32,10 +32,10 @@ use crate::{
 /// Losses not yet heard. A receiver that lags is told so, and should look at every version again.
 const LOSS_BACKLOG: usize = 64;
 
-pub struct Ledger<M: Medium> {
+pub struct Ledger<M: TierBackend> {
     pub(crate) tiers: M,
     pub(crate) versions: BTreeMap<Digest, Version<M::Replica>>,
-    pub(crate) removals: Vec<<M::Replica as Stored>::Remains>,
+    pub(crate) removals: Vec<<M::Replica as StoredReplica>::Removal>,
     pub(crate) queue: Queue,
     pub(crate) policy: Box<dyn Policy>,
     pub(crate) counters: Counters,
@@ -44,14 +44,14 @@ pub struct Ledger<M: Medium> {
 }
 
 /// A copy to make, from the accelerator to RAM. Drop it when that has ended, and refresh the ledger.
-pub struct Demotion<R: Stored> {
+pub struct Demotion<R: StoredReplica> {
     pub source: Arc<R>,
     pub claim: Arc<Claim<R>>,
 }
 
 type Found<'a, R> = (&'a Version<R>, &'a Entry<R>);
 
-impl<M: Medium> Ledger<M> {
+impl<M: TierBackend> Ledger<M> {
     /// No earlier agent has given a replica `first_id` or a higher one.
     pub fn new(tiers: M, policy: Box<dyn Policy>, first_id: ReplicaId) -> Self {
         Self {
@@ -66,18 +66,18 @@ impl<M: Medium> Ledger<M> {
         }
     }
 
-    /// Takes up what an earlier agent left: replicas, oldest first and each with its pin, and remains.
+    /// Takes up what an earlier agent left: replicas, oldest first and each with its pin, and removals.
     pub fn take_up(
         &mut self,
         replicas: Vec<(M::Replica, bool)>,
-        remains: Vec<<M::Replica as Stored>::Remains>,
+        removals: Vec<<M::Replica as StoredReplica>::Removal>,
     ) {
         for (replica, pinned) in replicas {
             let digest = replica.manifest.digest();
             self.insert(replica, pinned);
             self.policy.handle_use(&self.versions[&digest].model);
         }
-        self.removals.extend(remains);
+        self.removals.extend(removals);
         self.refresh();
         self.shrink_to_caps();
     }
@@ -129,24 +129,27 @@ impl<M: Medium> Ledger<M> {
 
     /// No less than what the tiers really hold.
     pub(crate) fn used(&self) -> Space {
-        self.booked() - self.owed()
+        self.charged() - self.owed()
     }
 
     /// With what a load on credit has yet to get.
-    fn booked(&self) -> Space {
-        self.entries().map(|(_, entry)| entry.charge).chain(self.removals.iter().map(Remains::space)).sum()
+    fn charged(&self) -> Space {
+        self.entries()
+            .map(|(_, entry)| entry.charge)
+            .chain(self.removals.iter().map(PendingRemoval::space))
+            .sum()
     }
 
     pub(crate) fn free(&self) -> Space {
-        self.tiers.caps() - self.booked()
+        self.tiers.caps() - self.charged()
     }
 
     /// What is about to be freed.
     fn imminent(&self) -> Space {
-        self.removals.iter().filter(|removal| removal.is_imminent()).map(Remains::space).sum()
+        self.removals.iter().filter(|removal| removal.is_imminent()).map(PendingRemoval::space).sum()
     }
 
-    /// Books a new replica at its whole size. Its folder is made later, outside the lock.
+    /// Reserves a new replica at its whole size. Its folder is made later, outside the lock.
     pub(crate) fn reserve(
         &mut self,
         name: &str,
@@ -163,10 +166,10 @@ impl<M: Medium> Ledger<M> {
         entry
     }
 
-    /// Books a copy in RAM of an accelerator replica, if the space there is free by now.
+    /// Reserves a copy in RAM of an accelerator replica, if the space there is free by now.
     pub(crate) fn reserve_demotion(&mut self, id: ReplicaId) -> Option<Demotion<M::Replica>> {
         let source = self.find(id)?.1.replica.clone();
-        let layout = Shape::new(&source.manifest, self.tiers.granules()).all_in(Tier::Ram);
+        let layout = Sizes::new(&source.manifest, self.tiers.granules()).all_in(Tier::Ram);
         if !layout.space.fits_in(self.free()) {
             return None;
         }
@@ -179,7 +182,7 @@ impl<M: Medium> Ledger<M> {
     fn insert(&mut self, replica: M::Replica, pinned: bool) -> &mut Entry<M::Replica> {
         self.next_id = self.next_id.max(replica.id + 1);
         let (manifest, charge) = (&replica.manifest, replica.layout.space);
-        let in_ram = || Shape::new(manifest, self.tiers.granules()).whole(Tier::Ram)[Tier::Ram];
+        let in_ram = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Ram)[Tier::Ram];
         let demoted_bytes = (charge[Tier::Accel] > 0).then(in_ram);
         let version = self.versions.entry(manifest.digest()).or_insert_with(|| Version {
             model: replica.model(),
@@ -209,13 +212,13 @@ impl<M: Medium> Ledger<M> {
         let unused =
             self.find(id).is_some_and(|(_, entry)| !entry.is_claimed() && entry.replica.end_leases());
         if unused {
-            self.withdraw(id);
+            self.begin_removal(id);
         }
         unused
     }
 
     /// Stops offering an unclaimed replica. Its files go once it has no leases.
-    fn withdraw(&mut self, id: ReplicaId) {
+    fn begin_removal(&mut self, id: ReplicaId) {
         let Some(digest) = self.find(id).map(|(version, _)| version.model.digest) else { return };
         let entries = &mut self.versions.get_mut(&digest).expect("just found").entries;
         let entry = entries.extract_if(.., |entry| entry.replica.id == id).next().expect("just found");
@@ -252,7 +255,7 @@ impl<M: Medium> Ledger<M> {
             let is_wanted = self.queue.wants(digest) || on_disk && version.in_memory().any(Entry::is_leased);
             (is_wanted, self.policy.worth(digest), entry.replica.id)
         });
-        let resident = |(version, entry): Found<M::Replica>| Resident {
+        let candidate = |(version, entry): Found<M::Replica>| Candidate {
             id: entry.replica.id,
             space: entry.charge,
             hold: version.hold(entry),
@@ -260,11 +263,11 @@ impl<M: Medium> Ledger<M> {
                 .demoted_bytes
                 .filter(|_| entry.replica.is_complete() && version.in_memory().count() == 1),
         };
-        let residents = entries.into_iter().map(resident).collect();
+        let candidates = entries.into_iter().map(candidate).collect();
         Plan {
             caps: self.tiers.caps(),
-            used: self.booked() - self.imminent(),
-            residents,
+            used: self.charged() - self.imminent(),
+            candidates,
             may_preempt,
             copy_budget_bytes: u64::MAX,
         }
@@ -275,9 +278,9 @@ impl<M: Medium> Ledger<M> {
         for on_disk in [false, true] {
             let plan = self.plan(on_disk, false);
             let mut excess = plan.used - plan.caps;
-            for resident in plan.residents.iter().filter(|resident| resident.hold == Hold::Free) {
-                if excess - resident.space != excess && self.evict(resident.id) {
-                    excess = excess - resident.space;
+            for candidate in plan.candidates.iter().filter(|candidate| candidate.hold == Hold::Free) {
+                if excess - candidate.space != excess && self.evict(candidate.id) {
+                    excess = excess - candidate.space;
                 }
             }
         }

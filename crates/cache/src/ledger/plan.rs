@@ -1,6 +1,6 @@
 //! Decides the next step towards room for a load. No I/O, no clock.
 //!
-//! Promise 3 is kept here, beneath every policy: a policy only orders the residents, and nothing but a
+//! Promise 3 is kept here, beneath every policy: a policy only orders the candidates, and nothing but a
 //! [`Hold::Free`] one is ever evicted or demoted. Nothing is evicted unless that makes the load fit.
 
 use crate::{
@@ -8,7 +8,7 @@ use crate::{
     Tier::{Accel, Ram},
     ledger::{
         contents::ReplicaId,
-        layout::{Layout, Shape},
+        layout::{Layout, Sizes},
     },
     space::Space,
 };
@@ -19,14 +19,14 @@ pub(crate) struct Plan {
     /// Without what is about to be freed anyway. Above the caps only if they were lowered.
     pub used: Space,
     /// The first is the best one to lose.
-    pub residents: Vec<Resident>,
+    pub candidates: Vec<Candidate>,
     pub may_preempt: bool,
     /// How much may be demoted just to get a better tier.
     pub copy_budget_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Resident {
+pub(crate) struct Candidate {
     pub id: ReplicaId,
     pub space: Space,
     pub hold: Hold,
@@ -57,9 +57,9 @@ pub(crate) enum Step {
 
 impl Plan {
     /// `partial` is an unfinished replica of the same version, with the space it still lacks.
-    pub fn admit(&self, shape: &Shape, placement: Placement, partial: Option<(ReplicaId, Space)>) -> Step {
+    pub fn admit(&self, sizes: &Sizes, placement: Placement, partial: Option<(ReplicaId, Space)>) -> Step {
         if let Some((id, growth)) = partial {
-            let others = self.among(|resident| resident.id != id);
+            let others = self.among(|candidate| candidate.id != id);
             match others.make_room(|room| growth.fits_in(room)) {
                 None => return Step::Resume(id),
                 Some(Step::Wait { .. }) => {}
@@ -67,12 +67,12 @@ impl Plan {
             }
         }
         if matches!(placement, Placement::Memory | Placement::Only(Accel))
-            && let Some(step) = self.promote(shape)
+            && let Some(step) = self.promote(sizes)
         {
             return step;
         }
-        match self.make_room(|room| shape.place(placement, room).is_some()) {
-            None => Step::Place(shape.place(placement, self.caps - self.used).expect("it fits")),
+        match self.make_room(|room| sizes.place(placement, room).is_some()) {
+            None => Step::Place(sizes.place(placement, self.caps - self.used).expect("it fits")),
             Some(Step::Evict(victims)) if placement == Placement::Only(Accel) => {
                 self.save(victims[0]).unwrap_or(Step::Evict(victims))
             }
@@ -81,17 +81,17 @@ impl Plan {
     }
 
     /// The way to put a whole version in the accelerator while nothing leaves memory, if there is one.
-    pub fn promote(&self, shape: &Shape) -> Option<Step> {
-        let fits = |freed: Space| shape.whole(Accel).fits_in(self.caps - (self.used - freed));
+    pub fn promote(&self, sizes: &Sizes) -> Option<Step> {
+        let fits = |freed: Space| sizes.whole(Accel).fits_in(self.caps - (self.used - freed));
         if fits(Space::default()) {
-            return Some(Step::Place(shape.all_in(Accel)));
+            return Some(Step::Place(sizes.all_in(Accel)));
         }
         let mut ram_left = (self.caps - self.used)[Ram].min(self.copy_budget_bytes);
         let mut demoted = Vec::new();
-        for resident in self.residents.iter().filter(|resident| resident.hold == Hold::Free) {
-            if let Some(left) = resident.demoted_bytes.and_then(|bytes| ram_left.checked_sub(bytes)) {
+        for candidate in self.candidates.iter().filter(|candidate| candidate.hold == Hold::Free) {
+            if let Some(left) = candidate.demoted_bytes.and_then(|bytes| ram_left.checked_sub(bytes)) {
                 ram_left = left;
-                demoted.push(*resident);
+                demoted.push(*candidate);
             }
         }
         fewest(&demoted, fits).map(|ids| Step::Demote(ids[0]))
@@ -103,29 +103,29 @@ impl Plan {
         if fits(Space::default()) {
             return None;
         }
-        let held = |hold| self.residents.iter().copied().filter(move |resident| resident.hold == hold);
+        let held = |hold| self.candidates.iter().copied().filter(move |candidate| candidate.hold == hold);
         let free: Vec<_> = held(Hold::Free).collect();
         if let Some(victims) = fewest(&free, fits) {
             return Some(Step::Evict(victims));
         }
-        let freed: Space = free.iter().map(|resident| resident.space).sum();
+        let freed: Space = free.iter().map(|candidate| candidate.space).sum();
         let prefetches: Vec<_> = held(Hold::Prefetch).filter(|_| self.may_preempt).collect();
         if let Some(victims) = fewest(&prefetches, |more| fits(freed + more)) {
             return Some(Step::Preempt(victims));
         }
-        let pinned: Space = held(Hold::Kept(Obstacle::Pinned)).map(|resident| resident.space).sum();
+        let pinned: Space = held(Hold::Kept(Obstacle::Pinned)).map(|candidate| candidate.space).sum();
         Some(Step::Wait { on_pins: !fits(self.used - pinned) })
     }
 
-    pub fn among(&self, keep: impl FnMut(&Resident) -> bool) -> Self {
-        Self { residents: self.residents.iter().copied().filter(keep).collect(), ..*self }
+    pub fn among(&self, keep: impl FnMut(&Candidate) -> bool) -> Self {
+        Self { candidates: self.candidates.iter().copied().filter(keep).collect(), ..*self }
     }
 
-    /// Moves a victim down to RAM instead, at the cost of residents there that are worth less.
+    /// Moves a victim down to RAM instead, at the cost of candidates there that are worth less.
     fn save(&self, victim: ReplicaId) -> Option<Step> {
-        let at = self.residents.iter().position(|resident| resident.id == victim)?;
-        let bytes = self.residents[at].demoted_bytes?;
-        let worth_less = Self { residents: self.residents[..at].to_vec(), may_preempt: false, ..*self };
+        let at = self.candidates.iter().position(|candidate| candidate.id == victim)?;
+        let bytes = self.candidates[at].demoted_bytes?;
+        let worth_less = Self { candidates: self.candidates[..at].to_vec(), may_preempt: false, ..*self };
         match worth_less.make_room(|room| bytes <= room[Ram]) {
             None => Some(Step::Demote(victim)),
             Some(Step::Wait { .. }) => None,
@@ -135,7 +135,7 @@ impl Plan {
 }
 
 /// The shortest run of candidates that frees enough, less any that turn out not to be needed.
-fn fewest(candidates: &[Resident], enough: impl Fn(Space) -> bool) -> Option<Vec<ReplicaId>> {
+fn fewest(candidates: &[Candidate], enough: impl Fn(Space) -> bool) -> Option<Vec<ReplicaId>> {
     let mut freed = Space::default();
     let last = candidates.iter().position(|candidate| {
         freed = freed + candidate.space;
@@ -147,5 +147,5 @@ fn fewest(candidates: &[Resident], enough: impl Fn(Space) -> bool) -> Option<Vec
             freed = freed - chosen.remove(at).space;
         }
     }
-    Some(chosen.iter().map(|resident| resident.id).collect())
+    Some(chosen.iter().map(|candidate| candidate.id).collect())
 }

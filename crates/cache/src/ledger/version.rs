@@ -7,12 +7,12 @@ use tokio::sync::watch;
 
 use crate::{
     Obstacle, Tier,
-    ledger::{credit::Credit, medium::Stored, plan::Hold},
+    ledger::{backend::StoredReplica, credit::Credit, plan::Hold},
     space::Space,
 };
 
 /// Always has a replica: at most one on disk, and more than one in memory only while it moves.
-pub(crate) struct Version<R: Stored> {
+pub(crate) struct Version<R: StoredReplica> {
     pub model: ModelRef,
     pub manifest: Arc<Manifest>,
     pub entries: Vec<Entry<R>>,
@@ -31,7 +31,7 @@ pub(crate) enum Backup {
     GaveUp,
 }
 
-pub(crate) struct Entry<R: Stored> {
+pub(crate) struct Entry<R: StoredReplica> {
     pub replica: Arc<R>,
     /// The whole layout while it is claimed or complete; otherwise what it really occupies.
     pub charge: Space,
@@ -45,7 +45,7 @@ pub(crate) struct Entry<R: Stored> {
 }
 
 /// Keeps a replica, and its whole reservation, in place. Only a claim's holder writes chunks.
-pub struct Claim<R: Stored>(pub Arc<R>);
+pub struct Claim<R: StoredReplica>(pub Arc<R>);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
@@ -55,13 +55,13 @@ pub(crate) enum Purpose {
     Backup,
 }
 
-impl<R: Stored> Drop for Claim<R> {
+impl<R: StoredReplica> Drop for Claim<R> {
     fn drop(&mut self) {
         self.0.close();
     }
 }
 
-impl<R: Stored> Entry<R> {
+impl<R: StoredReplica> Entry<R> {
     pub fn new(replica: R, demoted_bytes: Option<u64>) -> Self {
         let charge = replica.layout.space;
         Self {
@@ -122,7 +122,7 @@ impl<R: Stored> Entry<R> {
     }
 }
 
-impl<R: Stored> Version<R> {
+impl<R: StoredReplica> Version<R> {
     pub fn in_memory(&self) -> impl Iterator<Item = &Entry<R>> {
         self.entries.iter().filter(|entry| !entry.replica.is_on_disk())
     }
@@ -171,7 +171,7 @@ impl<R: Stored> Version<R> {
     }
 }
 
-pub(crate) fn held_by<'a, R: Stored + 'a>(entries: impl Iterator<Item = &'a Entry<R>>) -> ChunkSet {
+pub(crate) fn held_by<'a, R: StoredReplica + 'a>(entries: impl Iterator<Item = &'a Entry<R>>) -> ChunkSet {
     let mut held = ChunkSet::default();
     entries.for_each(|entry| held.add_all(&entry.replica.chunks.lock().held));
     held

@@ -17,7 +17,7 @@ use crate::{
     cache::{Claim, Demotion, Entry, Ledger, Version},
     ledger::{
         contents::ReplicaId,
-        layout::Shape,
+        layout::Sizes,
         plan::Step,
         version::{Backup, Purpose, held_by},
     },
@@ -56,7 +56,7 @@ impl Cache {
         }
         let (cache, thread) = (self.clone(), thread::Builder::new().name("cache-backup".into()));
         let work = move || {
-            let Err(error) = cache.write_behind(digest) else { return };
+            let Err(error) = cache.run_backup(digest) else { return };
             tracing::warn!(version = digest.short(), %error, "not kept on disk");
             let mut ledger = cache.ledger();
             ledger.counters.disk_errors += 1;
@@ -78,7 +78,7 @@ impl Cache {
         ledger.versions[&digest].backup == Backup::Running && is_behind(&ledger.versions[&digest])
     }
 
-    fn write_behind(&self, digest: Digest) -> io::Result<()> {
+    fn run_backup(&self, digest: Digest) -> io::Result<()> {
         let Some(claim) = self.reserve_disk(digest) else { return Ok(()) };
         claim.0.create()?;
         let mut synced = false;
@@ -110,13 +110,13 @@ impl Cache {
             let version = ledger.versions.get(&digest)?;
             let (name, manifest) = (version.model.name.clone(), version.manifest.clone());
             let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth()));
-            let shape = Shape::new(&manifest, ledger.tiers.granules);
+            let sizes = Sizes::new(&manifest, ledger.tiers.granules);
             // A version that is waiting for memory is about to be read from its disk replica.
             let is_queued =
                 |id| ledger.find(id).is_some_and(|(version, _)| ledger.queue.wants(version.model.digest));
-            let plan = ledger.plan(true, false).among(|resident| !is_queued(resident.id));
+            let plan = ledger.plan(true, false).among(|candidate| !is_queued(candidate.id));
             let free = ledger.free();
-            match plan.admit(&shape, Placement::Only(Tier::Disk), partial) {
+            match plan.admit(&sizes, Placement::Only(Tier::Disk), partial) {
                 Step::Place(layout) if layout.space.fits_in(free) => {
                     return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));
                 }

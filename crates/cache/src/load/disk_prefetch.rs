@@ -8,7 +8,7 @@ use parking_lot::MutexGuard;
 
 use crate::{
     Cache,
-    recovery::disk::{Helper, PATIENCE, hangs},
+    recovery::disk::{DiskThread, PATIENCE, hangs},
     tiers::replica::{DATA, Replica},
 };
 
@@ -32,7 +32,7 @@ impl Cache {
 
     /// In pieces, since a sound disk may need minutes for the whole.
     pub(crate) fn sync_to_disk(&self, replica: Arc<Replica>) -> io::Result<()> {
-        let (helper, path) = (&mut Helper::with_patience(SYNC_PATIENCE), replica.home().join(DATA));
+        let (helper, path) = (&mut DiskThread::with_patience(SYNC_PATIENCE), replica.home().join(DATA));
         // A mapping is how a range is synced. Its pages are never touched.
         let map = move || MmapRaw::map_raw(&fs::File::options().read(true).write(true).open(path)?);
         // Where there can be none, the last step does it all.

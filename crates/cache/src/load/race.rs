@@ -16,7 +16,7 @@ use crate::{
         fill::CancelOnDrop,
         restore::{in_parallel, threads_for},
     },
-    recovery::disk::Helper,
+    recovery::disk::DiskThread,
     tiers::replica::Replica,
 };
 
@@ -72,9 +72,9 @@ impl Cache {
         source: &Arc<Replica>,
         claim: &Arc<Claim>,
         id: ChunkId,
-        helper: &mut Helper,
+        helper: &mut DiskThread,
     ) -> io::Result<bool> {
-        if claim.0.holds(id) || claim.0.chunks.lock().claimed.contains(id) {
+        if claim.0.holds(id) || claim.0.chunks.lock().writing.contains(id) {
             return Ok(false);
         }
         let mut slot = None;

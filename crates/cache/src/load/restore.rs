@@ -16,7 +16,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use crate::{
     Cache, CommitError, Slot, admission::ticket::POLL_INTERVAL, cache::Claim,
-    load::disk_prefetch::await_backup, recovery::disk::Helper, tiers::replica::Replica,
+    load::disk_prefetch::await_backup, recovery::disk::DiskThread, tiers::replica::Replica,
 };
 
 /// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.
@@ -118,7 +118,7 @@ impl Cache {
         claim: &Arc<Claim>,
         pair: &Pair,
         pace: Pace,
-        helper: &mut Helper,
+        helper: &mut DiskThread,
     ) -> io::Result<u64> {
         let mut slot = match Slot::open(self, claim, pair.to) {
             Ok(slot) if pace == Pace::Urgent => slot.watched_by(self),
@@ -169,11 +169,11 @@ pub(super) fn threads_for(chunks: usize, manifest: &Manifest) -> usize {
 pub(super) fn in_parallel<T: Sync>(
     items: &[T],
     threads: usize,
-    take: impl Fn(&T, &mut Helper) -> io::Result<()> + Sync,
+    take: impl Fn(&T, &mut DiskThread) -> io::Result<()> + Sync,
 ) -> io::Result<()> {
     let next = AtomicUsize::new(0);
     let work = || -> io::Result<()> {
-        let mut helper = Helper::default();
+        let mut helper = DiskThread::default();
         while let Some(item) = items.get(next.fetch_add(1, Relaxed)) {
             take(item, &mut helper).inspect_err(|_| next.store(items.len(), Relaxed))?;
         }

@@ -22,9 +22,9 @@ const HASH_STEP_BYTES: usize = 16 << 10;
 /// The one writer of a chunk. Dropping it gives the chunk up.
 pub struct Slot {
     /// Opened by whichever thread writes the first byte, since readying memory costs as much as filling it.
-    /// Dropped before `turn`, so that the next writer never overlaps it.
+    /// Dropped before `writer`, so that the next writer never overlaps it.
     window: Option<Box<dyn Window>>,
-    turn: Turn,
+    writer: Writer,
     hasher: blake3::Hasher,
     filled: usize,
 }
@@ -47,7 +47,7 @@ pub enum CommitError {
     Io(#[from] io::Error),
 }
 
-struct Turn {
+struct Writer {
     claim: Arc<Claim>,
     id: ChunkId,
     /// Set if the chunk is for the disk, and its writer must not hang with that.
@@ -63,29 +63,29 @@ impl Slot {
         if chunks.held.contains(id) {
             return Err(SlotError::Present);
         }
-        if !chunks.claimed.insert(id) {
+        if !chunks.writing.insert(id) {
             return Err(SlotError::Busy);
         }
         drop(chunks);
         Ok(Self {
             window: None,
-            turn: Turn { claim: claim.clone(), id, watched_by: None },
+            writer: Writer { claim: claim.clone(), id, watched_by: None },
             hasher: blake3::Hasher::new(),
             filled: 0,
         })
     }
 
     pub(crate) fn watched_by(mut self, cache: &Cache) -> Self {
-        self.turn.watched_by = self.turn.claim.0.is_on_disk().then(|| cache.clone());
+        self.writer.watched_by = self.writer.claim.0.is_on_disk().then(|| cache.clone());
         self
     }
 
     /// Where the next bytes go. Empty when the chunk is all there. Fails if the tier is full.
     pub fn spare(&mut self) -> io::Result<&mut [u8]> {
-        let failed = |error: &io::Error| self.turn.claim.0.handle_write_error(error);
+        let failed = |error: &io::Error| self.writer.claim.0.handle_write_error(error);
         let window = match &mut self.window {
             Some(window) => window,
-            unopened => unopened.insert(self.turn.open_window().inspect_err(failed)?),
+            unopened => unopened.insert(self.writer.open_window().inspect_err(failed)?),
         };
         if window.bytes().len() == self.filled {
             window.grow().inspect_err(failed)?;
@@ -100,7 +100,7 @@ impl Slot {
             return Err(too_many_bytes());
         }
         self.filled += count;
-        let end = if self.filled == self.turn.claim.0.manifest.chunk(self.turn.id).len as usize {
+        let end = if self.filled == self.writer.claim.0.manifest.chunk(self.writer.id).len as usize {
             self.filled
         } else {
             self.filled / HASH_STEP_BYTES * HASH_STEP_BYTES
@@ -122,13 +122,13 @@ impl Slot {
 
     /// For a load into the disk tier, this writes to the disk's page cache, and fails if that hangs.
     pub fn commit(self) -> Result<(), CommitError> {
-        let chunk = self.turn.claim.0.manifest.chunk(self.turn.id);
+        let chunk = self.writer.claim.0.manifest.chunk(self.writer.id);
         let is_right =
             self.filled == chunk.len as usize && Digest::from(self.hasher.finalize()) == chunk.hash;
         let mut window = self.window.filter(|_| is_right).ok_or(CommitError::Mismatch)?;
-        let (replica, id) = (self.turn.claim.0.clone(), self.turn.id);
+        let (replica, id) = (self.writer.claim.0.clone(), self.writer.id);
         // If this is left behind and ends late, it only repeats what the chunk's next writer does.
-        Ok(self.turn.watch(move || {
+        Ok(self.writer.watch(move || {
             window.flush().inspect_err(|error| replica.handle_write_error(error))?;
             drop(window);
             crash::point("chunk written");
@@ -137,7 +137,7 @@ impl Slot {
     }
 }
 
-impl Turn {
+impl Writer {
     fn watch<T: Send + 'static>(
         &self,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -162,9 +162,9 @@ impl Turn {
     }
 }
 
-impl Drop for Turn {
+impl Drop for Writer {
     fn drop(&mut self) {
-        self.claim.0.chunks.lock().claimed.remove(self.id);
+        self.claim.0.chunks.lock().writing.remove(self.id);
     }
 }
 

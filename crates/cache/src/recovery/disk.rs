@@ -20,18 +20,18 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 4 << 20;
 
 /// One caller's way to the disk.
-pub(crate) struct Helper {
+pub(crate) struct DiskThread {
     pub thread: chainload_watchdog::Helper,
     buffer: Vec<u8>,
 }
 
-impl Default for Helper {
+impl Default for DiskThread {
     fn default() -> Self {
         Self::with_patience(PATIENCE)
     }
 }
 
-impl Helper {
+impl DiskThread {
     pub fn with_patience(patience: Duration) -> Self {
         Self { thread: chainload_watchdog::Helper::with_patience(patience), buffer: Vec::new() }
     }
@@ -40,12 +40,12 @@ impl Helper {
 impl Cache {
     /// Blocks, and must not be called under the ledger's lock. `None` if the disk did not answer.
     pub(crate) fn ask_disk<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        self.ask_disk_through(&mut Helper::default(), call)
+        self.ask_disk_through(&mut DiskThread::default(), call)
     }
 
     pub(crate) fn ask_disk_through<T: Send + 'static>(
         &self,
-        helper: &mut Helper,
+        helper: &mut DiskThread,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let answer = self.watchdog.attempt(&mut helper.thread, call);
@@ -82,7 +82,7 @@ impl Cache {
         &self,
         replica: &Arc<Replica>,
         id: ChunkId,
-        helper: &mut Helper,
+        helper: &mut DiskThread,
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<bool> {
         let chunk = replica.manifest.chunk(id);

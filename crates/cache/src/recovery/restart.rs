@@ -9,8 +9,8 @@ use crate::{
     Tier,
     cache::Ledger,
     leases::Leases,
-    ledger::{contents::Contents, layout::Shape},
-    recovery::disk::Helper,
+    ledger::{contents::Contents, layout::Sizes},
+    recovery::disk::DiskThread,
     space::Space,
     tiers::{
         files::measure,
@@ -34,7 +34,7 @@ impl Ledger {
                 found.entry((id, digest)).or_default().push((tier, root.join(entry.file_name())));
             }
         }
-        let (mut replicas, mut remains) = (Vec::new(), Vec::new());
+        let (mut replicas, mut removals) = (Vec::new(), Vec::new());
         for ((id, _), dirs) in found {
             match dirs.iter().find_map(|(home, dir)| self.read_replica(id, *home, dir, &replicas)) {
                 Some((replica, held)) => {
@@ -50,11 +50,11 @@ impl Ledger {
                             "kept while readers may hold it through the tier that `home` in it links to"
                         );
                     }
-                    remains.push(Removal::new(dirs, self.tiers.links().cloned(), space, Arc::default()));
+                    removals.push(Removal::new(dirs, self.tiers.links().cloned(), space, Arc::default()));
                 }
             }
         }
-        self.take_up(replicas, remains);
+        self.take_up(replicas, removals);
     }
 
     fn read_replica(
@@ -80,7 +80,7 @@ impl Ledger {
                 Tier::Accel | Tier::Ram => record.boot == *BOOT,
             };
         is_sound.then_some(())?;
-        let layout = Shape::new(&manifest, self.tiers.granules).layout(home, record.files);
+        let layout = Sizes::new(&manifest, self.tiers.granules).layout(home, record.files);
         let replica =
             Replica::new(Contents::new(id, &record.name, manifest.clone(), layout), false, &self.tiers);
         let marks = fs::read(dir.join(MARKS)).ok()?;
@@ -100,7 +100,7 @@ impl Ledger {
 /// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
 /// Mere errors are left for the real thing to report.
 pub(crate) fn rehearse(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
-    let (dir, mut helper) = (dir.to_owned(), Helper::default().thread);
+    let (dir, mut helper) = (dir.to_owned(), DiskThread::default().thread);
     let folders = watchdog.attempt(&mut helper, move || -> io::Result<Vec<_>> {
         let root = open_root(&dir, Tier::Disk)?;
         root.unlock_root();

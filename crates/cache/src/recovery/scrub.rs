@@ -15,7 +15,7 @@ use rustix::fs::{Advice, fadvise};
 use crate::{
     Cache,
     ledger::contents::ReplicaId,
-    recovery::{disk::Helper, doubt::is_sound},
+    recovery::{disk::DiskThread, doubt::is_sound},
     tiers::replica::Replica,
 };
 
@@ -88,7 +88,7 @@ impl Cache {
     }
 
     fn verify_on_disk(&self, replica: &Arc<Replica>, id: ChunkId) -> Option<VerifiedChunk> {
-        let verified = self.verify(replica, id, &mut Helper::default());
+        let verified = self.verify(replica, id, &mut DiskThread::default());
         let was_rotten = verified.is_none() && !replica.held().contains(id);
         if was_rotten && replica.rot_met.fetch_add(1, Relaxed) == 1 {
             let (cache, replica) = (self.clone(), replica.clone());
@@ -98,7 +98,7 @@ impl Cache {
     }
 
     fn scrub(&self, replica: &Arc<Replica>) {
-        let mut helper = Helper::default();
+        let mut helper = DiskThread::default();
         for id in replica.held().iter() {
             // Neither sound nor forgotten: the copy was evicted, or the disk hangs.
             if self.verify(replica, id, &mut helper).is_none() && replica.held().contains(id) {
@@ -108,7 +108,7 @@ impl Cache {
         replica.rot_met.store(0, Relaxed);
     }
 
-    fn verify(&self, replica: &Arc<Replica>, id: ChunkId, helper: &mut Helper) -> Option<VerifiedChunk> {
+    fn verify(&self, replica: &Arc<Replica>, id: ChunkId, helper: &mut DiskThread) -> Option<VerifiedChunk> {
         let chunk = replica.manifest.chunk(id);
         let mut bytes = Vec::with_capacity(chunk.len as usize);
         self.read_disk(replica, id, helper, |piece| bytes.write_all(piece)).ok()?.then_some(())?;

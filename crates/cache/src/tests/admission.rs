@@ -2,8 +2,8 @@ use super::rig::*;
 use crate::{
     Placement::Memory,
     ledger::{
-        layout::Shape,
-        plan::{Hold, Plan, Resident, Step},
+        layout::Sizes,
+        plan::{Candidate, Hold, Plan, Step},
     },
     space::Space,
     *,
@@ -122,18 +122,18 @@ async fn a_reader_joins_a_prefetch_which_then_cannot_be_preempted() {
 #[test]
 fn a_load_takes_ram_rather_than_wait_for_a_demotion_beyond_its_budget() {
     let (model, space) = (Model::new("a"), Space::only(Tier::Accel, ONE));
-    let shape = Shape::new(&model.manifest, Space([4096; 3]));
-    let residents = vec![Resident { id: 7, space, hold: Hold::Free, demoted_bytes: Some(ONE) }];
+    let sizes = Sizes::new(&model.manifest, Space([4096; 3]));
+    let candidates = vec![Candidate { id: 7, space, hold: Hold::Free, demoted_bytes: Some(ONE) }];
     let mut plan = Plan {
         caps: Space([ONE, ONE, 0]),
         used: space,
-        residents,
+        candidates,
         may_preempt: true,
         copy_budget_bytes: ONE,
     };
-    assert_eq!(plan.admit(&shape, Memory, None), Step::Demote(7));
+    assert_eq!(plan.admit(&sizes, Memory, None), Step::Demote(7));
     plan.copy_budget_bytes -= 1;
-    assert!(matches!(plan.admit(&shape, Memory, None), Step::Place(layout) if layout.home == Tier::Ram));
+    assert!(matches!(plan.admit(&sizes, Memory, None), Step::Place(layout) if layout.home == Tier::Ram));
 }
 
 #[tokio::test]

@@ -42,7 +42,7 @@ async fn weights_take_less_of_the_disk_and_come_back_in_chunks_of_any_size() {
         let cache = node.reboot(cache);
         assert_eq!(model.check_served(&cache), model.manifest.chunk_count() as usize);
         assert_eq!(model.load(&cache).await.fetched_chunks, 0);
-        node.check_books(&cache);
+        node.check_ledger(&cache);
     }
 }
 

@@ -79,7 +79,7 @@ async fn a_kill_at_any_step_loses_no_loaded_version_and_leaks_nothing() {
         steps.insert(step.to_owned());
 
         let cache = node.open();
-        node.check_books(&cache);
+        node.check_ledger(&cache);
         leased.check(&reader.dir);
         for model in models() {
             let said_of_it = |what| said.contains(&format!("{what}: {}\n", model.name));
@@ -90,7 +90,7 @@ async fn a_kill_at_any_step_loses_no_loaded_version_and_leaks_nothing() {
         }
         for model in models() {
             model.load(&cache).await;
-            node.check_books(&cache);
+            node.check_ledger(&cache);
         }
         drop(reader);
         node.check_nothing_leaked(&cache);

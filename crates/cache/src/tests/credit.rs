@@ -45,11 +45,11 @@ async fn a_load_fills_the_space_of_each_file_as_that_is_unlinked_and_nobody_else
         *linked.lock() = Space::only(Tier::Ram, files_left * FILE);
         assert_eq!(write_what_fits(&model, &fill), 4);
         assert!(measure(&node.root(Tier::Ram)) + files_left * FILE <= ONE);
-        node.check_books(&cache);
+        node.check_ledger(&cache);
     }
     drop(running);
     model.finish(fill).await;
-    node.check_books(&cache);
+    node.check_ledger(&cache);
 }
 
 #[tokio::test]
@@ -64,7 +64,7 @@ async fn a_load_that_is_cancelled_on_credit_resumes_on_credit() {
     let fill = model.admit(&cache).await;
     assert_eq!(write_what_fits(&model, &fill), 8);
     assert!(measure(&node.root(Tier::Ram)) + FILE <= ONE);
-    node.check_books(&cache);
+    node.check_ledger(&cache);
 }
 
 #[test]

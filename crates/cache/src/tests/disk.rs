@@ -103,7 +103,7 @@ async fn a_prefetch_to_disk_takes_no_memory_and_saves_the_fetch() {
     model.write(&fill, (0..16).rev());
     assert_eq!(fill.seal().await.unwrap(), None);
     assert_eq!(model.tiers(&cache), [Tier::Disk]);
-    node.check_books(&cache);
+    node.check_ledger(&cache);
     assert_eq!(model.load(&cache).await.fetched_chunks, 0);
 }
 
@@ -117,7 +117,7 @@ async fn a_full_disk_tier_keeps_the_version_that_has_readers() {
         model.load(&cache).await;
     }
     let cache = node.reboot(cache);
-    node.check_books(&cache);
+    node.check_ledger(&cache);
     assert_eq!([a, b, c].map(|model| model.check_served(&cache)), [16, 0, 16]);
 }
 

@@ -98,7 +98,7 @@ async fn a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_n
             assert!(look().is_superset(&after) || !has_reader, "{said}");
             model.write(&fill, fill.missing().iter());
             model.check(&dir);
-            node.check_books(&cache);
+            node.check_ledger(&cache);
             drop((fill, lease, reader));
             node.check_nothing_leaked(&cache);
         }
@@ -169,5 +169,5 @@ async fn long_names_stay_within_the_cap() {
     let cache = node.open();
     let (dir, _lease) = start_early(&*model.admit(&cache).await).await;
     model.check(&dir);
-    node.check_books(&cache);
+    node.check_ledger(&cache);
 }

@@ -82,7 +82,7 @@ async fn a_leased_folder_that_a_new_agent_cannot_read_is_counted_and_left_alone(
     fs::write(reader.dir.with_file_name("record"), "chainload replica 2\n").unwrap();
     let cache = node.open();
     assert!(cache.list().is_empty());
-    node.check_books(&cache);
+    node.check_ledger(&cache);
     model.check(&reader.dir);
     drop(reader);
     node.check_nothing_leaked(&cache);

@@ -7,8 +7,8 @@ use proptest::{collection::vec, prelude::*, sample::select};
 use super::rig::*;
 use crate::{
     ledger::{
-        layout::Shape,
-        plan::{Hold, Plan, Resident, Step},
+        layout::Sizes,
+        plan::{Candidate, Hold, Plan, Step},
     },
     space::Space,
     *,
@@ -17,17 +17,17 @@ use crate::{
 const PAGE: u64 = 4096;
 const PLACEMENTS: [Placement; 4] = [Placement::Memory, Placement::Memory, ACCEL, Placement::Only(Tier::Ram)];
 
-fn residents() -> impl Strategy<Value = Vec<Resident>> {
+fn candidates() -> impl Strategy<Value = Vec<Candidate>> {
     let kept = [Obstacle::Leased, Obstacle::Loading, Obstacle::Pinned].map(Hold::Kept);
     let holds = [&kept[..], &[Hold::Free; 5], &[Hold::Prefetch]].concat();
     vec((0..12u64, 0..12u64, select(holds), any::<bool>()), 0..10).prop_map(|drawn| {
-        let resident = |(id, (accel, ram, hold, whole)): (u64, (u64, u64, Hold, bool))| Resident {
+        let candidate = |(id, (accel, ram, hold, whole)): (u64, (u64, u64, Hold, bool))| Candidate {
             id,
             space: Space([accel * PAGE, ram * PAGE, 0]),
             hold,
             demoted_bytes: (whole && accel > 0).then_some((accel + ram) * PAGE),
         };
-        (0..).zip(drawn).map(resident).collect()
+        (0..).zip(drawn).map(candidate).collect()
     })
 }
 
@@ -36,25 +36,25 @@ proptest! {
 
     #[test]
     fn following_the_plan_ends_within_the_caps_and_touches_only_what_is_free(
-        residents in residents(),
+        candidates in candidates(),
         spare in (0..30u64, 0..30u64),
         sizes in vec(0..40_000usize, 1..8),
         placement in select(PLACEMENTS.to_vec()),
     ) {
         let model = Model::sized("m", &sizes);
-        let shape = Shape::new(&model.manifest, Space([PAGE; 3]));
-        let used: Space = residents.iter().map(|resident| resident.space).sum();
+        let sizes = Sizes::new(&model.manifest, Space([PAGE; 3]));
+        let used: Space = candidates.iter().map(|candidate| candidate.space).sum();
         let caps = used + Space([spare.0 * PAGE, spare.1 * PAGE, 0]);
-        let mut plan = Plan { caps, used, residents, may_preempt: true, copy_budget_bytes: u64::MAX };
-        let kept = plan.residents.iter().filter(|resident| matches!(resident.hold, Hold::Kept(_)));
-        let could_fit = shape.place(placement, caps - kept.map(|resident| resident.space).sum()).is_some();
+        let mut plan = Plan { caps, used, candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
+        let kept = plan.candidates.iter().filter(|candidate| matches!(candidate.hold, Hold::Kept(_)));
+        let could_fit = sizes.place(placement, caps - kept.map(|candidate| candidate.space).sum()).is_some();
         for steps in 0.. {
-            prop_assert!(steps <= 30, "each resident is preempted, demoted and evicted at most once");
-            let step = plan.admit(&shape, placement, None);
-            let mut change = |id: u64, expected: Hold, space: &dyn Fn(&Resident) -> Space| {
-                let resident = &mut plan.residents[id as usize];
-                assert_eq!(resident.hold, expected);
-                *resident = Resident { space: space(resident), hold: Hold::Free, demoted_bytes: None, id };
+            prop_assert!(steps <= 30, "each candidate is preempted, demoted and evicted at most once");
+            let step = plan.admit(&sizes, placement, None);
+            let mut change = |id: u64, expected: Hold, space: &dyn Fn(&Candidate) -> Space| {
+                let candidate = &mut plan.candidates[id as usize];
+                assert_eq!(candidate.hold, expected);
+                *candidate = Candidate { space: space(candidate), hold: Hold::Free, demoted_bytes: None, id };
             };
             match step {
                 Step::Place(layout) => {
@@ -68,13 +68,13 @@ proptest! {
                 Step::Evict(ids) => ids.into_iter().for_each(|id| change(id, Hold::Free, &|_| Space::default())),
                 Step::Preempt(ids) => ids.into_iter().for_each(|id| change(id, Hold::Prefetch, &|it| it.space)),
                 Step::Demote(id) => {
-                    let copy = |it: &Resident| Space::only(Tier::Ram, it.demoted_bytes.unwrap());
+                    let copy = |it: &Candidate| Space::only(Tier::Ram, it.demoted_bytes.unwrap());
                     change(id, Hold::Free, &copy);
-                    prop_assert!((plan.used + plan.residents[id as usize].space).fits_in(caps));
+                    prop_assert!((plan.used + plan.candidates[id as usize].space).fits_in(caps));
                 }
                 Step::Resume(_) => unreachable!("there is no partial replica"),
             }
-            plan.used = plan.residents.iter().map(|resident| resident.space).sum();
+            plan.used = plan.candidates.iter().map(|candidate| candidate.space).sum();
         }
     }
 }
@@ -182,7 +182,7 @@ async fn play(node: &Node, models: &[Model], actions: Vec<Action>) {
             }
         }
         loads.advance().await;
-        node.check_books(&cache);
+        node.check_ledger(&cache);
         loads.reading.iter().for_each(|(model, reader)| models[*model].check(&reader.dir));
     }
     models.iter().for_each(|model| drop((model.check_served(&cache), cache.unpin(model.digest()))));
@@ -193,7 +193,7 @@ async fn play(node: &Node, models: &[Model], actions: Vec<Action>) {
                 models[model].finish(fill).await;
             }
             loads.advance().await;
-            node.check_books(&cache);
+            node.check_ledger(&cache);
         }
     };
     tokio::time::timeout(Duration::from_secs(60), drain).await.expect("no load waits for ever");

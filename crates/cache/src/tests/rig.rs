@@ -194,14 +194,14 @@ impl Node {
         self.open()
     }
 
-    /// What is really there is within what is booked, which is within the cap.
-    pub fn check_books(&self, cache: &Cache) {
+    /// What is really there is within what is charged, which is within the cap.
+    pub fn check_ledger(&self, cache: &Cache) {
         let ledger = cache.ledger();
         for tier in Tier::ALL {
             let folders = fs::read_dir(self.root(tier)).into_iter().flatten().flatten();
             let real: u64 = folders.map(|folder| measure(&folder.path())).sum();
-            let (booked, cap) = (ledger.used()[tier], self.caps[tier as usize]);
-            assert!(real <= booked && booked <= cap, "{tier}: {real} there, {booked} booked, cap {cap}");
+            let (charged, cap) = (ledger.used()[tier], self.caps[tier as usize]);
+            assert!(real <= charged && charged <= cap, "{tier}: {real} there, {charged} charged, cap {cap}");
         }
     }
 

@@ -11,7 +11,7 @@ async fn empty_tiny_and_large_files_load_and_the_second_load_fetches_nothing() {
         assert_eq!(model.load(&cache).await.fetched_chunks, model.manifest.chunk_count().into());
         assert_eq!(model.load(&cache).await.fetched_chunks, 0);
     }
-    node.check_books(&cache);
+    node.check_ledger(&cache);
 }
 
 #[tokio::test]
@@ -38,7 +38,7 @@ async fn a_version_spreads_over_both_memory_tiers_unless_it_insists_on_the_accel
     let reader = model.load(&cache).await;
     assert_eq!(model.status(&cache).unwrap().tiers, [(Accel, 16 * CHUNK as u64), (Ram, 12 * CHUNK as u64)]);
     assert!(matches!(cache.admit(model.request(ACCEL), |_| {}).await, Err(AdmitError::NeverFits { .. })));
-    node.check_books(&cache);
+    node.check_ledger(&cache);
 
     drop(cache);
     let again = model.load(&node.open()).await;
@@ -51,7 +51,7 @@ async fn unleased_versions_sink_a_tier_at_a_time_and_rise_when_asked_for() {
     let (cache, [a, b, c]) = (node.open(), ["a", "b", "c"].map(Model::new));
     let places = || {
         settle(&cache);
-        node.check_books(&cache);
+        node.check_ledger(&cache);
         [&a, &b, &c].map(|model| model.tiers(&cache))
     };
     a.load(&cache).await;
@@ -113,7 +113,7 @@ async fn a_cancelled_load_keeps_its_chunks_gives_back_the_rest_and_resumes_after
     assert!(cache.usage()[0].used_bytes > 16 * CHUNK as u64);
     drop(fill);
     assert!(cache.usage()[0].used_bytes < 5 * CHUNK as u64);
-    node.check_books(&cache);
+    node.check_ledger(&cache);
 
     drop(cache);
     let cache = node.open();
@@ -145,7 +145,7 @@ async fn a_lowered_cap_evicts_at_start_but_spares_what_is_leased() {
     node.caps[0] = ONE;
     let cache = node.open();
     settle(&cache);
-    node.check_books(&cache);
+    node.check_ledger(&cache);
     a.check(&reader.dir);
 }
 

@@ -24,7 +24,7 @@ use chainload_model::Tier;
 use chainload_watchdog::Watchdog;
 
 use crate::{
-    ledger::{contents::Contents, medium::Medium},
+    ledger::{backend::TierBackend, contents::Contents},
     space::Space,
     tiers::{device::Device, files::occupied, replica::Replica, root::TierPath},
 };
@@ -143,7 +143,7 @@ impl Drop for Tiers {
     }
 }
 
-impl Medium for Tiers {
+impl TierBackend for Tiers {
     type Replica = Replica;
 
     fn caps(&self) -> Space {

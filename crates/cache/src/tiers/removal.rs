@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::{
     Tier, crash,
     leases::Leases,
-    ledger::medium::Remains,
+    ledger::backend::PendingRemoval,
     space::Space,
     tiers::{
         extent::{LINGER_PATIENCE, OpenFiles},
@@ -83,7 +83,7 @@ impl Removal {
     }
 }
 
-impl Remains for Removal {
+impl PendingRemoval for Removal {
     fn space(&self) -> Space {
         self.space
     }

@@ -31,7 +31,7 @@ use tokio::sync::watch;
 use crate::{
     Device, Extent, Region, SharedMemory, Tier, crash,
     leases::Leases,
-    ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, links::MODEL, medium::Stored},
+    ledger::{backend::StoredReplica, contents::Contents, layout::DISK_ALIGN_BYTES, links::MODEL},
     space::Space,
     tiers::{
         Tiers,
@@ -307,8 +307,8 @@ impl Deref for Replica {
     }
 }
 
-impl Stored for Replica {
-    type Remains = Removal;
+impl StoredReplica for Replica {
+    type Removal = Removal;
 
     fn is_leased(&self) -> bool {
         self.leases().is_some_and(Leases::are_held)

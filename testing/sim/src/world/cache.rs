@@ -9,7 +9,7 @@ use std::{
 
 use chainload_cache::{
     AdmitError, Priority, Request,
-    books::{Claim, Demotion, Ledger, POLL_INTERVAL, Ticket, Verdict},
+    decisions::{Claim, Demotion, Ledger, POLL_INTERVAL, Ticket, Verdict},
 };
 use chainload_model::{ChunkId, ChunkSet};
 

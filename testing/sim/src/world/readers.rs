@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_cache::{
     WaitingFor,
-    books::{Claim, ReplicaId, Ticket},
+    decisions::{Claim, ReplicaId, Ticket},
 };
 use tokio::sync::watch;
 

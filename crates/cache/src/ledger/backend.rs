@@ -6,8 +6,8 @@ use std::ops::Deref;
 use crate::{ledger::contents::Contents, space::Space};
 
 /// The tiers of one node.
-pub trait Medium {
-    type Replica: Stored;
+pub trait TierBackend {
+    type Replica: StoredReplica;
 
     fn caps(&self) -> Space;
 
@@ -22,8 +22,8 @@ pub trait Medium {
 }
 
 /// A replica where it lies.
-pub trait Stored: Deref<Target = Contents> {
-    type Remains: Remains;
+pub trait StoredReplica: Deref<Target = Contents> {
+    type Removal: PendingRemoval;
 
     fn is_leased(&self) -> bool;
 
@@ -40,11 +40,11 @@ pub trait Stored: Deref<Target = Contents> {
     fn close(&self);
 
     /// Starts to give back the space that it was charged.
-    fn remove(&self, charge: Space) -> Self::Remains;
+    fn remove(&self, charge: Space) -> Self::Removal;
 }
 
 /// What is left of a removed replica. It counts as used until it is really free.
-pub trait Remains {
+pub trait PendingRemoval {
     fn space(&self) -> Space;
 
     /// Is its space worth waiting for?
