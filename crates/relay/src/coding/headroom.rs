@@ -18,6 +18,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// A thread that the CPU limits is still asleep now and then, on a lock or between requests.
 const MAX_DEMAND: f64 = 0.7;
+/// A thread that wakes often can queue this much beside idle cores, behind whoever woke it.
+const CHANCE_QUEUEING: f64 = 0.15;
 /// CPU-seconds a byte. Beside this, coding's 0.1 to 0.3 a GB is about what its smaller packets save.
 const DWARFS_CODING: f64 = 3e-9;
 /// A reading costs about 10 µs.
@@ -74,7 +76,8 @@ impl Gauge {
         }
         self.bytes += bytes;
         let Clocks { running, queueing } = self.pace;
-        (running + queueing < MAX_DEMAND && queueing < running) || running > self.byte_rate * DWARFS_CODING
+        (running + queueing < MAX_DEMAND && queueing < running.max(CHANCE_QUEUEING))
+            || running > self.byte_rate * DWARFS_CODING
     }
 }
 
