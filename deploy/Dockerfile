@@ -11,6 +11,6 @@ RUN apt-get update \
     && apt-get install -y --no-install-recommends ca-certificates curl jq \
     && rm -rf /var/lib/apt/lists/*
 COPY --from=build /src/target/release/chainload /usr/local/bin/
-COPY deploy/kubernetes/node-domain /usr/local/bin/
+COPY deploy/helm/node-domain /usr/local/bin/
 ENTRYPOINT ["chainload"]
 CMD ["agent"]
