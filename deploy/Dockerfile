@@ -3,6 +3,8 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+# Cargo reads every member of the workspace, though it builds none of these.
+COPY testing testing
 RUN cargo build --locked --release --package chainload
 
 FROM debian:bookworm-slim

@@ -1,0 +1,67 @@
+groups:
+  - name: chainload
+    rules:
+      # By what it last said, so that this needs no particular job name.
+      - alert: ChainloadAgentDown
+        expr: up == 0 and on (job, instance) last_over_time(chainload_agent_info[1h])
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: No server can start on {{ $labels.instance }}, because its agent is down.
+
+      - alert: ChainloadLoadStuck
+        expr: chainload_load_readers > 0 and changes(chainload_load_missing_bytes[2m]) == 0
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: A server on {{ $labels.instance }} waits for {{ $labels.model }} in vain; `chainload status` says why.
+
+      # Some counters appear only at their first event, which increase() would miss. `unless` catches that.
+      - alert: ChainloadLoadsRefused
+        expr: |
+          increase(chainload_loads_total{outcome="refused"}[15m]) > 0
+          or chainload_loads_total{outcome="refused"} unless chainload_loads_total offset 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Loads fail on {{ $labels.instance }}; its log has the cause.
+
+      - alert: ChainloadLoadsSlow
+        expr: increase(chainload_load_wait_seconds_sum[15m]) > 90 * increase(chainload_load_wait_seconds_count[15m])
+        labels: { severity: warning }
+        annotations:
+          summary: Servers on {{ $labels.instance }} waited over 90 s for a model; run `chainload doctor` there.
+
+      - alert: ChainloadStorageFailing
+        expr: chainload_storage_failing == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The agent on {{ $labels.instance }} cannot read storage, and depends on its peers.
+
+      - alert: ChainloadEtcdUnreachable
+        expr: chainload_registry_connected == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The agent on {{ $labels.instance }} cannot reach etcd, and knows only the peers that it remembers.
+
+      - alert: ChainloadPeersRefused
+        expr: |
+          increase(chainload_refused_handshakes_total[15m]) > 0
+          or chainload_refused_handshakes_total unless chainload_refused_handshakes_total offset 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The agent on {{ $labels.instance }} has peers with another secret, authority or protocol.
+
+      - alert: ChainloadHardwareFailing
+        expr: increase(chainload_rotten_chunks_total[1h]) + increase(chainload_disk_errors_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The memory or the disk of {{ $labels.instance }} loses data.
+
+      - alert: ChainloadUpgradeUnfinished
+        expr: count(count by (version) (chainload_agent_info)) > 1
+        for: 12h
+        labels: { severity: info }
+        annotations:
+          summary: Agents of several versions are running; finish this upgrade before the next.

@@ -1,0 +1,140 @@
+{{- $ram := .Values.tiers.ram }}
+{{- $disk := .Values.tiers.disk }}
+{{- $memory := printf "%dGi" (add $ram.gibibytes .Values.resources.extraGibibytes) }}
+{{- $secrets := dict "cluster" .Values.secrets.cluster "tls" .Values.secrets.tls "registries" .Values.secrets.registries "etcd" .Values.etcd.tlsSecret }}
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: { name: {{ .Release.Name }}, namespace: {{ .Release.Namespace }} }
+spec:
+  selector:
+    matchLabels: {{- include "chainload.selector" . | nindent 6 }}
+  updateStrategy:
+    rollingUpdate: { maxUnavailable: {{ .Values.maxUnavailable }} }
+  template:
+    metadata:
+      labels: {{- include "chainload.selector" . | nindent 8 }}
+      {{- if not .Values.monitoring.operator }}
+      annotations: { prometheus.io/scrape: "true", prometheus.io/port: {{ quote .Values.ports.metrics }} }
+      {{- end }}
+    spec:
+      serviceAccountName: {{ .Release.Name }}
+      priorityClassName: {{ include "chainload.priorityClass" . }}
+      {{- include "chainload.placement" . | nindent 6 }}
+      # Bulk bytes bypass the overlay network, and the agent keeps its address across restarts.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      # Lets the agent name lease holders, and follow a reader that closes its inherited descriptors.
+      hostPID: true
+      # Root, because the kubelet makes host directories for root. The group is the socket's.
+      securityContext:
+        runAsUser: 0
+        runAsGroup: {{ int .Values.socket.group }}
+        seccompProfile: { type: RuntimeDefault }
+      initContainers:
+        {{- if $ram.mount }}
+        - name: mount-tier
+          image: {{ include "chainload.image" . }}
+          command:
+            - sh
+            - -c
+            - {{ .Files.Get "files/mount-tier.sh" | quote }}
+            - mount-tier.sh
+            - {{ $ram.hostPath }}
+            # The size is only a backstop: the agent keeps to its own cap.
+            - size={{ add1 $ram.gibibytes }}g{{ with $ram.mountOptions }},{{ . }}{{ end }}
+          securityContext: { privileged: true }
+          volumeMounts:
+            - { name: above-ram, mountPath: {{ dir $ram.hostPath }}, mountPropagation: Bidirectional }
+        {{- end }}
+        - name: domain
+          image: {{ include "chainload.image" . }}
+          command: [sh, -c, 'node-domain "$NODE" "$@" >/config/agent.toml', node-domain]
+          args: {{ toJson .Values.domainLabels }}
+          env:
+            - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: config, mountPath: /config }
+      containers:
+        - name: agent
+          image: {{ include "chainload.image" . }}
+          args:
+            - agent
+            - --config=/config/agent.toml
+            - --node=$(NODE)
+            - --listen=$(NODE_IP):{{ .Values.ports.peers }}
+            - --metrics-listen=$(NODE_IP):{{ .Values.ports.metrics }}
+            - {{ printf "--store=%s" (required "set store to where the models are" .Values.store) | quote }}
+            - --etcd={{ join "," .Values.etcd.endpoints | required "set etcd.endpoints" }}
+            {{- if $secrets.etcd }}
+            - --etcd-ca=/secrets/etcd/ca.crt
+            - --etcd-cert=/secrets/etcd/tls.crt
+            - --etcd-key=/secrets/etcd/tls.key
+            {{- end }}
+            - --secret-file=/secrets/cluster/secret
+            {{- if $secrets.tls }}
+            - --tls-ca=/secrets/tls/ca.crt
+            - --tls-cert=/secrets/tls/tls.crt
+            - --tls-key=/secrets/tls/tls.key
+            {{- end }}
+            - --reload-every=30s
+            - --socket=/run/chainload/agent.sock
+            - --ram-dir={{ include "chainload.ramDir" . }}
+            - --ram-size={{ int $ram.gibibytes }}GiB
+            - --disk-dir=/var/cache/chainload
+            - --disk-size={{ int $disk.gibibytes }}GiB
+            - --log-format=json
+            {{- range .Values.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            - { name: NODE_IP, valueFrom: { fieldRef: { fieldPath: status.hostIP } } }
+            {{- if $secrets.registries }}
+            - { name: REGISTRY_AUTH_FILE, value: /secrets/registries/.dockerconfigjson }
+            {{- end }}
+          {{- with .Values.secrets.storage }}
+          envFrom:
+            - secretRef: { name: {{ . }}, optional: true }
+          {{- end }}
+          ports:
+            - { name: peers, containerPort: {{ .Values.ports.peers }} }
+            - { name: metrics, containerPort: {{ .Values.ports.metrics }} }
+          resources:
+            # A CPU limit would throttle transfers.
+            requests: { cpu: {{ quote .Values.resources.cpu }}, memory: {{ $memory }} }
+            limits: { memory: {{ $memory }} }
+          readinessProbe:
+            httpGet: { path: /readyz, port: metrics }
+          livenessProbe:
+            httpGet: { path: /healthz, port: metrics }
+            timeoutSeconds: 5
+            failureThreshold: 6
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: socket, mountPath: /run/chainload }
+            - { name: above-ram, mountPath: {{ dir $ram.hostPath }}, mountPropagation: HostToContainer }
+            - { name: disk, mountPath: /var/cache/chainload }
+            - { name: config, mountPath: /config, readOnly: true }
+            {{- range $use, $name := $secrets }}{{ if $name }}
+            - { name: {{ $use }}-secret, mountPath: /secrets/{{ $use }}, readOnly: true }
+            {{- end }}{{ end }}
+            {{- range .Values.extraVolumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
+      volumes:
+        - { name: socket, hostPath: { path: {{ .Values.socket.hostPath }}, type: DirectoryOrCreate } }
+        - { name: above-ram, hostPath: { path: {{ dir $ram.hostPath }}, type: DirectoryOrCreate } }
+        - { name: disk, hostPath: { path: {{ $disk.hostPath }}, type: DirectoryOrCreate } }
+        - { name: config, emptyDir: {} }
+        {{- range $use, $name := $secrets }}{{ if $name }}
+        - { name: {{ $use }}-secret, secret: { secretName: {{ $name }}, defaultMode: 256 } }
+        {{- end }}{{ end }}
+        {{- range .Values.extraVolumes }}
+        - {{ toJson . }}
+        {{- end }}

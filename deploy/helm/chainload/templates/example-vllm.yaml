@@ -1,0 +1,51 @@
+{{- if .Values.example.enabled }}
+{{- $example := .Values.example }}
+{{- $ramDir := include "chainload.ramDir" . }}
+apiVersion: apps/v1
+kind: Deployment
+metadata: { name: {{ .Release.Name }}-vllm, namespace: {{ .Release.Namespace }} }
+spec:
+  replicas: {{ $example.replicas }}
+  selector:
+    matchLabels: { app.kubernetes.io/name: vllm, app.kubernetes.io/instance: {{ .Release.Name }} }
+  template:
+    metadata:
+      labels: { app.kubernetes.io/name: vllm, app.kubernetes.io/instance: {{ .Release.Name }} }
+    spec:
+      {{- include "chainload.placement" . | nindent 6 }}
+      securityContext:
+        supplementalGroups: [{{ int .Values.socket.group }}]
+      containers:
+        - name: vllm
+          image: {{ required "set example.image" $example.image }}
+          # The lease is taken by the server's own process, so that it ends with it.
+          command:
+            - chainload
+            - run
+            - {{ required "set example.model" $example.model }}
+            - --early
+            {{- with $example.compileCache }}
+            - --compile-cache={{ . }}
+            {{- end }}
+            - --timeout=10m
+            - --
+          args: {{ concat (list "vllm" "serve" "{}") $example.args | toJson }}
+          ports:
+            - { name: http, containerPort: 8000 }
+          readinessProbe:
+            httpGet: { path: /health, port: http }
+            periodSeconds: 1
+          resources:
+            limits: { nvidia.com/gpu: {{ $example.gpus }} }
+          volumeMounts:
+            # The directory and not the socket itself, which a restarted agent replaces.
+            - { name: socket, mountPath: /run/chainload, readOnly: true }
+            # At the same path as in the agent's container.
+            - { name: ram, mountPath: {{ $ramDir }}, readOnly: true }
+            - { name: shm, mountPath: /dev/shm }
+      volumes:
+        - { name: socket, hostPath: { path: {{ .Values.socket.hostPath }}, type: DirectoryOrCreate } }
+        # After a reboot, the kubelet holds this pod back until the agent has made the folder again.
+        - { name: ram, hostPath: { path: {{ $ramDir }}, type: Directory } }
+        - { name: shm, emptyDir: { medium: Memory } }
+{{- end }}

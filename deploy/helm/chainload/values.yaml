@@ -1,0 +1,94 @@
+image:
+  # Built from deploy/Dockerfile, and pushed where your nodes can pull it.
+  repository: chainload
+  # Empty is the chart's appVersion.
+  tag: ""
+  pullSecrets: []
+
+# Required: a bucket's or a web server's URL. For a shared directory, mount it with extraVolumes.
+store: ""
+
+etcd:
+  # Required. Use an etcd of your own, and not the control plane's.
+  endpoints: []
+  # A Secret with ca.crt, tls.crt and tls.key, for an etcd that asks for a certificate.
+  tlsSecret: ""
+
+# Required: the node labels that make up a domain, widest first, such as
+# [topology.kubernetes.io/zone, example.com/rack]. Agents run on the nodes that have them all.
+domainLabels: []
+
+secrets:
+  # Has the key `secret`, which every agent shares. Agents pick up a change without a restart.
+  cluster: chainload
+  # Has ca.crt, tls.crt and tls.key, and turns on mutual TLS between agents.
+  tls: ""
+  # Its keys become the agent's variables, such as AWS_ACCESS_KEY_ID or HF_TOKEN. It need not exist.
+  storage: chainload-storage
+  # Of type kubernetes.io/dockerconfigjson, for models in OCI registries.
+  registries: ""
+
+tiers:
+  ram:
+    gibibytes: 700
+    # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
+    # Set mount to false if the node does that itself.
+    hostPath: /var/lib/chainload/ram
+    mount: true
+    # Add noswap on Linux 6.4 and later, if nodes have swap.
+    mountOptions: huge=within_size
+  disk:
+    # 0 turns it off.
+    gibibytes: 2000
+    hostPath: /var/cache/chainload
+
+socket:
+  hostPath: /run/chainload
+  # A reader's pod needs this among its supplementalGroups.
+  group: 7400
+
+ports:
+  peers: 7400
+  metrics: 7401
+
+resources:
+  cpu: "2"
+  # The RAM tier is charged to the agent, so its request and limit are the tier's size and this much more.
+  extraGibibytes: 4
+
+priorityClass:
+  # An agent must be scheduled before the servers that wait for it, and evicted after them.
+  create: true
+  # Empty is the release's name.
+  name: ""
+  value: 1000000
+
+# Caches and leases outlive an agent, so a restart disturbs no running server.
+maxUnavailable: 10%
+
+tolerations:
+  - { key: nvidia.com/gpu, operator: Exists }
+serviceAccountAnnotations: {}
+
+# Any other flags of `chainload agent`, such as [--restore-from-peers].
+extraArgs: []
+extraVolumes: []
+extraVolumeMounts: []
+
+monitoring:
+  # A PodMonitor and a PrometheusRule, for the Prometheus Operator. Without it, pods carry the usual
+  # prometheus.io annotations, and files/alerts.yaml is an ordinary rule file.
+  operator: false
+  labels: {}
+
+# A Deployment of vLLM that boots while its weights arrive.
+example:
+  enabled: false
+  # vLLM's image with Chainload's wheel installed: see docs/deploying.md.
+  image: ""
+  # Each is NAME@DIGEST, as `chainload publish` prints it. The cache is optional.
+  model: ""
+  compileCache: ""
+  replicas: 1
+  gpus: 1
+  args: [--served-model-name=llama]

@@ -1,0 +1,177 @@
+"""The Helm chart, as far as it can be tried without a cluster."""
+
+import json
+import os
+import re
+import shlex
+import subprocess
+import time
+import urllib.request
+from importlib.metadata import version
+from pathlib import Path
+
+import helm_python as helm
+import kubernetes_validate
+import pytest
+import yaml
+from checks import free_port, service
+from conftest import BINARY
+
+ROOT = Path(__file__).parents[2]
+CHART = ROOT / "deploy/helm/chainload"
+ALERTS = CHART / "files/alerts.yaml"
+LEAST = {"store": "s3://models", "etcd": {"endpoints": ["http://127.0.0.1:1"]}, "domainLabels": ["rack"]}
+MODEL = f"llama@{'1' * 64}"
+MOST = {
+    "store": "s3://models?region=eu-west-1",
+    "domainLabels": ["topology.kubernetes.io/zone", "example.com/rack"],
+    "etcd": {"endpoints": ["https://127.0.0.1:1", "https://127.0.0.1:2"], "tlsSecret": "etcd"},
+    "secrets": {"tls": "tls", "registries": "registries"},
+    "image": {"pullSecrets": [{"name": "pull"}]},
+    "extraArgs": ["--restore-from-peers"],
+    "extraVolumes": [{"name": "models", "nfs": {"server": "nfs", "path": "/models"}}],
+    "extraVolumeMounts": [{"name": "models", "mountPath": "/models"}],
+    "monitoring": {"operator": True, "labels": {"release": "prometheus"}},
+    "example": {"enabled": True, "image": "vllm", "model": MODEL, "compileCache": f"cache@{'2' * 64}"},
+}
+
+
+def render(values):
+    with helm.Chart.load(str(CHART)) as chart:
+        texts = chart.render(values, name="chainload", namespace="chainload").values()
+    return {it["kind"]: it for text in texts for it in yaml.safe_load_all(text) if it}
+
+
+def pod(workload):
+    return workload["spec"]["template"]["spec"]
+
+
+@pytest.mark.parametrize("kubernetes", ["1.32", "1.37"])
+@pytest.mark.parametrize("values", [LEAST, MOST], ids=["least", "most"])
+def test_what_it_renders_fits_the_strict_schemas(values, kubernetes):
+    rendered = render(values)
+    for resource in rendered.values():
+        # The Prometheus Operator's schemas are not among them.
+        if not resource["apiVersion"].startswith("monitoring."):
+            kubernetes_validate.validate(resource, kubernetes, strict=True)
+    agents = pod(rendered["DaemonSet"])
+    assert agents["priorityClassName"] == rendered["PriorityClass"]["metadata"]["name"]
+    mounts = {
+        it["name"] for each in agents["initContainers"] + agents["containers"] for it in each["volumeMounts"]
+    }
+    assert mounts == {volume["name"] for volume in agents["volumes"]}
+    assert agents["containers"][0]["image"] == f"chainload:{version('chainload')}"
+
+
+@pytest.mark.parametrize("missing", LEAST)
+def test_a_value_that_has_no_default_is_asked_for(missing):
+    with pytest.raises(helm.HelmError, match=f"set {missing}"):
+        render({key: value for key, value in LEAST.items() if key != missing})
+
+
+def test_the_agent_starts_on_its_rendered_flags_and_has_the_metrics_that_alerts_use(cluster):
+    port, home = free_port(), cluster.dir
+    values = MOST | {"ports": {"peers": free_port(), "metrics": port}, "tiers": {"ram": {"gibibytes": 1}}}
+    [agent] = pod(render(values)["DaemonSet"])["containers"]
+    for mount in agent["volumeMounts"]:
+        Path(f"{home}{mount['mountPath']}").mkdir(parents=True)
+    (home / "config/agent.toml").write_text('domain = "zone/rack"')
+    cluster.secret.rename(home / "secrets/cluster/secret")
+    subprocess.run([ROOT / "deploy/make-certificates", home / "made"], check=True, capture_output=True)
+    for name, made in {"ca.crt": "ca.pem", "tls.crt": "agent.pem", "tls.key": "agent.key"}.items():
+        for use in ["tls", "etcd"]:
+            (home / "secrets" / use / name).hardlink_to(home / "made" / made)
+    args = [it.replace("=/", f"={home}/").replace("$(NODE_IP)", "127.0.0.1") for it in agent["args"]]
+
+    with service([BINARY, *args], port, home / "log"):
+        for probe in ["livenessProbe", "readinessProbe"]:
+            while not answers(f"http://127.0.0.1:{port}{agent[probe]['httpGet']['path']}"):
+                time.sleep(0.05)
+        scraped = answers(f"http://127.0.0.1:{port}/metrics")
+    # Those that appear at their first event are known by the source that registers them.
+    source = (ROOT / "crates/relay/src/counters.rs").read_text() + (
+        ROOT / "crates/agent/src/metrics.rs"
+    ).read_text()
+    for name in re.findall(r"chainload_(\w+)", ALERTS.read_text()):
+        assert f"\nchainload_{name}" in scraped or f'"{name.removesuffix("_total")}",' in source, name
+
+
+def answers(url):
+    try:
+        with urllib.request.urlopen(url) as answer:
+            return answer.read().decode()
+    except OSError:
+        return None
+
+
+def test_the_example_is_a_command_that_run_accepts_and_sees_the_agents_tier(tmp_path):
+    rendered = render(MOST)
+    [agent], [server] = (pod(rendered[kind])["containers"] for kind in ["DaemonSet", "Deployment"])
+    assert any(f"--ram-dir={mount['mountPath']}" in agent["args"] for mount in server["volumeMounts"])
+    args = [it.replace("=10m", "=0") for it in server["command"][1:] + server["args"]]
+    assert {"--early", MODEL, "{}"} < set(args) and any(it.startswith("--compile-cache=") for it in args)
+    ran = subprocess.run([BINARY, *args], env={"CHAINLOAD_SOCKET": tmp_path / "none"}, capture_output=True)
+    assert ran.returncode == 124, ran.stderr
+
+
+def test_the_tier_is_mounted_after_a_reboot_and_kept_through_a_restart(tmp_path):
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("only root can mount")
+
+    def mount(gibibytes):
+        ram = {"gibibytes": gibibytes, "hostPath": str(tmp_path / "ram")}
+        command = pod(render(LEAST | {"tiers": {"ram": ram}})["DaemonSet"])["initContainers"][0]["command"]
+        return shlex.join(command)
+
+    script = f"{mount(1)}; touch ram/model; {mount(2)}; ls ram; findmnt -no FSTYPE,OPTIONS {tmp_path}/ram"
+    printed = subprocess.check_output(["unshare", "--mount", "sh", "-ec", script], cwd=tmp_path, text=True)
+    assert re.fullmatch(rf"model\ntmpfs .*size={3 << 20}k.*huge=within_size.*\n", printed)
+
+
+def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
+    rules = render(MOST)["PrometheusRule"]["spec"]
+    (tmp_path / "rules.yaml").write_text(json.dumps(rules))
+    healthy = {
+        "up": "1x900",
+        'chainload_agent_info{version="1"}': "1x900",
+        "chainload_load_readers": "1x900",
+        "chainload_load_missing_bytes": "9000-1x900",
+        'chainload_loads_total{outcome="served"}': "0+1x900",
+        'chainload_loads_total{outcome="refused"}': "3x900",
+        "chainload_load_wait_seconds_count": "0+1x900",
+        "chainload_load_wait_seconds_sum": "0+55x900",
+        "chainload_storage_failing": "0x900",
+        "chainload_registry_connected": "1x900",
+        "chainload_rotten_chunks_total": "0x900",
+        "chainload_disk_errors_total": "0x900",
+    }
+    # A sample a minute. Faults begin after 70 of them, and all but one must be noticed by the 84th.
+    faults = {
+        "AgentDown": {"up": "1x70 0x20", 'chainload_agent_info{version="1"}': "1x70 stale"},
+        "LoadStuck": {"chainload_load_missing_bytes": "9000-1x70 5x20"},
+        "LoadsRefused": {'chainload_loads_total{outcome="refused"}': "3x70 4x20"},
+        "LoadsSlow": {"chainload_load_wait_seconds_sum": "0+120x900"},
+        "StorageFailing": {"chainload_storage_failing": "0x70 1x20"},
+        "EtcdUnreachable": {"chainload_registry_connected": "1x70 0x20"},
+        "PeersRefused": {"chainload_refused_handshakes_total": "_x70 1x20"},
+        "HardwareFailing": {"chainload_disk_errors_total": "0x70 1x20"},
+        "UpgradeUnfinished": {'chainload_agent_info{version="2"}': "1x900"},
+    }
+    assert {f"Chainload{name}" for name in faults} == {rule["alert"] for rule in rules["groups"][0]["rules"]}
+
+    def case(series, alerts):
+        samples = [{"labels": f'{{alertname="Chainload{name}"}}', "value": 1} for name in alerts]
+        firing = {
+            "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+            "eval_time": "13h" if "UpgradeUnfinished" in alerts else "84m",
+        }
+        return {
+            "interval": "1m",
+            "input_series": [{"series": name, "values": values} for name, values in series.items()],
+            "promql_expr_test": [firing | {"exp_samples": samples}],
+        }
+
+    cases = [case(healthy, []), *(case(healthy | fault, [name]) for name, fault in faults.items())]
+    (tmp_path / "cases.yaml").write_text(json.dumps({"rule_files": ["rules.yaml"], "tests": cases}))
+    subprocess.run(["promtool", "check", "rules", ALERTS], check=True)
+    subprocess.run(["promtool", "test", "rules", "cases.yaml"], cwd=tmp_path, check=True)
