@@ -16,6 +16,7 @@ mod local;
 mod monitoring;
 mod node_faults;
 mod pressure;
+mod protocol;
 mod relay;
 mod rollouts;
 mod rotation;
