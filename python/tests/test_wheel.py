@@ -35,4 +35,4 @@ def test_one_install_brings_the_binary_the_package_and_the_plug_in(cluster, tmp_
     printed = run(
         "chainload", "run", ref, "--socket", agent.socket, "--", "python", "-c", READ, ref, agent.socket
     )
-    assert printed.splitlines() == ["heavy", run("chainload", "--version").strip(), ""]
+    assert printed.splitlines() == ["heavy", run("chainload", "--version").strip(), "register"]

@@ -37,9 +37,10 @@ fn code(error: &anyhow::Error) -> u8 {
     if let Some(error) = error.downcast_ref() {
         return match error {
             StoreError::Invalid(_) => BAD_REQUEST,
-            StoreError::UnknownVersion(_) | StoreError::UnknownTag(_) | StoreError::NotAtSource(_) => {
-                NO_SUCH_VERSION
-            }
+            StoreError::UnknownVersion(_)
+            | StoreError::UnknownDigits(_)
+            | StoreError::UnknownTag(_)
+            | StoreError::NotAtSource(_) => NO_SUCH_VERSION,
             StoreError::Missing(_) | StoreError::Shrunk(_) | StoreError::Damaged { .. } => BAD_DATA,
             StoreError::Denied { .. } => DENIED,
             StoreError::Unavailable { .. } | StoreError::RateLimited { .. } => FAILED,

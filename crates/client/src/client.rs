@@ -131,13 +131,17 @@ impl Client {
 
     /// The one version that `short` can mean. A whole digest needs no agent.
     pub fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Error> {
-        let Some(model) = short.exact() else {
-            return match self.ask(Request::Resolve { model: short.clone() })? {
-                Reply::Resolved { model } if short.matches(&model) => Ok(model),
-                other => Err(unexpected(&other)),
-            };
-        };
-        Ok(model)
+        resolve_by(short, |request| self.ask(request))
+    }
+
+    /// The same, through any absence of the agent, as a load is.
+    pub fn resolve_patiently(
+        &self,
+        short: &ShortRef,
+        timeout: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<ModelRef, Error> {
+        resolve_by(short, |request| self.ask_patiently(&request, timeout, on_progress))
     }
 
     /// Has the agent check its node, and estimate a load of `model`. `link_speed` is in bytes a second.
@@ -251,6 +255,19 @@ fn outcome(
             Some(Reply::Progress(progress)) => on_progress(progress),
             other => return Ok(other),
         }
+    }
+}
+
+fn resolve_by(
+    short: &ShortRef,
+    ask: impl FnOnce(Request) -> Result<Reply, Error>,
+) -> Result<ModelRef, Error> {
+    if let Some(model) = short.exact() {
+        return Ok(model);
+    }
+    match ask(Request::Resolve { model: short.clone() })? {
+        Reply::Resolved { model } if short.matches(&model) => Ok(model),
+        other => Err(unexpected(&other)),
     }
 }
 

@@ -88,6 +88,11 @@ impl ShortRef {
         &self.name
     }
 
+    /// As [`ModelRef::short`] gives it.
+    pub fn short(&self) -> String {
+        format!("{}@{}", self.name, &self.digits[..Digest::SHORT_DIGITS])
+    }
+
     /// If it has all its digits.
     pub fn exact(&self) -> Option<ModelRef> {
         Some(ModelRef { name: self.name.clone(), digest: self.digits.parse().ok()? })

@@ -1,6 +1,6 @@
 use std::{error::Error, fmt::Display, io, time::Duration};
 
-use chainload_model::ModelRef;
+use chainload_model::{ModelRef, ShortRef};
 
 use crate::inside::Unfit;
 
@@ -8,6 +8,8 @@ use crate::inside::Unfit;
 pub enum StoreError {
     #[error("{0} is not published in this store; `chainload versions` lists what is")]
     UnknownVersion(ModelRef),
+    #[error("no version in this store begins with {0}; `chainload versions` lists what is published")]
+    UnknownDigits(ShortRef),
     #[error("{0} is not a tag in this store; `chainload versions` lists tags, and `chainload tag` sets one")]
     UnknownTag(String),
     #[error("{0} is missing from the store")]

@@ -1,4 +1,6 @@
 import os
+import re
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -26,7 +28,8 @@ def open(
     """Waits until all of `ref` is verified and in memory, through any absence of the agent, and leases it.
 
     Args:
-        ref: `NAME@DIGEST`, as `chainload publish` or `chainload resolve` prints it.
+        ref: `NAME@DIGEST`, as `chainload publish` or `chainload resolve` prints it. 12 digits will do, if
+            they leave no doubt.
         early: Return once every file but the weights is there. The `Model` can wait for those.
         socket: The agent's socket; by default `$CHAINLOAD_SOCKET`, or `DEFAULT_SOCKET`.
         tier: The slowest memory tier that will do.
@@ -38,6 +41,19 @@ def open(
         Error: The model cannot be had; the subclass says why.
     """
     path = os.fspath(socket or os.environ.get("CHAINLOAD_SOCKET") or DEFAULT_SOCKET)
+    if re.fullmatch(r".+@[0-9a-fA-F]{12,63}", ref):
+        began = time.monotonic()
+        question: dict[str, object] = {"op": "resolve", "model": ref}
+        ref = ask(
+            path,
+            question,
+            "resolved",
+            lambda _, it: str(it["model"]),
+            subject=ref,
+            timeout=timeout,
+            on_progress=on_progress,
+        )
+        timeout = timeout and max(timeout - (time.monotonic() - began), 0)
     return ask(
         path,
         {"op": "load", "model": ref, "tier": tier, "no_wait": not wait_for_room, "early": early},

@@ -51,7 +51,8 @@ def test_a_fleet_reads_one_copy_of_the_commit_that_was_published(hub, cluster):
     hub.push("org/llama", files, branch="refs/pr/1")
     hub.gated.add("org/llama")
     ref = cluster.index("hf://org/llama@refs/pr/1")
-    assert size(files) <= hub.site.file_bytes() + hub.cdn.file_bytes() < size(files) + 1000
+    header_bytes = 8 + 256 * 1024
+    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files) + header_bytes
     assert size(read_folder(cluster.store)) < 10_000, "the store gets no copy"
 
     hub.push("org/llama", checkpoint(), branch="refs/pr/1")

@@ -14,7 +14,7 @@ mod versions;
 
 use std::path::PathBuf;
 
-use chainload_client::{Client, DEFAULT_SOCKET, ModelRef, status::Targets};
+use chainload_client::{Client, DEFAULT_SOCKET, Error, ModelRef, ShortRef, status::Targets};
 use chainload_store::{Store, StoreError};
 
 #[derive(clap::Subcommand)]
@@ -29,7 +29,7 @@ pub enum Command {
     Versions(versions::Args),
     /// Point a movable tag at a published version
     Tag(tag::Args),
-    /// Print the exact version that a tag points to
+    /// Print the exact version that a tag or a short digest stands for
     Resolve(resolve::Args),
     /// Stage a version on many nodes before any reader asks for it
     Prefetch(prefetch::Args),
@@ -66,9 +66,9 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Doctor(args) => doctor::run(args),
             Self::Ls(args) => ls::run(args),
-            Self::Pin(it) => Ok(it.socket.client().pin(&it.model)?),
-            Self::Unpin(it) => Ok(it.socket.client().unpin(&it.model)?),
-            Self::Evict(it) => Ok(it.socket.client().evict(&it.model)?),
+            Self::Pin(it) => it.apply(Client::pin),
+            Self::Unpin(it) => it.apply(Client::unpin),
+            Self::Evict(it) => it.apply(Client::evict),
             Self::Completions(args) => completions::run(args),
             Self::WatchEarly(args) => run::watcher::run(args),
         }
@@ -90,11 +90,18 @@ impl Socket {
 
 #[derive(clap::Args)]
 pub struct VersionOnNode {
-    /// The exact version
+    /// The version; 12 digits of the digest will do, if they leave no doubt
     #[arg(value_name = "NAME@DIGEST")]
-    model: ModelRef,
+    model: ShortRef,
     #[command(flatten)]
     socket: Socket,
+}
+
+impl VersionOnNode {
+    fn apply(&self, action: fn(&Client, &ModelRef) -> Result<(), Error>) -> anyhow::Result<()> {
+        let client = self.socket.client();
+        Ok(action(&client, &client.resolve(&self.model)?)?)
+    }
 }
 
 #[derive(clap::Args)]
@@ -126,5 +133,13 @@ impl StoreLocation {
     fn with<T>(&self, work: impl AsyncFnOnce(Store) -> Result<T, StoreError>) -> anyhow::Result<T> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(work(Store::open(&self.store)?))?)
+    }
+
+    fn lengthen(&self, short: &ShortRef) -> anyhow::Result<ModelRef> {
+        if let Some(model) = short.exact() {
+            return Ok(model);
+        }
+        let published = self.with(async |store| store.candidates(short).await)?;
+        Ok(short.choose(published)?.ok_or_else(|| StoreError::UnknownDigits(short.clone()))?)
     }
 }

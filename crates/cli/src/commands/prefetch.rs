@@ -42,16 +42,18 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let deadline = args.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let (client, label) = (args.version.socket.client().until(deadline), args.version.model.short());
+    let explain = |error| match error {
+        Error::NoAgent { .. } if left(deadline).is_zero() => {
+            timed_out("the agent to start the rollout".into())
+        }
+        error => error.into(),
+    };
+    let model = client.resolve(&args.version.model).map_err(explain)?;
     if args.cancel {
-        client.cancel_prefetch(&args.version.model)?;
+        client.cancel_prefetch(&model)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
     }
-    let rollout = match client.prefetch(&args.version.model, args.tier, &args.targets.into(), args.lifetime) {
-        Err(Error::NoAgent { .. }) if left(deadline).is_zero() => {
-            return Err(timed_out("the agent to start the rollout".into()));
-        }
-        rollout => rollout?,
-    };
+    let rollout = client.prefetch(&model, args.tier, &args.targets.into(), args.lifetime).map_err(explain)?;
     if args.detach {
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }

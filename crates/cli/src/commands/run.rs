@@ -69,17 +69,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let cause = format!("--with gives the label {} twice", versions[at].label);
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
-    let models: Vec<_> = versions.iter().map(|version| version.model.clone()).collect();
+    let label = versions[0].model.short();
+    let mut meter = Meter::new(&label);
+    let models = versions.iter().map(|version| {
+        client.resolve_patiently(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
+    });
+    let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
-        timeout: args.timeout,
+        timeout: time_left(),
         whole_process: true,
         early: args.early,
     };
     let mut cache = CompileCache::new(args.compile_cache, client.clone());
-    let label = models[0].short();
-    let mut meter = Meter::new(&label);
     let leases = client.load_with(&models[0], &models[1..], &options, |progress| {
         meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
         if matches!(progress.stage, Stage::Restoring | Stage::Fetching) {
@@ -97,7 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     command.envs(cache.install(time_left())).env_remove(ARRIVING_VARIABLE);
     if args.early {
         let arriving: Vec<_> =
-            held().map(|(version, lease)| client.arriving(&version.model, lease)).collect();
+            models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
         let arriving = serde_json::to_string(&arriving)?;
         watcher::start(&arriving, time_left())?;
         command.env(ARRIVING_VARIABLE, arriving);

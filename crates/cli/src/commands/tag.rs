@@ -1,4 +1,4 @@
-use chainload_model::ModelRef;
+use chainload_model::ShortRef;
 
 use super::StoreLocation;
 use crate::output;
@@ -7,7 +7,7 @@ use crate::output;
 pub struct Args {
     /// A published version
     #[arg(value_name = "NAME@DIGEST")]
-    model: ModelRef,
+    model: ShortRef,
     /// The tag to set or move, such as prod
     tag: String,
     #[command(flatten)]
@@ -15,6 +15,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let label = args.tag.strip_prefix(&format!("{}:", args.model.name)).unwrap_or(&args.tag);
-    Ok(output::line(args.store.with(async |store| store.tag(&args.model, label).await)?)?)
+    let model = args.store.lengthen(&args.model)?;
+    let label = args.tag.strip_prefix(&format!("{}:", model.name)).unwrap_or(&args.tag);
+    Ok(output::line(args.store.with(async |store| store.tag(&model, label).await)?)?)
 }

@@ -6,13 +6,13 @@ use std::{
     str::FromStr,
 };
 
-use chainload_client::ModelRef;
+use chainload_client::ShortRef;
 
 /// `LABEL=NAME@DIGEST`. The main version has the empty label.
 #[derive(Clone)]
 pub struct Labelled {
     pub label: String,
-    pub model: ModelRef,
+    pub model: ShortRef,
 }
 
 impl Labelled {
