@@ -1,0 +1,42 @@
+# The wheel, the chart and `doctor`
+
+**The problem.** An engine's image needed a binary from one place and a package from another, the Kubernetes manifests had to
+be edited by hand, and nothing said that a node would be slow until it was.
+
+## The wheel
+
+Maturin is the usual tool, and runs Cargo itself. Cargo unifies features differently for one package than for the workspace's
+tests, so CI would have compiled the dependencies twice. A small Hatchling hook can instead wrap the binary that the tests
+have just built: the test of the wheel takes about 5 s. The hook reads the wheel's glibc tag from the binary. A release
+wheel built without LTO was 7.4 MB.
+
+`scripts/test-quickstart` runs [the quickstart](../docs/quickstart.md) word for word. Its first run crashed in llama.cpp, which
+looked like our fault until the same happened on the original file. The page now asks for llama.cpp's portable build.
+
+## The chart
+
+`helm-sdkpy` needs Python 3.12, and Debian 12 has 3.11. `helm-python-sdk` wraps Helm's own library too, and renders the chart in CI.
+
+A schema does not know our flags or our metrics, so the tests also start a real agent on the rendered arguments, run the mount
+script in a mount namespace, and have `promtool` fire each alert. Several counters appear only at their first event, which
+`increase()` cannot see; the rules allow for that.
+
+After a reboot, a reader's pod may start before the tmpfs is mounted, and would then hold the empty directory beneath it for
+good. Mount propagation cures that, but a propagated mount is not read-only. So the tier is a folder inside the tmpfs, and
+readers ask for a directory that must exist. That rests on Kubernetes' documentation: no cluster has run it.
+
+## `doctor`
+
+It could have taken the agent's flags and looked for itself, which would work before an agent is started. But it would then
+see its own cgroup, credentials and secret, and those are exactly what differ. An agent starts even when nothing can be
+reached, so the agent does the looking.
+
+Its estimate against a real load, on 16 agents of the lab with 64 MB and 12.5 MB/s links, one run each on a busy machine:
+
+| storage | estimated | took |
+| --- | --: | --: |
+| 2 MB/s to a node, 40 MB/s in all | 5.1 s, by the link | 5.9 s |
+| 0.4 MB/s to a node | 10.0 s, by storage | 11.3 s |
+| 6 MB/s in all | 5.1 s, by the link | 11.1 s |
+
+The last is a miss: one node cannot see a limit that all readers share. `--max-storage-rate` tells it, and the documents say so.
