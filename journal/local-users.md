@@ -75,6 +75,9 @@ and each file and folder is charged 1 KiB. With 200,000 empty files, on a busy m
 
 The last row is the price of the stamps: some 3.3 µs a file, which would be 4 ms for a checkpoint of 1,200.
 
+## Found on the way
+The black-box checker caught `evict` answering 2 ms before its files were unlinked. It had always been able to, and now waits for them.
+
 ## What is left
 - A bit that flips in memory without a write reaches readers until a peer or the scrub meets it.
 - A running reader sees what root writes into its files, until the next load mends them.

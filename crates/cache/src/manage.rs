@@ -12,8 +12,9 @@ use crate::{
     Cache, Counters, Holder, ManageError, Obstacle, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     cache::{Entry, Version},
+    ledger::backend::PendingRemoval,
     space::Space,
-    tiers::replica::Replica,
+    tiers::{removal::Removal, replica::Replica},
 };
 
 /// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.
@@ -58,7 +59,7 @@ impl Cache {
         self.set_pinned(version, false)
     }
 
-    /// Removes a version from every tier. Blocks for a while if the disk is still writing it.
+    /// Removes a version from every tier. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
         let mut ledger = self.ledger();
         if !ledger.versions.contains_key(&digest) {
@@ -67,7 +68,7 @@ impl Cache {
         let began = Instant::now();
         loop {
             match ledger.evict_version(digest) {
-                Ok(true) => return Ok(()),
+                Ok(true) => break,
                 Ok(false) if began.elapsed() > EVICT_PATIENCE => return Err(ManageError::StillOnDisk),
                 Ok(false) => MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL)),
                 Err(Obstacle::Pinned) => return Err(ManageError::Pinned),
@@ -79,6 +80,14 @@ impl Cache {
                 }
             }
         }
+        let is_worth_waiting_for = |removal: &Removal| {
+            removal.is_under_way() && !(removal.space()[Tier::Disk] > 0 && self.watchdog.is_hanging())
+        };
+        while ledger.removals.iter().any(is_worth_waiting_for) && began.elapsed() < EVICT_PATIENCE {
+            MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL));
+            ledger.refresh();
+        }
+        Ok(())
     }
 
     fn set_pinned(&self, digest: Digest, pinned: bool) -> Result<(), ManageError> {

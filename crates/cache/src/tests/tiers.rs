@@ -214,3 +214,12 @@ async fn a_chunk_may_arrive_in_pieces_that_end_just_past_a_huge_page() {
     slot.write(rest).unwrap();
     slot.commit().unwrap();
 }
+
+#[tokio::test]
+async fn the_files_are_gone_by_the_time_that_evict_returns() {
+    let (node, model) = (Node::new([4 << 20, 0, 0]), Model::sized("a", &[1; 300]));
+    let cache = node.open();
+    model.load(&cache).await;
+    cache.evict(model.digest()).unwrap();
+    assert_eq!(fs::read_dir(node.root(Accel)).unwrap().count(), 0);
+}
