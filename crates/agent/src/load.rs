@@ -14,7 +14,7 @@ use std::{
 use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Stage};
 use chainload_model::{ChunkSet, Digest, Manifest};
-use chainload_relay::{RelayError, TransferStatus};
+use chainload_relay::{Awaited, RelayError, TransferStatus};
 use tokio::sync::watch;
 
 use crate::{Agent, shared::SharedWork};
@@ -59,6 +59,7 @@ pub struct Load {
     pub model: ModelRef,
     priority: Priority,
     pub is_onlooker: bool,
+    _awaited: Option<Awaited>,
 }
 
 impl Load {
@@ -72,7 +73,8 @@ impl Load {
 
     fn new(agent: &Arc<Agent>, model: ModelRef, priority: Priority, is_onlooker: bool) -> Self {
         let id = agent.loads.next_id.fetch_add(1, Ordering::Relaxed);
-        let load = Self { agent: agent.clone(), id, model, priority, is_onlooker };
+        let _awaited = (priority == Priority::Reader).then(|| agent.relay.awaited(model.digest));
+        let load = Self { agent: agent.clone(), id, model, priority, is_onlooker, _awaited };
         load.enter(Step::Asked);
         load
     }

@@ -21,6 +21,11 @@ use crate::{
 const EVICT_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Cache {
+    /// Whether any version is leased.
+    pub fn has_readers(&self) -> bool {
+        self.ledger().versions.values().any(|version| version.in_memory().any(Entry::is_leased))
+    }
+
     /// In order of name.
     pub fn list(&self) -> Vec<VersionStatus> {
         let mut ledger = self.ledger();

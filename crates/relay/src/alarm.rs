@@ -3,14 +3,14 @@
 
 use std::{
     io,
-    os::fd::{AsFd, AsRawFd, OwnedFd},
+    os::fd::{AsFd, OwnedFd},
     time::Duration,
 };
 
 use chainload_wire::Connection;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::protocol::step;
+use crate::{protocol::step, socket_option::set_low_water};
 
 /// Little enough to be hashed while it is still in the CPU's cache.
 const MOST_BYTES: usize = 1 << 20;
@@ -52,15 +52,5 @@ impl Alarm {
             self.bytes = bytes;
         }
         Ok(())
-    }
-}
-
-#[allow(unsafe_code, reason = "no safe wrapper covers SO_RCVLOWAT")]
-fn set_low_water(socket: &OwnedFd, bytes: libc::c_int) -> io::Result<()> {
-    let (value, len) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and `value` points to an int of `len` bytes that outlives the call.
-    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, len) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
     }
 }

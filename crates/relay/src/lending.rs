@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Count, Shared,
     alarm::Alarm,
+    background::Pacer,
     coding::{Content, Decoder},
     job::Job,
     protocol::{Hello, step},
@@ -37,6 +38,7 @@ struct Errand {
     len: u32,
     hash: Digest,
     takes_coding: bool,
+    is_background: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,7 +71,9 @@ impl Lenders {
         };
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
         let takes_coding = shared.may_code(len as usize);
-        let errand = Errand { model: model.clone(), file, id: job.id, offset, len, hash, takes_coding };
+        let is_background = shared.is_background(model.digest);
+        let errand =
+            Errand { model: model.clone(), file, id: job.id, offset, len, hash, takes_coding, is_background };
         step(frame::write(&mut connection, &errand)).await?;
         loop {
             match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
@@ -118,15 +122,18 @@ pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Arc<Sha
 pub async fn lend(
     connection: &mut Connection,
     folder: &mut Option<(ModelRef, Location)>,
+    pacer: &mut Pacer,
     shared: &Arc<Shared>,
 ) -> io::Result<()> {
-    let Errand { model, file, id, offset, len, hash, takes_coding } =
+    let Errand { model, file, id, offset, len, hash, takes_coding, is_background } =
         frame::read(connection, MAX_FRAME_BYTES).await?;
     if len > Manifest::MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
     }
     shared.peaks.begin_chunk(len);
+    let turn = pacer.admit(connection, (model.digest, len, is_background), shared)?;
     let mut read = std::pin::pin!(async {
+        turn.await;
         let attempt = Attempt { version: model.digest, chunk: id, shared };
         let failed = |error| attempt.failed(&error);
         let known = match folder.take().filter(|(known, _)| *known == model) {

@@ -4,6 +4,7 @@
 //! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
 
 mod alarm;
+mod background;
 mod coding;
 mod control;
 mod counters;
@@ -17,6 +18,7 @@ mod protocol;
 mod restorer;
 mod server;
 mod session;
+mod socket_option;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -32,6 +34,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+pub use background::Awaited;
 use chainload_cache::{Cache, Fill};
 use chainload_chain::Status;
 pub use chainload_chain::UpstreamStatus;
@@ -50,6 +53,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 pub use trouble::{StorageFault, StorageTrouble};
 
 use crate::{
+    background::Background,
     coding::Buffers,
     counters::Counters,
     protocol::MAX_MESSAGE_BYTES,
@@ -115,6 +119,7 @@ struct Shared {
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
     send_throttle: Throttle,
+    background: Mutex<Background>,
     lending_bytes: Semaphore,
     buffers: Buffers,
     counters: Counters,
@@ -143,6 +148,7 @@ impl Relay {
             store,
             view,
             sessions: Mutex::default(),
+            background: Mutex::default(),
             in_order: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             buffers: Buffers::default(),

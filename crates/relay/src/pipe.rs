@@ -82,11 +82,10 @@ impl Pipe {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (_open, aborted) = oneshot::channel();
         let queued_bytes = Arc::new(AtomicU64::new(0));
-        let (peer, hello, queued) =
-            (self.peer, Hello::Chunks { version: self.version, is_bulk }, queued_bytes.clone());
+        let (peer, version, queued) = (self.peer, self.version, queued_bytes.clone());
         let run = move || async move {
             tokio::select! {
-                Err(error) = stream(peer, hello, queue, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
+                Err(error) = stream(peer, (version, is_bulk), queue, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
                 _ = aborted => {}
             }
         };
@@ -101,20 +100,25 @@ impl Pipe {
 
 async fn stream(
     peer: SocketAddr,
-    hello: Hello,
+    (version, is_bulk): (Digest, bool),
     mut jobs: mpsc::UnboundedReceiver<Job>,
     queued_bytes: &AtomicU64,
     shared: &Shared,
 ) -> io::Result<()> {
-    let connection = step(shared.call(peer, &hello)).await?;
+    let connection = step(shared.call(peer, &Hello::Chunks { version, is_bulk })).await?;
     let mut decoder = Decoder::new(Alarm::new(&connection)?);
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
         let mut batch = Vec::new();
-        while jobs.recv_many(&mut batch, 256).await > 0 {
+        let most = || if shared.fetch_limit(version).is_some() { 1 } else { 256 };
+        while jobs.recv_many(&mut batch, most()).await > 0 {
+            for job in &mut batch {
+                shared.pace_fetch(version, job.chunk.len).await;
+            }
+            let is_background = shared.is_background(version);
             let takes_coding = shared.may_code(batch.iter().map(|job| job.chunk.len as usize).sum());
-            let request = |job: &Job| Request { chunk: job.id, takes_coding }.to_bytes();
+            let request = |job: &Job| Request { chunk: job.id, takes_coding, is_background }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding)));
             writer.write_all(&requests).await?;

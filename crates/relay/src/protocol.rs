@@ -35,20 +35,21 @@ pub enum Hello {
     LendManifest(ModelRef),
 }
 
-/// A chunk's number, whose top bit says whether the answer may be coded.
+/// A chunk's number, whose top two bits say whether the answer may be coded, and whether it can wait.
 #[derive(Clone, Copy)]
 pub struct Request {
     pub chunk: ChunkId,
     pub takes_coding: bool,
+    pub is_background: bool,
 }
 
 impl Request {
     pub fn to_bytes(self) -> [u8; 4] {
-        (self.chunk | u32::from(self.takes_coding) << 31).to_le_bytes()
+        (self.chunk | u32::from(self.takes_coding) << 31 | u32::from(self.is_background) << 30).to_le_bytes()
     }
 
     pub fn from_bits(bits: u32) -> Self {
-        Self { chunk: bits << 1 >> 1, takes_coding: bits >> 31 == 1 }
+        Self { chunk: bits << 2 >> 2, takes_coding: bits >> 31 == 1, is_background: bits >> 30 & 1 == 1 }
     }
 }
 

@@ -10,6 +10,7 @@ use tokio::io::{AsyncReadExt, BufReader};
 
 use crate::{
     Shared,
+    background::Pacer,
     coding::Content,
     lending,
     manifests::manifest_from_storage,
@@ -64,9 +65,9 @@ async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>)
             shared.cache.doubt(version, chunk);
         }
         Hello::Lend => {
-            let mut folder = None;
+            let (mut folder, mut pacer) = (None, Pacer::default());
             loop {
-                unless_abandoned(lending::lend(&mut connection, &mut folder, &shared)).await?;
+                unless_abandoned(lending::lend(&mut connection, &mut folder, &mut pacer, &shared)).await?;
             }
         }
         Hello::Ask(question) => {
@@ -90,11 +91,14 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
 
 async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) -> io::Result<()> {
     let mut connection = BufReader::with_capacity(256, connection);
-    let mut last = None;
+    let (mut last, mut pacer) = (None, Pacer::default());
     loop {
         unless_abandoned(async {
             let request = Request::from_bits(next_request(&mut connection, &mut last).await?);
             last = shared.cache.chunk_in_memory(version, request.chunk);
+            let whole = || shared.cache.manifest(version).map(|manifest| manifest.chunk_bytes());
+            let len = last.as_ref().map(|extent| extent.len).or_else(whole).ok_or(io::ErrorKind::NotFound)?;
+            pacer.admit(connection.get_ref(), (version, len, request.is_background), shared)?.await;
             match &last {
                 Some(extent) => send_extent(connection.get_mut(), extent, request, shared).await,
                 None => send_from_disk(connection.get_mut(), version, request, shared).await,

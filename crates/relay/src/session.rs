@@ -376,6 +376,7 @@ impl Session {
             self.restock();
         }
         self.publish_status();
+        self.manifest.iter().for_each(|manifest| shared.measure_link(manifest.chunk_bytes()));
         let traffic = shared.traffic(&mut self.node);
         self.tell(Event::Traffic(traffic));
         if self.status.loading {

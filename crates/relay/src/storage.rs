@@ -130,6 +130,7 @@ impl Reader {
     }
 
     async fn read(&self, source: Source, file: String, job: &mut Job) {
+        self.shared.pace_fetch(self.model.digest, job.chunk.len).await;
         if let Source::Lender(lender) = source {
             if let Err(error) = self.lenders.borrow(lender, &self.model, file, job, &self.shared).await {
                 tracing::debug!(%lender, "a lender failed: {error}");

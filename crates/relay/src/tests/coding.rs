@@ -84,7 +84,10 @@ impl Loader {
         let hello = Hello::Chunks { version: self.fill.manifest().digest(), is_bulk: false };
         let (mut connection, mut answer) =
             (self.relay.call(self.relay.me, &hello).await.unwrap(), Vec::new());
-        connection.write_all(&Request { chunk: 0, takes_coding }.to_bytes()).await.unwrap();
+        connection
+            .write_all(&Request { chunk: 0, takes_coding, is_background: false }.to_bytes())
+            .await
+            .unwrap();
         connection.shutdown().await.unwrap();
         connection.read_to_end(&mut answer).await.unwrap();
         answer

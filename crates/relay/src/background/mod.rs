@@ -1,0 +1,130 @@
+//! A prefetch leaves room for the server that is serving.
+//!
+//! A version is in the background while no reader waits for it, here or downstream. A node on which
+//! some reader holds a lease moves background chunks at a share of its link, each way, so that no queue
+//! builds up ahead of that reader's own requests. Nothing else is ever held back.
+
+mod link_rate;
+mod schedule;
+mod urgency;
+
+use std::{io, sync::Arc, time::Duration};
+
+use chainload_chain::Node;
+use chainload_model::Digest;
+use chainload_wire::Connection;
+use tokio::time::{Instant, sleep_until};
+
+use self::{link_rate::LinkRate, schedule::Schedule, urgency::Urgency};
+use crate::{Count, Relay, Shared, Supplier, socket_option};
+
+/// The rest is the server's, and allows for a link that was measured too high.
+const SHARE: f64 = 2.0 / 3.0;
+/// Looking for leases takes a system call for each cached version.
+const LEASES_FRESH: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Background {
+    urgency: Urgency,
+    /// Whether any version is leased, and when we looked.
+    is_serving: Option<(bool, Instant)>,
+    inward: Direction,
+    outward: Direction,
+}
+
+#[derive(Default)]
+struct Direction {
+    rate: LinkRate,
+    schedule: Schedule,
+}
+
+/// While it lives, a reader waits for its version, and no node holds that back.
+pub struct Awaited {
+    shared: Arc<Shared>,
+    version: Digest,
+}
+
+impl Relay {
+    pub fn awaited(&self, version: Digest) -> Awaited {
+        self.0.background.lock().urgency.add_reader(version);
+        Awaited { shared: self.0.clone(), version }
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.shared.background.lock().urgency.remove_reader(self.version);
+    }
+}
+
+impl Shared {
+    pub(crate) fn is_background(&self, version: Digest) -> bool {
+        !self.background.lock().urgency.is_urgent(version, Instant::now())
+    }
+
+    /// Due a few times a second, while a version with chunks of this size is moving.
+    pub(crate) fn measure_link(&self, chunk_bytes: u32) {
+        // Storage is left out, since it may give one node far less than its link can take.
+        let received =
+            [Supplier::Domain, Supplier::Fleet].map(|from| self.counters.get(Count::ReceivedBytes(from)));
+        let (sent, now) = (self.counters.get(Count::SentBytes), Instant::now());
+        let mut background = self.background.lock();
+        background.inward.rate.handle_total(received.iter().sum(), chunk_bytes, now);
+        background.outward.rate.handle_total(sent, chunk_bytes, now);
+    }
+
+    /// Bytes a second to which our own fetches of a version are held, if they are.
+    pub(crate) fn fetch_limit(&self, version: Digest) -> Option<f64> {
+        self.is_background(version).then(|| self.limit())?
+    }
+
+    /// Waits until we may ask for `len` more bytes of a version.
+    pub(crate) async fn pace_fetch(&self, version: Digest, len: u32) {
+        if let Some(limit) = self.fetch_limit(version) {
+            let turn = self.background.lock().inward.schedule.book(len, limit, Instant::now());
+            sleep_until(turn).await;
+        }
+    }
+
+    fn limit(&self) -> Option<f64> {
+        let known = self.background.lock().is_serving.filter(|(_, at)| at.elapsed() < LEASES_FRESH);
+        let (is_serving, at) = known.unwrap_or_else(|| (self.cache.has_readers(), Instant::now()));
+        let mut background = self.background.lock();
+        background.is_serving = Some((is_serving, at));
+        let rates = [&background.inward, &background.outward].map(|direction| direction.rate.best());
+        let share = std::env::var("CHAINLOAD_SHARE").map_or(SHARE, |share| share.parse().unwrap());
+        rates.into_iter().max().flatten().filter(|_| is_serving).map(|rate| rate as f64 * share)
+    }
+}
+
+/// Paces the chunks that one connection sends.
+#[derive(Default)]
+pub struct Pacer {
+    limit: Option<f64>,
+}
+
+impl Pacer {
+    /// Returns the wait for a chunk's turn among all in the background. The kernel then spaces out its packets.
+    pub fn admit(
+        &mut self,
+        connection: &Connection,
+        (version, len, is_background): (Digest, u32, bool),
+        shared: &Shared,
+    ) -> io::Result<impl Future<Output = ()> + use<>> {
+        let now = Instant::now();
+        if !is_background {
+            shared.background.lock().urgency.handle_request(version, now);
+        }
+        let limit = is_background.then(|| shared.limit()).flatten();
+        if std::mem::replace(&mut self.limit, limit) != limit && std::env::var("CHAINLOAD_BURSTS").is_err() {
+            socket_option::set_pacing_rate(connection.tcp(), limit.map_or(u64::MAX, |limit| limit as u64))?;
+        }
+        let turn = limit.map(|limit| shared.background.lock().outward.schedule.book(len, limit, now));
+        Ok(async move {
+            if let Some(turn) = turn {
+                // The peer must hear from us before it takes us to have stalled.
+                sleep_until(turn.min(now + Node::STALL / 2)).await;
+            }
+        })
+    }
+}

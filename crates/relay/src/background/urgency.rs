@@ -1,0 +1,59 @@
+//! Which versions a reader is waiting for. A chain is as slow as its slowest node, so a node inherits the
+//! urgency of those that fetch from it. Round a ring that sustains itself, until the version has landed.
+
+use std::{collections::HashMap, time::Duration};
+
+use chainload_model::Digest;
+use tokio::time::Instant;
+
+/// Longer than the gap between two requests of a peer that we are holding up.
+const INHERITED: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Urgency {
+    /// One entry for each reader on this node.
+    readers: Vec<Digest>,
+    /// When a peer last asked for a chunk on a reader's behalf.
+    requested: HashMap<Digest, Instant>,
+}
+
+impl Urgency {
+    pub fn add_reader(&mut self, version: Digest) {
+        self.readers.push(version);
+    }
+
+    pub fn remove_reader(&mut self, version: Digest) {
+        let at = self.readers.iter().position(|&other| other == version);
+        self.readers.swap_remove(at.expect("each reader has its entry"));
+    }
+
+    pub fn handle_request(&mut self, version: Digest, now: Instant) {
+        self.requested.retain(|_, &mut at| now < at + INHERITED);
+        self.requested.insert(version, now);
+    }
+
+    pub fn is_urgent(&self, version: Digest, now: Instant) -> bool {
+        self.readers.contains(&version)
+            || self.requested.get(&version).is_some_and(|&at| now < at + INHERITED)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_is_urgent_until_its_last_reader_has_gone_and_peers_have_stopped_asking() {
+        let (mut urgency, now) = (Urgency::default(), Instant::now());
+        let [version, other] = [b"a", b"b"].map(|bytes| Digest::of(bytes));
+        urgency.add_reader(version);
+        urgency.add_reader(version);
+        urgency.remove_reader(version);
+        assert!(urgency.is_urgent(version, now) && !urgency.is_urgent(other, now));
+
+        urgency.remove_reader(version);
+        assert!(!urgency.is_urgent(version, now));
+        urgency.handle_request(version, now);
+        assert!(urgency.is_urgent(version, now) && !urgency.is_urgent(version, now + INHERITED));
+    }
+}
