@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep_until};
 use self::{link_rate::LinkRate, schedule::Schedule, urgency::Urgency};
 use crate::{Count, Relay, Shared, Supplier, socket_option};
 
-/// The rest is the server's, and allows for a link that was measured too high.
-const SHARE: f64 = 2.0 / 3.0;
+/// Chunks from two peers overlap now and then, and at this share both still fit the link.
+const SHARE: f64 = 0.5;
 /// Looking for leases takes a system call for each cached version.
 const LEASES_FRESH: Duration = Duration::from_millis(500);
 
@@ -92,8 +92,7 @@ impl Shared {
         let mut background = self.background.lock();
         background.is_serving = Some((is_serving, at));
         let rates = [&background.inward, &background.outward].map(|direction| direction.rate.best());
-        let share = std::env::var("CHAINLOAD_SHARE").map_or(SHARE, |share| share.parse().unwrap());
-        rates.into_iter().max().flatten().filter(|_| is_serving).map(|rate| rate as f64 * share)
+        rates.into_iter().max().flatten().filter(|_| is_serving).map(|rate| rate as f64 * SHARE)
     }
 }
 
@@ -116,7 +115,7 @@ impl Pacer {
             shared.background.lock().urgency.handle_request(version, now);
         }
         let limit = is_background.then(|| shared.limit()).flatten();
-        if std::mem::replace(&mut self.limit, limit) != limit && std::env::var("CHAINLOAD_BURSTS").is_err() {
+        if std::mem::replace(&mut self.limit, limit) != limit {
             socket_option::set_pacing_rate(connection.tcp(), limit.map_or(u64::MAX, |limit| limit as u64))?;
         }
         let turn = limit.map(|limit| shared.background.lock().outward.schedule.book(len, limit, now));
