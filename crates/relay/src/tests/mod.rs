@@ -1,5 +1,6 @@
 //! A real relay, and peers that the tests play by hand.
 
+mod background;
 mod coding;
 mod floods;
 mod lenders;

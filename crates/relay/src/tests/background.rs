@@ -1,0 +1,68 @@
+//! Which transfers a relay holds back.
+
+use std::{sync::Arc, time::Duration};
+
+use chainload_cache::{Fill, Placement, Priority};
+use chainload_model::{Digest, FileEntry, Manifest};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::relay;
+use crate::{Count, Hello, Relay, Shared, protocol::Request};
+
+const CHUNK: [u8; 1000] = [7; 1000];
+
+/// A relay that holds a version of one chunk, and has seen its link carry 1 MB/s.
+async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
+    let relay = relay(dir.path());
+    let files = vec![FileEntry { path: "a".into(), size: CHUNK.len() as u64 }];
+    let manifest = Arc::new(Manifest::new(CHUNK.len() as u32, files, vec![Digest::of(&CHUNK)]).unwrap());
+    let (placement, priority) = (Placement::Memory, Priority::Reader);
+    let request = chainload_cache::Request { name: "m".into(), manifest, placement, priority, no_wait: true };
+    let fill = relay.cache.admit(request, |_| {}).await.unwrap();
+    let mut slot = fill.slot(0).unwrap();
+    slot.write(&CHUNK).unwrap();
+    slot.commit().unwrap();
+    fill.seal().await.unwrap();
+
+    tokio::time::pause();
+    for _ in 0..10 {
+        relay.measure_link(CHUNK.len() as u32);
+        relay.counters.add(Count::SentBytes, 1_000_000);
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+    tokio::time::resume();
+    (relay, fill)
+}
+
+async fn fetch(from: &Shared, version: Digest, is_background: bool) {
+    let mut connection = from.call(from.me, &Hello::Chunks { version, is_bulk: false }).await.unwrap();
+    connection.write_all(&Request { chunk: 0, takes_coding: false, is_background }.to_bytes()).await.unwrap();
+    let mut chunk = [0; CHUNK.len()];
+    connection.read_exact(&mut chunk).await.unwrap();
+    assert_eq!(chunk, CHUNK);
+}
+
+#[tokio::test]
+async fn a_node_with_no_reader_holds_nothing_back() {
+    let dir = TempDir::new().unwrap();
+    assert_eq!(holder(&dir).await.0.fetch_limit(Digest::of(b"next")), None);
+}
+
+#[tokio::test]
+async fn a_serving_node_keeps_half_its_link_unless_a_reader_waits_here_or_downstream() {
+    let dir = TempDir::new().unwrap();
+    let (relay, fill) = holder(&dir).await;
+    let version = fill.manifest().digest();
+    fill.tie_to_process(std::process::id()).unwrap();
+    assert_eq!(relay.fetch_limit(version), Some(500_000.0));
+
+    let awaited = Relay(relay.clone()).awaited(version);
+    assert_eq!([version, Digest::of(b"next")].map(|it| relay.fetch_limit(it)), [None, Some(500_000.0)]);
+    drop(awaited);
+
+    fetch(&relay, version, true).await;
+    assert_eq!(relay.fetch_limit(version), Some(500_000.0));
+    fetch(&relay, version, false).await;
+    assert_eq!(relay.fetch_limit(version), None);
+}

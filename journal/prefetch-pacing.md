@@ -1,0 +1,41 @@
+# A prefetch leaves room for the server
+
+A prefetch runs on nodes that are serving. It filled their links, and the servers' own requests waited in the same queues.
+
+Twelve agents in three racks, on kernel-shaped links of 12.5 MB/s with plain 100 ms queues, each holding a lease on a
+model that it has loaded. They prefetch 160 MB in 256 KiB chunks, which cannot take under 12.8 s. A client outside the
+racks sends 1 kB to three of them every 10 ms, and the figures are the worst of the three. The machine was oversubscribed
+by other work. With no prefetch, the p99 round trip was 0.6 to 2.8 ms.
+
+## What we tried
+The hosts use Reno. "Hold a prefetch to a share of the link" has the rivals behind switches, and the next commit removes them.
+
+| | prefetch, s | median, ms | p99, ms |
+| --- | --- | --- | --- |
+| as before | 14.1, 14.1 | 17, 20 | 90, 88 |
+| two thirds of the link, in whole chunks | 19.2 | 6.7 | 24 |
+| four fifths, and the kernel spaces the packets | 16.7, 18.8 | 0.4, 0.3 | 30, 28 |
+| two thirds, likewise | 19.3, 19.4, 21.2, 20.2 | 0.3, 0.2, 0.3, 0.2 | 14, 15, 13, 12 |
+| **half, likewise** | 27.2, 28.4, 27.2 | 0.2, 0.3, 0.2 | **11, 4.6, 4.8** |
+
+Spacing out chunks is not enough, because each still leaves in one burst. `SO_MAX_PACING_RATE` spreads its packets, at no
+cost to the agent. We expected two thirds to do, but a node fetches from two or three peers, whose chunks overlap now
+and then. At a half, two of them still fit the link. A prefetch has all night and a request has milliseconds, so we kept that.
+
+## The rules
+- **Only a node with a lease holds back,** both what it asks for and what it sends.
+- **Only a prefetch is held back.** Each request says whether a reader is waiting for it. A node that gets such a request
+  stops holding back that version, and says so in its own requests, or it would slow the reader from further up the chain.
+- **The link's rate is the best that it has been seen to carry,** to or from peers. A server has normally shown it while
+  loading its own model.
+
+## What is left
+- An agent that has moved nothing since it started measures its link in the prefetch's first two seconds, at full speed.
+  In a run of 21 s at two thirds, that left the p99 at 47 ms. If its upstream is holding back already, it measures too
+  little, and ends up at a quarter of its link.
+- A rate that was measured behind a slow peer stays low until the node's next `run`. We thought of lifting the limit now
+  and then to look again, but even half a second in each minute is nearly all of a p99.
+- Urgency goes round a ring and sustains itself. So if a `run` joins a prefetch and is then cancelled, that prefetch
+  ends at full speed.
+- With 4 MiB chunks on these slow links, an overlap lasts a third of a second or more. The p99 fell only from 98 to 44 ms,
+  though the median fell from 8.6 to 0.2. At 100 Gb/s such a chunk takes 0.3 ms, but we have not measured that.
