@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 
@@ -80,6 +81,22 @@ def test_a_wait_says_why_it_failed(cluster, model, held):
     with pytest.raises(chainload.BadSource, match=SECOND):
         model.wait_for(SECOND)
     assert not model.has_arrived(SECOND)
+
+
+def test_an_agent_that_returns_with_other_tiers_gives_an_error_and_not_an_endless_wait(
+    ref, model, agent, held
+):
+    engine = agent.spawn(
+        "run", ref, "--early", "--", "sh", "-c", "echo started; read _", stderr=subprocess.PIPE
+    )
+    assert engine.stdout.readline() == "started\n"
+    agent.kill()
+    agent.argv = [word.replace("/ram", "/moved") for word in agent.argv]
+    agent.start()
+    held.release_all()
+    with pytest.raises(chainload.Error, match="other tiers"):
+        model.wait_for(FIRST)
+    assert engine.wait() == -signal.SIGTERM and "other tiers" in engine.stderr.read()
 
 
 PATIENT = f"""

@@ -84,7 +84,10 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
             agent.kill()
             agent.start()
         else:
-            os.kill(proxy.pids["load" if victim == "run" else "wait"], signal.SIGKILL)
+            pid = proxy.pids["load" if victim == "run" else "wait"]
+            os.kill(pid, signal.SIGKILL)
+            with suppress(ChildProcessError):  # The watcher is not our child.
+                os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
         killed.set()
 
     def start():
@@ -109,9 +112,7 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
         wait_until(lambda shard=shard: has_landed(shard))
         with suppress(ProcessLookupError):  # After the last shard, the watcher may have gone by itself.
             on_step(shard)
-    if victim == "run" and fatal_step == SHARDS[-1]:
-        engine.wait()
-        engine = start()
+    assert has_landed(SHARDS[-1])
     assert killed.is_set() or (victim, fatal_step) == ("watcher", SHARDS[-1])
     assert engine.stdout.readline() == f"whole {folder}\n"
     assert "leased" in agent.command("evict", ref, stderr=subprocess.PIPE).stderr

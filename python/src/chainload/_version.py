@@ -48,6 +48,8 @@ class Version:
         """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
         if not self.has_arrived(name):
             self._ask("done", name, timeout, op="wait", until={"file": name})
+        if not self.has_arrived(name):
+            raise self._lost()
         return self.path / name
 
     def wait(
@@ -56,6 +58,8 @@ class Version:
         """Waits for the whole version."""
         if not all(map(self.has_arrived, self.names())):
             self._ask("done", "all", timeout, on_progress, op="wait", until="whole")
+        if not all(map(self.has_arrived, self.names())):
+            raise self._lost()
 
     def files(self, timeout: float | None = None) -> Iterator[str]:
         """Each file's name as it lands, and otherwise in order. `timeout` bounds the wait for each."""
@@ -66,7 +70,7 @@ class Version:
                 self._ask("done", "the next file", timeout, op="wait", until={"files": count})
                 name = next(filter(self.has_arrived, awaited), None)
             if name is None:
-                raise Error(f"files are missing from {self.path}; has its lease ended?")
+                raise self._lost()
             awaited.remove(name)
             yield name
 
@@ -94,6 +98,10 @@ class Version:
             with self.wait_for(name, timeout).open("rb") as file:
                 text = file.read(min(int.from_bytes(file.read(8), "little"), self.size(name)))
         return dict(json.loads(text))
+
+    def _lost(self) -> Error:
+        cause = "the agent has restarted with other tiers, or the lease has ended"
+        return Error(f"files are missing from {self.path}: {cause}; open it again")
 
     def _ask(
         self,

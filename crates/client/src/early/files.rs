@@ -39,9 +39,7 @@ impl<'a> Files<'a> {
     fn wait(&mut self) -> Result<String, Error> {
         let until = Until::Files(self.count - self.awaited.len() + 1);
         self.version.ask(Request::Wait { model: self.version.model.clone(), until }, self.timeout)?;
-        let missing =
-            || Error::File { path: self.version.path.clone(), source: io::ErrorKind::NotFound.into() };
-        self.take_arrived().ok_or_else(missing)
+        self.take_arrived().ok_or_else(|| self.version.lost())
     }
 }
 

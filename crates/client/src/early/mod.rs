@@ -79,7 +79,7 @@ impl Arriving {
         if !path.is_file() {
             self.ask(Request::Wait { model: self.model.clone(), until: Until::File(file.into()) }, timeout)?;
         }
-        Ok(path)
+        if path.is_file() { Ok(path) } else { Err(self.lost()) }
     }
 
     /// Waits for the whole version.
@@ -88,7 +88,8 @@ impl Arriving {
             return Ok(());
         }
         let request = Request::Wait { model: self.model.clone(), until: Until::Whole };
-        Client::new(&self.socket).ask_patiently(&request, timeout, on_progress).map(drop)
+        Client::new(&self.socket).ask_patiently(&request, timeout, on_progress)?;
+        if Files::new(self, None)?.have_all_arrived() { Ok(()) } else { Err(self.lost()) }
     }
 
     /// Each file's path in the version, as it lands. `timeout` bounds the wait for each.
@@ -122,6 +123,12 @@ impl Arriving {
         }
         let path = self.wait_for(file, timeout)?;
         read_header(&path).map_err(|source| Error::File { path, source })
+    }
+
+    /// The agent has the files, but they are not here.
+    fn lost(&self) -> Error {
+        let cause = "the agent has restarted with other tiers, or the lease has ended; load it again";
+        Error::File { path: self.path.clone(), source: io::Error::new(io::ErrorKind::NotFound, cause) }
     }
 
     fn ask(&self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {

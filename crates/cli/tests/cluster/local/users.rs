@@ -194,6 +194,15 @@ fn a_reader_with_the_agents_own_user_cannot_alter_the_model() -> Result<()> {
 }
 
 #[test]
+fn an_early_start_needs_no_privileges_and_its_directory_cannot_be_altered_either() -> Result<()> {
+    let host = Host::new()?.unprivileged()?;
+    fs::write(host.folder("store/a", 0o755)?.join("weights.bin"), vec![7; 30 * CHUNK])?;
+    let (model, _agent) = (host.publish("a", &[CHUNK; 4])?, host.agent(&["--max-storage-rate=1MB"])?);
+    let script = format!("({CLUMSY}); until [ -e $0/weights.bin ]; do sleep 0.01; done; diff -r $0 store/a");
+    succeeds(host.command(&["run", &model, "--early", "--", "sh", "-c", &script, "{}"])).map(drop)
+}
+
+#[test]
 fn what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_lease() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let model = host.publish("a", &[CHUNK * 6; 4])?;
