@@ -1,0 +1,48 @@
+"""Seconds from launching `vllm serve` to its first token. `scripts/measure-serving` runs this."""
+
+import os
+import shutil
+
+import pytest
+from server import Server
+from smollm import checkpoint
+
+pytestmark = pytest.mark.timeout(3600)
+
+# Set this to about as long as the engine takes to boot.
+TRANSFER_SECONDS = float(os.environ.get("TRANSFER_SECONDS", 40))
+ROOM = {"ram_size": "700MB"}
+
+
+def restart(cluster, label, ref, *flags, **options):
+    """On a new node, whose memory is empty."""
+    agent = cluster.add_agent(**ROOM)
+    with Server(agent, ref, *flags, **options) as server:
+        text, seconds = server.answer()
+        transfer = [line for line in server.log().splitlines() if line.startswith("smollm@")][-1:]
+    print(f"\n{label:10} {seconds:5.1f} s  {text!r}  {transfer}  load {os.getloadavg()[0]:.0f}", end="")
+    agent.kill()
+    shutil.rmtree(agent.dir / "ram")
+    return text
+
+
+def test_plain_against_early(cluster):
+    files = checkpoint()
+    ref = cluster.publish("smollm", files)
+    # BF16 travels in about 0.67 of its size.
+    rate = int(0.67 * sum(map(len, files.values())) / TRANSFER_SECONDS)
+    cluster.add_agent(max_send_rate=rate, **ROOM).command("run", ref, "--", "true", check=True)
+    runs = [("plain", []), ("early", ["--early"])] * 3
+    assert len({restart(cluster, label, ref, flags) for label, flags in runs}) == 1
+
+
+def test_compiling_against_a_published_cache(cluster, tmp_path):
+    ref, place = cluster.publish("smollm", checkpoint()), tmp_path / "cache"
+    flags, texts, cache = ["--early", f"--compile-cache-dir={place}"], set(), None
+    for _ in range(3):
+        texts.add(restart(cluster, "compiling", ref, flags, is_compiled=True))
+        cache = cache or cluster.upload("kernels", place)
+        shutil.rmtree(place)
+        texts.add(restart(cluster, "cached", ref, [*flags, f"--compile-cache={cache}"], is_compiled=True))
+        shutil.rmtree(place)
+    assert len(texts) == 1

@@ -1,0 +1,70 @@
+"""`vllm serve` under `chainload run`, from its launch to its first token over HTTP."""
+
+import json
+import os
+import signal
+import socket
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+from urllib.request import Request, urlopen
+
+ENVIRONMENT = os.environ | {
+    "HF_HUB_OFFLINE": "1",
+    "GLOO_SOCKET_IFNAME": "lo",
+    "VLLM_CPU_KVCACHE_SPACE": "1",
+    "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+    "OMP_NUM_THREADS": "4",
+    "VLLM_HOST_IP": "127.0.0.1",
+    "VLLM_NO_USAGE_STATS": "1",
+}
+QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens": 24, "stream": True}
+
+
+class Server:
+    def __init__(self, agent, ref, run_flags=(), is_compiled=False):
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.port = probe.getsockname()[1]
+        # Compilers keep caches of their own there, which a new node would not have.
+        self._scratch = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+        self._log = tempfile.NamedTemporaryFile("a")
+        engine = ["vllm", "serve", "{}", "--host=127.0.0.1", f"--port={self.port}", "--max-model-len=256"]
+        self.launched = time.monotonic()
+        self.process = agent.spawn(
+            *["run", ref, *run_flags, "--", *engine, *([] if is_compiled else ["--enforce-eager"])],
+            env=ENVIRONMENT | {"TMPDIR": self._scratch.name},
+            stdout=self._log,
+            stderr=self._log,
+            start_new_session=True,
+        )
+
+    def log(self):
+        return Path(self._log.name).read_text()
+
+    def await_line(self, phrase):
+        while phrase not in self.log():
+            self._pause()
+
+    def answer(self):
+        """The text, and the seconds from the launch to its first token."""
+        url, headers = f"http://127.0.0.1:{self.port}/v1/completions", {"Content-Type": "application/json"}
+        while True:
+            with suppress(OSError), urlopen(Request(url, json.dumps(QUESTION).encode(), headers)) as stream:
+                events = [(line, time.monotonic()) for line in stream if line.startswith(b"data: {")]
+                text = "".join(json.loads(line[6:])["choices"][0]["text"] for line, _ in events)
+                return text, events[0][1] - self.launched
+            self._pause()
+
+    def _pause(self):
+        assert self.process.poll() is None, self.log()
+        time.sleep(0.05)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with suppress(ProcessLookupError):
+            os.killpg(self.process.pid, signal.SIGKILL)
+        self.process.wait()
+        self._scratch.cleanup()

@@ -1,0 +1,101 @@
+"""Real vLLM and transformers, started before their weights. `scripts/test-engines` runs this."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import wait_until
+from safetensors.torch import load, save
+from server import ENVIRONMENT, Server
+from smollm import checkpoint
+
+pytestmark = pytest.mark.timeout(1800)
+
+EXAMPLE = Path(__file__).parents[3] / "examples/live_swap.py"
+ROOM = {"ram_size": "700MB"}
+EARLY = ["--early"]
+
+
+@pytest.fixture(scope="module")
+def today():
+    return checkpoint()
+
+
+@pytest.fixture(scope="module")
+def tomorrow(today):
+    """The same architecture, with other values in its last layers."""
+    name = max(name for name in today if name.endswith(".safetensors"))
+    tensors = {key: -tensor if "down_proj" in key else tensor for key, tensor in load(today[name]).items()}
+    return today | {name: save(tensors, {"format": "pt"})}
+
+
+def test_vllm_boots_before_any_weights_and_answers_as_after_a_plain_start(cluster, held, today):
+    # With no dtype in its settings, vLLM must find one in the shards' headers, or else it guesses.
+    settings = {key: value for key, value in json.loads(today["config.json"]).items() if key != "dtype"}
+    ref = cluster.publish("smollm", today | {"config.json": json.dumps(settings).encode()})
+    agent = cluster.add_agent(store=held.url, **ROOM)
+    with Server(agent, ref, EARLY) as early:
+        early.await_line("Loading safetensors checkpoint shards")
+        assert "dtype=torch.bfloat16" in early.log() and "casting" not in early.log()
+        agent.kill()
+        agent.start()
+        held.release_all()
+        text, _ = early.answer()
+    with Server(agent, ref) as plain:
+        assert plain.answer()[0] == text and "Paris" in text
+        assert "Chainload" not in plain.log()
+
+
+@pytest.mark.parametrize("engine", ["vllm", "transformers"])
+def test_an_engine_that_knows_nothing_of_us_names_the_missing_file(cluster, held, today, engine):
+    ref, agent = cluster.publish("smollm", today), cluster.add_agent(store=held.url, **ROOM)
+    script = {
+        "vllm": "from vllm import LLM; LLM('{}', enforce_eager=True, max_model_len=256)",
+        "transformers": "from transformers import AutoModel; AutoModel.from_pretrained('{}')",
+    }[engine]
+    command = ["run", ref, *EARLY, "--", sys.executable, "-c", script]
+    result = agent.command(*command, env=ENVIRONMENT | {"VLLM_PLUGINS": ""}, stderr=subprocess.STDOUT)
+    assert result.returncode != 0
+    assert any("FileNotFoundError" in line and "model-00001-" in line for line in result.stdout.splitlines())
+
+
+def test_a_compile_cache_serves_another_node_and_tomorrows_version(cluster, today, tomorrow, tmp_path):
+    def keys(root):
+        return sorted(path.name for path in (root / "torch_compile_cache/torch_aot_compile").iterdir())
+
+    old, new = cluster.publish("today", today), cluster.publish("tomorrow", tomorrow)
+    first, second = cluster.add_agent(**ROOM), cluster.add_agent(**ROOM)
+    built, copied, unshared = tmp_path / "built", tmp_path / "copied", tmp_path / "unshared"
+    with Server(first, old, [*EARLY, f"--compile-cache-dir={built}"], is_compiled=True) as server:
+        todays_text, _ = server.answer()
+    cache = cluster.upload("kernels", built)
+    flags = [*EARLY, f"--compile-cache={cache}", f"--compile-cache-dir={copied}"]
+    with Server(second, new, flags, is_compiled=True) as server:
+        text, _ = server.answer()
+        assert keys(copied) == keys(built)
+    with Server(second, new, [f"--compile-cache-dir={unshared}"], is_compiled=True) as server:
+        assert server.answer()[0] == text != todays_text
+
+
+def test_a_live_engine_swaps_to_a_prefetched_version_and_gives_up_the_old_one(cluster, today, tomorrow):
+    old, new = cluster.publish("today", today), cluster.publish("tomorrow", tomorrow)
+    agent = cluster.add_agent(**ROOM)
+    wait_until(lambda: agent.command("prefetch", new).returncode == 0)
+
+    def swap(*refs):
+        """The answers before and after, and what is leased afterwards."""
+        environment = ENVIRONMENT | {"CHAINLOAD_SOCKET": str(agent.socket)}
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen(
+            [sys.executable, EXAMPLE, *refs], env=environment, text=True, **pipes
+        ) as engine:
+            results = (json.loads(line[7:])["text"] for line in engine.stdout if line.startswith("RESULT "))
+            texts, versions = [next(results), next(results)], json.loads(agent.command("ls", "--json").stdout)
+            engine.communicate()
+        return texts, [version["model"] for version in versions if version["leased"]]
+
+    (before, after), leased = swap(old, new)
+    assert leased == [new] and before != after
+    assert swap(new, old) == ([after, before], [old])
