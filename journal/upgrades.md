@@ -19,10 +19,10 @@ an extra frame before each call. Eight agents in two racks are then upgraded one
 
 | the new build | copies in storage's log |
 | --- | --- |
-| speaks 4 to its old neighbours | 1.008, 1.016, 1.038 |
+| speaks 4 to its old neighbours | 1.008, 1.016, 1.038; later, with coded chunks and a busier machine, 1.026, 1.036, 1.081 |
 | forgets to, as a control | 1.501, and the test fails |
 
-What is over 1 is what was in flight, or had reached no second node, when an agent was restarted.
+We take what is over 1 to be chunks that were in flight, or had reached no second node, when an agent was restarted.
 
 To notice changes of encoding, golden bytes would have covered only the values that somebody thought to write, and a new
 variant would have slipped by. `serde-reflection` needs every nested enum exported and listed. The test instead takes a snapshot

@@ -63,6 +63,19 @@ def test_a_fleet_reads_one_copy_of_the_commit_that_was_published(hub, cluster):
     assert len(hub.site.log) <= 4 * len(files) + 1 < len(hub.cdn.log), "a lookup serves a whole file"
 
 
+def test_an_agent_with_a_wrong_token_loads_through_one_that_has_the_right_one(hub, cluster, monkeypatch):
+    files = checkpoint()
+    hub.push("org/llama", files)
+    ref, trusted = cluster.index("hf://org/llama"), cluster.add_agent()
+    monkeypatch.setenv("HF_TOKEN", "hf_wrong")
+    refused = cluster.add_agent()
+    while not refused.command("status").stdout.startswith("2 nodes"):
+        time.sleep(0.02)
+    assert load(refused, ref) == files
+    assert any(exchange.status == 401 for exchange in hub.site.log)
+    assert not trusted.command("ls", "--json").stdout.strip("[]\n"), "it only lent its access"
+
+
 def test_only_the_chosen_files_are_read(hub, cluster):
     files = checkpoint()
     hub.push("org/llama", files)

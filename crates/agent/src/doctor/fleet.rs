@@ -83,9 +83,6 @@ fn secret(agent: &Agent) -> Finding {
     let security = &agent.config.security;
     match security.secret_count() {
         0 if security.authenticates() => Finding::ok("secret", "none, but peers need a certificate"),
-        0 if agent.config.listen.ip().is_loopback() => {
-            Finding::ok("secret", "none, but it listens only on loopback")
-        }
         0 => Finding::warn("secret", "none, so anyone can read the cached models", "give --secret-file"),
         1 => Finding::ok("secret", "one is in force"),
         _ => Finding::warn("secret", "two are in force", "remove the old one, once every agent has the new"),

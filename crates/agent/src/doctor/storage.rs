@@ -47,6 +47,10 @@ pub async fn examine(agent: &Agent, model: Option<&ModelRef>) -> Report {
         Ok(Ok(Some(speed))) => {
             (Finding::ok("storage", format!("{store} gives this node {}/s", size(speed))), Some(speed))
         }
+        Ok(Err(error @ StoreError::Denied { .. })) if model.is_none() => (
+            fail(format!("{error} (a bucket that may not be listed says so too; name a version to be sure)")),
+            None,
+        ),
         Ok(Err(error)) => (fail(error.to_string()), None),
         Err(_) => (fail("it does not answer".to_owned()), None),
     };

@@ -3,6 +3,7 @@
 use std::{fs, ops::Range, path::Path, process::Command};
 
 use anyhow::{Context, Result, ensure};
+use chainload_client::status::FleetStatus;
 use chainload_lab::{Cluster, Shape, Spec, wait_until};
 use rustix::process::Signal;
 
@@ -132,9 +133,10 @@ fn a_fleet_is_upgraded_to_the_next_protocol_in_mid_load_and_storage_is_read_once
         wait_until("it has handed over", || cluster.nodes[node].exit_status().is_some())?;
         cluster.start_agents([node])?;
         if done == 3 {
-            let status = status(&cluster);
-            println!("{status}");
-            assert_eq!(status.matches("and 2 more").count(), 2, "four agents of each build");
+            println!("{}", status(&cluster));
+            let fleet: FleetStatus = serde_json::from_slice(&cluster.cli(0, &["status", "--json"])?.stdout)?;
+            let upgraded = fleet.nodes.iter().filter(|node| node.build == fleet.nodes[0].build).count();
+            assert_eq!((upgraded, fleet.nodes.len()), (4, 8), "both builds answer, and show as different");
             assert_all_talk(&cluster)?;
         }
     }

@@ -70,6 +70,13 @@ async fn tls_and_a_password_with_rights_to_our_prefix_alone_are_enough() {
         assert!(error.to_string().contains(expected), "{error}");
     }
     assert_eq!(a2.all_members().await.unwrap(), [peer("a2")]);
+
+    // Certificates are read again for each connection.
+    let ca = stranger.path().join("ca.pem");
+    let renewed = start(&Backend::Etcd(EtcdConfig { ca_file: Some(ca.clone()), ..right }), "a3", None);
+    renewed.all_members().await.unwrap_err();
+    fs::copy(file("ca.pem"), ca).unwrap();
+    sees(&a2, &["a2", "a3"], &["a2"]).await;
 }
 
 #[tokio::test]
