@@ -64,7 +64,7 @@ The boycott is dear: in the seeds where it acts, racks read 6,897 chunks twice w
 | offer gap | 1,641 | 4 : 4 | One frozen node at 100 Gb/s: 1.03 → 1.10. |
 | lender probe | 31 | 1 : 0 | One test: the last chunks, stuck on a crawling lender. |
 
-## Nothing that we could tell from noise
+## Nothing that the seeds and shapes could tell from noise
 
 | mechanism | acted | slower : faster | mechanism | acted | slower : faster |
 | --- | --: | --: | --- | --: | --: |
@@ -80,14 +80,26 @@ together, with `flapping` and `lender probe`, on all 3,000 seeds. None stuck, 80
 reads fell from 34,002 to 31,476. The shape that lost most was a third of the nodes at half speed: 1.64 → 1.84, and
 2.23 → 2.65 at 100 Gb/s.
 
+We nearly stopped there, and would have been wrong about two. The shapes' faults never heal and their buffers are shallow,
+which had [hidden bugs before](crawling-nodes.md). So we also played rows of `examples/storms.rs`, whose faults heal mid-load
+and whose buffers hold sixteen chunks. These are seconds over the floor, the mean and the worst of 16 seeds:
+
+| switched off | three nodes at 1% | the fleet planner at 3% |
+| --- | --: | --: |
+| nothing | 2.4, 3.0 | 2.2, 2.8 |
+| `choked` and `echo` | **6.0, 15.6** | **3.2, 5.4** |
+| the other twelve | 2.5, 3.2 | 2.1, 2.8 |
+
+So a node does need one way to notice that its own link has collapsed. With nodes at 5%, or in scattered racks, the
+fourteen made no difference.
+
 `lender redial` lives in the relay, which the simulator does not run, so it was not measured.
 
 ## What this does not show
 
 - Several of the idle ones were added for seeds that come up [once in 100,000](simulator.md#seeds), behind an uplink so
   jammed that a chunk takes seconds. Three thousand seeds cannot speak for those.
-- Others, such as `choked` and `echo`, were added for [what real kernels did](crawling-nodes.md) at 1 Mbit/s, with lost
-  packets and slow handshakes. The simulator has neither.
+- The simulator loses no packets, and a fifteen-way stall that real kernels showed on a crawling link never showed in it.
 - With everything on, the old core broke promise 5, as it is now worded, in 8 uneven seeds and wherever a fellow loader had
   1% of its link from the start. With those fourteen off, the fellow's rack read nothing twice at 1/1000, and 6 seeds broke it.
   No switch brought the mixed fleets, at 1.6 to 2.3 times the floor, near it.

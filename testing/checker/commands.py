@@ -227,7 +227,7 @@ def health(cluster, rng):
         is_served(node, cluster.models.fresh("counted"), "with no faults")
         counted = wait_until(lambda: metric('chainload_loads_total{outcome="served"}') == "1", 10)
         expect(node, "/metrics counts a load", True, counted)
-        with faults.etcd_down(cluster, None, rng, []):
+        with faults.no_etcd(cluster, None, rng, []):
             expect(
                 node, "it shows etcd down", True, wait_until(lambda: metric("chainload_registry_connected") == "0", 30)
             )

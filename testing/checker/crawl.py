@@ -23,7 +23,7 @@ def run(cluster, rng):
             race(crawler, healthy, role, f"{role.__name__}, {place.__name__} ({crawler.name}), etcd {etcd}", rng)
 
     races("up")
-    with faults.etcd_down(cluster, None, rng, []):
+    with faults.no_etcd(cluster, None, rng, []):
         races("down")
     cluster.wait_until_whole()
 

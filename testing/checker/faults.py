@@ -55,7 +55,7 @@ def reboot(cluster, node, rng, versions):
 
 
 @contextmanager
-def bad_memory(cluster, node, rng, versions):
+def corrupt(cluster, node, rng, versions):
     """The node's own readers are beyond help, so it has none; its peers must not be fooled."""
     node.takes_loads = False
     node.kill_readers()
@@ -94,13 +94,13 @@ def filled_pages(file, size):
 
 
 @contextmanager
-def crawl(cluster, node, rng, versions):
+def slow(cluster, node, rng, versions):
     cluster.network.shape(node, rng.choice([1, 8]))
     yield
     cluster.network.shape(node)
 
 
-def partition(cluster, node, rng, versions):
+def cut(cluster, node, rng, versions):
     """A node, its rack or a random half loses the others, or only some, perhaps one way, perhaps etcd too."""
     rack = [other for other in cluster.nodes if other.rack == node.rack]
     side = rng.choice([[node], rack, rng.sample(cluster.nodes, len(cluster.nodes) // 2)])
@@ -114,7 +114,7 @@ def partition(cluster, node, rng, versions):
 
 
 @contextmanager
-def lose_storage(cluster, node, rng, versions):
+def no_storage(cluster, node, rng, versions):
     with cluster.record.span("excuse", cause="outage", node=node.name), cluster.network.cut([node.ip], [STORE]):
         yield
 
@@ -128,7 +128,7 @@ def wrong_view(cluster, nodes, view):
 
 
 @contextmanager
-def misread_storage(cluster, node, rng, versions):
+def denied(cluster, node, rng, versions):
     """In a storm its peers may be out of reach, so its own loads may fail. Nobody else's may."""
     view = rng.choice(VIEWS)
     with cluster.record.span("excuse", cause="absence" if view == "empty" else "source", node=node.name):
@@ -137,7 +137,7 @@ def misread_storage(cluster, node, rng, versions):
 
 
 @contextmanager
-def etcd_down(cluster, node, rng, versions):
+def no_etcd(cluster, node, rng, versions):
     cluster.etcd.kill()
     cluster.etcd.wait()
     if rng.random() < 0.5:
@@ -155,7 +155,7 @@ def etcd_frozen(cluster, node, rng, versions):
 
 
 @contextmanager
-def store_outage(cluster, node, rng, versions):
+def storage_errors(cluster, node, rng, versions):
     trouble = rng.choice(["hang", "hang_up", "busy", "cut_short"])
     with cluster.record.span("excuse", cause="outage", trouble=trouble):
         cluster.store.trouble = trouble
@@ -164,7 +164,7 @@ def store_outage(cluster, node, rng, versions):
 
 
 @contextmanager
-def store_overwritten(cluster, node, rng, versions):
+def bad_source(cluster, node, rng, versions):
     """The newest version's file becomes another version's, or noise, or shrinks, or goes."""
     version, name = versions[-1], rng.choice(NAMES)
     path, data = cluster.store.root / version.folder / name, version.files[name]
@@ -200,12 +200,11 @@ def readers_killed(cluster, node, rng, versions):
 
 
 # Promise 4 holds even if these never heal. A disabling one takes its own node out of it.
-DISABLING = [crash, freeze, reboot, bad_memory, crawl, lose_storage]
-LASTING = [*DISABLING, misread_storage, misread_storage, partition, partition, etcd_down, etcd_frozen]
-ALL = [*LASTING, crash, reboot, store_outage, store_overwritten, readers_frozen, readers_killed]
+DISABLING = [crash, freeze, reboot, corrupt, slow, no_storage]
+LASTING = [*DISABLING, denied, denied, cut, cut, no_etcd, etcd_frozen]
+ALL = [*LASTING, crash, reboot, storage_errors, bad_source, readers_frozen, readers_killed]
 
 
 def subject(fault):
     """Faults with the same subject cannot overlap."""
-    prefix = fault.__name__.split("_")[0]
-    return prefix if prefix in ("etcd", "store") else None
+    return {no_etcd: "etcd", etcd_frozen: "etcd", storage_errors: "store", bad_source: "store"}.get(fault)
