@@ -32,8 +32,10 @@ const STREAM_BYTES: u64 = 8 << 20;
 /// Once it has needed this many, half as much will do. A window is 30 ms of whatever the streams deliver,
 /// so streams that are slow, on memory that is slow to come by, would otherwise never earn any help.
 const PROVEN_STREAMS: usize = 2;
-/// A stream receives and verifies about 1 GB/s on a shared core, so these nearly fill a 100 Gb/s link. More cost more CPU.
-const MAX_STREAMS: usize = 10;
+/// A stream receives and verifies about 1.3 GB/s, so these fill a 100 Gb/s link with bare chunks.
+const USUAL_STREAMS: usize = 10;
+/// Coded, that link brings 18.7 GB/s. These are used only while cores are idle, or they would just take turns.
+const MAX_STREAMS: usize = 20;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.
@@ -64,10 +66,19 @@ impl Pipe {
         let queued = |stream: &Stream| stream.queued_bytes.load(Relaxed);
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
-        let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0));
-        let full_bytes = if bulk < PROVEN_STREAMS { STREAM_BYTES } else { STREAM_BYTES / 2 };
+        let most =
+            if bulk >= USUAL_STREAMS && threads::has_idle_core() { MAX_STREAMS } else { USUAL_STREAMS };
+        let most = std::env::var("X_STREAMS").map_or(most, |it| it.parse().unwrap());
+        let in_use =
+            self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0)).take(most);
+        let full_bytes = match bulk {
+            ..PROVEN_STREAMS => STREAM_BYTES,
+            PROVEN_STREAMS..USUAL_STREAMS => STREAM_BYTES / 2,
+            // Streams that each carry under 0.5 GB/s are held up by a lock or the link, and more would not help.
+            _ => std::env::var("X_FULL").map_or(STREAM_BYTES * 2, |it| it.parse::<u64>().unwrap() << 20),
+        };
         let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
-            Some((place, stream)) if queued(stream) < full_bytes || bulk == MAX_STREAMS => place,
+            Some((place, stream)) if queued(stream) < full_bytes || bulk >= most => place,
             least_busy => {
                 let stream = self.open(least_busy.is_some(), shared.clone());
                 self.streams.push(stream);

@@ -1,4 +1,4 @@
-//! How bytes get into a memory tier. All mapping code is here.
+//! How bytes get into a memory tier.
 //!
 //! A real accelerator would implement [`Device`] over its own allocations, with a [`Window`] that is a
 //! pinned staging buffer. Reservation, checksums, leases and eviction sit above and would not change.
@@ -7,22 +7,24 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use memmap2::{Advice, MmapRaw};
 use parking_lot::Mutex;
 use rustix::{fs::FallocateFlags, io::Errno};
 
-use super::files::open_for_writing;
+use super::{
+    files::open_for_writing,
+    mapping::{HUGE_PAGE_BYTES, Mapping},
+};
 
 /// Up to here, a second copy costs less than mapping pages and zeroing them, as it stays in the CPU's cache.
 const STAGED_BYTES: u32 = 512 << 10;
-
-/// Pages are zeroed this much at a time, so that the CPU still has them cached when they are filled.
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub trait Device: Send + Sync {
     /// Creates the file, or reopens it with what it holds. Reading `path` later gives what was
@@ -54,15 +56,18 @@ pub struct SharedMemory;
 
 struct SharedFile {
     file: Arc<File>,
+    size: usize,
+    /// Its mount gives small pages, and the kernel may be able to make huge ones of them.
+    should_collapse: AtomicBool,
     /// Made for the first large chunk.
-    map: OnceLock<Arc<MmapRaw>>,
+    map: OnceLock<Arc<Mapping>>,
     /// Never overlap.
     lent: Mutex<Vec<Range<usize>>>,
 }
 
 struct MappedWindow {
     region: Arc<SharedFile>,
-    map: Arc<MmapRaw>,
+    map: Arc<Mapping>,
     range: Range<usize>,
     /// The pages of `range` exist up to here.
     ready_to: usize,
@@ -86,10 +91,21 @@ impl Region for ExposedFile {
 
 impl Device for SharedMemory {
     fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>> {
+        // A rival: files whose pages were made ready while idle.
+        if let Some(spares) = std::env::var_os("X_SPARE").filter(|_| size > 1 << 26 && !path.exists()) {
+            let _ = std::fs::read_dir(spares)?.flatten().any(|it| std::fs::rename(it.path(), path).is_ok());
+        }
         let file = open_for_writing(path)?;
         // The whole size at once, or `huge=within_size` would give small pages.
         file.set_len(size)?;
-        Ok(Arc::new(SharedFile { file: file.into(), map: OnceLock::new(), lent: Mutex::default() }))
+        let should_collapse = (file.metadata()?.blksize() < HUGE_PAGE_BYTES as u64).into();
+        Ok(Arc::new(SharedFile {
+            file: file.into(),
+            size: size as usize,
+            should_collapse,
+            map: OnceLock::new(),
+            lent: Mutex::default(),
+        }))
     }
 }
 
@@ -100,7 +116,6 @@ impl Region for SharedFile {
         }
         let map = self.map()?;
         let range = offset as usize..offset as usize + len as usize;
-        assert!(range.end <= map.len(), "a window lies inside its file");
         let mut lent = self.lent.lock();
         assert!(lent.iter().all(|other| other.end <= range.start || range.end <= other.start));
         lent.push(range.clone());
@@ -110,32 +125,46 @@ impl Region for SharedFile {
 }
 
 impl SharedFile {
-    fn map(&self) -> io::Result<Arc<MmapRaw>> {
+    fn map(&self) -> io::Result<Arc<Mapping>> {
         if let Some(map) = self.map.get() {
             return Ok(map.clone());
         }
-        let map = MmapRaw::map_raw(&*self.file)?;
+        let map = Mapping::new(&self.file, self.size)?;
         Ok(self.map.get_or_init(|| map.into()).clone())
     }
 
-    /// A page fault in a full tmpfs is a SIGBUS; asking for the pages first makes it an error.
-    fn populate(&self, map: &MmapRaw, range: &Range<usize>) -> io::Result<()> {
-        let Err(error) = map.advise_range(Advice::PopulateWrite, range.start, range.len()) else {
-            return Ok(());
-        };
-        match Errno::from_io_error(&error) {
-            Some(Errno::FAULT) => Err(Errno::NOSPC.into()),
-            // Before Linux 5.14.
-            Some(Errno::INVAL) => Ok(rustix::fs::fallocate(
+    /// Small pages cost three times the CPU to fill, and twenty times as long to free. If this fails, they will do.
+    fn collapse(&self, map: &Mapping, range: &Range<usize>) {
+        let whole = range.start.next_multiple_of(HUGE_PAGE_BYTES)..range.end - range.end % HUGE_PAGE_BYTES;
+        if !whole.is_empty()
+            && self.should_collapse.load(Relaxed)
+            && map.collapse(&whole).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
+        {
+            self.should_collapse.store(false, Relaxed);
+        }
+    }
+
+    fn populate(&self, map: &Mapping, range: &Range<usize>) -> rustix::io::Result<()> {
+        match map.populate(range) {
+            Err(Errno::FAULT) => Err(Errno::NOSPC),
+            // Before Linux 5.14. It would not do otherwise: some kernels zero the pages here, under the file's lock.
+            Err(Errno::INVAL) => rustix::fs::fallocate(
                 &self.file,
                 FallocateFlags::KEEP_SIZE,
                 range.start as u64,
                 range.len() as u64,
-            )?),
-            _ => Err(error),
+            ),
+            outcome => outcome,
         }
     }
 }
+
+// Rivals. Faults: 0 is `fallocate` and a touch, 1 is populating, and 2 is a touch that may be a SIGBUS.
+static FAULT: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("X_FAULT").map_or(1, |it| it.parse().unwrap()));
+// Collapsing: 0 is none, 1 is a page at a time, and 2 is a chunk at a time.
+static COLLAPSE: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("X_COLLAPSE").map_or(1, |it| it.parse().unwrap()));
 
 impl MappedWindow {
     /// Has a huge page zeroed by a plain fault. Populating does it under the lock of the whole address
@@ -144,11 +173,12 @@ impl MappedWindow {
     fn touch_next_page(&mut self) {
         assert!(self.ready_to < self.range.end);
         // If this fails, populating says why.
-        if rustix::fs::fallocate(&self.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)
-            .is_ok()
+        if *FAULT == 2
+            || rustix::fs::fallocate(&self.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)
+                .is_ok()
         {
             // SAFETY: the byte is in this window, so as in `bytes`, and its page has just been allocated.
-            unsafe { self.map.as_mut_ptr().add(self.ready_to).write_volatile(0) };
+            unsafe { self.map.at(&(self.ready_to..self.range.end)).write_volatile(0) };
         }
     }
 }
@@ -159,18 +189,21 @@ impl Window for MappedWindow {
         // SAFETY: these bytes are in the mapping, which `self` keeps alive, and their pages exist. No
         // other window of this mapping overlaps it, and the cache gives a chunk one writer and no
         // reader until it is committed. Only the agent's user can write the file, and it never shrinks.
-        unsafe {
-            std::slice::from_raw_parts_mut(
-                self.map.as_mut_ptr().add(self.range.start),
-                self.ready_to - self.range.start,
-            )
-        }
+        unsafe { std::slice::from_raw_parts_mut(self.map.at(&self.range), self.ready_to - self.range.start) }
     }
 
+    /// A huge page at a time, so that the CPU still has it cached, from zeroing it, when it is filled.
     fn grow(&mut self) -> io::Result<()> {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
-            self.touch_next_page();
+            match *COLLAPSE {
+                1 => self.region.collapse(&self.map, &more),
+                2 if more.start == self.range.start => self.region.collapse(&self.map, &self.range),
+                _ => {}
+            }
+            if *FAULT != 1 {
+                self.touch_next_page();
+            }
             self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;
         }

@@ -5,6 +5,7 @@ pub(crate) mod device;
 pub(crate) mod early;
 pub(crate) mod extent;
 pub(crate) mod files;
+mod mapping;
 pub(crate) mod record;
 pub(crate) mod removal;
 pub(crate) mod replica;

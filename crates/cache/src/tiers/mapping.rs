@@ -1,0 +1,69 @@
+//! A writable mapping of a file in memory, and the readying of its pages.
+
+#![allow(unsafe_code, reason = "no library maps a file at a huge page's boundary, or collapses its pages")]
+
+use std::{ffi::c_void, fs::File, io, ops::Range, ptr};
+
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+
+pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Since Linux 6.1.
+const MADV_COLLAPSE: libc::c_int = 25;
+
+/// Starts at a huge page's boundary, which the kernel sees to only on a mount that has huge pages.
+pub(super) struct Mapping {
+    /// A huge page longer than the file, which is mapped inside it.
+    reserved: *mut c_void,
+    len: usize,
+}
+
+// SAFETY: it is only a range of addresses. Whoever reads or writes there answers for that.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    pub fn new(file: &File, len: usize) -> io::Result<Self> {
+        // SAFETY: the kernel chooses addresses that nothing else uses.
+        let reserved = unsafe {
+            mmap_anonymous(ptr::null_mut(), len + HUGE_PAGE_BYTES, ProtFlags::empty(), MapFlags::PRIVATE)
+        }?;
+        let (mapping, access) = (Self { reserved, len }, ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: this replaces only a part of what has just been reserved.
+        unsafe {
+            mmap(mapping.at(&(0..len)).cast(), len, access, MapFlags::SHARED | MapFlags::FIXED, file, 0)
+        }?;
+        Ok(mapping)
+    }
+
+    /// Where a range of the file begins.
+    pub fn at(&self, range: &Range<usize>) -> *mut u8 {
+        assert!(range.start <= range.end && range.end <= self.len, "a range lies inside its file");
+        self.reserved.cast::<u8>().map_addr(|start| start.next_multiple_of(HUGE_PAGE_BYTES) + range.start)
+    }
+
+    /// Gives the range its pages. In a full tmpfs this is an error, where a write would be a SIGBUS.
+    pub fn populate(&self, range: &Range<usize>) -> rustix::io::Result<()> {
+        let range = range.start - range.start % rustix::param::page_size()..range.end;
+        // SAFETY: the range is mapped, and this changes none of its bytes.
+        unsafe { madvise(self.at(&range).cast(), range.len(), Advice::LinuxPopulateWrite) }
+    }
+
+    /// Backs the range with huge pages, whatever the mount would give. It must consist of whole ones.
+    pub fn collapse(&self, range: &Range<usize>) -> io::Result<()> {
+        // The kernel leaves alone a stretch that has no page at all.
+        range.clone().step_by(HUGE_PAGE_BYTES).try_for_each(|start| self.populate(&(start..start + 1)))?;
+        // SAFETY: the range is mapped, and this changes none of its bytes.
+        match unsafe { libc::madvise(self.at(range).cast(), range.len(), MADV_COLLAPSE) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: these addresses are ours, and whoever uses them keeps `self` alive.
+        _ = unsafe { munmap(self.reserved, self.len + HUGE_PAGE_BYTES) };
+    }
+}
