@@ -68,14 +68,13 @@ impl Pipe {
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
         let most =
             if bulk >= USUAL_STREAMS && threads::has_idle_core() { MAX_STREAMS } else { USUAL_STREAMS };
-        let most = std::env::var("X_STREAMS").map_or(most, |it| it.parse().unwrap());
         let in_use =
             self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0)).take(most);
         let full_bytes = match bulk {
             ..PROVEN_STREAMS => STREAM_BYTES,
             PROVEN_STREAMS..USUAL_STREAMS => STREAM_BYTES / 2,
             // Streams that each carry under 0.5 GB/s are held up by a lock or the link, and more would not help.
-            _ => std::env::var("X_FULL").map_or(STREAM_BYTES * 2, |it| it.parse::<u64>().unwrap() << 20),
+            _ => STREAM_BYTES * 2,
         };
         let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
             Some((place, stream)) if queued(stream) < full_bytes || bulk >= most => place,

@@ -91,10 +91,6 @@ impl Region for ExposedFile {
 
 impl Device for SharedMemory {
     fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>> {
-        // A rival: files whose pages were made ready while idle.
-        if let Some(spares) = std::env::var_os("X_SPARE").filter(|_| size > 1 << 26 && !path.exists()) {
-            let _ = std::fs::read_dir(spares)?.flatten().any(|it| std::fs::rename(it.path(), path).is_ok());
-        }
         let file = open_for_writing(path)?;
         // The whole size at once, or `huge=within_size` would give small pages.
         file.set_len(size)?;
@@ -133,12 +129,10 @@ impl SharedFile {
         Ok(self.map.get_or_init(|| map.into()).clone())
     }
 
-    /// Small pages cost three times the CPU to fill, and twenty times as long to free. If this fails, they will do.
-    fn collapse(&self, map: &Mapping, range: &Range<usize>) {
-        let whole = range.start.next_multiple_of(HUGE_PAGE_BYTES)..range.end - range.end % HUGE_PAGE_BYTES;
-        if !whole.is_empty()
-            && self.should_collapse.load(Relaxed)
-            && map.collapse(&whole).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
+    /// Small pages cost twice the CPU to fill, and over ten times as much to free. If this fails, they will do.
+    fn collapse(&self, map: &Mapping, start: usize) {
+        if self.should_collapse.load(Relaxed)
+            && map.collapse(start).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
         {
             self.should_collapse.store(false, Relaxed);
         }
@@ -147,7 +141,7 @@ impl SharedFile {
     fn populate(&self, map: &Mapping, range: &Range<usize>) -> rustix::io::Result<()> {
         match map.populate(range) {
             Err(Errno::FAULT) => Err(Errno::NOSPC),
-            // Before Linux 5.14. It would not do otherwise: some kernels zero the pages here, under the file's lock.
+            // Only before Linux 5.14, since some kernels zero the pages here, under the file's lock.
             Err(Errno::INVAL) => rustix::fs::fallocate(
                 &self.file,
                 FallocateFlags::KEEP_SIZE,
@@ -155,30 +149,6 @@ impl SharedFile {
                 range.len() as u64,
             ),
             outcome => outcome,
-        }
-    }
-}
-
-// Rivals. Faults: 0 is `fallocate` and a touch, 1 is populating, and 2 is a touch that may be a SIGBUS.
-static FAULT: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("X_FAULT").map_or(1, |it| it.parse().unwrap()));
-// Collapsing: 0 is none, 1 is a page at a time, and 2 is a chunk at a time.
-static COLLAPSE: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("X_COLLAPSE").map_or(1, |it| it.parse().unwrap()));
-
-impl MappedWindow {
-    /// Has a huge page zeroed by a plain fault. Populating does it under the lock of the whole address
-    /// space, where one thread that starts or unmaps a file would wait for every writer, and they for it.
-    #[allow(unsafe_code, reason = "no call faults a page in without that lock")]
-    fn touch_next_page(&mut self) {
-        assert!(self.ready_to < self.range.end);
-        // If this fails, populating says why.
-        if *FAULT == 2
-            || rustix::fs::fallocate(&self.region.file, FallocateFlags::KEEP_SIZE, self.ready_to as u64, 1)
-                .is_ok()
-        {
-            // SAFETY: the byte is in this window, so as in `bytes`, and its page has just been allocated.
-            unsafe { self.map.at(&(self.ready_to..self.range.end)).write_volatile(0) };
         }
     }
 }
@@ -196,13 +166,8 @@ impl Window for MappedWindow {
     fn grow(&mut self) -> io::Result<()> {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
-            match *COLLAPSE {
-                1 => self.region.collapse(&self.map, &more),
-                2 if more.start == self.range.start => self.region.collapse(&self.map, &self.range),
-                _ => {}
-            }
-            if *FAULT != 1 {
-                self.touch_next_page();
+            if more.len() == HUGE_PAGE_BYTES {
+                self.region.collapse(&self.map, more.start);
             }
             self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;

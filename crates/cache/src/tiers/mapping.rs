@@ -49,12 +49,13 @@ impl Mapping {
         unsafe { madvise(self.at(&range).cast(), range.len(), Advice::LinuxPopulateWrite) }
     }
 
-    /// Backs the range with huge pages, whatever the mount would give. It must consist of whole ones.
-    pub fn collapse(&self, range: &Range<usize>) -> io::Result<()> {
+    /// Makes a huge page at `start`, which is a multiple of one, whatever the mount would give.
+    pub fn collapse(&self, start: usize) -> io::Result<()> {
         // The kernel leaves alone a stretch that has no page at all.
-        range.clone().step_by(HUGE_PAGE_BYTES).try_for_each(|start| self.populate(&(start..start + 1)))?;
+        self.populate(&(start..start + 1))?;
+        let range = start..start + HUGE_PAGE_BYTES;
         // SAFETY: the range is mapped, and this changes none of its bytes.
-        match unsafe { libc::madvise(self.at(range).cast(), range.len(), MADV_COLLAPSE) } {
+        match unsafe { libc::madvise(self.at(&range).cast(), range.len(), MADV_COLLAPSE) } {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
@@ -65,5 +66,39 @@ impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: these addresses are ours, and whoever uses them keeps `self` alive.
         _ = unsafe { munmap(self.reserved, self.len + HUGE_PAGE_BYTES) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{FileExt, MetadataExt};
+
+    use super::*;
+
+    fn mapped(len: usize) -> (File, Mapping) {
+        let file = tempfile::tempfile_in("/dev/shm").unwrap();
+        file.set_len(len as u64).unwrap();
+        let mapping = Mapping::new(&file, len).unwrap();
+        (file, mapping)
+    }
+
+    #[test]
+    fn collapsing_keeps_the_bytes_and_takes_one_huge_page_at_most() {
+        let (file, mapping) = mapped(3 * HUGE_PAGE_BYTES + 1);
+        assert_eq!(mapping.at(&(0..0)).addr() % HUGE_PAGE_BYTES, 0);
+        let (at, mut found) = (HUGE_PAGE_BYTES as u64 + 10_000, [0; 4]);
+        file.write_all_at(b"kept", at).unwrap();
+        let is_huge = mapping.collapse(HUGE_PAGE_BYTES).is_ok();
+        file.read_exact_at(&mut found, at).unwrap();
+        assert_eq!(&found, b"kept");
+        let occupied = file.metadata().unwrap().blocks() as usize * 512;
+        assert!(occupied <= HUGE_PAGE_BYTES && (!is_huge || occupied == HUGE_PAGE_BYTES));
+    }
+
+    #[test]
+    fn a_page_that_cannot_be_had_is_an_error_and_not_a_signal() {
+        let (file, mapping) = mapped(HUGE_PAGE_BYTES);
+        file.set_len(0).unwrap();
+        assert!(mapping.populate(&(1..10)).is_err() && mapping.collapse(0).is_err());
     }
 }
