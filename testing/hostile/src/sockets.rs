@@ -132,7 +132,8 @@ fn relay_seeds() -> Vec<Vec<u8>> {
     let numbers = [0u32, 14 | 1 << 31, 15].map(u32::to_le_bytes).concat();
     let model = sample::lent_model();
     let errand = |len: u32| {
-        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent"), true))].concat()
+        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent"), true, false))]
+            .concat()
     };
     let mut seeds = vec![
         framed(&Hello::Manifest(version)),
