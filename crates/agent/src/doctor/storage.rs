@@ -44,9 +44,10 @@ pub async fn examine(agent: &Agent, model: Option<&ModelRef>) -> Report {
     };
     let (finding, speed) = match timeout(PATIENCE + MAX_SAMPLE_TIME, trial).await {
         Ok(Ok(None)) => (Finding::ok("storage", format!("{store} answers")), None),
-        Ok(Ok(Some(speed))) => {
-            (Finding::ok("storage", format!("{store} gives this node {}/s", size(speed))), Some(speed))
-        }
+        Ok(Ok(Some(speed))) => (
+            Finding::ok("storage", format!("this node reads that version at {}/s", size(speed))),
+            Some(speed),
+        ),
         Ok(Err(error @ StoreError::Denied { .. })) if model.is_none() => (
             fail(format!("{error} (a bucket that may not be listed says so too; name a version to be sure)")),
             None,
