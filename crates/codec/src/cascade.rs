@@ -17,8 +17,10 @@ use crate::{
 };
 
 const MAX_LEVELS: usize = 8;
-/// Two symbols that this many rank wrongly are so alike in frequency that it hardly matters.
-const SAMPLES: usize = 512;
+/// Symbols are ranked by a sample: one in 31, and at least 512. Counting them all would take longer than
+/// coding them, and would save under 0.2%.
+const MAX_STRIDE: usize = 31;
+const MIN_SAMPLES: usize = 512;
 
 /// A block's symbols, with a group to spare, since vectors are read and written whole.
 #[repr(align(64))]
@@ -127,7 +129,7 @@ fn decode_level(
 /// Distinct symbols, the commonest in a sample first.
 fn rank(symbols: &[u8]) -> [u8; 3 * MAX_LEVELS] {
     let (mut counts, mut seen, mut distinct) = ([0u16; 256], [0u8; 257], 0);
-    for &symbol in symbols.iter().step_by((symbols.len() / SAMPLES) | 1) {
+    for &symbol in symbols.iter().step_by((symbols.len() / MIN_SAMPLES).min(MAX_STRIDE) | 1) {
         seen[distinct] = symbol;
         distinct += usize::from(counts[usize::from(symbol)] == 0);
         counts[usize::from(symbol)] += 1;
