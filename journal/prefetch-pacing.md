@@ -5,10 +5,10 @@ A prefetch runs on nodes that are serving. It filled their links, and the server
 Twelve agents in three racks, on kernel-shaped links of 12.5 MB/s with plain 100 ms queues, each holding a lease on a
 model that it has loaded. They prefetch 160 MB in 256 KiB chunks, which cannot take under 12.8 s. A client outside the
 racks sends 1 kB to three of them every 10 ms, and the figures are the worst of the three. The machine was oversubscribed
-by other work. With no prefetch, the p99 round trip was 0.6 to 2.8 ms.
+by other work. With no prefetch, the p99 round trip was usually under 3 ms, and once 13.
 
 ## What we tried
-The hosts use Reno. "Hold a prefetch to a share of the link" has the rivals behind switches, and the next commit removes them.
+The hosts use Reno. dfa0ac4 has the rivals behind switches, and 7f768c9 removes them.
 
 | | prefetch, s | median, ms | p99, ms |
 | --- | --- | --- | --- |
@@ -29,7 +29,25 @@ and then. At a half, two of them still fit the link. A prefetch has all night an
 - **The link's rate is the best that it has been seen to carry,** to or from peers. A server has normally shown it while
   loading its own model.
 
+## The result
+7e4c547 against the final code, alternately, three times each.
+
+| hosts | | before | after |
+| --- | --- | --- | --- |
+| Reno | p99 round trip while all serve, ms | 96, 99, 85 | **5.9, 5.6, 6.5** |
+| | that prefetch, s | 14.5, 14.9, 13.9 | 26.1, 27.0, 26.1 |
+| | a prefetch while nobody serves, s | 14.5, 14.3, 14.1 | 14.5, 14.5, 14.4 |
+| | a `run` that joins a prefetch after 2 s, s | 11.7, 11.6, 11.9 | 12.7, 12.7, 12.4 |
+| BBR | p99 round trip while all serve, ms | 39, 35, 32 | **5.6, 4.6, 5.8** |
+| | that prefetch, s | 15.2, 15.2, 15.4 | 29.0, 26.4, 28.7 |
+| | a prefetch while nobody serves, s | 15.2, 15.4, 15.7 | 15.5, 15.4, 15.7 |
+| | a `run` that joins a prefetch after 2 s, s | 12.8, 12.9, 12.8 | 13.8, 13.3, 13.7 |
+
+The `run` waits up to a second longer because the prefetch had done half as much before it came. While it waits, the
+servers' p99 is what it was before.
+
 ## What is left
+- An idle node that is fed by a serving one gets only what that node sends, unless the chain goes around it.
 - An agent that has moved nothing since it started measures its link in the prefetch's first two seconds, at full speed.
   In a run of 21 s at two thirds, that left the p99 at 47 ms. If its upstream is holding back already, it measures too
   little, and ends up at a quarter of its link.

@@ -8,7 +8,7 @@ Unless said otherwise, nodes have 12.5 MB/s and each site's link has 18, which s
 160 MB in 256 KiB chunks, and the fleet is 18 racks in sites of 8, 6 and 4.
 
 ## The order of domains
-We built four. "Try three other ways to order sites" has them all, chosen by `CHAINLOAD_SITES`, and the next commit
+We built four. ed24d88 has them all, chosen by `CHAINLOAD_SITES`, and f5f1517
 removes the first three.
 
 - **flat**: one ring in order of arrival, as before.
@@ -56,3 +56,26 @@ Most agents know only the twenty seats of the fleet's council. A small site may 
 would then plan alone and read a copy. Telling every agent of every seat in its site is the quadratic design that
 [lost before](control-plane.md#sending-the-seats-to-fewer-agents). So each site has a council of its own, run by the same
 code, whose members stand after the fleet's. An agent follows at most twenty more keys for each level.
+
+## On real links
+Real agents under the external judge, on kernel-shaped links, with every byte checked. Other work had the machine
+oversubscribed up to threefold. These runs are from before the handling of slow links was rebuilt. Pods and distance
+came from a copy of the judge with one more level of routers and a delay line on each site's link.
+
+| | slowest wait, s | copies into a site |
+| --- | --- | --- |
+| 72 nodes together, on three seeds | 15.4, 14.5, 14.6 | 1.04, 1.01, 1.02 |
+| the same fleet with no sites and no narrow links | 14.5 | |
+| one node in each rack, over 3 s | 14.1, 14.1, 14.1 | 1.01, 1.01, 1.01 |
+| two racks unplugged for 16 s | 15.0, 15.1, 14.8 | 1.15, 1.13, **1.58** |
+| five pods in the three sites | 14.7 | 1.03 |
+| sites of 14 racks, 1 and 1: together; arriving over 20 s | 15.0; 15.0 | 1.03; 1.07 |
+| holders in one site; a site that starts 6 s late | 14.0; 15.6 | 1.01; 1.02 |
+| 30 ms between sites | 17.4, 17.7, 15.3 | 1.07, 1.09, 1.03 |
+| 80 ms between sites: together; one in each rack | 15.3; **22.0** | 1.02; **1.51** |
+
+Four sites of two racks, cut off from a fleet of 68 racks, read 4.0 copies between them. Before, they read 8.0.
+
+The run of 22 s logged many bypasses by the domains behind each gateway, whose standby is outside the site. That led to
+the rule that a standby beyond a site's link is used only when the way in has failed. The run of 1.58 copies also read
+1.35 from storage. We have no logs of it, and three more runs of that phase took in 1.12 to 1.18.
