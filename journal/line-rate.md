@@ -6,7 +6,7 @@ huge pages, every byte compared. One node reads storage; then two more load from
 1.2 CPU-seconds for each GB delivered. Unless said otherwise, figures are from 32-vCPU AMD EPYC virtual machines
 (AVX2, BBR) that ran nothing else, and all runs are listed.
 
-The [second pass](#second-pass-the-start-of-a-load) is the current state. A [third](#third-pass-nothing-kept) kept nothing.
+This file has the first three passes. [Readying pages](readying-pages.md) has the fourth, which replaced the second's `fallocate` and the limit of ten streams.
 
 ## Result of the first pass
 | | before (`5e182c1`) | after (`50426ec`) |
