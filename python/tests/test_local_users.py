@@ -10,6 +10,7 @@ import pytest
 from test_protocol import play, ready
 
 import chainload
+from chainload._paths import is_entrusted_to
 
 OTHER = 61_005
 
@@ -41,6 +42,12 @@ def test_another_user_in_a_shared_folder_is_not_believed(top, folder):
     top.chmod(0o1777)
     with pytest.raises(chainload.Denied, match="need not be the agent"):
         open_from_another_user(top / folder)
+
+
+def test_another_user_is_not_believed_for_a_file_that_has_taken_its_sockets_place(top):
+    top.chmod(0o1777)
+    (top / "socket").touch()
+    assert not is_entrusted_to(str(top / "socket"), OTHER)
 
 
 def test_another_user_is_believed_in_a_folder_that_root_gave_it(top):

@@ -34,7 +34,9 @@ pub fn make_dirs(path: &Path) -> io::Result<PathBuf> {
 
 /// Whether `user` is root or ourselves, or can only be at `path` because one of those gave it the place.
 pub fn is_entrusted_to(path: &Path, user: u32) -> bool {
-    is_trusted(user) || walk(path, Some(user), false).is_ok()
+    // What is there must be its own: it may have answered from a shared folder, and then moved a file of root's in.
+    let is_theirs = |found: Metadata| found.uid() == user;
+    is_trusted(user) || walk(path, Some(user), false).and_then(fs::symlink_metadata).is_ok_and(is_theirs)
 }
 
 /// Whether other users may add entries to a folder.

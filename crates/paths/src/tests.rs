@@ -48,6 +48,14 @@ fn another_user_is_entrusted_with_a_folder_that_it_was_given_but_not_with_one_th
 }
 
 #[test]
+fn another_user_is_not_entrusted_with_a_place_that_it_has_just_left() {
+    let top = TempDir::new().unwrap();
+    let place = folder(top.path().join("shared"), 0o1777).join("socket");
+    fs::write(&place, "").unwrap();
+    assert!(!is_entrusted_to(&place, OTHER));
+}
+
+#[test]
 fn taking_the_homes_name_only_moves_it() {
     let top = TempDir::new().unwrap();
     let shared = folder(top.path().join("shared"), 0o1777);

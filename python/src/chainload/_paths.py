@@ -27,4 +27,4 @@ def is_entrusted_to(path: str, user: int) -> bool:
             steps[:0], links = following.readlink().parts, links + 1
         else:
             at = following
-    return not steps
+    return not steps and at.lstat().st_uid == user
