@@ -4,13 +4,16 @@
 use std::{
     fs::{self, File},
     io,
-    path::Path,
+    os::fd::OwnedFd,
+    path::{Component, Path},
 };
 
 use rustix::{
     fs::{Mode, OFlags, fcntl_setfl, open, openat},
     io::Errno,
 };
+
+const WALK: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
 /// Something is there that will never be read.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +28,10 @@ pub enum Unfit {
 }
 
 pub fn open_inside(root: &Path, path: &str) -> io::Result<File> {
+    // Resolving costs more than reading a small file does, and most paths have no link.
+    if let Ok(file) = open_folder(root).and_then(|root| open_beneath(&root, Path::new(path))) {
+        return Ok(file);
+    }
     // A mistyped directory must not look like an unpublished version, and a mount may yet appear.
     let real_root = fs::canonicalize(root).ok().filter(|root| root.is_dir());
     let real_root = real_root.ok_or_else(|| {
@@ -41,15 +48,26 @@ pub fn open_inside(root: &Path, path: &str) -> io::Result<File> {
         return Err(real.err().filter(is_ours).unwrap_or_else(|| io::Error::other(Unfit::Link)));
     };
     // The resolved path has no links, so one that is met now was swapped in meanwhile.
-    let walk = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let mut folder = open(&real_root, walk, Mode::empty())?;
-    for name in inside.parent().into_iter().flatten() {
-        folder = openat(&folder, name, walk, Mode::empty())?;
+    open_beneath(&open_folder(&real_root)?, inside)
+}
+
+pub fn open_folder(path: &Path) -> io::Result<OwnedFd> {
+    Ok(open(path, WALK, Mode::empty())?)
+}
+
+/// Opens a regular file, and follows no link on the way.
+pub fn open_beneath(top: &OwnedFd, path: &Path) -> io::Result<File> {
+    if !path.components().all(|part| matches!(part, Component::Normal(_))) {
+        return Err(io::Error::other(Unfit::Link));
+    }
+    let mut folder = None;
+    for name in path.parent().into_iter().flatten() {
+        folder = Some(openat(folder.as_ref().unwrap_or(top), name, WALK | OFlags::NOFOLLOW, Mode::empty())?);
     }
     // Opening a named pipe would block, and so would a file on which its owner holds a lease.
     let read = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-    let name = inside.file_name().ok_or_else(|| io::Error::other(Unfit::Kind))?;
-    let file = match openat(&folder, name, read, Mode::empty()) {
+    let name = path.file_name().ok_or_else(|| io::Error::other(Unfit::Kind))?;
+    let file = match openat(folder.as_ref().unwrap_or(top), name, read, Mode::empty()) {
         Err(Errno::NXIO) => return Err(io::Error::other(Unfit::Kind)),
         opened => File::from(opened?),
     };

@@ -41,7 +41,8 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(tracing::Level::WARN);
     warnings.without_time().with_target(false).init();
     if args.upload {
-        args.path = args.store.with(async |store| store.upload(args.path.as_ref(), &args.name).await)?;
+        args.path =
+            args.store.with(async |store| store.upload(args.path.as_ref(), &args.name, &selection).await)?;
     }
     let (mut meter, started) = (Meter::new(&args.name), Instant::now());
     let progress = |done, total| {

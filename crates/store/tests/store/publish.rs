@@ -153,9 +153,37 @@ async fn an_upload_copies_files_but_not_links_and_never_changes_an_earlier_one()
     let mut uploads = Vec::new();
     for files in [1, 2].map(|byte| [("deep/empty", vec![]), ("kernel.so", vec![byte; 2500])]) {
         write(local.path(), &files);
-        uploads.push((publish(&store, &store.upload(local.path(), "m").await.unwrap(), "m").await, files));
+        uploads.push((
+            publish(&store, &store.upload(local.path(), "m", &Default::default()).await.unwrap(), "m").await,
+            files,
+        ));
     }
     for (model, files) in uploads {
         assert_holds(&store, &model, &files).await;
     }
+}
+
+#[tokio::test]
+async fn an_upload_copies_nothing_that_is_left_out_of_the_version() {
+    let (root, local) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    write(local.path(), &[(".git/config", vec![1]), ("hub.token", vec![2]), ("kernel.so", vec![3])]);
+    let selection = Selection::new(&[], &["*.token".into()]).unwrap();
+    let copy = open(root.path()).upload(local.path(), "m", &selection).await.unwrap();
+    let names = fs::read_dir(root.path().join(copy)).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(Vec::from_iter(names), ["kernel.so"]);
+}
+
+#[tokio::test]
+async fn an_upload_does_not_follow_a_link_that_replaces_a_file_meanwhile() {
+    let (root, local) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    // More than are opened at once.
+    let names = Vec::from_iter((0..200).map(|at| at.to_string()));
+    names.iter().for_each(|name| fs::write(local.path().join(name), "kernel").unwrap());
+    let (store, selection) = (open(root.path()), Selection::default());
+    let mut upload = std::pin::pin!(store.upload(local.path(), "m", &selection));
+    assert!(futures::poll!(&mut upload).is_pending());
+    for file in names.iter().map(|name| local.path().join(name)) {
+        fs::remove_file(&file).and_then(|()| symlink("/etc/passwd", &file)).unwrap();
+    }
+    upload.await.unwrap_err();
 }
