@@ -135,6 +135,20 @@ async fn a_file_that_was_altered_is_not_shown_to_the_next_early_reader() {
 }
 
 #[tokio::test]
+async fn what_a_reader_put_in_the_directory_is_not_shown_to_the_next_early_reader() {
+    let (node, model) = (Node::new(CAPS), model());
+    let fill = model.admit(&node.open()).await;
+    model.write(&fill, [0, 1]);
+    let (dir, _lease) = start_early(&fill).await;
+    let path = dir.join(&model.manifest.files()[0].path);
+    crate::tiers::files::set_mode(path.parent().unwrap(), 0o755).unwrap();
+    fs::remove_file(&path).and_then(|()| fs::write(&path, "edited")).unwrap();
+    fs::write(path.with_added_extension("bak"), "stray").unwrap();
+    start_early(&fill).await;
+    assert_eq!(arrived(&model, &dir), [0, 1].into());
+}
+
+#[tokio::test]
 async fn the_stable_path_keeps_its_files_for_every_reader_while_the_version_moves() {
     let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("moving"));
     let cache = node.open();

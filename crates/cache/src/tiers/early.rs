@@ -17,7 +17,7 @@ use std::{
 };
 
 use super::{
-    files::{make_dirs, set_mode, with_parents},
+    files::{make_dirs, remove_tree, set_mode, with_parents},
     replica::Replica,
     root::TierPath,
 };
@@ -40,12 +40,13 @@ impl Replica {
     pub(crate) fn open_early(&self) -> io::Result<()> {
         make_dirs(&self.home().join(ARRIVED))?;
         let (top, files) = (self.home().join(EARLY), self.manifest.files());
+        let folders: BTreeSet<_> =
+            files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect();
+        folders.iter().try_for_each(|folder| self.remove_strays(folder, &folders))?;
         for (file, entry) in files.iter().enumerate() {
             with_parents(&top.join(&entry.path), |place| link(&to_gate(file, &entry.path), place))?;
             crash::point("name listed");
         }
-        let folders: BTreeSet<_> =
-            files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect();
         folders.into_iter().try_for_each(|folder| set_mode(&top.join(folder), 0o555))?;
         self.arrivals.send_if_modified(|arrivals| arrivals.get_or_insert_default().is_empty());
         (0..files.len()).try_for_each(|file| self.update_gate(file))
@@ -71,6 +72,30 @@ impl Replica {
             outcome.is_ok() && arrived.insert(file)
         });
         outcome
+    }
+
+    /// A reader that is root can add names, or put a file in a link's place, as `sed -i` does.
+    fn remove_strays(&self, folder: &Path, folders: &BTreeSet<&Path>) -> io::Result<()> {
+        let path = self.home().join(EARLY).join(folder);
+        if !path.exists() {
+            return Ok(());
+        }
+        set_mode(&path, 0o755)?;
+        for entry in fs::read_dir(&path)? {
+            let entry = entry?;
+            let (name, place) = (folder.join(entry.file_name()), path.join(entry.file_name()));
+            let gate = name.to_str().and_then(|name| Some(to_gate(self.manifest.find(name)?, name)));
+            let is_own = match &gate {
+                Some(gate) => fs::read_link(&place).is_ok_and(|target| target == *gate),
+                None => folders.contains(&*name) && entry.file_type()?.is_dir(),
+            };
+            if !is_own {
+                tracing::warn!(stray = ?place, "removing what a reader left in a model's directory");
+                // One that cannot be removed fails the reader only if it hides a file of the version.
+                remove_tree(&place).or_else(|error| gate.map_or(Ok(()), |_| Err(error)))?;
+            }
+        }
+        Ok(())
     }
 
     fn gate(&self, file: usize) -> TierPath {
