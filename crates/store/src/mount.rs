@@ -17,7 +17,7 @@ use tokio::{
 /// A call that has been given up on no longer counts.
 const MAX_CALLS: usize = 24;
 /// As long as a remote store gets when it answers nothing at all.
-const PATIENCE: Duration = Duration::from_secs(12);
+const PATIENCE: Duration = if cfg!(test) { Duration::from_millis(100) } else { Duration::from_secs(12) };
 
 /// Only for its pool of blocking threads, so that waiting for a mount takes none that the cache needs.
 static POOL: LazyLock<Runtime> =
@@ -52,4 +52,23 @@ impl Mount {
         let hangs = |_| io::Error::new(io::ErrorKind::TimedOut, "the store's directory hangs");
         call.await.map_err(io::Error::other)?.map_err(hangs)?
     }
+}
+
+#[tokio::test]
+async fn calls_that_never_end_time_out_and_give_up_their_places() {
+    let (mount, mut releases) = (Mount::new(), Vec::new());
+    let hang = |_| {
+        let (release, stuck) = std::sync::mpsc::channel::<()>();
+        releases.push(release);
+        mount.call(move |_| Ok(stuck.recv()))
+    };
+    for outcome in futures::future::join_all((0..MAX_CALLS).map(hang)).await {
+        assert_eq!(outcome.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+    let recovery = async {
+        while mount.call(|_| Ok(())).await.is_err() {
+            tokio::time::sleep(PATIENCE / 10).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), recovery).await.unwrap();
 }

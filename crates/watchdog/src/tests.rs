@@ -66,3 +66,21 @@ fn an_irreplaceable_device_that_is_always_slow_becomes_readable() {
     let slowly = || thread::sleep(PATIENCE * 3);
     wait_until(|| watchdog.attempt(&mut Helper::with_patience(PATIENCE), slowly).is_ok());
 }
+
+#[test]
+fn a_trial_is_made_once_half_of_the_patience_has_passed() {
+    let (watchdog, (tried, trials)) = (Watchdog::irreplaceable(), mpsc::channel());
+    let _stuck = hang(&watchdog);
+    thread::sleep(PATIENCE / 2);
+    _ = watchdog.attempt(&mut Helper::with_patience(PATIENCE), move || tried.send(()));
+    assert_eq!(trials.recv(), Ok(()));
+}
+
+#[test]
+fn headway_extends_the_patience_without_limit() {
+    let watchdog = Watchdog::irreplaceable();
+    // As if it never stopped beating.
+    watchdog.state.lock().headway = Some(Instant::now() + Duration::from_secs(3600));
+    let slowly = || thread::sleep(PATIENCE / 8 * MAX_SLACK * 2);
+    assert_eq!(watchdog.attempt(&mut Helper::with_patience(PATIENCE / 8), slowly), Ok(()));
+}

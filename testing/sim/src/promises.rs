@@ -76,10 +76,10 @@ impl World<'_> {
 
     /// One node's trouble is its own, so a load may fail only on what its own host has seen.
     pub fn check_failure(&mut self, host: HostId, model: ModelId, failure: &Failure) {
-        if !self.hosts[host].copies[model].saw_bad_source {
+        if !self.hosts[host].copies[model].failures_seen.contains(failure) {
             self.violate(
                 "promise 4",
-                format!("host {host} failed with {failure:?}, though its storage is good"),
+                format!("host {host} failed with {failure:?}, though its storage has not done that"),
             );
         }
         // Nor may it fail while a sound host could have helped, unless other faults keep them apart.

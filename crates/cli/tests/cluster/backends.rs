@@ -71,7 +71,7 @@ impl Drop for DeadMount {
 
 #[test]
 fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<()> {
-    let (mut cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
+    let (cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
     Command::new("cp").arg("-r").arg(cluster.store_dir().join(".chainload")).arg(hung.path()).status()?;
     let Ok(_mount) = DeadMount::over(hung.path().join(model.source.strip_prefix(cluster.store_dir())?))
@@ -79,12 +79,30 @@ fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<(
         eprintln!("skipped: this user cannot mount FUSE");
         return Ok(());
     };
-    cluster.nodes[1..].iter_mut().for_each(|node| node.store_url = hung.path().display().to_string());
+    load_beside_hung_mounts(cluster, &model, hung.path())
+}
+
+/// The same on any machine, with a `read` that never returns in the mount's place.
+#[test]
+fn a_loader_and_a_lender_whose_reads_hang_hold_up_nobody_for_good() -> Result<()> {
+    let hung = tempfile::tempdir()?;
+    let library = hung.path().join("hang.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hang.c");
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status()?.success());
+    let env = [("LD_PRELOAD".into(), library.display().to_string())].into();
+    let cluster = Cluster::without_agents(Spec { env, ..spec(&[3]) })?;
+    let (model, store) = (cluster.publish("m", Shape::of(MODEL_BYTES))?, hung.path().join("hangs"));
+    Command::new("cp").arg("-r").arg(cluster.store_dir()).arg(&store).status()?;
+    load_beside_hung_mounts(cluster, &model, &store)
+}
+
+fn load_beside_hung_mounts(mut cluster: Cluster, model: &Model, hung: &Path) -> Result<()> {
+    cluster.nodes[1..].iter_mut().for_each(|node| node.store_url = hung.display().to_string());
     cluster.start_agents(cluster.all())?;
 
-    let stuck = cluster.load(1, &model)?;
+    let stuck = cluster.load(1, model)?;
     wait_until("it is reading storage", || cluster.nodes[1].log().contains("missing_chunks"))?;
-    all_served(&[cluster.load(0, &model)?, stuck])?;
+    all_served(&[cluster.load(0, model)?, stuck])?;
     assert!(cluster.nodes[1].log().contains("the store's directory hangs"));
     Ok(())
 }

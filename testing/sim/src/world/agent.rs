@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Logbook, Node, Note, Record, Source, Stock, Traffic,
-    Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Logbook, Node, Note, Record, Source, Stock,
+    Traffic, Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -51,8 +51,8 @@ pub struct Copy {
     pub asked: Option<Time>,
     pub is_admitted: bool,
     pub must_evict: bool,
-    /// Its own storage has failed it since the load began.
-    pub saw_bad_source: bool,
+    /// How its own storage has failed it since the load began.
+    pub failures_seen: Vec<Failure>,
     pub progressed: Time,
     pub transfer: Option<Transfer>,
 }
@@ -153,7 +153,7 @@ impl World<'_> {
         let copy = &self.hosts[host].copies[model];
         if copy.transfer.is_some() {
             let stock = self.stock(host, model);
-            self.hosts[host].copies[model].saw_bad_source &= stock.want != Want::Nothing;
+            self.hosts[host].copies[model].failures_seen.retain(|_| stock.want != Want::Nothing);
             self.tell(host, model, Event::Stock(stock));
         } else if copy.asked.is_some() {
             self.wake(host, model);

@@ -109,8 +109,8 @@ impl<'a> World<'a> {
             return self.break_stream(number);
         }
         self.launch(number);
-        if arrived.as_ref().is_some_and(|flight| matches!(flight.outcome, Outcome::BadSource(_))) {
-            self.hosts[to].copies[model].saw_bad_source = true;
+        if let Some(Outcome::BadSource(failure)) = arrived.as_ref().map(|flight| &flight.outcome) {
+            self.hosts[to].copies[model].failures_seen.push(failure.clone());
         }
         match arrived.map(|flight| (flight.cargo, flight.outcome)) {
             Some((Cargo::Chunk(chunk), outcome)) => {
