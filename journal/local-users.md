@@ -78,6 +78,24 @@ The last row is the price of the stamps: some 3.3 µs a file, which would be 4 m
 ## Found on the way
 The black-box checker caught `evict` answering 2 ms before its files were unlinked. It had always been able to, and now waits for them.
 
+## A second attack
+Someone who wrote none of this then attacked it. Every hole was a relative of a closed one, and most lay in features that were newer than the
+fixes. The times are another user's wait for a small model, on a busy machine.
+
+| attack | before | cause, and what changed |
+| --- | --- | --- |
+| 500 loads, each `--with` 31 more | over 25 s, now 0.02 | each offer checked every lease. Sweeps are now amortised, and each user has an allowance of descriptors |
+| 500 connections that load a cached version of 1,200 files in a loop | 19 s, now 0.1 | all sessions share one thread. A user now gets half of it, in short turns |
+| 500 loads of a version of 40,000 files; or 500 `ls` beside 18,000 `flock`s | over 20 and 15 s, now 5 and 0.03 | they took all 8 blocking threads. Those who ask together now share one |
+| 200 wrong names for the right digest | over 25 s, now 0.7 | each wrong name took its turn first. A retry now looks for a name that is published |
+| paths 900 folders deep | 1.1 s, now 0.01 | the quick check on the agent's thread counted files, and not folders |
+| `sed -i` by root under `run --early` | the next reader got the edit | only `model/` was swept |
+| swapping files for links during `publish --upload` | 171 of 200 uploads were a file of root's | it listed without following links, and then opened by path. It also uploaded what `--exclude` left out |
+| locking a dead agent's entry in `--registry-dir` | a ghost in `status`, and in the seat | entries were readable |
+
+By reading only: a user who had answered the socket in `/tmp` could move a file of root's into its place before the client looked. Both clients now
+require that what is there belongs to whoever answered.
+
 ## What is left
 - A bit that flips in memory without a write reaches readers until a peer or the scrub meets it.
 - A running reader sees what root writes into its files, until the next load mends them.

@@ -40,8 +40,7 @@ impl Clients {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let limit = (descriptors / DESCRIPTORS_PER_CLIENT).clamp(1, MAX_CLIENTS) as usize;
+        let limit = max_clients();
         loop {
             self.0.retain(|client| !client.task.is_finished());
             if self.0.len() < limit {
@@ -71,4 +70,9 @@ impl Clients {
             }
         }
     }
+}
+
+pub fn max_clients() -> usize {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptors / DESCRIPTORS_PER_CLIENT).clamp(1, MAX_CLIENTS) as usize
 }

@@ -8,6 +8,7 @@ mod clients;
 mod config;
 mod doctor;
 mod early;
+mod fairness;
 mod http;
 mod load;
 mod manage;
@@ -47,6 +48,7 @@ struct Agent {
     registry: Registry,
     access: access::Access,
     loads: load::Loads,
+    last_list: manage::LastList,
     restore_from_peers: bool,
     slow_disk: slow_disk::SlowDisk,
     rollouts: rollout::Rollouts,

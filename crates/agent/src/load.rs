@@ -2,22 +2,27 @@
 //! A version that is in memory passes them all without waiting, and the relay never hears of it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
     io,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Stage};
 use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{Awaited, RelayError, TransferStatus};
-use tokio::sync::watch;
+use futures::{StreamExt, stream};
+use tokio::{sync::watch, time::timeout};
 
 use crate::{Agent, shared::SharedWork};
+
+const NAME_LOOKUPS: usize = 16;
+const NAME_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Every load on this node.
 #[derive(Default)]
@@ -28,8 +33,8 @@ pub struct Loads {
     transfers: PerVersion<()>,
 }
 
-/// Work for a version, and the name that it was done under.
-type PerVersion<T> = SharedWork<Digest, (String, Result<T, Refusal>)>;
+/// Work for a version, and the names that it was asked for and done under.
+type PerVersion<T> = SharedWork<Digest, ([String; 2], Result<T, Refusal>)>;
 
 #[derive(Clone)]
 pub struct LoadState {
@@ -133,17 +138,23 @@ impl Load {
     async fn share<T: Clone, F>(
         &self,
         running: &PerVersion<T>,
-        work: impl Fn(Arc<Agent>, ModelRef) -> F,
+        work: impl FnOnce(Arc<Agent>, ModelRef) -> F + Clone + Send + 'static,
     ) -> Result<T, Refusal>
     where
         F: Future<Output = Result<T, Refusal>> + Send + 'static,
     {
+        let mut is_retry = false;
         loop {
-            let (name, work) = (self.model.name.clone(), work(self.agent.clone(), self.model.clone()));
-            let (name, outcome) = running.join(self.model.digest, async { (name, work.await) }).await;
-            if outcome.is_ok() || name == self.model.name {
+            let (agent, own, work) = (self.agent.clone(), self.model.clone(), work.clone());
+            let attempt = async move {
+                let used = if is_retry { best_name(&agent, &own).await } else { own.clone() };
+                ([own.name, used.name.clone()], work(agent, used).await)
+            };
+            let (names, outcome) = running.join(self.model.digest, attempt).await;
+            if outcome.is_ok() || names.contains(&self.model.name) {
                 return outcome;
             }
+            is_retry = true;
         }
     }
 
@@ -195,8 +206,8 @@ impl Load {
                 Err(SealError::Io(error)) => return Err(self.tier_failed(&error)),
                 Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
             }
-            self.share(&self.agent.loads.transfers, |agent, model| transfer(agent, model, fill.clone()))
-                .await?;
+            let fill = fill.clone();
+            self.share(&self.agent.loads.transfers, |agent, model| transfer(agent, model, fill)).await?;
         }
     }
 
@@ -246,6 +257,20 @@ impl LoadState {
             (Step::Filling(fill), None) => fill.upgrade().map(|fill| restoring(&fill)).unwrap_or_default(),
         }
     }
+}
+
+/// `own` if it is published, or else any name that is and that the version is wanted under. Otherwise a crowd of
+/// wrong names could keep the right one from its turn.
+async fn best_name(agent: &Agent, own: &ModelRef) -> ModelRef {
+    let wanted = agent.loads.states().into_iter().map(|load| load.model);
+    let others: BTreeSet<_> = wanted.filter(|model| model.digest == own.digest && model != own).collect();
+    if others.is_empty() {
+        return own.clone();
+    }
+    let published = |model| async move { agent.store.locate(&model).await.ok().map(|_| model) };
+    let lookups = stream::iter([own.clone()].into_iter().chain(others)).map(published).buffered(NAME_LOOKUPS);
+    let first = timeout(NAME_PATIENCE, lookups.filter_map(ready).boxed().next()).await;
+    first.ok().flatten().unwrap_or_else(|| own.clone())
 }
 
 async fn transfer(agent: Arc<Agent>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {

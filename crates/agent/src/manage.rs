@@ -1,19 +1,28 @@
 //! `ls`, `pin`, `unpin` and `evict`.
 
+use std::{sync::Arc, time::Instant};
+
 use chainload_cache::{Cache, ManageError, VersionStatus};
 use chainload_client::{CachedVersion, Holder, ModelRef, Refusal, RefusalKind};
 use chainload_model::Digest;
+use tokio::sync::Mutex;
 
 use crate::{Agent, blocking};
 
 type Action = fn(&Cache, Digest) -> Result<(), ManageError>;
 
+/// With when it was begun. Those who ask meanwhile share the next, so that lists never take all the threads.
+pub type LastList = Arc<Mutex<Option<(Instant, Vec<CachedVersion>)>>>;
+
 impl Agent {
     pub async fn list(&self) -> Vec<CachedVersion> {
-        let cache = self.cache.clone();
-        let mut versions: Vec<_> = blocking(move || cache.list()).await.into_iter().map(describe).collect();
-        versions.sort_by(|a, b| a.model.cmp(&b.model));
-        versions
+        let (cache, asked) = (self.cache.clone(), Instant::now());
+        let mut last = self.last_list.clone().lock_owned().await;
+        if let Some((_, versions)) = last.as_ref().filter(|(began, _)| *began > asked) {
+            return versions.clone();
+        }
+        let list = move || (Instant::now(), cache.list().into_iter().map(describe).collect());
+        blocking(move || last.insert(list()).1.clone()).await
     }
 
     pub async fn pin(&self, model: &ModelRef) -> Result<(), Refusal> {

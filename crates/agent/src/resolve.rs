@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 impl Agent {
     /// Among the versions that the store lists, and those that this node holds or is loading.
     pub async fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Refusal> {
-        let held = self.list().await.into_iter().map(|version| version.model);
+        let held = self.cache.models().into_iter();
         let mut known: Vec<_> = held.chain(self.loads.states().into_iter().map(|load| load.model)).collect();
         let patience =
             if known.iter().any(|model| short.matches(model)) { PATIENCE_WITH_A_COPY } else { PATIENCE };

@@ -26,6 +26,7 @@ use crate::{
     Agent,
     clients::Silence,
     early,
+    fairness::{MAX_VERSIONS, Share},
     load::Load,
     reader::{Grant, Reader},
 };
@@ -33,8 +34,6 @@ use crate::{
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A connection that says nothing, or reads nothing, gives up its place.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Each takes a descriptor until the client has its locks.
-const MAX_VERSIONS: usize = 32;
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
 
 type Requests<'a> = FramedRead<ReadHalf<'a>, LinesCodec>;
@@ -43,6 +42,7 @@ type Replies<'a> = FramedWrite<WriteHalf<'a>, LinesCodec>;
 struct Session<'a> {
     agent: &'a Arc<Agent>,
     client: UCred,
+    share: &'a Share,
     silence: Silence,
     requests: Requests<'a>,
     replies: Replies<'a>,
@@ -52,12 +52,19 @@ pub async fn serve(
     agent: &Arc<Agent>,
     mut stream: UnixStream,
     client: UCred,
+    share: &Share,
     silence: Silence,
 ) -> anyhow::Result<()> {
     let (input, output) = stream.split();
     let requests = FramedRead::new(input, LinesCodec::new_with_max_length(MAX_REQUEST_BYTES));
-    let mut session =
-        Session { agent, client, silence, requests, replies: FramedWrite::new(output, LinesCodec::new()) };
+    let mut session = Session {
+        agent,
+        client,
+        share,
+        silence,
+        requests,
+        replies: FramedWrite::new(output, LinesCodec::new()),
+    };
     loop {
         let reply = match session.listen().await? {
             None => return Ok(()),
@@ -152,6 +159,9 @@ impl Session<'_> {
             Some(Tier::Disk) => return Err(bad_request("readers are served only from memory").into()),
         };
         let (agent, asked, name) = (self.agent, Instant::now(), model.short());
+        let waiting =
+            || Progress { waiting_for: Some("this user's other loads".into()), ..Progress::default() };
+        let _drawn = self.attend(self.share.draw(with.len()), waiting).await.context("it hung up")?;
         let reader = Reader::begin(agent, model.clone(), with);
         let outcome = self.attend(reader.serve(placement, no_wait, early), || reader.progress()).await;
         drop(reader);

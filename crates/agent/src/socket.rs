@@ -18,7 +18,7 @@ use anyhow::{Context, bail, ensure};
 use rustix::{fs::OFlags, process::geteuid};
 use tokio::net::{UnixListener, UnixSocket};
 
-use crate::{Agent, access::find_group, clients::Clients, session};
+use crate::{Agent, access::find_group, clients::Clients, fairness::Users, session};
 
 /// Out of descriptors, accepting again at once would spin.
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -90,16 +90,17 @@ impl Socket {
     }
 
     pub async fn serve(agent: &Arc<Agent>, listener: UnixListener) {
-        let mut clients = Clients::default();
+        let (mut clients, mut users) = (Clients::default(), Users::default());
         loop {
             let accepted = listener.accept().await.and_then(|(stream, _)| Ok((stream.peer_cred()?, stream)));
             let Ok((client, stream)) = accepted else {
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            let agent = agent.clone();
+            let (agent, share) = (agent.clone(), users.share_of(client.uid()));
             let serve = async move |silence| {
-                if let Err(error) = session::serve(&agent, stream, client, silence).await {
+                if let Err(error) = share.pace(session::serve(&agent, stream, client, &share, silence)).await
+                {
                     tracing::debug!(%error, "a client went away");
                 }
             };

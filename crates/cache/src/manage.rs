@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_model::Digest;
+use chainload_model::{Digest, ModelRef};
 use parking_lot::MutexGuard;
 
 use crate::{
@@ -26,7 +26,11 @@ impl Cache {
         self.ledger().versions.values().any(|version| version.in_memory().any(Entry::is_leased))
     }
 
-    /// In order of name.
+    pub fn models(&self) -> Vec<ModelRef> {
+        self.ledger().versions.values().map(|version| version.model.clone()).collect()
+    }
+
+    /// In order of name. Finding who holds the leases takes long if the machine has many locks.
     pub fn list(&self) -> Vec<VersionStatus> {
         let mut ledger = self.ledger();
         ledger.refresh();

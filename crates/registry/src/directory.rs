@@ -12,7 +12,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -185,10 +185,11 @@ fn read_living(path: &Path) -> io::Result<Option<Peer>> {
     }
 }
 
+/// It is private, since whoever can open an entry can lock it, and so keep a dead peer alive.
 fn new_draft(folder: &Path) -> io::Result<(PathBuf, File)> {
     fs::create_dir_all(folder)?;
     let path = folder.join(format!(".{}-{:x}", std::process::id(), fastrand::u64(..)));
-    File::create_new(&path).map(|file| (path, file))
+    File::options().write(true).create_new(true).mode(0o600).open(&path).map(|file| (path, file))
 }
 
 /// Sorted, and without drafts.

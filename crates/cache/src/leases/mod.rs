@@ -8,6 +8,7 @@
 mod process;
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, OpenOptionsExt, symlink},
@@ -45,10 +46,13 @@ impl Leases<'_> {
         self.0.join(LEASE).try_exists().is_ok_and(|found| !found)
     }
 
+    /// Clears away those that have ended, and counts the rest.
+    pub fn sweep(self) -> io::Result<usize> {
+        Ok(self.live()?.count())
+    }
+
     /// `shown` is the folder's path for the reader.
     pub fn offer(self, shown: &Path) -> io::Result<Offer> {
-        // Clears away those that have ended.
-        self.live()?.for_each(drop);
         let name = format!("{LEASE}-{}", chainload_paths::unguessable()?);
         let lock = File::options().write(true).create_new(true).mode(0o444).open(self.0.join(&name))?;
         lock.try_lock_shared()?;
@@ -174,10 +178,10 @@ fn locking_processes(entries: &[fs::DirEntry]) -> Vec<u32> {
     let describe = |file: fs::Metadata| {
         format!("{:02x}:{:02x}:{}", rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()), file.ino())
     };
-    let ours: Vec<_> =
+    let ours: HashSet<_> =
         entries.iter().filter(|it| is_lock(it)).flat_map(fs::DirEntry::metadata).map(describe).collect();
     let holder = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [_, "FLOCK", _, _, pid, file, ..] if ours.iter().any(|it| it == file) => pid.parse().ok(),
+        [_, "FLOCK", _, _, pid, file, ..] if ours.contains(file) => pid.parse().ok(),
         _ => None,
     };
     fs::read_to_string("/proc/locks").unwrap_or_default().lines().filter_map(holder).collect()

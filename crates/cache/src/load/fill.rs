@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Instant,
 };
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
@@ -19,6 +20,8 @@ use crate::{
 
 /// Looking at a file takes some 3 µs, so up to here the caller's thread can do it.
 const QUICK_FILES: usize = 2048;
+/// Each folder on the way is looked at too.
+const QUICK_DEPTH: usize = 6;
 
 /// Fills of one version share one reservation and one set of chunks. It cannot be evicted while any of
 /// them, or any of their slots, lives. After that, an unfinished one keeps its chunks and gives back the rest.
@@ -122,8 +125,15 @@ impl Fill {
                 .map_err(io::Error::other)??;
             return Ok(None);
         }
-        if is_doubted() || replica.layout.files.len() > QUICK_FILES || !replica.is_sealed() {
-            tokio::task::spawn_blocking(move || cache.seal(&replica)).await.map_err(io::Error::other)??;
+        if is_doubted() || !is_quick_to_look_at(&replica.manifest) || !replica.is_sealed() {
+            let (asked, mut turn) = (Instant::now(), replica.turn.clone().lock_owned().await);
+            if is_doubted() || turn.is_none_or(|began| began <= asked) {
+                let seal = move || {
+                    let began = Instant::now();
+                    cache.seal(&replica).map(|()| *turn = replica.is_complete().then_some(began))
+                };
+                tokio::task::spawn_blocking(seal).await.map_err(io::Error::other)??;
+            }
         }
         if !self.is_complete() {
             return Err(SealError::Incomplete);
@@ -136,7 +146,8 @@ impl Fill {
     /// Readies a version in memory for readers that take its files as they land, and tells which have.
     pub async fn open_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
         let (cache, replica) = (self.cache.clone(), self.replica().clone());
-        tokio::task::spawn_blocking(move || cache.open_early(&replica)).await??;
+        let turn = replica.turn.clone().lock_owned().await;
+        tokio::task::spawn_blocking(move || cache.open_early(&replica).map(|()| drop(turn))).await??;
         Ok(self.replica().arrivals.subscribe())
     }
 
@@ -162,6 +173,8 @@ impl Fill {
         let leases = self.replica().leases().ok_or(io::ErrorKind::Unsupported)?;
         // Or the new file might be cleared away before it is locked.
         let _ledger = self.cache.ledger();
+        let mut offers = self.replica().offers_until_sweep.lock();
+        *offers = offers.checked_sub(1).map_or_else(|| leases.sweep(), Ok)?;
         leases.offer(&self.replica().home().shown())
     }
 
@@ -169,6 +182,11 @@ impl Fill {
     pub fn tie_to_process(&self, pid: u32) -> io::Result<()> {
         self.replica().leases().map_or(Ok(()), |leases| leases.tie_to_process(pid))
     }
+}
+
+fn is_quick_to_look_at(manifest: &Manifest) -> bool {
+    let files = manifest.files();
+    files.len() <= QUICK_FILES && files.iter().all(|file| file.path.split('/').count() <= QUICK_DEPTH)
 }
 
 impl Drop for CancelOnDrop {

@@ -118,3 +118,14 @@ async fn a_pin_does_not_fail_for_a_replica_that_has_just_been_replaced() {
     drop(cache);
     assert!(model.status(&node.open()).unwrap().pinned);
 }
+
+#[tokio::test]
+async fn leases_are_swept_less_often_the_more_there_are_but_the_dead_never_pile_up() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let fill = model.admit(&node.open()).await;
+    let live = [(); 100].map(|()| fill.offer_lease().unwrap());
+    let count = || fs::read_dir(live[0].path.parent().unwrap()).unwrap().count();
+    let counts = Vec::from_iter((0..500).map(|_| (fill.offer_lease().unwrap(), count()).1));
+    let sweeps = counts.windows(2).filter(|pair| pair[1] <= pair[0]).count();
+    assert!((4..=6).contains(&sweeps), "{sweeps}");
+}

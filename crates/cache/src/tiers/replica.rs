@@ -21,6 +21,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use chainload_model::{ChunkId, ChunkSet};
@@ -62,6 +63,11 @@ pub struct Replica {
     pub(crate) doubted: Mutex<ChunkSet>,
     /// Held while checking them, or sealing.
     pub(crate) checking: Mutex<()>,
+    /// Awaited before taking a thread to ready it for readers, so that they take one between them. Says when
+    /// the last sealing began.
+    pub(crate) turn: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// As many as there were leases at the last sweep, so that an offer costs the same however many there are.
+    pub(crate) offers_until_sweep: Mutex<usize>,
     /// Its memory's file system filled up, below the cap.
     ran_out: AtomicBool,
     pub(crate) arrivals: watch::Sender<Arrivals>,
@@ -101,6 +107,8 @@ impl Replica {
             rot_met: AtomicU32::new(0),
             doubted: Mutex::default(),
             checking: Mutex::default(),
+            turn: Arc::default(),
+            offers_until_sweep: Mutex::default(),
             ran_out: AtomicBool::new(false),
             arrivals: watch::Sender::default(),
             open_files: Arc::default(),

@@ -1,5 +1,6 @@
 //! One machine with hostile or clumsy users, bad memory, or too little of something.
 
+mod crowds;
 mod exhaustion;
 mod leases;
 mod rot;
@@ -174,10 +175,11 @@ struct Line(BufReader<UnixStream>);
 
 impl Line {
     fn say(&mut self, op: &str, model: &str) -> Result<()> {
-        Ok(self
-            .0
-            .get_mut()
-            .write_all(format!("{}\n", json!({"protocol": 1, "op": op, "model": model})).as_bytes())?)
+        self.send(json!({"protocol": 1, "op": op, "model": model}))
+    }
+
+    fn send(&mut self, request: Value) -> Result<()> {
+        Ok(self.0.get_mut().write_all(format!("{request}\n").as_bytes())?)
     }
 
     fn ask(&mut self, op: &str, model: &str) -> Result<Value> {

@@ -128,7 +128,8 @@ fn another_users_agent_gets_nothing_over_loopback_but_the_same_users_does() -> R
     fs::rename(host.path("store/a"), host.path("store/gone"))?;
     let run = |socket| host.command(&["run", &model, "--socket", socket, "--timeout", "10", "--", "true"]);
     // The thief lists the holder in a registry of its own, where an entry lives while it is locked.
-    assert!(host.program(Some(STRANGER), "cp").args(["-r", "registry", "thief/"]).status()?.success());
+    let forge = format!("cp -r registry thief/ && chown -R {STRANGER} thief");
+    assert!(host.program(None, "sh").args(["-c", &forge]).status()?.success());
     let entries = files_under(&host.path("thief")).iter().map(File::open).collect::<Result<Vec<_>, _>>()?;
     entries.iter().try_for_each(File::lock)?;
     let _thief = agent(STRANGER, "thief", "thief/registry")?;

@@ -1,0 +1,71 @@
+//! One user's flood of rightful requests holds up nobody else's load.
+
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+use super::*;
+
+/// Returns once the agent has read them all.
+fn crowd(host: &Host, size: usize, request: impl Fn(usize) -> Value) -> Result<Vec<Line>> {
+    let mut lines = Vec::new();
+    for at in 0..size {
+        lines.push_mut(host.connect()?).send(request(at))?;
+    }
+    host.connect()?.ask("nonsense", "")?;
+    Ok(lines)
+}
+
+fn count_threads(agent: &Background) -> Result<usize> {
+    let threads = fs::read_dir(format!("/proc/{}/task", agent.0.id()))?.flatten();
+    let names = threads.flat_map(|thread| fs::read_to_string(thread.path().join("comm")));
+    Ok(names.filter(|name| name.starts_with("tokio")).count())
+}
+
+#[test]
+fn wrong_names_do_not_keep_the_right_one_from_its_turn() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let typo = |at| json!({"protocol": 1, "op": "load", "model": model.replace("a@", &format!("typo{at}@"))});
+    let _crowd = crowd(&host, 300, typo)?;
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn loads_of_many_versions_do_not_take_all_the_descriptors() -> Result<()> {
+    let host = Host::new()?;
+    let (a, b, agent) = (host.publish("a", &[10])?, host.publish("b", &[10])?, host.agent(&[])?);
+    let limit = Rlimit { current: Some(256), ..getrlimit(Resource::Nofile) };
+    prlimit(Some(Pid::from_child(&agent.0)), Resource::Nofile, limit)?;
+    host.load(&a)?;
+    let mut lines = Vec::new();
+    for extras in [31; 8].into_iter().chain([16, 8, 4, 2, 1]) {
+        let line = lines.push_mut(host.connect()?);
+        line.send(json!({"protocol": 1, "op": "load", "model": a, "with": vec![&a; extras]}))?;
+        line.0.read_line(&mut String::new())?;
+    }
+    succeeds(host.command(&["run", &b, "--timeout", "20", "--", "true"])).map(drop)
+}
+
+#[test]
+fn readers_of_a_version_with_many_files_and_listings_take_a_thread_each() -> Result<()> {
+    let host = Host::new()?;
+    let (model, flags) = (host.publish("a", &[0; 4000])?, ["--ram-size", "20MB", "--scrub-every", "1000h"]);
+    let first = host.agent(&flags)?;
+    let _reader = host.reader(&model)?;
+    drop(first);
+    let agent = host.agent(&flags)?;
+    let _crowd =
+        crowd(&host, 200, |at| json!({"protocol": 1, "op": (["load", "list"][at % 2]), "model": model}))?;
+    // Of 8. A thread that has just ended its work may not count as idle yet.
+    assert!(count_threads(&agent)? < 8);
+    Ok(())
+}
+
+#[test]
+fn only_the_agents_user_can_lock_an_entry_of_the_registry() -> Result<()> {
+    let host = Host::new()?;
+    let _agent = host.agent(&["--registry-dir", "home/registry"])?;
+    let entries = || files_under(&host.path("home/registry/members"));
+    wait_until("it has joined", || entries().iter().any(|entry| entry.ends_with("0000000001")))?;
+    assert!(entries().iter().flat_map(fs::metadata).all(|entry| entry.permissions().mode() & 0o077 == 0));
+    Ok(())
+}
