@@ -25,7 +25,9 @@ fn wrong_names_do_not_keep_the_right_one_from_its_turn() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
     let typo = |at| json!({"protocol": 1, "op": "load", "model": model.replace("a@", &format!("typo{at}@"))});
-    let _crowd = crowd(&host, 300, typo)?;
+    let mut crowd = crowd(&host, 300, typo)?;
+    // One of them is at work by the first report.
+    crowd[299].0.read_line(&mut String::new())?;
     host.load(&model).map(drop)
 }
 
@@ -37,11 +39,12 @@ fn loads_of_many_versions_do_not_take_all_the_descriptors() -> Result<()> {
     prlimit(Some(Pid::from_child(&agent.0)), Resource::Nofile, limit)?;
     host.load(&a)?;
     let mut lines = Vec::new();
-    for extras in [31; 8].into_iter().chain([16, 8, 4, 2, 1]) {
+    for _ in 0..6 {
         let line = lines.push_mut(host.connect()?);
-        line.send(json!({"protocol": 1, "op": "load", "model": a, "with": vec![&a; extras]}))?;
+        line.send(json!({"protocol": 1, "op": "load", "model": a, "with": vec![&a; 31]}))?;
         line.0.read_line(&mut String::new())?;
     }
+    assert!(fs::read_dir(format!("/proc/{}/fd", agent.0.id()))?.count() < 128);
     succeeds(host.command(&["run", &b, "--timeout", "20", "--", "true"])).map(drop)
 }
 
