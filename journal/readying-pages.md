@@ -82,5 +82,9 @@ The external judge compares a load with an unverified copy over loopback, in tur
 | --- | --- | --- | --- |
 | quiet, a swap of one BF16 version for another | 0.475, 0.489, 0.492 | 0.36, 0.36, 0.37 | 1.36 |
 | busy (load average 90), two hops | 4.11, 7.25, 9.54 | 3.83, 4.39, 1.14 | **1.89** |
+| busy (load average 17 to 90), the swap | 1.36, 0.65, 0.76 | 0.46, 0.45, 0.53 | **1.64** |
+| busy (load average 33), two hops, cut short after two rounds | 2.82, 1.60 | 1.14, 0.52 | **about 2.7** |
 
-We had no quiet machine with a zeroing kernel.
+So the limit was met only for the swap on the quiet machine. Two hops were not run to the end there, and we had no quiet machine with a
+zeroing kernel. In the last row our agents kept only seven to ten cores busy. The next suspect is the address space's lock, held by a stream that
+has lost its core, but that was not profiled.
