@@ -22,7 +22,13 @@ an extra frame before each call. Eight agents in two racks are then upgraded one
 | speaks 4 to its old neighbours | 1.008, 1.016, 1.038; later, with coded chunks and a busier machine, 1.026, 1.036, 1.081 |
 | forgets to, as a control | 1.501, and the test fails |
 
-We take what is over 1 to be chunks that were in flight, or had reached no second node, when an agent was restarted.
+What was over 1 had two causes, which the times and readers in storage's log told apart:
+
+- **The agent left with chunks that it was reading, or that only it held.** Now it begins no read after SIGTERM, lets those in
+  flight land, and serves on until peers stop taking them (`relay/src/departure.rs`). That added up to 1.3 s to a restart in mid-load,
+  and adds nothing to an idle one. Nine runs then gave 1.000 three times, and 1.005 to 1.029 otherwise.
+- **A domain's planner left.** Until its successor reports, the fleet planner takes the chunks that only that domain holds for lost,
+  and grants them to another. In the four runs that we traced, every repeat was of this kind: made by the other rack, while the first reader lived.
 
 To notice changes of encoding, golden bytes would have covered only the values that somebody thought to write, and a new
 variant would have slipped by. `serde-reflection` needs every nested enum exported and listed. The test instead takes a snapshot

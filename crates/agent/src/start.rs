@@ -100,6 +100,11 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         _ = interrupt.recv() => {}
     }
     info!("handing over: the cache and its leases stay, and waiting readers resume with the next agent");
+    tokio::select! {
+        () = agent.relay.hand_over() => {}
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
     agent.registry.leave().await;
     Ok(())
 }

@@ -130,6 +130,9 @@ pub async fn lend(
     if len > Manifest::MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
     }
+    let Some(_reading) = shared.departure.begin_read() else {
+        return frame::write(connection, &Reply::Failed).await;
+    };
     shared.peaks.begin_chunk(len);
     let turn = pacer.admit(connection, (model.digest, len, is_background), shared)?;
     let mut read = std::pin::pin!(async {

@@ -8,6 +8,7 @@ mod background;
 mod coding;
 mod control;
 mod counters;
+mod departure;
 mod job;
 mod lending;
 mod manifests;
@@ -56,6 +57,7 @@ use crate::{
     background::Background,
     coding::Buffers,
     counters::Counters,
+    departure::Departure,
     protocol::MAX_MESSAGE_BYTES,
     session::{Handle, Input},
     traffic::Peaks,
@@ -123,6 +125,7 @@ struct Shared {
     lending_bytes: Semaphore,
     buffers: Buffers,
     counters: Counters,
+    departure: Departure,
     troubles: Troubles,
     peaks: Peaks,
     answerer: OnceLock<Answerer>,
@@ -153,6 +156,7 @@ impl Relay {
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
             buffers: Buffers::default(),
             counters: Counters::default(),
+            departure: Departure::default(),
             troubles: Troubles::default(),
             peaks: Peaks::default(),
             answerer: OnceLock::new(),

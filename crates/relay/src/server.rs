@@ -103,6 +103,7 @@ async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) 
                 Some(extent) => send_extent(connection.get_mut(), extent, request, shared).await,
                 None => send_from_disk(connection.get_mut(), version, request, shared).await,
             }
+            .inspect(|()| shared.departure.note_sent(version, request.chunk))
         })
         .await?;
     }

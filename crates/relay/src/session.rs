@@ -384,6 +384,7 @@ impl Session {
         }
         let mut sessions = shared.sessions.lock();
         if self.node.is_idle() && !self.status.loading && inputs.is_empty() {
+            shared.departure.forget(version);
             sessions.remove(&version);
             if sessions.is_empty() {
                 shared.peaks.fall_idle();

@@ -131,12 +131,17 @@ impl Reader {
 
     async fn read(&self, source: Source, file: String, job: &mut Job) {
         self.shared.pace_fetch(self.model.digest, job.chunk.len).await;
+        // Reporting a failure would only bring the next attempt.
+        let Some(_reading) = self.shared.departure.begin_read() else { return std::future::pending().await };
         if let Source::Lender(lender) = source {
             if let Err(error) = self.lenders.borrow(lender, &self.model, file, job, &self.shared).await {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
         } else if let Err(failure) = self.read_own(&file, job).await {
             job.outcome = failure.map_or(Outcome::Failed, Outcome::BadSource);
+        }
+        if job.outcome == Outcome::Landed {
+            self.shared.departure.note_read(self.model.digest, job.id);
         }
     }
 

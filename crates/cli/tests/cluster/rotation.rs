@@ -116,6 +116,39 @@ fn a_timer_reloads_where_no_signal_comes_and_status_shows_how_far_it_has_got() -
     wait_until("both have two secrets", || status(&cluster).contains(" 2        node-0-0, node-0-1"))
 }
 
+/// The store is slow, so there is always a read in flight.
+#[test]
+fn an_agent_that_is_restarted_in_mid_load_wastes_no_read() -> Result<()> {
+    let cluster = Cluster::start(spec(&[1]))?;
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    let load = cluster.load(0, &model)?;
+    for quarter in 1..=2 {
+        wait_until("the load has gone on", || cluster.reads(&model).bytes() > model.bytes / 4 * quarter)?;
+        restart(&cluster, 0)?;
+    }
+    load.served()?;
+    assert_read_once(&cluster, &model);
+    Ok(())
+}
+
+#[test]
+fn an_agent_that_stops_passes_on_what_only_it_has_read() -> Result<()> {
+    let cluster = start_and_meet(spec(&[3]))?;
+    let model = cluster.publish("m", Shape::of(2 * MODEL_BYTES))?;
+    let loads = cluster.load_on(cluster.all(), &model)?;
+    wait_until("it reads storage", || cluster.reads(&model).bytes_by(2) > model.bytes / 16)?;
+    cluster.nodes[2].signal(Signal::TERM)?;
+    all_served(&loads[..2])?;
+    assert_read_once(&cluster, &model);
+    Ok(())
+}
+
+fn restart(cluster: &Cluster, node: usize) -> Result<()> {
+    cluster.nodes[node].signal(Signal::TERM)?;
+    wait_until("it has handed over", || cluster.nodes[node].exit_status().is_some())?;
+    cluster.start_agents([node])
+}
+
 #[test]
 #[ignore = "needs a second build, which scripts/test-upgrade makes"]
 fn a_fleet_is_upgraded_to_the_next_protocol_in_mid_load_and_storage_is_read_once() -> Result<()> {
@@ -129,9 +162,7 @@ fn a_fleet_is_upgraded_to_the_next_protocol_in_mid_load_and_storage_is_read_once
         let share = model.bytes / 10 * (done as u64 + 1);
         wait_until("the load has gone on", || cluster.reads(&model).bytes() > share)?;
         ensure!(cluster.received_bytes(node) < model.bytes, "the load is over, so this shows nothing");
-        cluster.nodes[node].signal(Signal::TERM)?;
-        wait_until("it has handed over", || cluster.nodes[node].exit_status().is_some())?;
-        cluster.start_agents([node])?;
+        restart(&cluster, node)?;
         if done == 3 {
             println!("{}", status(&cluster));
             let fleet: FleetStatus = serde_json::from_slice(&cluster.cli(0, &["status", "--json"])?.stdout)?;
