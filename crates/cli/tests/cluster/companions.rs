@@ -121,6 +121,7 @@ fn a_compile_cache_travels_as_a_writable_copy_and_a_missing_one_costs_only_time(
     for _ in 0..2 {
         assert_eq!(run(cache.trim()).stdout, b"published");
     }
+    assert_eq!(run(&cache[.."kernels@".len() + 12]).stdout, b"published", "a short digest will do");
     assert_eq!(fs::read_dir(&place)?.count(), 1);
     assert!(place.join("graphs/own").exists());
     assert_ne!(fs::metadata(place.join("graphs/key/kernel.so"))?.permissions().mode() & 0o200, 0);

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Context;
-use chainload_client::{Client, Error, Lease, LoadOptions, ModelRef};
+use chainload_client::{Client, Error, Lease, LoadOptions, ShortRef};
 
 use crate::{output, units};
 
@@ -22,7 +22,7 @@ const VLLM_ROOT: &str = "VLLM_CACHE_ROOT";
 pub struct Flags {
     /// Give the command a writable copy of this published compile cache; it starts without one that cannot be had
     #[arg(long, env = "CHAINLOAD_COMPILE_CACHE", value_name = "NAME@DIGEST")]
-    compile_cache: Option<ModelRef>,
+    compile_cache: Option<ShortRef>,
     /// Where the copy goes [default: vLLM's place, $VLLM_CACHE_ROOT or ~/.cache/vllm]
     #[arg(long, env = "CHAINLOAD_COMPILE_CACHE_DIR", value_name = "DIR")]
     compile_cache_dir: Option<PathBuf>,
@@ -48,7 +48,10 @@ impl CompileCache {
         let (Some(cache), None) = (self.flags.compile_cache.clone(), &self.load) else { return };
         let (client, (sender, load)) = (self.client.clone(), mpsc::channel());
         let options = LoadOptions { no_wait: true, ..LoadOptions::default() };
-        _ = thread::Builder::new().spawn(move || sender.send(client.load(&cache, &options, |_| {})));
+        _ = thread::Builder::new().spawn(move || {
+            let exact = client.resolve_patiently(&cache, None, |_| {});
+            sender.send(exact.and_then(|cache| client.load(&cache, &options, |_| {})))
+        });
         self.load = Some(load);
     }
 
