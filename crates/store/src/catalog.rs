@@ -193,7 +193,8 @@ impl Record {
             return Err("its folder's name is too long".to_owned());
         }
         let is_inside = parse_path(folder).is_ok_and(|parsed| parsed.as_ref() == folder);
-        if !(is_inside || is_source(folder)) || !elsewhere.values().all(|place| is_source(place)) {
+        let is_at_source = |place: &String| is_source(place) && !place.split('/').any(|part| part == "..");
+        if !(is_inside || is_at_source(folder)) || !elsewhere.values().all(is_at_source) {
             return Err(format!("its folder {folder:?} is not inside the store"));
         }
         Ok(record)

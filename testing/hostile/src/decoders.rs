@@ -114,7 +114,9 @@ fn socket_seeds() -> Vec<Vec<u8>> {
 fn catalog(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes);
     let record = Record::decode(bytes).inspect(|record| {
-        assert!(is_source(&record.location.folder) || stays_inside(&record.location.folder))
+        let Location { folder, elsewhere } = &record.location;
+        assert!(stays_inside(folder), "{folder:?}");
+        assert!(elsewhere.values().all(|place| is_source(place) && stays_inside(place)), "{elsewhere:?}");
     });
     let model = text.parse::<ModelRef>().inspect(|model| assert!(stays_inside(&model.to_string())));
     let tag = text.parse::<Tag>().inspect(|tag| assert!(stays_inside(&text) && tag.to_string() == text));
@@ -128,9 +130,11 @@ fn catalog_seeds() -> Vec<Vec<u8>> {
         bytes: 2,
         published_unix_seconds: 3,
     };
-    [json!(record).to_string(), format!("org/m@{}", Digest::of(b"")), "org/m:prod".into()]
-        .map(Vec::from)
-        .into()
+    let mut at_source = record.clone();
+    at_source.location.folder = "hf://org/repo@main".into();
+    at_source.location.elsewhere.insert("w".into(), "oci://host/repo@sha256:00+512".into());
+    let [record, at_source] = [record, at_source].map(|record| json!(record).to_string());
+    [record, at_source, format!("org/m@{}", Digest::of(b"")), "org/m:prod".into()].map(Vec::from).into()
 }
 
 fn peers(bytes: &[u8]) -> bool {
@@ -161,4 +165,13 @@ fn the_frame_seeds_have_every_variant() {
     assert_every_variant::<Hello>(first_frames(&seeds));
     assert_every_variant::<LenderReply>(first_frames(&seeds));
     assert!(first_frames::<Vec<NodeStatus>>(&seeds).iter().any(|nodes| !nodes.is_empty()));
+}
+
+#[test]
+fn a_record_cannot_climb_out_of_a_source() {
+    let seed = String::from_utf8(catalog_seeds().remove(1)).unwrap();
+    assert!(catalog(seed.as_bytes()));
+    for part in ["//org", "//host"] {
+        assert!(!catalog(seed.replace(part, "//../..").as_bytes()));
+    }
 }
