@@ -66,6 +66,10 @@ def whole_version(history):
     for load, when, how, seen, wanted in history.views():
         if when == "first" and seen.keys() != wanted.keys():
             yield f"{name(load)}: files missing or extra when {how}: {sorted(seen.keys() ^ wanted.keys())}"
+        others = [version["hashes"] for version in history.versions.values()]
+        strange = [path for path in seen if path in wanted and seen[path] != wanted[path]]
+        if mixed := [path for path in strange if any(other.get(path) == seen[path] for other in others)]:
+            yield f"{name(load)}: another version's files {how} at its {when} look: {mixed}"
 
 
 def leases_hold(history):

@@ -110,12 +110,16 @@ mod tests {
 
     /// Nodes 0 and 1 share a rack.
     fn broken_by(round: Round, calm_reads: Vec<Read>) -> Vec<String> {
-        let model = Model { reference: "v1".into(), folder: "v1".into(), bytes: 2, source: "v1".into() };
+        let model =
+            |name: &str| Model { reference: name.into(), folder: name.into(), bytes: 2, source: name.into() };
         let record = Record {
             racks: vec![0, 0, 1],
             caps: Tiers { ram: 8 << 20, ..Tiers::default() },
             chunk_bytes: 10,
-            versions: vec![(model, sight(&[("a", "1"), ("b", "1")]))],
+            versions: vec![
+                (model("v1"), sight(&[("a", "1"), ("b", "1")])),
+                (model("v2"), sight(&[("a", "2"), ("b", "2")])),
+            ],
             calm_reads,
             rounds: vec![round],
         };
@@ -131,7 +135,7 @@ mod tests {
             (Got::Model { first: right.clone(), last: None }, &[]),
             (Got::Cancelled, &[]),
             (saw(sight(&[("a", "1"), ("b", "rot")])), &["promise 1"; 2]),
-            (Got::Model { first: sight(&[("a", "1"), ("b", "2")]), last: None }, &["promise 1"]),
+            (Got::Model { first: sight(&[("a", "1"), ("b", "2")]), last: None }, &["promise 1", "promise 2"]),
             (saw(sight(&[("a", "1")])), &["promise 2"]),
             (Got::Model { first: right.clone(), last: Some(Sight::default()) }, &["promise 3"]),
             (Got::Error("no\nroom".into()), &["promise 4"]),
