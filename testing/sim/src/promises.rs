@@ -22,8 +22,10 @@ const FAILED_SHARE: f64 = 0.05;
 
 /// Messages from one host in 100 ms, besides those that more racks and more chunks account for.
 const BURST: usize = 1000;
-/// A link that carries hundreds of chunks in that time may have this many for each instead.
+/// A link that carries hundreds of small chunks in that time may have this many for each instead.
 const BURST_PER_CHUNK: usize = 8;
+/// From this size on, even the fastest link must make do with [`BURST`].
+const USUAL_CHUNK_BYTES: u32 = 4 << 20;
 
 /// What has moved where, for one model.
 #[derive(Clone, Default)]
@@ -49,7 +51,8 @@ impl World<'_> {
         (*since, *count) = if *since + ms(100) < now { (now, 1) } else { (*since, *count + 1) };
         let (chunks, link) = (self.manifests[model].chunk_count() as usize, self.scenario.fleet.link);
         let carried = |it: &Model| (it.bytes.min((link / 10.0) as u64) / u64::from(it.chunk_bytes)) as usize;
-        let most_carried = || self.scenario.models.iter().map(carried).max().unwrap_or(0);
+        let small = self.scenario.models.iter().filter(|it| it.chunk_bytes < USUAL_CHUNK_BYTES);
+        let most_carried = || small.map(carried).max().unwrap_or(0);
         let besides = 20 * racks + chunks / 10;
         if *count > BURST + besides && *count > BURST_PER_CHUNK * most_carried() + besides {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
