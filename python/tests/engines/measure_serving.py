@@ -20,7 +20,7 @@ def restart(cluster, label, ref, *flags, **options):
     with Server(agent, ref, *flags, **options) as server:
         text, seconds = server.answer()
         transfer = [line for line in server.log().splitlines() if line.startswith("smollm@")][-1:]
-    print(f"\n{label:10} {seconds:5.1f} s  {text!r}  {transfer}  load {os.getloadavg()[0]:.0f}", end="")
+    print(f"{label:10} {seconds:5.1f} s  {text!r}  {transfer}  load {os.getloadavg()[0]:.0f}", flush=True)
     agent.kill()
     shutil.rmtree(agent.dir / "ram")
     return text

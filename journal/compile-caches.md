@@ -1,0 +1,31 @@
+# A compile cache that serves tomorrow's version
+
+vLLM's cache key includes the model's path. Ours differed on every node, so a published cache never hit. A
+[stable path](early-start.md#one-path-for-a-version) mends that for one version, but tomorrow's has another digest.
+
+| option | what goes wrong |
+| --- | --- |
+| a path named for the model instead of the version | During a rollout, one path would lead to two versions. It also keeps the key when the architecture changes. |
+| vLLM's own `cache_dir` setting | It skips the key altogether, so a stale cache is run. |
+| replace the path in `ModelConfig.compute_hash` | vLLM also uses that hash for `system_fingerprint`, and to tell a draft model from the main one when it balances experts. |
+| **replace it only when the compiler's caches ask** | It needs the plug-in, and so `--early`. |
+
+The path's place is taken by a digest of each tensor's name, type and shape, and of every other file except a few that are known not to
+matter. If a file is unknown, the key changes, which costs only time. The headers come from the manifest, so the key is known before any weights are.
+
+Our wrong guess was that compiled graphs never hold weights. With Inductor's `freezing` they do, and vLLM turns that on for a CPU's
+`max_autotune`. The plug-in then leaves the path in the key.
+
+## The cache is not under the model's admission
+
+`--with` could have carried it, but then a cache that is unknown or does not fit would stop the server. So it is a load of its own that never
+queues, and starts only once the model has its room, so that it cannot evict it. Its lease ends as soon as it is copied.
+
+## Measured
+
+With vLLM 0.32 on the CPU, a cache was built on one node, and used on another node for a version with other weights. The two had different tier
+directories, and the key was `99215e6d…` on both. The text equalled that of a start with no cache, and differed from the first version's.
+
+That build cannot load the graph that it saved: it logs a load failure, and traces the model again. It does reuse the compiled kernels.
+The first token came after 202 s without the cache and 150 s with it. Those are single runs on a machine with a load average of about 40, so
+they show little more than the direction. We saw no saving from a cached graph, and ran nothing on a GPU.
