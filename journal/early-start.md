@@ -98,7 +98,12 @@ whose rate makes the transfer take 45 s. The machine was busy, with a load avera
 
 | seconds from launch to the first token, in turn | |
 | --- | --- |
-| plain | 80.5, 78.6 |
-| `--early` | 51.8, 50.2 |
+| plain | 80.5, 78.6, 84.0 |
+| `--early` | 51.8, 50.2, 50.4 |
 
-Every run gave the same text. We could not get a GPU, so the loaders' figures in the documents are other people's.
+Every run gave the same text.
+
+With 400 real agents, BF16 weights and the stand-in engine, one run on the busy machine had the median server serving after 86.5 s, and the
+slowest after 115.5 s, where 82.3 s is the best possible. The cause of that tail was not found.
+
+We could not get a GPU, so the loaders' figures in the documents are other people's.
