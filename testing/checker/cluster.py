@@ -93,6 +93,11 @@ class Node:
         self.record.add("node", name=self.name, rack=self.rack, ip=self.ip, caps=self.caps, home=str(self.home))
         self.start()
 
+    def restart_with(self, **flags):
+        self.stop(signal.SIGTERM)
+        self.flags = flags
+        self.start()
+
     def command(self, **overrides):
         cluster = self.cluster
         flags = {"node": self.name, "domain": self.rack, "listen": f"{self.ip}:7400", "socket": self.socket}
@@ -101,7 +106,8 @@ class Node:
         for tier, cap in self.caps.items():
             flags |= {f"{tier}_dir": self.home / tier, f"{tier}_size": cap}
         flags |= self.flags | overrides
-        words = [f"--{flag.replace('_', '-')}={value}" for flag, value in flags.items() if value is not None]
+        flags = {f"--{flag.replace('_', '-')}": value for flag, value in flags.items() if value is not None}
+        words = [flag if value is True else f"{flag}={value}" for flag, value in flags.items()]
         return ["nsenter", f"--net=/run/netns/{self.name}", cluster.binary, "agent", *words]
 
     def start(self, env=None):

@@ -17,6 +17,12 @@ def refused(history):
     return next(load for load in history.loads if "ended" in load and not {"started", "killed"} & load.keys())
 
 
+def look_early(history, **lie):
+    load = reader(history)["asked"]
+    truth = {"load": load["load"], "t": load["t"], "listed": list(history.hashes(load)), "opened": {}, "absent": []}
+    history.of["looked"].append(truth | lie)
+
+
 def evict_under_a_lease(history):
     node, ref, start, end = next(lease for lease in history.leases() if lease[3] - lease[2] > 0.01)
     history.of["evict"].append({"node": node, "ref": ref, "since": start + 0.001, "t": end - 0.001, "code": 0})
@@ -76,6 +82,9 @@ LIES = [
     (judge.right_bytes, lambda h: reader(h)["last"]["opened"].update({"w-4.bin": "0"})),
     (judge.whole_version, lambda h: reader(h)["first"]["opened"].pop("empty")),
     (judge.whole_version, lambda h: reader(h)["first"]["opened"].update(extra="0")),
+    (judge.early_files_are_whole, lambda h: look_early(h, opened={"w-4.bin": "0"})),
+    (judge.early_files_are_whole, lambda h: look_early(h, listed=["w-4.bin"])),
+    (judge.early_files_are_whole, lambda h: look_early(h, absent=[".config.json"])),
     (judge.leases_hold, lambda h: reader(h)["last"]["opened"].clear()),
     (judge.leases_hold, lambda h: reader(h).pop("last")),
     (judge.leases_hold, evict_under_a_lease),
@@ -84,6 +93,7 @@ LIES = [
     (judge.loads_finish, answer_late),
     (judge.errors_have_cause, lambda h: refused(h)["ended"].update(code=2)),
     (judge.errors_have_cause, lambda h: reader(h).pop("started")),
+    (judge.errors_have_cause, lambda h: reader(h).update(stopped={})),
     (judge.once_per_domain, read_again),
     (judge.once_per_domain, lambda h: excused(h).again["looks"].clear()),
     (judge.once_per_domain, lambda h: excused(h).look.update(twin=True)),

@@ -4,6 +4,7 @@ A fault that entitles loads to fail records an `excuse`. No other does.
 """
 
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -197,6 +198,38 @@ def readers_frozen(cluster, node, rng, versions):
 def readers_killed(cluster, node, rng, versions):
     node.kill_readers()
     yield
+
+
+@contextmanager
+def limited(node, kind, value):
+    pid = node.agent.pid
+    before = resource.prlimit(pid, kind)
+    resource.prlimit(pid, kind, (value, before[1]))
+    yield
+    with suppress(ProcessLookupError):
+        resource.prlimit(pid, kind, before)
+
+
+@contextmanager
+def no_descriptors(cluster, node, rng, versions):
+    """It can open nothing more, or only a few. Its own loads may fail."""
+    held = len(os.listdir(f"/proc/{node.agent.pid}/fd"))
+    with cluster.record.span("excuse", cause="outage", node=node.name):
+        with limited(node, resource.RLIMIT_NOFILE, rng.choice([3, held, held + 2, held + 8])):
+            yield
+
+
+@contextmanager
+def no_memory(cluster, node, rng, versions):
+    """It can map nothing more, so it may abort. Then it is started again, as its supervisor would."""
+    with open(f"/proc/{node.agent.pid}/statm") as statm:
+        mapped = int(statm.read().split()[0]) * PAGESIZE
+    with cluster.record.span("no_memory", node=node.name):
+        with limited(node, resource.RLIMIT_AS, mapped + rng.choice([0, 1 << 20, 5 << 20])):
+            yield
+        if node.ask("ls").returncode:
+            node.stop()
+            node.start()
 
 
 # Promise 4 holds even if these never heal. A disabling one takes its own node out of it.

@@ -12,7 +12,8 @@ CTIME_LAG_SECONDS = 0.01  # The kernel stamps files by its last tick.
 EVICTION_LAG_SECONDS = 0.25  # An eviction that is under way as the load it is for is served or killed.
 OVERHEAD_BYTES = 256 << 10  # What a cap counts besides the files' bytes, for a tier's few versions.
 NEVER = {"t": float("inf")}
-STEPS = ("asked", "started", "first", "released", "last", "killed", "due", "timed", "ended")
+WEIGHTS = (".safetensors", ".bin")
+STEPS = ("asked", "started", "stopped", "first", "released", "last", "killed", "due", "timed", "ended")
 
 
 class History:
@@ -30,21 +31,32 @@ class History:
     def size(self, ref):
         return sum(self.versions[ref]["sizes"].values())
 
+    def hashes(self, asked):
+        """What a load should see. The files of the versions that it takes `--with` have a prefix."""
+        prefixes = ["", *(f"with{number}/" for number in range(len(refs(asked)) - 1))]
+        parts = zip(prefixes, (self.versions.get(ref, {"hashes": {}})["hashes"] for ref in refs(asked)))
+        return {prefix + path: digest for prefix, hashes in parts for path, digest in hashes.items()}
+
     def views(self):
         """Everything a reader saw, beside what it should have seen."""
         for load in self.loads:
             for when in ("first", "last"):
                 for how in ("mapped", "opened"):
                     if when in load and load[when][how] is not None and not killed_before(load, when):
-                        wanted = self.versions.get(load["asked"]["ref"], {"hashes": {}})["hashes"]
-                        yield load, when, how, load[when][how], wanted
+                        yield load, when, how, load[when][how], self.hashes(load["asked"])
 
     def leases(self):
         """(node, version, from, to) for the times at which a reader certainly held a lease."""
         for load in self.loads:
-            if "first" in load and load["asked"]["style"] != "squatter":
+            asked = load["asked"]
+            began = load.get("started" if asked["style"] == "early" and "stopped" not in load else "first")
+            if began and asked["style"] != "squatter":
                 end = min(load.get(step, NEVER)["t"] for step in ("released", "killed", "ended"))
-                yield load["asked"]["node"], load["asked"]["ref"], load["first"]["t"], end
+                yield from ((asked["node"], ref, began["t"], end) for ref in refs(asked))
+
+
+def refs(asked):
+    return [asked["ref"], *asked.get("also", [])]
 
 
 def killed_before(load, step):
@@ -72,12 +84,28 @@ def whole_version(history):
             yield f"{name(load)}: another version's files {how} at its {when} look: {mixed}"
 
 
+def early_files_are_whole(history):
+    """Every name is listed at the start, only weights are missing then, and whatever opens is right."""
+    loads = {load["asked"]["load"]: load for load in history.loads}
+    for look in history.of["looked"]:
+        load = loads[look["load"]]
+        if load.get("killed", NEVER)["t"] <= look["t"]:
+            continue
+        wanted = history.hashes(load["asked"])
+        if wrong := {path: seen for path, seen in look["opened"].items() if seen != wanted.get(path)}:
+            yield f"{name(load)}: early, at t={look['t']}, it got {wrong}"
+        if set(look["listed"]) != wanted.keys() and "stopped" not in load:
+            yield f"{name(load)}: its early listing differs in {sorted(wanted.keys() ^ set(look['listed']))}"
+        if late := [path for path in look["absent"] if not path.endswith(WEIGHTS) and "stopped" not in load]:
+            yield f"{name(load)}: started before {late} had arrived"
+
+
 def leases_hold(history):
     for load, when, how, seen, wanted in history.views():
         if when == "last" and seen != load["first"][how]:
             yield f"{name(load)}: its files, {how}, changed or went while it held them"
     for load in history.loads:
-        if "started" in load and "last" not in load and "killed" not in load:
+        if "started" in load and not {"last", "killed", "stopped"} & load.keys():
             yield f"{name(load)}: the reader did not live to its release: {load.get('ended')}"
     for node, ref, start, end in history.leases():
         for evict in history.of["evict"]:
@@ -127,7 +155,8 @@ def healthy_keep_pace(history):
 
 def errors_have_cause(history):
     for load in history.loads:
-        if "ended" in load and "started" not in load and "killed" not in load and not has_cause(history, load):
+        failed = "started" not in load or "stopped" in load
+        if "ended" in load and failed and "killed" not in load and not has_cause(history, load):
             yield f"{name(load)}: exit {load['ended']['code']} at t={load['ended']['t']}: {load['ended']['stderr']!r}"
 
 
@@ -136,9 +165,12 @@ def has_cause(history, load):
     code, flags, ref = ended["code"], asked["flags"], asked["ref"]
     if ref not in history.versions:
         return code == 66
+    if "stopped" in load:  # The exit code is then the command's, so any cause will do.
+        causes = (has_cause(history, {"asked": asked, "ended": ended | {"code": code}}) for code in (1, 65, 124))
+        return bool(ended["stderr"].strip()) and any(causes)
     if code == 73:
-        caps = history.nodes[asked["node"]]["caps"]
-        return history.size(ref) > caps["accel"] + (0 if "accel" in flags else caps["ram"])
+        caps, size = history.nodes[asked["node"]]["caps"], sum(map(history.size, set(refs(asked))))
+        return size > caps["accel"] + (0 if "accel" in flags else caps["ram"])
     if code == 75:
         return "--no-wait" in flags
     if code == 124:
@@ -147,7 +179,7 @@ def has_cause(history, load):
         excuse["since"] <= ended["t"]
         and asked["t"] <= excuse["t"] + EXCUSE_GRACE_SECONDS
         and code in {"source": [65], "absence": [65, 66], "outage": [1]}[excuse["cause"]]
-        and excuse.get("ref", ref) == ref
+        and excuse.get("ref", ref) in refs(asked)
         and excuse.get("node", asked["node"]) == asked["node"]
         for excuse in history.of["excuse"]
     )
@@ -266,8 +298,12 @@ def store_is_respected(history):
 
 
 def agents_survive(history):
-    for event in history.of["agent_died"] + history.of["panic"]:
-        yield str(event)
+    """Only one that is refused memory may abort."""
+    for death in history.of["agent_died"]:
+        starved = (span for span in history.of["no_memory"] if span["node"] == death["node"])
+        if not any(span["since"] <= death["t"] <= span["t"] for span in starved):
+            yield str(death)
+    yield from map(str, history.of["panic"])
 
 
 def scripted_cases(history):
@@ -279,6 +315,7 @@ def scripted_cases(history):
 CHECKS = {
     right_bytes: "promise 1",
     whole_version: "promise 2",
+    early_files_are_whole: "promise 1",
     leases_hold: "promise 3",
     caps_hold: "promise 3",
     loads_finish: "promise 4",

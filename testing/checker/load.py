@@ -15,16 +15,19 @@ PATIENCE_SECONDS = 120  # "Eventually", for loads that take a second.
 
 
 class Load:
-    def __init__(self, node, ref, hold=0.0, style="plain", flags=()):
-        """Holds the model for `hold` seconds, or until `release` if that is None."""
+    def __init__(self, node, ref, hold=0.0, style="plain", flags=(), also=()):
+        """Holds the model, and the versions in `also`, for `hold` seconds, or until `release` if that is None."""
         cluster = node.cluster
         self.node, self.ref, self.hold, self.style, self.record = node, ref, hold, style, node.record
         self.id = len(cluster.loads)
-        self.holding = self.ended = False
+        self.started = self.holding = self.ended = False
         self.code = None
         code = self.id % 3 * 21  # None of chainload's own.
-        self.note("asked", node=node.name, ref=ref, style=style, flags=list(flags), code=code)
-        reader = [PYTHON, "-IS", cluster.work / "reader.py", "{}", style, str(code)]
+        self.note("asked", node=node.name, ref=ref, style=style, flags=list(flags), code=code, also=list(also))
+        reader = [PYTHON, "-IS", cluster.work / "reader.py", style, str(code), "{}"]
+        reader += [f"{{with{number}}}" for number in range(len(also))]
+        flags = [*flags, *(f"--with=with{number}={other}" for number, other in enumerate(also))]
+        flags += ["--early"] * (style == "early")
         self.errors = cluster.work / f"load-{self.id}.log"
         with open(self.errors, "w") as errors:
             self.process = subprocess.Popen(
@@ -48,6 +51,7 @@ class Load:
         for line in self.process.stdout:
             report = json.loads(line)
             self.note(**report)
+            self.started = True
             if report["kind"] == "first":
                 self.holding = True
                 if self.hold is not None:

@@ -2,10 +2,14 @@
 
 import dataclasses
 import hashlib
+import json
 import subprocess
 
 KIB, MIB = 1 << 10, 1 << 20
 NAMES = ["w-1.safetensors", "w-2.safetensors", "deep/er/w 3%41#é+.bin", "w-4.bin", "deep/w-5.bin"]
+
+# The high byte of a BF16 weight: either sign, and a few exponents, some of them rare.
+EXPONENTS = bytes(0x3D - (9 - (byte >> 1).bit_length()) // 2 | byte << 7 & 0x80 for byte in range(256))
 
 
 @dataclasses.dataclass
@@ -40,6 +44,22 @@ class Models:
         files = {path: rng.randbytes(scale * rng.randint(1000 * KIB, 1200 * KIB)) for path in NAMES}
         files |= {"empty": b"", ".config.json": rng.randbytes(37), "twice.bin": rng.randbytes(128 * KIB) * 2}
         return self.publish(name, files, rng.choice([32, 64, 64, 128]) * KIB)
+
+    def weights(self, name, scale=1):
+        """As `fresh`, but in bytes that shrink when coded, and with a file that sorts after the weights."""
+        rng = self.rng
+        files = {path: self.bf16(scale * rng.randint(1000 * KIB, 1200 * KIB)) for path in NAMES}
+        size = len(files[NAMES[0]])
+        header = json.dumps({"w": {"dtype": "BF16", "shape": [size // 2], "data_offsets": [0, size]}}).encode()
+        files[NAMES[0]] = len(header).to_bytes(8, "little") + header + files[NAMES[0]]
+        files["mixed.bin"] = rng.randbytes(40001) + bytes(70000) + self.bf16(90000) + b"\xff" * 30000
+        files |= {"empty": b"", ".config.json": rng.randbytes(37), "zoo/tokenizer.json": rng.randbytes(70 * KIB)}
+        return self.publish(name, files, rng.choice([32, 64, 64, 128]) * KIB)
+
+    def bf16(self, size):
+        data = bytearray(self.rng.randbytes(size // 2 * 2))
+        data[1::2] = data[1::2].translate(EXPONENTS)
+        return bytes(data)
 
     def fine_tune(self, base):
         """Same names and sizes as its base, and most of the same chunks, some of them moved."""

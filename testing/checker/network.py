@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import json
+import re
 import subprocess
 
 from shaper import Shape
@@ -29,15 +30,27 @@ class Network:
                   ip -n {name} link set eth0 up; ip -n {name} link set lo up""")
         self.shape(node)
 
-    def shape(self, node, mbit=LINK_MBIT):
+    def shape(self, node, mbit=LINK_MBIT, queue_seconds=QUEUE_SECONDS):
         rate = mbit * 1e6 / 8
-        shape = Shape(rate, queue=BURST + int(rate * QUEUE_SECONDS), burst=BURST)
+        shape = Shape(rate, queue=BURST + int(rate * queue_seconds), burst=BURST)
         [inward], [outward] = shape.change(node.name), shape.change("eth0")
         shell(f"tc {inward}; tc -n {node.name} {outward}")
 
     def bytes_sent_to(self, node):
         link = subprocess.check_output(["ip", "-json", "-stats", "link", "show", "dev", node.name])
         return json.loads(link)[0]["stats64"]["tx"]["bytes"]
+
+    @contextlib.contextmanager
+    def meter(self, nodes):
+        """Yields a function for the bytes that have reached these nodes from anywhere else. A cut ends it."""
+        inside = "{ " + ", ".join(node.ip for node in nodes) + " }"
+        rule = f"ip daddr {inside} ip saddr != {inside} counter;"
+        table = f"meter_{nodes[0].name}"
+        chain = f"chain leaving {{ type filter hook postrouting priority 0; {rule} }}"
+        subprocess.run(["nft", "-f", "-"], input=f"table bridge {table} {{\n{chain}\n}}\n", text=True, check=True)
+        listing = ["nft", "list", "table", "bridge", table]
+        yield lambda: int(re.search(r"bytes (\d+)", subprocess.check_output(listing, text=True))[1])
+        shell(f"nft delete table bridge {table}")
 
     @contextlib.contextmanager
     def cut(self, these, those, one_way=False):

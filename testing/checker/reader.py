@@ -1,7 +1,8 @@
 """The command under `chainload run`: reports what it sees at its start and again when told to let go.
 
 Styles: `plain`; `signal` is let go by SIGTERM; `closer` closes its inherited descriptors; `heir` leaves the
-lease to a child; `squatter` leaves a child that has only the mappings, and no lease.
+lease to a child; `squatter` leaves a child that has only the mappings, and no lease; `early` runs under
+`--early`, and reads each file the moment that it opens.
 """
 
 import hashlib
@@ -10,20 +11,24 @@ import mmap
 import os
 import signal
 import sys
+import time
 
 
 def report(**fields):
     os.write(1, json.dumps(fields).encode() + b"\n")
 
 
-def listing(root):
-    found = (os.path.join(folder, name) for folder, _, names in os.walk(root) for name in names)
-    return {os.path.relpath(path, root): path for path in found}
+def listing(roots):
+    paths = {}
+    for prefix, root in roots.items():
+        found = (os.path.join(folder, name) for folder, _, names in os.walk(root) for name in names)
+        paths |= {prefix + os.path.relpath(path, root): path for path in found}
+    return paths
 
 
-def by_path(root):
+def by_path(paths):
     hashes = {}
-    for name, path in listing(root).items():
+    for name, path in paths.items():
         try:
             with open(path, "rb") as file:
                 hashes[name] = hashlib.sha256(file.read()).hexdigest()
@@ -41,19 +46,38 @@ def map_file(path):
         return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) if os.path.getsize(path) else b""
 
 
-def main(root, style, code):
+def await_files(roots, code):
+    absent, is_first = listing(roots), True
+    while absent:
+        opened = {name: seen for name, seen in by_path(absent).items() if not seen.startswith("[Errno 2]")}
+        absent = {name: path for name, path in absent.items() if name not in opened}
+        if opened or is_first:
+            report(kind="looked", listed=list(listing(roots)), opened=opened, absent=list(absent))
+        is_first = False
+        time.sleep(0.003)
+        if signal.SIGTERM in signal.sigpending():  # `sigtimedwait` makes up a signal if its process is frozen.
+            report(kind="stopped")
+            os._exit(code)
+
+
+def main(style, code, root, others):
+    roots = {"": root} | {f"with{number}/": other for number, other in enumerate(others)}
+    variables = ["CHAINLOAD_MODEL_DIR", *(f"CHAINLOAD_MODEL_DIR_WITH{number}" for number in range(len(others)))]
+    named = [os.environ.get(variable) for variable in variables]
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    report(kind="started", pid=os.getpid(), same_dir=root == os.environ.get("CHAINLOAD_MODEL_DIR"))
+    report(kind="started", pid=os.getpid(), same_dir=list(roots.values()) == named)
+    if style == "early":
+        await_files(roots, code)
     if style in ("closer", "squatter"):
         os.closerange(3, 1 << 16)
-    paths = listing(root)
+    paths = listing(roots)
     mappings = {name: map_file(path) for name, path in paths.items()}
     report(
         kind="first",
         mapped=by_mapping(mappings),
-        opened=by_path(root),
+        opened=by_path(listing(roots)),
         places=sorted({os.path.dirname(os.path.realpath(path)) for path in paths.values()}),
-        writable=[path for path in [root, *paths.values()] if os.access(path, os.W_OK)],
+        writable=[path for path in [*roots.values(), *paths.values()] if os.access(path, os.W_OK)],
     )
     if style in ("heir", "squatter") and os.fork():
         os._exit(code)
@@ -61,9 +85,9 @@ def main(root, style, code):
         signal.sigwait([signal.SIGTERM])
     else:
         sys.stdin.readline()
-    report(kind="last", mapped=by_mapping(mappings), opened=None if style == "squatter" else by_path(root))
+    report(kind="last", mapped=by_mapping(mappings), opened=None if style == "squatter" else by_path(listing(roots)))
     os._exit(code)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], sys.argv[2], int(sys.argv[3]))
+    main(sys.argv[1], int(sys.argv[2]), sys.argv[3], sys.argv[4:])

@@ -1,6 +1,7 @@
 """A plain HTTP store (GET and Range only) that records who was sent which bytes, and can misbehave."""
 
 import collections
+import contextlib
 import http.server
 import re
 import select
@@ -12,6 +13,8 @@ from network import STORE
 
 PIECE_BYTES = 16384
 BYTES_PER_SECOND = 6e6  # In all, so that a cold load takes a second.
+STATUSES = {"denied": 403, "empty": 404, "expired": 401, "throttled": 429}
+LOGIN_PAGE = b"<html>Please log in.</html>"
 
 
 class Store(http.server.ThreadingHTTPServer):
@@ -25,7 +28,7 @@ class Store(http.server.ThreadingHTTPServer):
         self.views = {}  # By address, for nodes that see the store wrongly.
         self.lookout = None
         self.bytes_sent = collections.Counter()  # By address and path.
-        self.free_at = 0
+        self.rate, self.free_at = BYTES_PER_SECOND, 0
         self.lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -35,9 +38,15 @@ class Store(http.server.ThreadingHTTPServer):
             sent = [(ip, size) for (ip, path), size in self.bytes_sent.items() if path.startswith(f"{version.folder}/")]
         return sum(size for ip, size in sent if node is None or ip == node.ip)
 
+    @contextlib.contextmanager
+    def at_rate(self, bytes_per_second):
+        self.rate = bytes_per_second
+        yield
+        self.rate = BYTES_PER_SECOND
+
     def pace(self, size):
         with self.lock:
-            self.free_at = max(self.free_at, time.monotonic() - 0.01) + size / BYTES_PER_SECOND
+            self.free_at = max(self.free_at, time.monotonic() - 0.01) + size / self.rate
             wait = self.free_at - time.monotonic()
         time.sleep(max(0, wait))
 
@@ -72,14 +81,24 @@ class Handler(http.server.BaseHTTPRequestHandler):
             return self.head(503, 0)
         path = urllib.parse.unquote(self.path).lstrip("/")
         view = store.views.get(self.client_address[0])
-        if view in ("denied", "empty"):
-            return self.head(403 if view == "denied" else 404, 0)
+        while view == "hung":
+            time.sleep(0.05)
+            view = store.views.get(self.client_address[0])
+        if view in STATUSES:
+            return self.head(STATUSES[view], 0)
+        if view == "login":
+            self.head(200, len(LOGIN_PAGE))
+            return self.wfile.write(LOGIN_PAGE)
+        if view and view.startswith("without ") and path.endswith(view.removeprefix("without ")):
+            return self.head(404, 0)
         try:
             data = (store.root / path).read_bytes()
         except OSError:
             return self.head(404, 0)
         if view == "stale" and data and not path.startswith(".chainload/"):
             data = data[:-1] + bytes([data[-1] ^ 1])
+        if view == "short" and not path.startswith(".chainload/") or view == "torn" and path.startswith(".chainload/"):
+            data = data[: len(data) // 2]
         start, end = 0, len(data)
         if wanted := re.fullmatch(r"bytes=(\d+)-(\d*)", self.headers.get("Range", "")):
             start, end = int(wanted[1]), min(end, int(wanted[2] or end) + 1)

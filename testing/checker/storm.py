@@ -24,11 +24,13 @@ class Strike:
 
 
 class Storm:
+    passing, lasting, disabling = faults.ALL, faults.LASTING, faults.DISABLING
+
     def __init__(self, cluster, rng):
         self.cluster, self.rng = cluster, rng
         self.strikes = []
-        base = cluster.models.fresh("alpha")
-        self.versions = [base, cluster.models.fine_tune(base), cluster.models.fresh("beta")]
+        base = self.fresh("alpha")
+        self.versions = [base, cluster.models.fine_tune(base), self.fresh("beta")]
 
     def run(self, seconds):
         actions = [self.one_load, self.rollout, self.passing_fault, self.evict, self.prefetch]
@@ -45,9 +47,15 @@ class Storm:
         waiting = sum(load.node is node and not load.ended for load in self.cluster.loads)
         if node.takes_loads and waiting < MOST_LOADS_ON_A_NODE:
             hold = rng.choice([0, 0.3, 1, 1, 5])
-            load = Load(node, version.ref, hold, rng.choice(STYLES), rng.choice(FLAGS))
+            load = self.load(node, version, hold, rng)
             if rng.random() < 0.1:
                 threading.Timer(rng.random(), load.kill).start()
+
+    def load(self, node, version, hold, rng):
+        return Load(node, version.ref, hold, rng.choice(STYLES), rng.choice(FLAGS))
+
+    def fresh(self, name):
+        return self.cluster.models.fresh(name)
 
     def one_load(self, rng):
         self.start(rng.choice(self.cluster.nodes), rng.choice(self.versions), rng)
@@ -55,7 +63,7 @@ class Storm:
     def rollout(self, rng):
         """A mass restart on a new version, usually with a fault in the middle."""
         models, base = self.cluster.models, rng.choice(self.versions)
-        version = models.fine_tune(base) if rng.random() < 0.6 else models.fresh(base.name)
+        version = models.fine_tune(base) if rng.random() < 0.6 else self.fresh(base.name)
         self.versions = [*self.versions[-4:], version]
         for node in rng.sample(self.cluster.nodes, rng.randint(2, len(self.cluster.nodes))):
             self.start(node, version, rng)
@@ -76,7 +84,7 @@ class Storm:
 
     def passing_fault(self, rng):
         if len(self.strikes) < MOST_FAULTS:
-            self.strike(rng.choice(faults.ALL), rng.choice([0.05, 0.5, 2, 4, 12]), rng)
+            self.strike(rng.choice(self.passing), rng.choice([0.05, 0.5, 2, 4, 12]), rng)
 
     def strike(self, fault, seconds, rng):
         free = [node for node in self.cluster.nodes if not node.struck]
@@ -98,15 +106,15 @@ class Storm:
 
     def aftermath(self, rng):
         cluster = self.cluster
-        self.heal(lambda strike: strike.fault not in faults.LASTING)
-        version = cluster.models.fresh("gamma")
+        self.heal(lambda strike: strike.fault not in self.lasting)
+        version = self.fresh("gamma")
         for node in cluster.nodes:
             if node.takes_loads:
                 Load(node, version.ref)
         time.sleep(rng.uniform(0, 0.6))
         for _ in range(rng.randint(1, 3)):
-            self.strike(rng.choice(faults.LASTING), float("inf"), rng)
-        down = [strike.node for strike in self.strikes if strike.fault in faults.DISABLING]
+            self.strike(rng.choice(self.lasting), float("inf"), rng)
+        down = [strike.node for strike in self.strikes if strike.fault in self.disabling]
         lasting = ", ".join(f"{strike.fault.__name__} {strike.node.name}" for strike in self.strikes)
         finish([load for load in cluster.loads if not load.ended and load.node not in down], f"despite {lasting}")
         self.heal(lambda strike: True)

@@ -8,15 +8,24 @@ import sys
 import time
 
 import calm
+import coded
 import commands
 import contracts
 import council
 import crawl
 import drops
+import early
+import exhaustion
 import fleets
+import mirrors
 import mounts
+import neighbours
+import restore
 import rollouts
+import sites
+import tempest
 import tiers
+import uneven
 import views
 from cluster import Cluster
 from network import shell
@@ -26,9 +35,9 @@ from storm import Storm
 STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
-DIRECTED = {
-    module.__name__: module for module in (crawl, rollouts, tiers, commands, fleets, council, mounts, views)
-}
+MODULES = [crawl, rollouts, tiers, commands, fleets, council, mounts, views]
+MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest]
+DIRECTED = {module.__name__: module for module in MODULES}
 STRETCHES = ["storms", *DIRECTED]
 
 
@@ -39,7 +48,8 @@ def main(binary, out, seed, seconds, stretches):
     work.mkdir()
     # Copies that an unprivileged reader can reach.
     binary = shutil.copy(binary, work / "chainload")
-    shutil.copy(pathlib.Path(__file__).with_name("reader.py"), work)
+    for program in ("reader.py", "intruder.py"):
+        shutil.copy(pathlib.Path(__file__).with_name(program), work)
     record = Record(out / "record.jsonl")
     record.add("trial", seed=seed, seconds=seconds, unix_time=time.time())
     cluster = Cluster(binary, work, out, record, random.Random(f"{seed} cluster"))
@@ -52,7 +62,8 @@ def main(binary, out, seed, seconds, stretches):
     for name, stretch in DIRECTED.items():
         if name in stretches:
             cluster.models.rng = random.Random(f"{seed} {name} models")
-            stretch.run(cluster, random.Random(f"{seed} {name}"))
+            with record.span("stretch", name=name):
+                stretch.run(cluster, random.Random(f"{seed} {name}"))
     drops.run(cluster, random.Random(f"{seed} drops"))  # Always, since `doctor.py` needs its record.
 
     for node in cluster.nodes + cluster.guests:

@@ -1,0 +1,107 @@
+"""Readers that start before their weights, and runs that take several versions."""
+
+import signal
+import time
+
+from contracts import expect, is_served, restart
+from faults import replace
+from load import Load, await_answers, finish
+from record import wait_until
+
+SLOW_MBIT = 12  # A version takes 4 s.
+
+
+def run(cluster, rng):
+    for case in (restarts, failure, timeout, shared, opposite_orders, all_or_none):
+        case(cluster, rng)
+
+
+def started(node, version, **options):
+    node.cluster.network.shape(node, SLOW_MBIT)
+    load = Load(node, version.ref, style="early", **options)
+    wait_until(lambda: load.started or load.ended, 60)
+    expect(node, "an early command starts before its weights", [True, False], [load.started, load.holding])
+    return load
+
+
+def restarts(cluster, rng):
+    """Only the lease tells the next agent what to finish, and what room to keep from a rival."""
+    for shape in ((0, 8, 0), (4, 5, 20)):
+        version, rival = cluster.models.weights("early"), cluster.models.weights("rival")
+        with cluster.guest(shape, etcd=None) as node:
+            load = started(node, version, hold=None)
+            queued = Load(node, rival.ref)
+            for _ in range(4):
+                time.sleep(rng.uniform(0, 0.6))
+                cluster.record.add("fault", name="crash", node=node.name)
+                restart(node, rng.choice([signal.SIGKILL, signal.SIGTERM]))
+                expect(node, "an early lease stops evict after a restart", 76, node.evict(version.ref))
+            await_answers([load], "though the agent restarted")
+            expect(node, "a rival waits for an early lease", False, queued.started)
+            finish([load], "with no faults")
+            finish([queued], "once the early reader has gone")
+
+
+def failure(cluster, rng):
+    """The last shard is wrong in storage, and the agent may restart before it finds out."""
+    for restarts_first in (False, True):
+        version = cluster.models.weights("doomed")
+        path = cluster.store.root / version.folder / "w-4.bin"
+        with cluster.guest(etcd=None) as node:
+            with cluster.record.span("excuse", cause="source", ref=version.ref):
+                replace(path, version.files["w-4.bin"][:-16] + rng.randbytes(16))
+                load = started(node, version)
+                if restarts_first:
+                    restart(node, signal.SIGKILL)
+                finish([load], "when a shard is wrong in storage")
+                replace(path, version.files["w-4.bin"])
+            expect(node, "a failed early load names the cause", True, "w-4.bin" in load.errors.read_text())
+            is_served(node, version, "once storage is mended")
+
+
+def timeout(cluster, rng):
+    with cluster.guest(etcd=None) as node:
+        load = started(node, cluster.models.weights("late"), flags=("--timeout", "3"))
+        node.signal(signal.SIGSTOP)
+        ended = wait_until(lambda: load.ended, 15)
+        node.signal(signal.SIGCONT)
+        expect(node, "--timeout ends an early command whose agent is frozen", [True, False], [ended, load.holding])
+        finish([load], "with no faults")
+
+
+def shared(cluster, rng):
+    """The reader that began the load dies. An early one and a plain one have joined it."""
+    version = cluster.models.weights("joined")
+    with cluster.guest((4, 12, 0), etcd=None) as node, cluster.record.span("calm", name="early", refs=[version.ref]):
+        first = started(node, version)
+        joiner = started(node, version)
+        first.kill()
+        time.sleep(rng.uniform(0, 1))
+        finish([joiner, Load(node, version.ref)], "though the first reader died")
+
+
+def opposite_orders(cluster, rng):
+    """Memory holds two of three versions, and runs want them in every pair and order."""
+    refs = [cluster.models.weights(name).ref for name in ("a", "b", "c")]
+    with cluster.guest((0, 13, 30), etcd=None) as node:
+        pairs = [(one, other) for one in refs for other in refs] * 2
+        loads = []
+        for one, other in rng.sample(pairs, len(pairs)):
+            loads.append(Load(node, one, rng.choice([0, 0.3]), rng.choice(["plain", "early", "closer"]), also=[other]))
+            if len(loads) % 7 == 0:
+                restart(node, signal.SIGKILL)
+        finish(loads, "though others want the same versions in another order")
+        expect(node, "every run of two versions is served", len(loads), sum(load.holding for load in loads))
+
+
+def all_or_none(cluster, rng):
+    one, other, third = (cluster.models.weights(name) for name in ("main", "draft", "third"))
+    with cluster.guest((0, 13, 0), etcd=None) as node:
+        refused = Load(node, one.ref, also=[other.ref, third.ref])
+        finish([refused], "with no faults")
+        expect(node, "versions that can never fit together are refused", 73, refused.code)
+        holder = Load(node, one.ref, hold=None, style="closer", also=[other.ref])
+        await_answers([holder], "with no faults")
+        restart(node, signal.SIGKILL)
+        expect(node, "each version of a run is leased", [76, 76], [node.evict(one.ref), node.evict(other.ref)])
+        finish([holder], "with no faults")
