@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, ConnId, Level, Message, Time};
+use crate::{Addr, ConnId, Health, Level, Message, Traffic, Trouble};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -13,6 +13,8 @@ pub struct Config {
     /// Off only to measure what stealing is worth.
     pub stealing: bool,
     pub budget: Budget,
+    /// What earlier nodes of this agent read from storage: see [`Node::spent`](crate::Node::spent).
+    pub spent: ChunkSet,
 }
 
 /// What the whole fleet may ask of storage for this version. The fleet planner's copy counts.
@@ -28,7 +30,7 @@ pub enum Event {
     Tick,
     Directory(Arc<Directory>),
     Budget(Budget),
-    /// Due a few times a second.
+    /// Due before every tick.
     Traffic(Traffic),
     /// The local cache or its readers changed, other than by a fetch.
     Stock(Stock),
@@ -43,37 +45,8 @@ pub enum Event {
     ManifestFailed(Option<Failure>),
     /// Our own storage gave this when we read it for another node.
     LendingFailed(Failure),
-}
-
-/// The whole agent's, for all versions together.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Traffic {
-    /// Bytes of chunks, since any fixed moment.
-    pub sent: u64,
-    pub received: u64,
-    /// The part of `sent` that came from disk, which may be far slower than the link.
-    pub sent_from_disk: u64,
-    /// The best of any of its nodes.
-    pub record: Record,
-    pub send_cap: Option<u64>,
-    /// The largest chunk that may still be crossing the link, unseen by these counts.
-    pub largest_chunk: u32,
-    /// How long ago any of its nodes last found the link choked, unless it has recovered.
-    pub choked_ago: Option<Time>,
-}
-
-/// Bytes a second that an agent has seen sustained. Falling far below them is what marks a failure.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Record {
-    pub link: u64,
-    /// Into its domain. Only a domain planner learns this.
-    pub uplink: u64,
-}
-
-impl Record {
-    pub fn best(self, other: Self) -> Self {
-        Self { link: self.link.max(other.link), uplink: self.uplink.max(other.uplink) }
-    }
+    /// We have read this chunk from storage for another node.
+    Lent(ChunkId),
 }
 
 /// Who is registered, most senior first. It may be stale, and nodes may disagree.
@@ -179,17 +152,16 @@ pub enum Note {
     },
     Bypass {
         peer: Addr,
-        reason: &'static str,
+        reason: Trouble,
     },
     Steal {
         level: Level,
         victim: Addr,
         chunks: u64,
     },
-    /// Chunks that were, or may have been, read from storage and must be read again.
+    /// Chunks that this domain has now read from storage more than once.
     Reread {
         chunks: u64,
-        reason: &'static str,
     },
     /// We have stopped reading this version from our own storage.
     Blamed(Failure),
@@ -197,7 +169,7 @@ pub enum Note {
     Judged {
         level: Level,
         peer: Addr,
-        verdict: &'static str,
+        verdict: Health,
     },
     /// The planner answers, but the peers it names do not; we carry on without it.
     Seceded {

@@ -16,6 +16,7 @@ pub struct Lane {
 
 impl Lane {
     pub const ALL: Self = Self { start: 0, end: CIRCLE };
+    pub const NONE: Self = Self { start: 0, end: 0 };
 
     /// Adjacent lanes that cover the circle, in proportion to `weights`, which are above zero.
     pub fn split(weights: &[u32]) -> Vec<Self> {

@@ -5,21 +5,25 @@
 //! so no plan, however stale or wrong, can give a reader a wrong byte. All its state is soft.
 
 mod event;
+mod health;
 mod lanes;
-mod logbook;
 mod member;
 mod node;
 mod plan;
 mod status;
 mod talk;
+mod timing;
+mod transfer;
 
-pub use event::{
-    Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Record, Source, Stock, Traffic, Want,
-};
-pub use logbook::Logbook;
+pub use event::{Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Source, Stock, Want};
+pub use health::{Health, Meter, Record, Traffic};
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};
 pub use talk::{ConnId, Level, Message};
+pub use transfer::Trouble;
+
+macro_rules! tune { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }
+pub(crate) use tune;
 
 /// Where an agent listens, which is also its identity in a plan.
 pub type Addr = std::net::SocketAddr;

@@ -2,18 +2,16 @@
 
 use std::{mem, sync::Arc};
 
+use chainload_model::ChunkSet;
+
 use crate::{
-    Action, Config, ConnId, Directory, Event, Level, Message, Outcome, Record, Status, Time,
+    Action, Config, ConnId, Directory, Event, Level, Message, Status, Time,
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner},
-    talk::{Echo, Follower, Lines, Role},
+    talk::{Follower, Lines, Role},
+    timing::{self, ANSWER},
 };
-
-/// After a step this long, others may have found us silent.
-const STOP: Time = ms(700);
-/// After a step this long, they may have written us off.
-const PAUSE: Time = ms(1500);
 
 pub struct Node {
     config: Config,
@@ -23,9 +21,6 @@ pub struct Node {
     member: Member,
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
-    /// Until the agent has heard of it.
-    was_choked: bool,
-    echo: Echo,
     due: Due,
 }
 
@@ -41,19 +36,18 @@ impl Node {
     /// Only timers wait for a tick; chunks move on events.
     pub const TICK: Time = ms(50);
     /// See [`Outcome::Failed`](crate::Outcome::Failed).
-    pub const STALL: Time = ms(3000);
+    pub const STALL: Time = timing::STALL;
 
     pub fn new(config: Config, now: Time) -> Self {
         let lines = Lines::new(config.me, now);
+        let member = Member::new(config.spent.clone());
         Self {
             config,
             lines,
             directory: None,
-            member: Member::new(),
+            member,
             domain: None,
             fleet: None,
-            was_choked: false,
-            echo: Echo::default(),
             due: Due::default(),
         }
     }
@@ -93,14 +87,14 @@ impl Node {
         self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
     }
 
-    pub(crate) fn record(&self) -> Record {
-        let uplink = self.domain.as_ref().map_or(0, |planner| planner.uplink.seen);
-        self.member.meter.record.best(Record { link: 0, uplink })
+    /// What this agent has read from storage. Promise 5 outlasts a node, so the next one must be told.
+    pub fn spent(&self) -> &ChunkSet {
+        self.member.spent()
     }
 
-    /// Whether it has found the link choked since the last call.
-    pub(crate) fn take_choked(&mut self) -> bool {
-        mem::take(&mut self.was_choked)
+    /// Whether the link trickles and holds up every message. If so, tell the [`Meter`](crate::Meter).
+    pub fn is_jammed(&self) -> bool {
+        self.member.is_trickling() && self.lines.is_jammed()
     }
 
     pub fn status(&self) -> Status {
@@ -114,10 +108,11 @@ impl Node {
 
     fn advance(&mut self, now: Time) {
         let step = self.lines.advance(now);
-        if step > STOP {
+        // Others may have found us silent, and after twice as long may have written us off.
+        if step > ANSWER {
             self.member.handle_stop();
         }
-        if step > PAUSE {
+        if step > ANSWER * 2 {
             self.member.handle_pause();
             // Our followers have moved on, and what we knew of them is stale. Start afresh.
             self.resign_if(|_, _| true);
@@ -178,24 +173,7 @@ impl Node {
         roster.is_some_and(|roster| roster.entries.keys().any(|&addr| addr != self.config.me))
     }
 
-    fn is_jammed(&mut self) -> bool {
-        // A single peer may be the jammed one itself.
-        let has_witnesses = || {
-            self.member.has_two_peers(self.config.me)
-                || self
-                    .lines
-                    .remote(|role| matches!(role, Role::Planner(_) | Role::Follower(Level::Fleet)))
-                    .len()
-                    > 1
-        };
-        let is_suspected = self.member.meter.is_trickling(&self.lines) && has_witnesses();
-        self.echo.is_jammed(is_suspected, &mut self.lines)
-    }
-
     fn act(&mut self) {
-        if self.due.tick && (self.member.is_choked(&self.lines) || self.is_jammed()) {
-            (self.member.choked_ago, self.was_choked) = (Some(Time::ZERO), true);
-        }
         if self.member.is_flapping(&self.lines) {
             let followers =
                 self.domain.iter_mut().map(|domain| &mut domain.follower).chain([&mut self.member.follower]);
@@ -234,20 +212,10 @@ impl Node {
                 self.config.budget = budget;
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
-            Event::Traffic(traffic) => {
-                self.domain
-                    .iter_mut()
-                    .for_each(|planner| _ = planner.uplink.earlier.get_or_insert(traffic.record.uplink));
-                self.member.choked_ago = traffic.choked_ago;
-                return self.member.meter.handle_traffic(traffic, lines.now);
-            }
+            Event::Traffic(traffic) => return self.member.handle_traffic(traffic, lines.now),
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
-            Event::Fetched(source, chunk, outcome) => {
-                if outcome == Outcome::Landed {
-                    self.echo.handle_landed(|| self.member.asked_for(chunk));
-                }
-                self.member.handle_fetched(source, chunk, outcome, lines)
-            }
+            Event::Fetched(source, chunk, outcome) => self.member.handle_fetched(source, chunk, outcome, lines),
+            Event::Lent(chunk) => self.member.spend(chunk, lines),
             Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
             Event::ManifestFailed(failure) => self.member.handle_manifest_failed(failure, lines),
             Event::LendingFailed(failure) => self.member.handle_lending_failed(failure, lines),
@@ -268,7 +236,7 @@ impl Node {
         }
         match message {
             Some(Message::Ping(round)) => return lines.send(conn, Message::Pong(round)),
-            Some(Message::Pong(round)) => return self.echo.handle_pong(round),
+            Some(Message::Pong(_)) => return,
             _ => {}
         }
         match role {
@@ -312,7 +280,7 @@ impl Node {
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             // A knock stays open until its election is over, and may be pinged meanwhile.
-            Message::Beat { .. } | Message::Ping(_) => {}
+            Message::Beat { .. } | Message::Ping(_) | Message::Pong(_) => {}
             Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
             Message::Probe(_) if !self.member.is_aside() => lines.send(conn, Message::Present),
             Message::Knock { .. } => lines.send(conn, Message::Present),
@@ -359,7 +327,7 @@ mod tests {
     fn a_candidate_that_is_pinged_stays_on_the_line() {
         let budget = Budget { readers: 1, bytes_per_second: None };
         let mut node =
-            Node::new(Config { me: ([10, 0, 0, 1], 1).into(), stealing: true, budget }, Time::ZERO);
+            Node::new(Config { me: ([10, 0, 0, 1], 1).into(), stealing: true, budget, spent: ChunkSet::default() }, Time::ZERO);
         let conn = node.accept(Time::ZERO);
         for message in [Message::Knock { level: Level::Fleet, if_leading: false }, Message::Ping(7)] {
             node.handle(Time::ZERO, Event::Message(conn, message));

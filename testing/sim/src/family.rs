@@ -30,8 +30,7 @@ pub enum Family {
 }
 
 impl Family {
-    /// The families that the tests play. The core does not yet keep promise 5 on `Uneven`.
-    pub const ALL: [Self; 5] = [Self::Roomy, Self::Crowded, Self::Wide, Self::Sited, Self::Views];
+    pub const ALL: [Self; 6] = [Self::Roomy, Self::Crowded, Self::Wide, Self::Uneven, Self::Sited, Self::Views];
 
     pub fn draw(self, seed: u64) -> Scenario {
         match self {

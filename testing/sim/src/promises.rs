@@ -57,8 +57,8 @@ impl World<'_> {
         if *count > BURST + besides && *count > BURST_PER_CHUNK * most_carried() + besides {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
         }
-        if let Message::Offer { chunks, .. } = message
-            && !chunks.iter().all(|chunk| self.hosts[host].copies[model].have.contains(chunk))
+        if let Message::Offer(offer) = message
+            && !offer.chunks.iter().all(|chunk| self.hosts[host].copies[model].have.contains(chunk))
         {
             self.violate("promise 1", format!("host {host} offered chunks that it does not hold"));
         }

@@ -17,9 +17,6 @@ pub struct Scenario {
     pub skewed_files: bool,
     /// The share of its size that a chunk takes between agents. Storage sends all of it.
     pub coded_size: f64,
-    /// Holds the run to promise 5 until its first true failure. Without this, any fault anywhere in the
-    /// script excuses it, because the core still takes some slower links for failed ones.
-    pub is_strict: bool,
     pub script: Vec<(When, Step)>,
 }
 
@@ -180,7 +177,6 @@ impl Scenario {
             models: Vec::new(),
             skewed_files: false,
             coded_size: 1.0,
-            is_strict: false,
             script: Vec::new(),
         }
     }

@@ -5,28 +5,23 @@ use std::collections::BTreeMap;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{
-    jam::Jam,
-    needs::Needs,
-    probe::Probe,
-    window::{Scale, Window},
-};
+use super::probe::Probe;
 use crate::{
-    Action, Failure, Note, Outcome, Source, Time, ms,
+    Action, Failure, Outcome, Source, Time, Traffic,
+    health::Backoff,
+    ms,
     talk::{ConnId, Lines, Permit},
+    timing::{BEAT, RETRY, STALL},
+    transfer::{Needs, Window},
 };
 
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
-/// A lender that is this late is asked whether it is well.
-const LENDER_PATIENCE: Time = ms(4000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;
-
 const MAX_READ_BYTES: f64 = (256 << 20) as f64;
 
-#[derive(Default)]
 pub struct Head {
     permit: Permit,
     /// Ours to read, and not yet begun.
@@ -40,26 +35,31 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
-    /// How long the last read took.
-    pub latency: Time,
+    /// Since when we have always had more to read than room to.
+    backlogged: Option<Time>,
 }
 
 /// Our own link to storage, or a lender's.
 #[derive(Default)]
 struct Channel {
     window: Window,
-    failures: u32,
-    /// How often we have given up waiting for it. Each time doubles our patience.
-    aborts: u32,
+    backoff: Backoff,
     probe: Probe,
-    rest_until: Time,
     /// When the rate cap next allows a read.
     paid_until: Time,
 }
 
+impl Default for Head {
+    fn default() -> Self {
+        let (permit, granted, returned, doubted) = Default::default();
+        let channels = [(Source::Storage, Channel::default())].into();
+        Self { permit, granted, returned, channels, doubted, only_borrows: false, checked: None, backlogged: None }
+    }
+}
+
 impl Head {
     pub fn set_permit(&mut self, permit: Permit) {
-        for source in permit.lenders.iter().map(|&lender| Source::Lender(lender)).chain([Source::Storage]) {
+        for source in permit.lenders.iter().map(|&lender| Source::Lender(lender)) {
             self.channels.entry(source).or_default();
         }
         if permit.heads == 0 && self.permit.heads > 0 {
@@ -90,76 +90,76 @@ impl Head {
 
     /// All that a planner must not grant to another.
     pub fn outstanding(&self) -> ChunkSet {
-        self.granted.iter().chain(self.in_flight().map(|(chunk, _)| chunk)).collect()
+        self.granted.iter().chain(self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk)).collect()
     }
 
-    pub fn in_flight(&self) -> impl Iterator<Item = (ChunkId, Time)> {
-        self.channels.values().flat_map(|channel| channel.window.chunks())
+    pub fn windows(&self) -> impl Iterator<Item = &Window> {
+        self.channels.values().map(|channel| &channel.window)
     }
 
-    pub fn rate(&self, now: Time, scale: Scale) -> f64 {
-        self.channels.values().map(|channel| channel.window.rate(now, scale)).sum()
+    /// The window of our own link to storage, and the chunks that we may read.
+    pub fn own_reads(&self) -> (&Window, &ChunkSet) {
+        (&self.channels[&Source::Storage].window, &self.granted)
+    }
+
+    pub fn is_backlogged(&self, lines: &Lines) -> bool {
+        self.backlogged.is_some_and(|since| lines.waited(since) >= BEAT * 2)
     }
 
     /// Since the last good read on our own link. Permits follow this, so it must not follow them.
     pub fn own_failures(&self) -> u32 {
-        self.channels.get(&Source::Storage).map_or(0, |channel| channel.failures)
+        self.channels[&Source::Storage].backoff.failures()
     }
 
     /// Since the last good read, on our best channel.
     pub fn failures(&self) -> u32 {
         let in_use = self.channels.iter().filter(|(source, _)| self.may_use(**source, true));
-        in_use.map(|(_, channel)| channel.failures).min().unwrap_or(0)
+        in_use.map(|(_, channel)| channel.backoff.failures()).min().unwrap_or(0)
     }
 
     /// Starts what reads it can, and returns how many more chunks to ask for.
-    pub fn pump(&mut self, use_lenders: bool, scale: Scale, needs: &mut Needs, lines: &mut Lines) -> u32 {
+    pub fn pump(&mut self, use_lenders: bool, needs: &mut Needs, traffic: &Traffic, lines: &mut Lines) -> u32 {
         let now = lines.now;
-        let rate = self.rate(now, scale);
+        let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
         self.returned.add_all(&self.granted.common(&needs.have));
         self.granted.remove_all(&needs.have);
         if self.only_borrows && self.permit.lenders.is_empty() {
             self.give_back(usize::MAX);
         }
-        while needs.jam.has_room()
-            && let Some(chunk) = self
+        while let Some(chunk) = self
                 .checked
                 .filter(|&chunk| self.granted.contains(chunk))
                 .into_iter()
                 .chain(self.granted.iter())
                 .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
-            let Some(source) = self.free_channel(use_lenders, rate, scale, now) else { break };
+            let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else { break };
             let channel = self.channels.entry(source).or_default();
             self.granted.remove(chunk);
-            needs.jam.begin();
             let len = needs.fetch(chunk, source, &mut channel.window, lines);
             if let Some(cap) = self.permit.bytes_per_second {
                 let cost = Time::from_secs_f64(f64::from(len) / cap.max(1) as f64);
-                channel.paid_until = channel.paid_until.max(now.saturating_sub(ms(100))) + cost;
+                channel.paid_until = channel.paid_until.max(now.saturating_sub(RETRY)) + cost;
             }
         }
-        let enough = (rate * GRANT.as_secs_f64() / scale.chunk).max(MIN_GRANT_CHUNKS);
-        let is_rested = self.channels.iter().any(|(&s, c)| self.may_use(s, true) && c.rest_until <= now);
+        let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS);
+        let is_rested = self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));
+        let is_busy = self.windows().any(|window| !window.is_empty());
+        self.backlogged = is_busy.then(|| self.backlogged.unwrap_or(now));
         let is_low = (self.granted.intersection_len(&needs.wanted) as f64) < enough / 3.0;
         if self.permit.heads > 0 && is_rested && is_low { enough as u32 } else { 0 }
     }
 
     /// Takes reads back from lenders that are far behind our own link, and do not answer.
-    pub fn abort_stragglers(&mut self, is_running: bool, lines: &mut Lines) {
-        let own = self.channels.get(&Source::Storage).filter(|own| is_running && own.window.is_empty());
-        let patience = own.and_then(|own| own.window.fastest).map(|fastest| LENDER_PATIENCE.max(fastest * 5));
+    pub fn probe_lenders(&mut self, is_running: bool, lines: &mut Lines) {
+        let own = Some(self.own_reads().0).filter(|own| is_running && own.is_empty());
+        let patience = own.and_then(Window::fastest).map(|fastest| STALL + fastest * 4);
         for (&source, channel) in &mut self.channels {
             let Source::Lender(lender) = source else { continue };
-            let is_late = patience.is_some_and(|patience| {
-                channel
-                    .window
-                    .chunks()
-                    .any(|(_, asked)| lines.waited(asked) > patience * (1 << channel.aborts.min(10)))
-            });
+            let waited = channel.window.oldest().map_or(Time::ZERO, |(_, asked)| lines.waited(asked));
+            let is_late = patience.is_some_and(|patience| waited > channel.backoff.stretch(patience));
             if channel.probe.has_failed(lender, is_late, lines) {
-                channel.aborts += 1;
                 lines.act(Action::Abort(source));
             }
         }
@@ -172,30 +172,22 @@ impl Head {
     pub fn handle_fetched(
         &mut self,
         (source, chunk, outcome): (Source, ChunkId, &Outcome),
-        scale: Scale,
-        jam: &mut Jam,
-        lines: &mut Lines,
+        memory: Time,
+        now: Time,
     ) -> Option<Failure> {
         let channel = self.channels.get_mut(&source)?;
-        let fastest = channel.window.fastest;
-        let took = channel.window.end(chunk, *outcome == Outcome::Landed, lines.now, scale)?;
+        channel.window.end(chunk, *outcome == Outcome::Landed, memory, now).then_some(())?;
         if *outcome == Outcome::Landed {
-            (channel.failures, self.latency) = (0, took);
-            jam.handle_landed(took, fastest);
+            channel.backoff.succeed();
+            channel.probe.note_speed(channel.window.speed(now));
             return None;
         }
         self.granted.insert(chunk);
         if let Outcome::BadSource(failure) = outcome {
-            lines.note(Note::Reread { chunks: 1, reason: "source looked wrong" });
             return (!self.doubted.insert(chunk)).then(|| failure.clone());
         }
-        lines.note(Note::Reread { chunks: 1, reason: "read failed" });
-        if channel.rest_until <= lines.now {
-            // The chunk number is jitter enough to keep heads out of step.
-            channel.rest_until =
-                lines.now + ms((100 << channel.failures.min(3)) + u64::from(chunk * 37 % 100));
-            channel.failures += 1;
-        }
+        // The chunk number is jitter enough to keep heads out of step.
+        channel.backoff.fail(RETRY / 2 + RETRY * (chunk % 8) / 16, now);
         if self.failures() > 0 || self.permit.heads == 0 {
             self.give_back(usize::MAX);
         }
@@ -210,23 +202,20 @@ impl Head {
     }
 
     /// Our own link if it has room, else the least busy lender while our link can take more.
-    fn free_channel(&self, use_lenders: bool, rate: f64, scale: Scale, now: Time) -> Option<Source> {
-        let windows = || self.channels.values().map(|channel| &channel.window);
-        let (reads, bytes) =
-            (windows().map(Window::len).sum::<usize>(), windows().map(Window::bytes).sum::<f64>());
-        if reads >= MAX_READS || bytes >= MAX_READ_BYTES {
+    fn free_channel(&self, use_lenders: bool, rate: f64, chunk_bytes: f64, now: Time) -> Option<Source> {
+        let bytes = self.windows().map(Window::bytes).sum::<f64>();
+        if self.windows().map(Window::len).sum::<usize>() >= MAX_READS || bytes >= MAX_READ_BYTES {
             return None;
         }
-        let sustaining = windows().map(|window| window.bytes_for(rate)).fold(0.0, f64::max);
-        let use_lenders = use_lenders && bytes < 6.0 * scale.chunk + sustaining.min(rate) * 1.25;
+        // Lenders share our link, so together they get one window, with room for it to grow by a quarter.
+        let sustaining = self.windows().map(|window| window.bytes_for(rate)).fold(0.0, f64::max);
+        let use_lenders = use_lenders && bytes < MIN_GRANT_CHUNKS * chunk_bytes + sustaining.min(rate) * 1.25;
         let is_free = |channel: &Channel| {
-            let spare_chunks = if channel.failures == 0 { 1.5 } else { 1.0 };
-            let has_room = channel.window.has_room_abreast(spare_chunks, now, scale);
-            has_room && channel.rest_until <= now && channel.paid_until <= now
+            let spare_chunks = if channel.backoff.failures() == 0 { 1.5 } else { 1.0 };
+            channel.window.has_room(spare_chunks, now) && !channel.backoff.is_resting(now) && channel.paid_until <= now
         };
-        let free =
-            self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
-        free.min_by_key(|(source, c)| (c.failures, **source != Source::Storage, c.window.len()))
+        let free = self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
+        free.min_by_key(|(source, c)| (c.backoff.failures(), **source != Source::Storage, c.window.len()))
             .map(|(&source, _)| source)
     }
 }

@@ -1,41 +1,21 @@
 //! The part of a node that holds, fetches and relays chunks, under its domain planner's advice.
 
-mod bypass;
-mod choice;
 mod head;
-mod hunger;
-mod intake;
-mod jam;
-mod link;
 mod load;
-mod meter;
-mod needs;
-mod outlet;
-mod pace;
 mod probe;
 mod seeker;
-mod stragglers;
-mod urgency;
-mod window;
 
 use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use self::{load::Load, meter::Meter, outlet::Outlet, seeker::Seeker};
+use self::{load::Load, seeker::Seeker};
 use crate::{
-    Action, Addr, Directory, Failure, Note, Outcome, Source, Status, Stock, Time, Want, ms,
+    Action, Directory, Failure, Note, Outcome, Source, Status, Stock, Time, Traffic, Want,
     talk::{Blame, ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
+    timing::PENALTY,
+    transfer::Outlet,
 };
-
-/// How long we stay off duty as an importer, after failing as one.
-const CUT_OFF: Time = ms(20_000);
-/// How long a choked node leaves planning to others.
-const ASIDE: Time = ms(20_000);
-/// For this long after the last sign of it, we tell planners that we are choked.
-const CHOKED: Time = ms(5000);
-/// With nothing landing, our storage may since have been mended, and be the only way left. A planner gives up sooner.
-const BLAMED: Time = ms(20_000);
 
 pub struct Member {
     pub follower: Follower,
@@ -43,30 +23,30 @@ pub struct Member {
     pub is_enlisted: bool,
     want: Want,
     since: Option<u64>,
-    pub meter: Meter,
-    /// As of the last tick.
-    gauge: Gauge,
+    traffic: Traffic,
+    /// What this agent has ever read from storage, for itself or for others.
+    spent: ChunkSet,
     load: Option<Load>,
     outlet: Outlet,
     plan: Plan,
     seeker: Seeker,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
     blame: Option<Failure>,
+    /// With nothing landing until then, our storage may have been mended, and be the only way left.
     blamed_until: Time,
+    /// We stay off duty as an importer for a while, after failing as one.
     cut_off_until: Option<Time>,
-    /// A node whose link is choked hears its followers late and misjudges them, so it stands aside.
-    pub choked_ago: Option<Time>,
 }
 
 impl Member {
-    pub fn new() -> Self {
+    pub fn new(spent: ChunkSet) -> Self {
         Self {
             follower: Follower::new(Level::Domain),
             is_enlisted: false,
             want: Want::Nothing,
             since: None,
-            meter: Meter::default(),
-            gauge: Gauge::default(),
+            traffic: Traffic::default(),
+            spent,
             load: None,
             outlet: Outlet::default(),
             plan: Plan::default(),
@@ -74,7 +54,6 @@ impl Member {
             blame: None,
             blamed_until: Time::ZERO,
             cut_off_until: None,
-            choked_ago: None,
         }
     }
 
@@ -82,33 +61,35 @@ impl Member {
         self.is_enlisted || self.want != Want::Nothing || self.load.as_ref().is_some_and(Load::is_fetching)
     }
 
+    /// A node whose link is jammed hears its followers late and misjudges them, so it leaves planning to others.
     pub fn is_aside(&self) -> bool {
-        self.choked_ago.is_some_and(|ago| ago < ASIDE)
+        self.traffic.is_jammed
     }
 
-    /// Whether it is connected to a planner and to an upstream that is someone else.
-    pub fn has_two_peers(&self, me: Addr) -> bool {
-        let mut links =
-            self.load.iter().flat_map(|load| &load.intake.links).filter(|link| link.conn.is_some());
-        self.follower
-            .planner()
-            .is_some_and(|planner| planner != me && links.any(|link| link.feed.from != planner))
+    pub fn is_trickling(&self) -> bool {
+        self.traffic.is_trickling
     }
 
-    pub fn is_choked(&self, lines: &Lines) -> bool {
-        self.load.as_ref().is_some_and(|load| {
-            load.is_running
-                && load.intake.is_choked(
-                    load.head.in_flight().any(|(_, asked)| lines.waited(asked) > intake::AGES),
-                    self.gauge.receiving.max(self.gauge.unseen) as f64,
-                    &load.needs,
-                    lines,
-                )
-        })
+    pub fn spent(&self) -> &ChunkSet {
+        &self.spent
+    }
+
+    pub fn handle_traffic(&mut self, traffic: Traffic, now: Time) {
+        self.outlet.share_upload(&traffic, now);
+        self.traffic = traffic;
+    }
+
+    /// The chunk was read from storage here.
+    pub fn spend(&mut self, chunk: ChunkId, lines: &mut Lines) {
+        if self.spent.insert(chunk) {
+            self.follower.news.spent.insert(chunk);
+        } else {
+            lines.note(Note::Reread { chunks: 1 });
+        }
     }
 
     pub fn handle_stock(&mut self, stock: Stock, lines: &mut Lines) {
-        let Stock { manifest, have, restoring, want, wall_ms, .. } = stock;
+        let Stock { manifest, have, restoring, want, first, wall_ms } = stock;
         if want > self.want {
             self.blame = None;
         }
@@ -133,46 +114,30 @@ impl Member {
         news.lost.remove_all(&gained);
         news.gained.add_all(&gained);
         news.lost.add_all(&lost);
-        load.needs.restoring = restoring;
+        (load.needs.restoring, load.needs.first) = (restoring, first);
         load.restock(have, want == Want::Chunks, lines);
         load.follow(&self.plan, lines);
         self.want = if load.is_running { Want::Chunks } else { Want::Nothing };
     }
 
-    /// When we asked for a chunk that is in flight.
-    pub fn asked_for(&self, chunk: ChunkId) -> Option<Time> {
-        self.load.as_ref()?.in_flight().find(|&(other, _)| other == chunk).map(|(_, asked)| asked)
-    }
-
     pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, outcome: Outcome, lines: &mut Lines) {
         let Some(load) = &mut self.load else { return };
-        let failure = load.handle_fetched(source, chunk, &outcome, lines);
-        if !load.is_running {
-            self.want = Want::Nothing;
+        if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
+            self.blame_storage(failure, lines);
         }
         if outcome == Outcome::Landed {
-            self.meter.record.link = self.meter.record.link.max(load.intake.pace.mean(lines.now));
-            self.outlet.offer(chunk, !matches!(source, Source::Peer(_)));
-            self.follower.news.gained.insert(chunk);
-            self.follower.news.lost.remove(chunk);
-            self.blamed_until = lines.now + BLAMED;
-        }
-        if let Some(failure) = failure {
-            self.blame_storage(failure, lines);
+            self.blamed_until = lines.now + PENALTY;
+            self.announce(chunk, !matches!(source, Source::Peer(_)));
+            if source == Source::Storage {
+                self.spend(chunk, lines);
+            }
         }
     }
 
     pub fn handle_restored(&mut self, chunk: ChunkId, lines: &mut Lines) {
-        let Some(load) = self.load.as_mut().filter(|load| load.is_running) else { return };
-        load.needs.have.insert(chunk);
-        load.needs.wanted.remove(chunk);
-        load.intake.withdraw(chunk);
-        self.outlet.offer(chunk, false);
-        self.follower.news.gained.insert(chunk);
-        self.follower.news.lost.remove(chunk);
-        if load.needs.is_complete() {
-            load.stop(lines);
-            self.want = Want::Nothing;
+        if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
+            load.land(chunk, lines);
+            self.announce(chunk, false);
         }
     }
 
@@ -191,11 +156,11 @@ impl Member {
     }
 
     pub fn handle_stop(&mut self) {
-        self.load.iter_mut().for_each(|load| load.stops += 1);
+        self.load.iter_mut().for_each(|load| load.watchdog.handle_stop());
     }
 
     pub fn is_flapping(&self, lines: &Lines) -> bool {
-        self.load.as_ref().is_some_and(|load| load.is_flapping(lines))
+        self.load.as_ref().is_some_and(|load| load.is_running && !load.is_fetching() && load.watchdog.is_flapping(lines.now))
     }
 
     /// After a pause our grant may be someone else's.
@@ -212,11 +177,9 @@ impl Member {
     }
 
     pub fn handle_upstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
-        match (&mut self.load, message) {
-            (Some(load), Some(message)) => load.intake.handle_message(conn, message, &load.needs, lines),
-            (Some(load), None) => load.intake.handle_closed(conn, lines),
-            (None, _) => {}
-        }
+        if let Some(load) = &mut self.load {
+ load.intake.handle_message(conn, message, &load.needs, lines);
+}
     }
 
     pub fn handle_lender_answer(&mut self, conn: ConnId, lines: &mut Lines) {
@@ -226,14 +189,14 @@ impl Member {
     pub fn handle_downstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
         match message {
             None => self.outlet.handle_closed(conn),
-            Some(Message::Subscribe { lane, have }) => {
+            Some(Message::Subscribe { by, feed, have }) => {
                 let useful = self.load.as_ref().map(|load| load.needs.have.without(&have));
-                self.outlet.subscribe(conn, lane, &useful.unwrap_or_default());
+                self.outlet.subscribe(conn, by, feed, &useful.unwrap_or_default(), &self.traffic, lines.now);
             }
             Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
-            Some(Message::Hurry(lacks)) => {
+            Some(Message::Hurry(hurry)) => {
                 if let Some(load) = &mut self.load {
-                    load.intake.urgency.handle_hurry(conn, lacks, &load.needs, lines.now);
+                    load.intake.handle_hurry(conn, hurry, &load.needs, lines.now);
                 }
             }
             Some(_) => {}
@@ -253,14 +216,14 @@ impl Member {
             }
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
-        self.gauge = self.meter.read(self.load.as_ref(), lines);
-        self.follower.set_gauge(self.gauge);
-        let Some(load) = &mut self.load else { return };
-
-        self.follower.news.speed = load.tick(lines).or(self.follower.news.speed);
+        let Traffic { speed, record, is_trickling, .. } = self.traffic;
+        let gauge = Gauge { speed: speed as u64, record, is_trickling, ..Gauge::default() };
+        let Some(load) = &mut self.load else { return self.follower.set_gauge(gauge) };
+        load.tick(&self.traffic, lines);
+        self.follower.set_gauge(if load.is_running { load.gauge(gauge, &self.traffic, lines) } else { gauge });
         match load.poll_stuck(lines) {
             Some(true) => self.follower.secede(lines),
-            Some(false) => self.cut_off_until = Some(lines.now + CUT_OFF),
+            Some(false) => self.cut_off_until = Some(lines.now + PENALTY),
             None => {}
         }
     }
@@ -275,18 +238,16 @@ impl Member {
                 });
                 // To leave unbidden would look like a death, and our chunks would be written off.
                 self.is_enlisted = true;
-                self.follower.join(self.standing(lines), have, permit, lines);
+                self.follower.join(self.standing(lines), [have, permit, self.spent.clone()], lines);
             }
         } else {
             self.follower.leave(lines);
         }
-        let is_aside = self.is_aside();
         if let Some(load) = &mut self.load {
-            load.intake.is_rationed = is_aside;
             load.head.only_borrows = self.blame.is_some();
-            self.follower.ask(load.pump(lines));
+            self.follower.ask(load.pump(&self.traffic, lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
-            self.outlet.flush(load.progress(lines.now), lines);
+            self.outlet.flush(load.is_running.then(|| load.needs.left()), lines);
         }
         self.follower.set_standing(self.standing(lines));
         self.follower.poll_report(lines);
@@ -304,10 +265,10 @@ impl Member {
             _ => Some("upstream nodes to have more"),
         };
         Status {
-            rate: load.map_or(0, |load| load.rate(now) as u64),
+            rate: load.map_or(0, |load| load.rate(&self.traffic, now) as u64),
             waiting_for: waiting_for.map(str::to_owned),
             domain_planner: self.follower.planner(),
-            upstreams: load.map(|load| load.intake.status(now)).unwrap_or_default(),
+            upstreams: load.map(|load| load.intake.status(&self.traffic, now)).unwrap_or_default(),
             ..Status::default()
         }
     }
@@ -350,10 +311,20 @@ impl Member {
         }
     }
 
+    /// Tells subscribers and the planner of a chunk that has landed.
+    fn announce(&mut self, chunk: ChunkId, is_sole: bool) {
+        self.outlet.offer(chunk, is_sole);
+        self.follower.news.gained.insert(chunk);
+        self.follower.news.lost.remove(chunk);
+        if self.load.as_ref().is_some_and(|load| !load.is_running) {
+            self.want = Want::Nothing;
+        }
+    }
+
     fn blame_storage(&mut self, failure: Failure, lines: &mut Lines) {
         if self.blame.is_none() {
             lines.note(Note::Blamed(failure.clone()));
-            (self.blame, self.blamed_until) = (Some(failure), lines.now + BLAMED);
+            (self.blame, self.blamed_until) = (Some(failure), lines.now + PENALTY);
         }
     }
 
@@ -385,10 +356,10 @@ impl Member {
             accused: running
                 .iter()
                 .flat_map(|l| l.intake.accused(lines.now))
-                .map(|link| link.feed.from)
+                .map(|feed| feed.from)
                 .collect(),
             cut_off: self.cut_off_until.is_some(),
-            is_choked: self.choked_ago.is_some_and(|ago| ago < CHOKED),
+            trapped: ChunkSet::default(),
         }
     }
 }

@@ -1,37 +1,45 @@
 //! Whether a lender that keeps us waiting has failed, or is only busy.
 //!
-//! Giving up on a busy one would read a chunk twice with nothing wrong. It answers a knock at once,
-//! which one whose link has failed cannot.
+//! Giving up on a busy one would read a chunk twice with nothing wrong. So it is sent as much ballast as a link that
+//! has not fallen carries in a moment, and given up only if it cannot answer in time.
 
 use crate::{
-    Addr, Time, ms,
+    Addr, Time,
+    health::FALLEN,
     talk::{ConnId, Lines, Message, Role},
+    timing::{ANSWER, DEAD},
 };
 
-/// Allows for one lost SYN.
-const ANSWER: Time = ms(1300);
-const BALLAST_BYTES: usize = 16 << 10;
-const EVERY: Time = ms(2000);
+/// The least is for a lender that has never delivered. The most bounds a message.
+const BALLAST_BYTES: (f64, f64) = ((16 << 10) as f64, (4 << 20) as f64);
 
 #[derive(Default)]
 pub struct Probe {
     knock: Option<ConnId>,
     knocked: Time,
+    /// The most bytes a second that it has delivered.
+    record: f64,
 }
 
 impl Probe {
+    pub fn note_speed(&mut self, speed: f64) {
+        self.record = self.record.max(speed);
+    }
+
     pub fn handle_answer(&mut self, conn: ConnId, lines: &mut Lines) {
         self.knock.take_if(|knock| *knock == conn).into_iter().for_each(|conn| lines.close(conn));
     }
 
     /// Knocks while the lender is late. One that hangs up has stood aside, and gives no answer either.
     pub fn has_failed(&mut self, lender: Addr, is_late: bool, lines: &mut Lines) -> bool {
-        if let Some(conn) = self.knock.take_if(|_| !is_late || lines.waited(self.knocked) > ANSWER) {
+        let patience = DEAD + lines.worst_delay() * 3;
+        if let Some(conn) = self.knock.take_if(|_| !is_late || lines.waited(self.knocked) > patience) {
             lines.close(conn);
             return is_late;
         }
-        if is_late && self.knock.is_none() && self.knocked + EVERY <= lines.now {
-            let knock = Message::Probe(vec![0; BALLAST_BYTES]);
+        if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
+            let bytes = (self.record * FALLEN * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
+            let knock = Message::Probe(vec![0; bytes as usize]);
             (self.knock, self.knocked) = (Some(lines.open(Role::Probe, lender, knock)), lines.now);
         }
         false

@@ -5,10 +5,10 @@ use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{border::Border, layout::Layout, permits, roster::Roster, uplink::Uplink};
+use super::{border::Border, layout::Layout, permits, roster::Roster};
 use crate::{
     Addr, Directory, Source, Time, Want, ms,
-    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route, Speed},
+    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route},
 };
 
 /// We join the fleet planner when our roll call is over, or after this long: for the silent, and for the slow.
@@ -20,7 +20,6 @@ pub struct DomainPlanner {
     pub roster: Roster,
     pub follower: Follower,
     pub border: Border,
-    pub uplink: Uplink,
     stealing: bool,
     born: Time,
     pub(super) route: Route,
@@ -37,8 +36,8 @@ pub struct DomainPlanner {
     /// Where to get the manifest, and how many members to send there.
     manifest_from: (Source, usize),
     grew: Time,
-    /// As last reported.
-    pub(super) speed: Speed,
+    /// Granted chunks that a slow node holds, which we may read only if we never have.
+    relief: ChunkSet,
     is_dismissed: bool,
 }
 
@@ -48,7 +47,6 @@ impl DomainPlanner {
             roster: Roster::new(Level::Domain),
             follower: Follower::new(Level::Fleet),
             border: Border::default(),
-            uplink: Uplink::default(),
             stealing,
             born: now,
             route: Route::default(),
@@ -60,7 +58,7 @@ impl DomainPlanner {
             owed: None,
             manifest_from: (Source::Storage, 0),
             grew: now,
-            speed: Speed::default(),
+            relief: ChunkSet::default(),
             is_dismissed: false,
         }
     }
@@ -69,7 +67,6 @@ impl DomainPlanner {
         let is_return = matches!(&message, Message::Report(report) if !report.returned.is_empty());
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
-            self.uplink.handle_join(joined, &self.roster);
         }
         if is_return && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
@@ -93,8 +90,6 @@ impl DomainPlanner {
     ) -> bool {
         if is_tick {
             self.roster.tick(lines);
-            self.follower.news.speed = self.speed().or(self.follower.news.speed);
-            self.uplink.tick(&self.roster);
             self.follower.set_gauge(self.gauge());
             self.border.watch(&self.route, lines);
         }
@@ -116,8 +111,7 @@ impl DomainPlanner {
             self.censuses.clear();
             self.follower.join(
                 self.standing(&directory.site, lines),
-                self.fleet_credit.clone(),
-                self.fleet_grant.clone(),
+                [self.fleet_credit.clone(), self.fleet_grant.clone(), ChunkSet::default()],
                 lines,
             );
         }
@@ -131,7 +125,7 @@ impl DomainPlanner {
         if !self.roster.is_dirty {
             self.grant(lines);
         }
-        if is_dirty || is_tick {
+        if is_dirty || is_tick || self.roster.is_dirty {
             self.roster.spread_manifest(self.manifest_from, lines);
             let standing = self.standing(&directory.site, lines);
             self.secede_if_stuck(&standing.accused, lines);
@@ -149,7 +143,12 @@ impl DomainPlanner {
                 self.border.watch(&self.route, lines);
             }
             Order::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
+            Order::Relieve(chunks) => {
+                self.obey(Order::Grant(chunks.clone()), lines);
+                self.relief.add_all(&chunks);
+            }
             Order::Grant(chunks) => {
+                self.relief.remove_all(&chunks);
                 self.roster.recount();
                 self.follower.has_asked = false;
                 self.fleet_grant.add_all(&chunks);
@@ -178,7 +177,6 @@ impl DomainPlanner {
 
     fn replan(&mut self, lines: &mut Lines) {
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
-        self.uplink.find_pioneers(&self.roster);
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
         for import in &self.layout.imports {
@@ -237,6 +235,7 @@ impl DomainPlanner {
     fn grant(&mut self, lines: &mut Lines) {
         let awaits_census = self.roster.awaits_census();
         let ledger = &mut self.roster.ledger;
+        ledger.pool.remove_all(&self.relief.common(&self.roster.spent));
         self.owed.take_if(|(count, until)| {
             *count -= ledger.pool.take_last(*count as usize).len() as u32;
             *count == 0 || *until < lines.now
@@ -248,7 +247,7 @@ impl DomainPlanner {
             let held_back = permits::held_back(self.roster.entries.values(), is_head, ledger);
             let may_read = |addr| is_head(addr) && !held_back.contains(&addr);
             let held_by =
-                |addr| self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| &entry.have);
+                |addr| self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone());
             let orders = ledger.poll_orders(held_by, self.stealing, lines.now);
             self.follower.ask(ledger.demand(is_head).saturating_mul(2));
             orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));

@@ -6,7 +6,8 @@ use chainload_model::ChunkSet;
 
 use crate::{
     Addr, Time, Want,
-    talk::{ConnId, Gauge, Speed, Standing},
+    health::Health,
+    talk::{ConnId, Gauge, Standing},
 };
 
 pub struct Entry {
@@ -15,52 +16,19 @@ pub struct Entry {
     pub closed_at: Option<Time>,
     pub standing: Standing,
     pub have: ChunkSet,
-    pub speed: Speed,
     pub gauge: Gauge,
-    /// The speed that it was found slow against, which others may no longer show for want of its chunks.
-    pub yardstick: f64,
-    pub crawling_since: Option<Time>,
+    /// What its gauge alone earns it.
+    pub grade: Health,
     pub health: Health,
-    /// When its word was last overdue, if that was lately.
-    pub late_at: Option<Time>,
     pub is_seed: bool,
     pub outcast_until: Option<Time>,
-    pub counted: Counted,
+    /// Whether the others can count on getting its chunks.
+    pub is_counted: bool,
+    /// What it held or was reading when it was found slow. Storage may be quicker for these.
+    pub trapped: ChunkSet,
+    /// Trapped chunks that it has declined to read.
+    pub declined: ChunkSet,
     pub unanswered_censuses: u32,
-    /// What others were let read again, when it was slow.
-    pub forgone: ChunkSet,
-}
-
-/// Which of a follower's chunks are within reach of the others.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Counted {
-    All,
-    UnlessForgone,
-    Nothing,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Health {
-    Good,
-    /// Gets a narrower lane.
-    Halved,
-    /// Stays in the ring, with no other duty.
-    Slow,
-    /// Others cannot fetch from it, or not usefully. It is fed, and feeds nobody.
-    Outcast,
-    Silent,
-}
-
-impl Health {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Good => "healthy",
-            Self::Halved => "at half speed",
-            Self::Slow => "slow",
-            Self::Outcast => "cast out",
-            Self::Silent => "silent",
-        }
-    }
 }
 
 impl Entry {
@@ -83,10 +51,10 @@ impl Entry {
     }
 
     pub fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {
-        match self.counted {
-            Counted::All => held.add_all(chunks),
-            Counted::UnlessForgone => held.add_all(&chunks.without(&self.forgone)),
-            Counted::Nothing => {}
+        match self.is_counted {
+            true if self.trapped.is_empty() => held.add_all(chunks),
+            true => held.add_all(&chunks.without(&self.trapped)),
+            false => {}
         }
     }
 }

@@ -6,7 +6,6 @@ use std::{cmp::Reverse, collections::BTreeMap, mem};
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{
-    entry::Health,
     inquiry::{Hope, Inquiry, Missing},
     permits,
     ring::Ring,
@@ -14,7 +13,9 @@ use super::{
     sites,
 };
 use crate::{
-    Addr, Budget, Note, Source, Time, Want, ms,
+    Addr, Budget, Source, Time, Want,
+    health::Health,
+    ms,
     talk::{ConnId, Level, Lines, Message, Order, Permit, Route},
 };
 
@@ -89,13 +90,27 @@ impl FleetPlanner {
             self.inquire(lines);
         }
         let may_read = |addr| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0);
-        let held_by =
-            |addr| self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| &entry.have);
-        for (domain, order) in self.roster.ledger.poll_orders(held_by, self.stealing, lines.now) {
+        let Roster { entries, trapped, ledger, .. } = &mut self.roster;
+        let barred = |addr| {
+            let entry = entries.get(&addr).filter(|_| may_read(addr))?;
+            // Only a domain itself knows what it has read, so it must not borrow another's link for trapped chunks.
+            let mut barred = if self.lends_across_domains { trapped.clone() } else { entry.declined.common(trapped) };
+            barred.add_all(&entry.have);
+            barred.add_all(&entry.trapped);
+            Some(barred)
+        };
+        for (domain, order) in ledger.poll_orders(barred, self.stealing, lines.now) {
+            let order = match order {
+                Order::Grant(chunks) if !chunks.is_disjoint(&self.roster.trapped) => {
+                    self.roster.order(domain, Order::Relieve(chunks.common(&self.roster.trapped)), lines);
+                    Order::Grant(chunks.without(&self.roster.trapped))
+                }
+                order => order,
+            };
             self.roster.order(domain, order, lines);
         }
         if self.lends_across_domains {
-            self.roster.ledger.unrepeatable.add_all(&self.roster.ledger.granted());
+            self.roster.ledger.lent.add_all(&self.roster.ledger.granted());
         }
         true
     }
@@ -150,11 +165,8 @@ impl FleetPlanner {
         if let Some(lost) = self.roster.take_census(lines) {
             self.roster.ledger.pool.remove_all(&lost);
             self.doubtful.add_all(&lost);
-        } else if !self.doubtful.is_empty() && !self.roster.awaits_census() {
-            let chunks = mem::take(&mut self.doubtful).difference_len(&self.roster.held);
-            if chunks > 0 && !self.routes.is_empty() {
-                lines.note(Note::Reread { chunks, reason: "every copy was lost" });
-            }
+        } else if !self.roster.awaits_census() {
+            self.doubtful.clear();
         }
     }
 
@@ -173,7 +185,7 @@ impl FleetPlanner {
         let mut lending: Vec<_> = self
             .roster
             .present()
-            .filter(|entry| entry.health == Health::Good && entry.forgone.is_empty())
+            .filter(|entry| entry.health == Health::Good)
             .collect();
         lending.sort_by_cached_key(|entry| {
             let nearest =
@@ -192,6 +204,11 @@ impl FleetPlanner {
         // If every loader blames its storage, one of them still has to borrow.
         let mut permits =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
+        if !self.roster.trapped.is_subset(&self.roster.held) {
+            for (addr, permit) in &mut permits {
+                permit.lenders.retain(|lender| self.roster.entries[addr].standing.lenders.contains(lender));
+            }
+        }
         self.lends_across_domains = permits.iter().any(|(addr, permit)| {
             permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
         });
@@ -199,7 +216,7 @@ impl FleetPlanner {
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);
         for (addr, mut upstreams) in sites::upstreams(self.roster.entries.values(), is_reader) {
-            upstreams.standbys.truncate(2);
+            upstreams.standbys.truncate(crate::tune!("FS", 4.0) as usize);
             let permit = permits.remove(&addr).unwrap_or_default();
             let route = Route { primaries: upstreams.primaries, standbys: upstreams.standbys, permit };
             if old.get(&addr) != Some(&route) {

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 
 use super::{
     border::Border,
-    entry::{Entry, Health},
+    entry::Entry,
     permits,
     ring::{Ring, Upstreams},
     roster::Roster,
 };
 use crate::{
     Addr,
+    health::Health,
     lanes::Lane,
     talk::{Exit, Feed, Plan, Route},
 };
@@ -37,7 +38,12 @@ impl Layout {
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
         let imports = deal_lanes(importers.collect());
 
-        let exits = choose_exits(&ring, &upstreams);
+        let mut exits = choose_exits(&ring, &upstreams);
+        // A lone exit's upload is partly spent on its slow rack-mates, so they stand by to make that up.
+        if let [only] = exits[..] {
+            let slow = ring.loaders().into_iter().filter(|entry| entry.addr != only.addr && entry.health <= Health::Slow);
+            exits.extend(slow.filter(|entry| entry.health > Health::Good).take(MAX_LANES).map(|entry| Exit { addr: entry.addr, lane: Lane::NONE }));
+        }
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
@@ -53,12 +59,12 @@ impl Layout {
                 feeds.extend(feeders.iter().map(|exit| Feed {
                     from: exit.addr,
                     lane: exit.lane,
-                    in_domain: true,
+                    distance: 0,
                     rank: 0,
                 }));
             }
             ranked.for_each(|(rank, from)| {
-                add(&mut feeds, Feed { from, lane: Lane::ALL, in_domain: true, rank })
+                add(&mut feeds, Feed { from, lane: Lane::ALL, distance: 0, rank })
             });
             if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
                 add_imports(&mut feeds, import.lane, &accused, route, border);
@@ -100,14 +106,14 @@ fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
     entries.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
     entries.truncate(MAX_LANES);
     let weights: Vec<_> =
-        entries.iter().map(|entry| if entry.health == Health::Good { 5 } else { 2 }).collect();
+        entries.iter().map(|entry| if entry.health == Health::Good { crate::tune!("W", 4.0) as u32 } else { 1 }).collect();
     entries.iter().zip(Lane::split(&weights)).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
 }
 
 fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Route, border: &Border) {
     let mut add_exit = |rank, from, lane: Lane| {
         if let Some(lane) = lane.overlap(ours) {
-            add(feeds, Feed { from, lane, in_domain: false, rank });
+            add(feeds, Feed { from, lane, distance: 1, rank });
         }
     };
     let ranked = route.primaries.iter().map(|domain| (0, domain)).chain((1..).zip(&route.standbys));
@@ -116,7 +122,8 @@ fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Rout
     }
     // Where no other domain has a lane, the next node in its exit's ring has it too.
     for &domain in &route.primaries {
-        let exits = border.exits_of(domain);
+        let (helpers, exits): (Vec<Exit>, Vec<_>) = border.exits_of(domain).iter().partition(|exit| exit.lane == Lane::NONE);
+        helpers.iter().for_each(|helper| add_exit(1, helper.addr, Lane::ALL));
         for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
             // If that is a primary already, it cannot stand by as well, so it takes over.
             add_exit(if accused.contains(&exit.addr) { 0 } else { 2 }, next.addr, exit.lane);

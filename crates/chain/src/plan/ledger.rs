@@ -17,8 +17,8 @@ const MEMORY: f64 = 1.5;
 #[derive(Default)]
 pub struct Ledger {
     pub pool: ChunkSet,
-    /// Chunks that another domain than their reader's may have read, or that have been forgone once.
-    pub unrepeatable: ChunkSet,
+    /// Granted chunks that a lender in another domain may be reading.
+    pub lent: ChunkSet,
     readers: BTreeMap<Addr, Reader>,
     updated: Time,
 }
@@ -26,7 +26,6 @@ pub struct Ledger {
 #[derive(Default)]
 struct Reader {
     granted: ChunkSet,
-    read: ChunkSet,
     asked: u32,
     /// Chunks read, and seconds spent holding a grant. Both fade.
     landed: f64,
@@ -64,14 +63,10 @@ impl Ledger {
         self.readers.get_mut(&reader).map(|reader| std::mem::take(&mut reader.granted)).unwrap_or_default()
     }
 
-    /// Stops counting on the chunks that nobody but this reader has read, and returns them.
-    /// Any other may read those without reading them a second time, which keeps promise 5.
+    /// The same, for the part that no other domain may be reading for it.
     pub fn forgo(&mut self, reader: Addr) -> ChunkSet {
         let Some(reader) = self.readers.get_mut(&reader) else { return ChunkSet::default() };
-        let mut forgone = std::mem::take(&mut reader.read);
-        forgone.add_all(&reader.granted);
-        forgone.remove_all(&self.unrepeatable);
-        self.unrepeatable.add_all(&forgone);
+        let forgone = reader.granted.without(&self.lent);
         reader.granted.remove_all(&forgone);
         forgone
     }
@@ -89,9 +84,7 @@ impl Ledger {
     /// Returns how many chunks went back to the pool at our request.
     pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
-        let read = reader.granted.common(landed);
-        reader.landed += read.len() as f64;
-        reader.read.add_all(&read);
+        reader.landed += reader.granted.intersection_len(landed) as f64;
         reader.granted.remove_all(landed);
         let returned = returned.common(&reader.granted);
         reader.granted.remove_all(&returned);
@@ -109,10 +102,10 @@ impl Ledger {
         asks.fold(0, |sum, (_, reader)| sum.saturating_add(reader.asked))
     }
 
-    /// `held_by` gives what a reader holds, which it would only return, or `None` if it may not read.
-    pub fn poll_orders<'a>(
+    /// `held_by` gives what a reader would only return, or `None` if it may not read.
+    pub fn poll_orders(
         &mut self,
-        held_by: impl Fn(Addr) -> Option<&'a ChunkSet>,
+        held_by: impl Fn(Addr) -> Option<ChunkSet>,
         may_steal: bool,
         now: Time,
     ) -> Vec<(Addr, Order)> {
@@ -134,7 +127,7 @@ impl Ledger {
         askers.sort_by_key(|(_, reader, _)| reader.returned);
         for (addr, reader, held) in askers {
             let chunks: ChunkSet =
-                self.pool.iter().filter(|&chunk| !held.contains(chunk)).take(reader.asked as usize).collect();
+                self.pool.without(&held).take_first(reader.asked as usize);
             self.pool.remove_all(&chunks);
             if chunks.is_empty() {
                 thieves.push((reader.left(), reader.rate()));
@@ -179,16 +172,16 @@ mod tests {
         let (mut ledger, none) = (Ledger::default(), ChunkSet::default());
         ledger.adopt(fast, (0..100).collect());
         ledger.adopt(slow, (100..200).collect());
-        assert!(ledger.poll_orders(|_| Some(&none), true, ms(1000)).is_empty());
+        assert!(ledger.poll_orders(|_| Some(none.clone()), true, ms(1000)).is_empty());
         ledger.update(slow, &(100..105).collect(), &none, 0);
         ledger.update(fast, &(0..100).collect(), &none, 100);
 
-        let orders = ledger.poll_orders(|_| Some(&none), true, ms(1000));
+        let orders = ledger.poll_orders(|_| Some(none.clone()), true, ms(1000));
         assert!(matches!(orders[..], [(victim, Order::Revoke(88..=92))] if victim == slow), "{orders:?}");
-        assert!(ledger.poll_orders(|_| Some(&none), true, ms(1001)).is_empty());
+        assert!(ledger.poll_orders(|_| Some(none.clone()), true, ms(1001)).is_empty());
 
         assert_eq!(ledger.update(slow, &none, &(120..200).collect(), 0), 80);
-        let orders = ledger.poll_orders(|_| Some(&none), true, ms(1002));
+        let orders = ledger.poll_orders(|_| Some(none.clone()), true, ms(1002));
         assert!(matches!(&orders[..], [(to, Order::Grant(chunks))] if *to == fast && chunks.len() == 80));
     }
 
@@ -199,7 +192,7 @@ mod tests {
             (Ledger { pool: (0..10).collect(), ..Ledger::default() }, ChunkSet::default());
         ledger.adopt(reader, none.clone());
         ledger.update(reader, &none, &none, 6);
-        let orders = ledger.poll_orders(|_| Some(&held), true, ms(1));
+        let orders = ledger.poll_orders(|_| Some(held.clone()), true, ms(1));
         assert!(
             matches!(&orders[..], [(_, Order::Grant(chunks))] if *chunks == (8..10).collect()),
             "{orders:?}"
@@ -207,14 +200,10 @@ mod tests {
     }
 
     #[test]
-    fn only_chunks_that_nobody_else_has_read_are_forgone() {
-        let (first, second): (Addr, Addr) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:1".parse().unwrap());
-        let mut ledger = Ledger { unrepeatable: (0..5).collect(), ..Ledger::default() };
-        ledger.adopt(first, (0..20).collect());
-        ledger.update(first, &(0..10).chain(50..60).collect(), &ChunkSet::default(), 0);
-        assert_eq!(ledger.forgo(first), (5..20).collect());
-
-        ledger.adopt(second, (5..30).collect());
-        assert_eq!(ledger.forgo(second), (20..30).collect());
+    fn chunks_that_another_domain_may_be_reading_are_not_forgone() {
+        let (reader, mut ledger) = ("10.0.0.1:1".parse().unwrap(), Ledger { lent: (0..5).collect(), ..Ledger::default() });
+        ledger.adopt(reader, (0..20).collect());
+        assert_eq!(ledger.forgo(reader), (5..20).collect());
+        assert_eq!(ledger.granted(), (0..5).collect());
     }
 }

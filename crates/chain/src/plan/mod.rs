@@ -2,7 +2,6 @@
 //! successor cannot rebuild from a roll call, and chains keep running while there is none.
 
 mod border;
-mod boycott;
 mod domain;
 mod entry;
 mod fleet;
@@ -16,7 +15,6 @@ mod roll_call;
 mod roster;
 mod sites;
 mod summary;
-mod uplink;
 mod verdicts;
 
 pub use domain::DomainPlanner;

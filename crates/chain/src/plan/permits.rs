@@ -3,12 +3,12 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{
-    entry::{Entry, Health},
+    entry::Entry,
     ledger::Ledger,
     roster::Roster,
     sites::closeness,
 };
-use crate::{Addr, talk::Permit};
+use crate::{Addr, health::Health, talk::Permit};
 
 /// After this many failed reads in a row, even a slow node is the better reader.
 const UNABLE: u32 = 3;

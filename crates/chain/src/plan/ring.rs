@@ -3,8 +3,8 @@
 //! Loaders form a ring, roughly in order of arrival. A chunk may enter anywhere and travels until it
 //! meets one who has it, so each point of entry heads a chain of its own, and every link is busy.
 
-use super::entry::{Entry, Health};
-use crate::Addr;
+use super::entry::Entry;
+use crate::{Addr, health::Health};
 
 /// This many slow nodes in a row can be gone around.
 const STANDBYS: usize = 3;
@@ -24,7 +24,7 @@ pub struct Ring<'a> {
     pub places: Vec<&'a Entry>,
     /// Outside the ring, with every chunk.
     pub seeds: Vec<&'a Entry>,
-    /// Outside the ring, with some.
+    /// Outside the ring, with some, or slow to send them.
     pub partial: Vec<&'a Entry>,
 }
 
@@ -35,7 +35,7 @@ impl<'a> Ring<'a> {
             if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some() && !entry.is_seed)
             {
                 ring.places.push(entry);
-            } else if entry.is_complete() && entry.health != Health::Outcast {
+            } else if entry.is_complete() && entry.is_able() {
                 ring.seeds.push(entry);
             } else if !entry.have.is_empty() && entry.health != Health::Outcast {
                 ring.partial.push(entry);
@@ -90,8 +90,14 @@ impl<'a> Ring<'a> {
         let (after, before) = (&self.places[place + 1..], &self.places[..place]);
         let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Outcast);
         let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
-        let further = back.chain(&self.seeds);
-        let mut standbys: Vec<_> = further.map(|entry| entry.addr).take(STANDBYS).collect();
+        // A slow node is no way around another, so it does not count.
+        let (mut good, further) = (0, back.chain(&self.seeds).take(STANDBYS * 2));
+        let further = further.take_while(|entry| {
+            let is_needed = good < STANDBYS - 1;
+            good += usize::from(entry.health == Health::Good);
+            is_needed
+        });
+        let mut standbys: Vec<_> = further.map(|entry| entry.addr).collect();
         standbys.dedup();
         Upstreams { primaries, standbys }
     }

@@ -5,15 +5,15 @@ use std::{collections::BTreeMap, mem};
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{
-    boycott::Boycott,
-    entry::{Counted, Entry, Health},
+    entry::Entry,
     herald::Herald,
     ledger::Ledger,
     roll_call::RollCall,
 };
 use crate::{
     Addr, Note, Source, Want,
-    talk::{ConnId, Gauge, Level, Lines, Message, Order, Report, Role, Speed, Standing},
+    health::Health,
+    talk::{ConnId, Gauge, Level, Lines, Message, Order, Report, Role, Standing},
 };
 
 /// A plan costs as much as there are followers, and in a mass start each of them has news. So a
@@ -28,10 +28,13 @@ pub struct Roster {
     pub held: ChunkSet,
     /// What has dropped out of `held` or out of a grant, until the planner takes it.
     pub lost: ChunkSet,
+    /// What slow followers hold, or may be reading. It is in `held` only if another has it too.
+    pub trapped: ChunkSet,
+    /// What the members of a domain have read from storage.
+    pub spent: ChunkSet,
     pub ledger: Ledger,
     pub roll_call: RollCall,
     herald: Herald,
-    pub(super) boycott: Boycott,
     /// Something that plans depend on has changed.
     pub is_dirty: bool,
     pub(super) plans_this_tick: usize,
@@ -46,10 +49,11 @@ impl Roster {
             by_conn: BTreeMap::new(),
             held: ChunkSet::default(),
             lost: ChunkSet::default(),
+            trapped: ChunkSet::default(),
+            spent: ChunkSet::default(),
             ledger: Ledger::default(),
             roll_call: RollCall::new(level),
             herald: Herald::default(),
-            boycott: Boycott::default(),
             is_dirty: true,
             plans_this_tick: 0,
             must_recount: false,
@@ -83,30 +87,28 @@ impl Roster {
     /// Returns who has joined, if that is what the message was.
     pub fn handle_message(&mut self, conn: ConnId, message: Message, lines: &mut Lines) -> Option<Addr> {
         match message {
-            Message::Join { follower: addr, standing, have, permit, .. }
+            Message::Join { follower: addr, standing, have, permit, spent, .. }
                 if !self.by_conn.contains_key(&conn) =>
             {
                 let outcast_until = self.remove(addr, lines).and_then(|old| old.outcast_until);
                 self.ledger.adopt(addr, permit);
                 self.by_conn.insert(conn, addr);
-                let (standing, speed, health) = (*standing, Speed::default(), Health::Good);
+                self.spent.add_all(&spent);
                 let entry = Entry {
                     addr,
                     conn,
                     closed_at: None,
-                    standing,
+                    standing: *standing,
                     have,
-                    speed,
                     gauge: Gauge::default(),
-                    yardstick: 0.0,
-                    crawling_since: None,
-                    late_at: None,
+                    grade: Health::Good,
+                    health: Health::Good,
                     is_seed: false,
-                    health,
                     outcast_until,
-                    counted: if outcast_until.is_none() { Counted::All } else { Counted::Nothing },
+                    is_counted: outcast_until.is_none(),
+                    trapped: ChunkSet::default(),
+                    declined: ChunkSet::default(),
                     unanswered_censuses: 0,
-                    forgone: ChunkSet::default(),
                 };
                 self.entries.insert(addr, entry);
                 (self.is_dirty, self.must_recount) = (true, true);
@@ -146,7 +148,10 @@ impl Roster {
         self.ledger.pool.remove_range(count..);
         if mem::take(&mut self.must_recount) {
             self.lost.add_all(&mem::take(&mut self.held));
-            for entry in self.entries.values() {
+            self.trapped.clear();
+            for entry in self.entries.values().filter(|entry| entry.is_counted) {
+                self.trapped.add_all(&entry.trapped);
+                self.trapped.add_all(&entry.standing.trapped);
                 entry.count(&entry.have, &mut self.held);
                 entry.count(&entry.standing.restoring, &mut self.held);
             }
@@ -206,20 +211,25 @@ impl Roster {
         // A cancelled load's first chunk may land after it has left the ring.
         let kind = |entry: &Entry| (entry.is_complete(), entry.is_loading() || !entry.have.is_empty());
         let was = kind(entry);
-        if entry.outcast_until.is_some() {
+        if !entry.is_counted {
             // Only news counts: a loss starts a census, which an outcast answers with what it has.
             self.lost.add_all(&report.gained.without(&entry.have).without(&self.held));
         }
         entry.have.add_all(&report.gained);
         entry.have.remove_all(&report.lost);
         entry.unanswered_censuses = entry.unanswered_censuses.saturating_sub(report.answers);
-        entry.speed = report.speed.unwrap_or(entry.speed);
+        entry.trapped.remove_all(&report.lost);
+        entry.declined.add_all(&report.returned.common(&self.trapped));
+        if let chunks @ 1.. = report.spent.intersection_len(&self.spent) {
+            lines.note(Note::Reread { chunks });
+        }
+        self.spent.add_all(&report.spent);
         entry.gauge = report.gauge.unwrap_or(entry.gauge);
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);
         let was_loading = entry.is_loading();
         if let Some(standing) = report.standing {
-            self.must_recount |= standing.restoring != entry.standing.restoring;
+            self.must_recount |= (&standing.restoring, &standing.trapped) != (&entry.standing.restoring, &entry.standing.trapped);
             entry.standing = standing;
         }
         let has_begun = entry.is_loading() && !was_loading;

@@ -10,10 +10,10 @@
 use std::{collections::BTreeMap, mem};
 
 use super::{
-    entry::{Entry, Health},
+    entry::Entry,
     ring::{Ring, Upstreams},
 };
-use crate::Addr;
+use crate::{Addr, health::Health};
 
 /// The upstreams of each loading domain.
 pub fn upstreams<'a>(
@@ -155,6 +155,7 @@ mod tests {
                 standing: standing.into(),
                 have: ChunkSet::all(held),
                 permit: ChunkSet::default(),
+ spent: ChunkSet::default(),
             };
             roster.handle_message(lines.add(Role::New), join, &mut lines);
         }

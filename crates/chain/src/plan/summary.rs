@@ -5,41 +5,32 @@ use chainload_model::ChunkSet;
 use super::domain::DomainPlanner;
 use crate::{
     Addr, Want,
-    talk::{Blame, Gauge, Lines, Speed, Standing},
+    Record,
+    health::FALLEN,
+    talk::{Blame, Gauge, Lines, Standing},
 };
 
 /// Enough to fill a link, when each lends a sixteenth of one.
 const MAX_LENDERS: usize = 16;
 
 impl DomainPlanner {
-    /// A domain is as fast as its fastest node, and at its limit if most importers are kept waiting.
-    pub(super) fn speed(&mut self) -> Option<Speed> {
-        let speeds =
-            || self.layout.imports.iter().filter_map(|lane| Some(self.roster.entries.get(&lane.addr)?.speed));
-        let is_limit =
-            speeds().filter(|speed| speed.is_importing || speed.is_limit).count() * 2 > speeds().count();
-        let speed = Speed {
-            bytes_per_second: speeds().map(|speed| speed.bytes_per_second).max()?,
-            is_limit,
-            is_importing: false,
-        };
-        let has_moved =
-            speed.bytes_per_second.abs_diff(self.speed.bytes_per_second) > self.speed.bytes_per_second / 4;
-        (has_moved || is_limit != self.speed.is_limit).then(|| self.speed = speed).map(|()| speed)
-    }
-
-    /// It waits on a domain that feeds it, if any member waits on one of that domain's exits.
+    /// A loading domain is as fast as its fastest importer, and one that only holds as all its members together.
     pub(super) fn gauge(&self) -> Gauge {
-        let is_awaited = |addr| self.roster.entries.values().any(|e| e.gauge.waiting_on == Some(addr));
-        let has_awaited_exit =
-            |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
-        let (members, earlier) = (self.roster.gauge(), self.uplink.earlier.unwrap_or(0));
+        let all = || self.roster.present().map(|entry| &entry.gauge);
+        let most = |of: fn(&Gauge) -> u64| all().map(of).max().unwrap_or(0);
+        let importers = || self.layout.imports.iter().filter_map(|lane| Some(&self.roster.entries.get(&lane.addr)?.gauge));
+        let is_awaited = |addr| all().any(|gauge| gauge.waiting_on == Some(addr));
+        let has_awaited_exit = |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
+        let total = all().fold(0, |sum: u64, gauge| sum.saturating_add(gauge.speed));
+        let record = Record { link: most(|gauge| gauge.record.link), uplink: most(|gauge| gauge.record.uplink) };
+        let is_excused = all().any(|gauge| gauge.speed > 0 && !gauge.is_trickling);
         Gauge {
+            speed: importers().map(|gauge| gauge.speed).max().unwrap_or(total),
+            potential: most(|gauge| gauge.potential),
+            record,
+            is_trickling: (total as f64) < record.uplink as f64 * FALLEN && !is_excused,
+            has_backlog: importers().filter(|gauge| gauge.has_backlog).count() * 2 > importers().count(),
             waiting_on: self.route.primaries.iter().copied().find(has_awaited_exit),
-            record: members.uplink_record.max(self.uplink.seen),
-            // Only a domain that knows nothing of its uplink may suppose that it is as wide as another's.
-            transit: if earlier == 0 { members.transit } else { 0 },
-            ..members
         }
     }
 
@@ -65,7 +56,6 @@ impl DomainPlanner {
     pub(super) fn standing(&self, site: &[String], lines: &Lines) -> Standing {
         let members = || self.roster.present().map(|entry| &entry.standing);
         let loaders = || members().filter(|standing| standing.want == Want::Chunks);
-        let involved = || self.roster.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
         let accuses = |addr| loaders().any(|standing| standing.accused.contains(&addr));
         let is_faulty = |domain: &Addr| {
             let exits = self.border.exits_of(*domain);
@@ -95,7 +85,7 @@ impl DomainPlanner {
             blame: self.blame(),
             accused,
             cut_off: false,
-            is_choked: involved().next().is_some() && involved().all(|entry| entry.standing.is_choked),
+            trapped: self.roster.trapped.clone(),
         }
     }
 }

@@ -4,12 +4,7 @@
 //! down or out of reach: nodes that can reach each other pick the same planner.
 
 use super::{ConnId, Level, Lines, Message, Role};
-use crate::{Addr, Time, ms};
-
-/// Several round trips on a busy network, and less than TCP's first retry of a lost SYN.
-const ANSWER: Time = ms(700);
-/// While nobody answers, knock on twice as many doors this often.
-const WIDEN: Time = ms(100);
+use crate::{Addr, Time, timing::{ANSWER, RETRY}};
 
 pub struct Election {
     level: Level,
@@ -58,8 +53,9 @@ impl Election {
             self.cancel(lines);
             return Some((self.candidates[place], winner));
         }
+        // While nobody answers, knock on twice as many doors each time.
         let is_quiet = self.knocks.iter().all(|knock| knock.is_present != Some(true));
-        if first.is_none() || (is_quiet && lines.waited(self.widened) >= WIDEN) {
+        if first.is_none() || (is_quiet && lines.waited(self.widened) >= RETRY) {
             if self.knocks.len() == self.candidates.len() {
                 self.cancel(lines);
             }

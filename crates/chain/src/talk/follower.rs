@@ -5,18 +5,7 @@ use std::{collections::BTreeMap, mem};
 use chainload_model::ChunkSet;
 
 use super::{ConnId, Gauge, Level, Lines, Message, Report, Standing, election::Election, retry_after};
-use crate::{Addr, Directory, Note, Time, ms};
-
-/// Chains keep running without a planner, so there is no hurry to replace one.
-const PLANNER_LOST: Time = ms(1000);
-
-/// A lost planner sits out one election, and this much longer each time it is lost again. Otherwise
-/// one that flaps would be elected whenever it woke, and never last long enough to grant anything.
-const SHUNNED: Time = ms(10_000);
-/// A senior that has been silent this long is not knocked on in every election.
-const AWAY: Time = ms(10_000);
-/// Long enough to get real work done alone, before trying the others again.
-const SECESSION: Time = ms(30_000);
+use crate::{Addr, Directory, Note, Time, timing::{IDLE_BEAT, PENALTY}};
 
 pub struct Follower {
     level: Level,
@@ -97,7 +86,8 @@ impl Follower {
     /// Keeps a planner. When this returns true, the caller must [`Self::join`].
     pub fn poll_election(&mut self, directory: &Directory, lines: &mut Lines) -> bool {
         self.should_elect |= self.alone_until.take_if(|until| *until < lines.now).is_some();
-        if let Some((addr, conn)) = self.planner.take_if(|(_, conn)| lines.overdue(*conn) > PLANNER_LOST) {
+        // Chains keep running without a planner, so there is no hurry to replace one.
+        if let Some((addr, conn)) = self.planner.take_if(|(_, conn)| lines.overdue(*conn) > IDLE_BEAT) {
             lines.close(conn);
             self.shun(addr, lines.now);
         }
@@ -108,9 +98,10 @@ impl Follower {
             is_makeshift && self.election.is_none() && self.elected + retry_after(Time::ZERO) < lines.now;
         if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
             let is_shunned = |addr: &Addr| self.lost.get(addr).is_some_and(|&(_, until)| lines.now <= until);
+            // A senior that has long been silent is not knocked on in every election.
             let is_away = |addr: &Addr| {
                 self.silent.get(addr).is_some_and(|&(first, last)| {
-                    last - first > AWAY && lines.now < last + retry_after(last - first)
+                    last - first > PENALTY / 2 && lines.now < last + retry_after(last - first)
                 })
             };
             let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr) && !is_away(addr);
@@ -142,11 +133,11 @@ impl Follower {
         true
     }
 
-    pub fn join(&mut self, standing: Standing, have: ChunkSet, permit: ChunkSet, lines: &mut Lines) {
+    pub fn join(&mut self, standing: Standing, [have, permit, spent]: [ChunkSet; 3], lines: &mut Lines) {
         (self.news, self.has_asked, self.told) = (Report::default(), false, standing.clone());
         self.gauged = Gauge::default();
         let (level, follower, standing) = (self.level, lines.me, standing.into());
-        self.send(Message::Join { level, follower, standing, have, permit }, lines);
+        self.send(Message::Join { level, follower, standing, have, permit, spent }, lines);
     }
 
     pub fn ask(&mut self, chunks: u32) {
@@ -162,19 +153,12 @@ impl Follower {
         }
     }
 
-    /// Only a change of a quarter is news.
+    /// Speeds are news only when they have moved by an eighth.
     pub fn set_gauge(&mut self, new: Gauge) {
-        let old = self.gauged;
-        let rates = [
-            (old.sending, new.sending),
-            (old.receiving, new.receiving),
-            (old.unseen, new.unseen),
-            (old.mean, new.mean),
-            (old.record, new.record),
-            (old.uplink_record, new.uplink_record),
-            (old.transit, new.transit),
-        ];
-        if old.waiting_on != new.waiting_on || rates.iter().any(|&(old, new)| old.abs_diff(new) > old / 4) {
+        let speeds = |gauge: Gauge| [gauge.speed, gauge.potential, gauge.record.link, gauge.record.uplink];
+        let flags = |gauge: Gauge| (gauge.is_trickling, gauge.has_backlog, gauge.waiting_on);
+        let has_moved = speeds(self.gauged).into_iter().zip(speeds(new)).any(|(old, new)| old.abs_diff(new) > old / 8);
+        if has_moved || flags(self.gauged) != flags(new) {
             (self.gauged, self.news.gauge) = (new, Some(new));
         }
     }
@@ -204,7 +188,7 @@ impl Follower {
     pub fn secede(&mut self, lines: &mut Lines) {
         lines.note(Note::Seceded { level: self.level });
         self.leave(lines);
-        self.alone_until = Some(lines.now + SECESSION);
+        self.alone_until = Some(lines.now + PENALTY);
     }
 
     pub fn leave(&mut self, lines: &mut Lines) {
@@ -216,9 +200,11 @@ impl Follower {
         }
     }
 
+    /// A lost planner sits out one election, and longer each time it is lost again. Otherwise one that flaps
+    /// would be elected whenever it woke, and never last long enough to grant anything.
     fn shun(&mut self, planner: Addr, now: Time) {
         let (times, until) = self.lost.entry(planner).or_default();
-        (*until, *times) = (now + SHUNNED * (*times).min(6), *times + 1);
+        (*until, *times) = (now + PENALTY / 2 * (*times).min(6), *times + 1);
     }
 
     fn seniors<'a>(&self, directory: &'a Directory) -> &'a [Addr] {

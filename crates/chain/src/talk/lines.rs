@@ -6,14 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Level, Message};
-use crate::{Action, Addr, Event, Node, Note, Time, ms};
-
-/// The most that one step adds to the clock.
-const LONGEST_STEP: Time = ms(250);
-
-const DEFAULT_BEAT: Time = ms(1000);
-/// After a partition, a new connection is quicker than waiting out TCP's backoff.
-const HANG_UP: Time = ms(4000);
+use crate::{Action, Addr, Event, Node, Note, Time, health::Liveness, timing::{BEAT, DEAD, IDLE_BEAT}};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
@@ -49,10 +42,7 @@ struct Conn {
     role: Role,
     /// The other end, when that is in this node too.
     twin: Option<ConnId>,
-    heard: Time,
-    spoke: Time,
-    our_beat: Time,
-    their_beat: Time,
+    liveness: Liveness,
 }
 
 impl Lines {
@@ -65,9 +55,9 @@ impl Lines {
     pub fn advance(&mut self, outer_now: Time) -> Time {
         let step = outer_now.saturating_sub(self.outer_now);
         self.outer_now += step;
-        self.now += step.min(LONGEST_STEP);
-        let faded = self.lag.saturating_sub(step.min(LONGEST_STEP) / 8);
-        self.lag = faded.max(step.saturating_sub(Node::TICK).min(ms(500)));
+        self.now += step.min(BEAT);
+        let faded = self.lag.saturating_sub(step.min(BEAT) / 8);
+        self.lag = faded.max(step.saturating_sub(Node::TICK).min(BEAT * 2));
         step
     }
 
@@ -76,19 +66,26 @@ impl Lines {
         self.now.saturating_sub(then).saturating_sub(self.lag * 4)
     }
 
-    pub fn lag(&self) -> Time {
-        self.lag
-    }
-
     /// How late the other end's next word is.
     pub fn overdue(&self, id: ConnId) -> Time {
-        self.conns.get(&id).map_or(Time::MAX, |conn| self.waited(conn.heard + conn.their_beat))
+        self.conns.get(&id).map_or(Time::MAX, |conn| self.waited(conn.liveness.due()))
+    }
+
+    /// The longest round trip to any peer.
+    pub fn worst_delay(&self) -> Time {
+        self.conns.values().map(|conn| conn.liveness.delay(self.now).min(DEAD)).max().unwrap_or_default()
+    }
+
+    /// Whether two or more of our planners and followers are all slow to answer. The queue is then at our own end.
+    pub fn is_jammed(&self) -> bool {
+        let is_witness = |conn: &&Conn| conn.twin.is_none() && matches!(conn.role, Role::Planner(_) | Role::Follower(_));
+        let mut witnesses = self.conns.values().filter(is_witness);
+        witnesses.clone().count() > 1 && witnesses.all(|conn| self.waited(self.now - conn.liveness.delay(self.now)) > BEAT)
     }
 
     pub fn add(&mut self, role: Role) -> ConnId {
         self.next_id += 1;
-        let (now, beat) = (self.now, DEFAULT_BEAT);
-        let conn = Conn { role, twin: None, heard: now, spoke: now, our_beat: beat, their_beat: beat };
+        let conn = Conn { role, twin: None, liveness: Liveness::new(self.now) };
         self.conns.insert(ConnId(self.next_id), conn);
         ConnId(self.next_id)
     }
@@ -108,7 +105,7 @@ impl Lines {
 
     pub fn send(&mut self, id: ConnId, message: Message) {
         let Some(conn) = self.conns.get_mut(&id) else { return };
-        conn.spoke = self.now;
+        conn.liveness.handle_spoke(self.now);
         match conn.twin {
             Some(twin) => self.inbox.push_back(Event::Message(twin, message)),
             None => self.actions.push_back(Action::Send(id, message)),
@@ -129,15 +126,6 @@ impl Lines {
         ids.into_iter().for_each(|id| self.close(id));
     }
 
-    /// The connections to other nodes that have such a role.
-    pub fn remote(&self, is_it: impl Fn(Role) -> bool) -> Vec<ConnId> {
-        self.conns
-            .iter()
-            .filter(|(_, conn)| conn.twin.is_none() && is_it(conn.role))
-            .map(|(&id, _)| id)
-            .collect()
-    }
-
     pub fn set_role(&mut self, id: ConnId, role: Role) {
         self.conns.entry(id).and_modify(|conn| conn.role = role);
     }
@@ -152,35 +140,27 @@ impl Lines {
     }
 
     pub fn handle_message(&mut self, id: ConnId, message: &Message) {
-        let Some(conn) = self.conns.get_mut(&id) else { return };
-        conn.heard = self.now;
-        if let Message::Beat { every_ms } = *message {
-            conn.their_beat = ms(every_ms.into());
-        }
+        self.conns.entry(id).and_modify(|conn| conn.liveness.handle_heard(message, self.now));
     }
 
     pub fn their_beat(&self, id: ConnId) -> Time {
-        self.conns.get(&id).map_or(DEFAULT_BEAT, |conn| conn.their_beat)
+        self.conns.get(&id).map_or(IDLE_BEAT, |conn| conn.liveness.their_beat())
     }
 
     pub fn set_beat(&mut self, id: ConnId, every: Time) {
-        if let Some(conn) = self.conns.get_mut(&id)
-            && conn.our_beat != every
-        {
-            conn.our_beat = every;
-            self.beat(id, every);
+        if let Some(beat) = self.conns.get_mut(&id).and_then(|conn| conn.liveness.set_beat(every)) {
+            self.send(id, beat);
         }
     }
 
-    /// Beats where we have been quiet, and hangs up where they have.
+    /// Beats where we have been quiet, and hangs up where they have: after a partition, a new connection is quicker
+    /// than waiting out TCP's backoff.
     pub fn tick(&mut self) {
-        let is_due = |conn: &Conn| conn.spoke + conn.our_beat <= self.now;
-        let due: Vec<_> =
-            self.conns.iter().filter(|(_, c)| is_due(c)).map(|(&id, c)| (id, c.our_beat)).collect();
-        for (id, every) in due {
-            self.beat(id, every);
+        let due = self.conns.iter_mut().filter_map(|(&id, conn)| Some((id, conn.liveness.poll(self.now)?)));
+        for (id, message) in Vec::from_iter(due) {
+            self.send(id, message);
         }
-        let dead: Vec<_> = self.conns.keys().copied().filter(|&id| self.overdue(id) > HANG_UP).collect();
+        let dead: Vec<_> = self.conns.keys().copied().filter(|&id| self.overdue(id) > DEAD * 2).collect();
         self.inbox.extend(dead.into_iter().map(Event::Closed));
     }
 
@@ -194,9 +174,5 @@ impl Lines {
 
     pub fn note(&mut self, note: Note) {
         self.act(Action::Note(note));
-    }
-
-    fn beat(&mut self, id: ConnId, every: Time) {
-        self.send(id, Message::Beat { every_ms: every.as_millis().try_into().unwrap_or(u16::MAX) });
     }
 }

@@ -4,7 +4,7 @@
 use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Source, Want, lanes::Lane};
+use crate::{Addr, Record, Source, Want, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub enum Message {
         standing: Box<Standing>,
         have: ChunkSet,
         permit: ChunkSet,
+        /// See [`Report::spent`].
+        spent: ChunkSet,
     },
     Report(Box<Report>),
     Order(Order),
@@ -56,21 +58,36 @@ pub enum Message {
     WatchExits,
     Exits(Vec<Exit>),
 
-    /// From downstream. Sent again, it changes the lane.
+    /// From downstream. Sent again, it changes the feed.
     Subscribe {
-        lane: Lane,
+        by: Addr,
+        feed: Feed,
         have: ChunkSet,
     },
-    /// From downstream, to an upstream that is behind: what those ahead of it lack, most urgent first.
-    Hurry(Vec<Lack>),
+    Hurry(Hurry),
     /// From downstream: whether it is waiting for offers, or has enough to get on with.
     Eager(bool),
-    /// From upstream. `sole` are those that it read from storage. `progress` is `None` if it is not loading.
-    Offer {
-        chunks: ChunkSet,
-        sole: ChunkSet,
-        progress: Option<Progress>,
-    },
+    Offer(Offer),
+}
+
+/// From upstream.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Offer {
+    pub chunks: ChunkSet,
+    /// Those that it read from storage.
+    pub sole: ChunkSet,
+    /// Chunks that it has yet to load. `None` if it is not loading.
+    pub left: Option<u32>,
+    pub allowance: Allowance,
+}
+
+/// From downstream, to an upstream that is behind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hurry {
+    /// What those ahead of it lack, most urgent first.
+    pub lacks: Vec<Lack>,
+    /// They take chunks from around it too.
+    pub is_bypassing: bool,
 }
 
 /// Chunks that a node with `left` to go is waiting for.
@@ -78,16 +95,6 @@ pub enum Message {
 pub struct Lack {
     pub left: u32,
     pub chunks: ChunkSet,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Progress {
-    /// Chunks to go.
-    pub left: u32,
-    /// Bytes a second that it is receiving.
-    pub rate: u64,
-    /// It asks those who bypass it to stop for a moment, in case they are why it is slow.
-    pub claims_upload: bool,
 }
 
 /// The slowly changing facts about a follower.
@@ -113,8 +120,8 @@ pub struct Standing {
     pub accused: Vec<Addr>,
     /// It gets nothing from other domains.
     pub cut_off: bool,
-    /// It has found its own link all but dead.
-    pub is_choked: bool,
+    /// Chunks that a slow member of a domain holds. They are reported as lost, and yet are not.
+    pub trapped: ChunkSet,
 }
 
 /// Of a follower's nodes that want the version, whether their storage has refused it or served it wrong.
@@ -130,48 +137,32 @@ pub struct Blame {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub standing: Option<Standing>,
-    pub speed: Option<Speed>,
     pub gauge: Option<Gauge>,
     pub gained: ChunkSet,
     /// Applies after `gained`: a chunk that came and went is in both, which settles its grant.
     pub lost: ChunkSet,
     /// Granted chunks that it will not read.
     pub returned: ChunkSet,
+    /// Chunks that a member has read from storage, for itself or for another.
+    pub spent: ChunkSet,
     /// It has now answered this many more censuses.
     pub answers: u32,
     /// It would like this many chunks to read from storage.
     pub ask: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Speed {
-    pub bytes_per_second: u64,
-    /// Its own domain had more for it all along, so this is the best it can do.
-    pub is_limit: bool,
-    /// It spent most of the time waiting on another domain.
-    pub is_importing: bool,
-}
-
-/// Under this share of what a link has carried, something has failed, and promise 5 no longer binds.
-pub const TRICKLE: f64 = 0.15;
-
-/// How far a follower's link is from full, in bytes a second.
+/// How a follower's link is doing, for all versions together. Speeds are bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gauge {
-    /// For all versions together, in the last sample.
-    pub sending: u64,
-    pub receiving: u64,
-    /// The most that it may be moving unseen. `u64::MAX` if it cannot tell, or if a cap or a lack of CPU allows no more.
-    pub unseen: u64,
-    /// Over this load so far.
-    pub mean: u64,
-    /// The best that its mean has been, in any load.
-    pub record: u64,
-    /// The same for its domain, if it has been the planner.
-    pub uplink_record: u64,
-    /// What the flight of a single chunk suggests that it could receive.
-    pub transit: u64,
-    /// An upstream that has more for it than is arriving.
+    pub speed: u64,
+    /// What a loader has reason to think that it could receive.
+    pub potential: u64,
+    pub record: Record,
+    /// It is far below what it has carried.
+    pub is_trickling: bool,
+    /// Its upstreams have more for it than it can take.
+    pub has_backlog: bool,
+    /// Such an upstream, if the loader is well below its potential.
     pub waiting_on: Option<Addr>,
 }
 
@@ -181,6 +172,8 @@ pub enum Order {
     ManifestFrom(Source),
     /// Read these from storage. Nobody else will.
     Grant(ChunkSet),
+    /// The same, but these exist on a slow node, so read only those that your domain never has.
+    Relieve(ChunkSet),
     /// Return up to this many granted chunks whose reads have not begun.
     Revoke(u32),
     /// These may be lost. Report at once any that you hold.
@@ -215,9 +208,16 @@ pub struct Plan {
 pub struct Feed {
     pub from: Addr,
     pub lane: Lane,
-    pub in_domain: bool,
+    /// 0 in our own domain, 1 in another, and one more for each site's link on the way.
+    pub distance: u8,
     /// 0 for the chain itself. Higher ranks stand by, and are used only as far as lower ones fall short.
     pub rank: u8,
+}
+
+impl Feed {
+    pub fn is_primary(self) -> bool {
+        self.rank == 0
+    }
 }
 
 /// A domain's place in the fleet. Domains go by their planners' addresses.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Logbook, Node, Note, Record, Source, Stock,
-    Traffic, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Meter, Node, Note, Record, Source, Stock, Traffic,
+    Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -35,7 +35,7 @@ pub struct Host {
     pub cache: Option<Cache>,
     pub sent_bytes: u64,
     pub landed_bytes: u64,
-    pub logbook: Logbook,
+    pub meter: Meter,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
     pub read_storage_at: Option<Time>,
@@ -47,6 +47,8 @@ pub struct Copy {
     pub has_manifest: bool,
     pub have: ChunkSet,
     pub coming: ChunkSet,
+    /// What its last node had read from storage.
+    pub spent: ChunkSet,
     /// Since when a reader has been waiting.
     pub asked: Option<Time>,
     pub is_admitted: bool,
@@ -111,7 +113,7 @@ impl World<'_> {
         let first = self.rng.u32(..count);
         let fleet = &self.scenario.fleet;
         let (link, uplink) = (fleet.link_of(host), fleet.uplink_of(fleet.rack_of(host)));
-        self.hosts[host].logbook.record = Record { link: link as u64, uplink: link.min(uplink) as u64 };
+        self.hosts[host].meter.record = Record { link: link as u64, uplink: link.min(uplink) as u64 };
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
         for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {
@@ -191,7 +193,8 @@ impl World<'_> {
         if self.hosts[host].copies[model].transfer.is_none() {
             let (fleet, now, number) = (&self.scenario.fleet, self.agenda.now, self.next_number());
             let budget = Budget { readers: fleet.readers, bytes_per_second: None };
-            let mut node = Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget }, now);
+            let spent = self.hosts[host].copies[model].spent.clone();
+            let mut node = Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget, spent }, now);
             node.handle(now, Event::Stock(self.stock(host, model)));
             if let Some(view) = self.hosts[host].view.clone().filter(|_| self.hosts[host].has_view) {
                 node.handle(now, Event::Directory(view));
@@ -228,8 +231,15 @@ impl World<'_> {
 
     fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
         let agent = &mut self.hosts[host];
-        let node = &mut agent.copies[model].transfer.as_mut().expect("the node is awake").node;
-        agent.logbook.consult(node, (agent.sent_bytes, agent.landed_bytes), self.agenda.now)
+        if agent.copies[model].transfer.as_ref().is_some_and(|transfer| transfer.node.is_jammed()) {
+            agent.meter.note_jam(self.agenda.now);
+        }
+        agent.meter.read(self.manifests[model].digest(), self.agenda.now)
+    }
+
+    /// Whether a fetch from there crosses the host's uplink.
+    pub(super) fn is_far(&self, host: HostId, source: Source) -> bool {
+        !matches!(source, Source::Peer(peer) if self.network.rack_of[host_of(peer)] == self.network.rack_of[host])
     }
 
     pub(super) fn drop_transfer(&mut self, host: HostId, model: ModelId, with_notice: bool) {
@@ -238,10 +248,7 @@ impl World<'_> {
         copy.coming.clear();
         copy.has_manifest &= !copy.have.is_empty();
         copy.is_admitted = false;
-        let agent = &mut self.hosts[host];
-        if agent.copies.iter().all(|copy| copy.transfer.is_none()) {
-            agent.logbook.fall_idle();
-        }
+        copy.spent = transfer.node.spent().clone();
         for number in transfer.streams.into_values().chain(transfer.manifest_stream) {
             self.drop_stream(number);
         }
@@ -310,11 +317,11 @@ impl World<'_> {
 fn kind_of(note: &Note) -> String {
     match note {
         Note::Following { level, .. } => format!("{level:?} election"),
-        Note::Bypass { reason, .. } => format!("bypass: {reason}"),
+        Note::Bypass { reason, .. } => format!("bypass: {}", reason.name()),
         Note::Steal { level, .. } => format!("{level:?} steal"),
-        Note::Reread { reason, .. } => format!("reread: {reason}"),
+        Note::Reread { .. } => "reread".to_owned(),
         Note::Blamed(_) => "blame".to_owned(),
-        Note::Judged { level, verdict, .. } => format!("{level:?} verdict: {verdict}"),
+        Note::Judged { level, verdict, .. } => format!("{level:?} verdict: {}", verdict.name()),
         Note::Seceded { level } => format!("{level:?} secession"),
     }
 }

@@ -161,7 +161,7 @@ impl World<'_> {
         let host = &mut self.hosts[id];
         (host.is_running, host.life, host.pauses) = (false, host.life + 1, 0);
         host.off_turns.clear();
-        host.logbook = Default::default();
+        host.meter = Default::default();
         self.resume(id);
         if self.scenario.memory.is_some() {
             self.kill_cache(id, how);
@@ -169,6 +169,7 @@ impl World<'_> {
         for model in 0..self.manifests.len() {
             self.drop_transfer(id, model, how == Fault::Crash);
             let copy = &mut self.hosts[id].copies[model];
+            copy.spent.clear();
             let kept = match how {
                 Fault::Crash => continue,
                 Fault::Reboot if self.scenario.memory.is_none() => self.rng.f64(),

@@ -20,7 +20,7 @@ pub use self::{
     readers::{Process, Stage},
 };
 use crate::{
-    Fault, HostId, ModelId, Report, Scenario, Step, Time, Traffic, Violation, When, agenda::Agenda, ms,
+    HostId, ModelId, Report, Scenario, Step, Time, Traffic, Violation, When, agenda::Agenda, ms,
     network::Network, promises::Account, registry::Registry,
 };
 
@@ -93,6 +93,7 @@ pub enum Task {
     Stream(u64),
     /// Its storage has failed it on another's errand.
     LendingFailed(ModelId),
+    Lent(ModelId, chainload_model::ChunkId),
 }
 
 /// Plays the scenario to its end. With `is_traced`, prints what every node hears and does.
@@ -150,8 +151,7 @@ impl<'a> World<'a> {
             steps_left: 0,
             strikes: Vec::new(),
             last_waited: Time::ZERO,
-            has_failures: !scenario.is_strict
-                && scenario.has_fault(|fault| !matches!(fault, Fault::Starve(_) | Fault::ClockAhead(_))),
+            has_failures: false,
             uplink_bytes: vec![0; racks],
             site_bytes: vec![0; fleet.sites.count()],
             dropped_bytes: vec![0; racks],
@@ -241,7 +241,11 @@ impl<'a> World<'a> {
                 self.wake(host, model);
                 self.tell(host, model, Event::LendingFailed(Failure::UnknownVersion("lending".into())));
             }
-            Task::LendingFailed(_) => {}
+            Task::Lent(model, chunk) if self.hosts[host].is_running => {
+                self.wake(host, model);
+                self.tell(host, model, Event::Lent(chunk));
+            }
+            Task::LendingFailed(_) | Task::Lent(..) => {}
         }
     }
 

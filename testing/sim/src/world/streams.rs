@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use chainload_chain::{Event, Failure, Node, Outcome, Source};
 use chainload_model::ChunkId;
 
-use super::{Due, Task, World, agent::key_of};
+use super::{Due, Task, World, addr_of, agent::key_of};
 use crate::{
     Fault, HostId, ModelId, Time, ms,
     network::{Passage, Payload},
@@ -70,6 +70,8 @@ impl Flight {
 impl<'a> World<'a> {
     pub(super) fn fetch(&mut self, host: HostId, model: ModelId, source: Source, chunk: ChunkId) {
         self.check_fetch(host, model, chunk);
+        let (len, is_far) = (self.manifests[model].chunk(chunk).len, self.is_far(host, source));
+        self.hosts[host].meter.begin_fetch(len, is_far, self.agenda.now);
         let known = self.transfer(host, model).streams.get(&key_of(source)).copied();
         let number = known.unwrap_or_else(|| self.add_stream(host, model, source));
         self.transfer(host, model).streams.insert(key_of(source), number);
@@ -115,6 +117,8 @@ impl<'a> World<'a> {
         match arrived.map(|flight| (flight.cargo, flight.outcome)) {
             Some((Cargo::Chunk(chunk), outcome)) => {
                 self.hosts[to].copies[model].coming.remove(chunk);
+                let (len, is_far) = (self.manifests[model].chunk(chunk).len, self.is_far(to, source));
+                self.hosts[to].meter.end_fetch(len, is_far, outcome == Outcome::Landed, now);
                 if let Some(cache) = &mut self.hosts[to].cache {
                     cache.close_slot(model, chunk, outcome == Outcome::Landed);
                 }
@@ -273,8 +277,11 @@ impl<'a> World<'a> {
 
         let payload = if chunk.is_some() { Payload::Chunk(bytes) } else { Payload::Message(bytes) };
         let (mut read, mut hop) = (None, None);
-        for end in [to, reader].into_iter().filter(|_| chunk.is_some()) {
-            self.hosts[end].logbook.begin_chunk(bytes as u32, now);
+        if let Some((from, chunk)) = from.zip(chunk).filter(|_| failure.is_none()) {
+            self.hosts[from].meter.serve(manifest.digest(), addr_of(to), bytes as u32, now);
+            if reads_storage {
+                self.agenda.after(fleet.storage_latency, Due::Agent(from, Task::Lent(model, chunk)));
+            }
         }
         if reads_storage {
             read = Some(self.network.carry_from_storage(reader, payload, now));

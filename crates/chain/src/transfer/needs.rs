@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
-use super::{jam::Jam, window::Window};
-use crate::{Action, Source, talk::Lines};
+use super::window::Window;
+use crate::{Action, Source, Time, talk::Lines};
+
+/// Chains' own delays put a node up to this share of a version behind another, or this many chunks.
+const LEVEL: (u32, u32) = (64, 8);
 
 pub struct Needs {
     pub manifest: Arc<Manifest>,
@@ -16,14 +19,14 @@ pub struct Needs {
     pub covered: ChunkSet,
     /// Coming from our own disk, so not to be read from storage.
     pub restoring: ChunkSet,
-    pub jam: Jam,
+    /// Set while a reader takes files as they land: these come first, and then the rest in order.
+    pub first: Option<ChunkSet>,
 }
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (have, wanted, covered, restoring) = Default::default();
-        let jam = Jam::new(manifest.chunk_bytes());
-        Self { manifest, have, wanted, covered, restoring, jam }
+        let (have, wanted, covered, restoring, first) = Default::default();
+        Self { manifest, have, wanted, covered, restoring, first }
     }
 
     pub fn left(&self) -> u32 {
@@ -36,7 +39,21 @@ impl Needs {
 
     /// Whether a node with `left` chunks to go trails one with `other` by more than chains' own delays.
     pub fn is_behind(&self, left: u32, other: u32) -> bool {
-        left > other.saturating_add((self.manifest.chunk_count() / 64).max(8))
+        left > other.saturating_add((self.manifest.chunk_count() / LEVEL.0).max(LEVEL.1))
+    }
+
+    /// How many chunks move in this time, at so many bytes a second.
+    pub fn chunks_in(&self, time: Time, rate: f64) -> f64 {
+        rate * time.as_secs_f64() / self.mean_chunk_bytes()
+    }
+
+    /// How long the rest takes, at so many bytes a second.
+    pub fn time_left(&self, rate: f64) -> Time {
+        Time::try_from_secs_f64(f64::from(self.left()) * self.mean_chunk_bytes() / rate).unwrap_or(Time::MAX)
+    }
+
+    pub fn mean_chunk_bytes(&self) -> f64 {
+        (self.manifest.total_bytes() / u64::from(self.manifest.chunk_count().max(1))).max(1) as f64
     }
 
     pub fn fetch(&mut self, chunk: ChunkId, source: Source, window: &mut Window, lines: &mut Lines) -> u32 {
@@ -55,6 +72,7 @@ impl Needs {
         use chainload_model::{Digest, FileEntry};
 
         let files = vec![FileEntry { path: "weights".to_owned(), size: (count as u64) << 10 }];
-        Self::new(Arc::new(Manifest::new(1 << 10, files, vec![Digest::of(b""); count]).unwrap()))
+        let manifest = Manifest::new(1 << 10, files, vec![Digest::of(b""); count]).unwrap();
+        Self { wanted: ChunkSet::all(count as u32), ..Self::new(manifest.into()) }
     }
 }

@@ -1,0 +1,207 @@
+//! What an agent knows of its own link. Its nodes all share it, so versions see each other's traffic.
+
+use std::collections::BTreeMap;
+
+use chainload_model::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::{FALLEN, Rate, Speed};
+use crate::{
+    Addr, Time,
+    timing::{PENALTY, STALL},
+};
+
+/// Chunks count as sent when they are asked for, which can be in bursts. A record spans this many times longer than a rate.
+const RECORD_SPANS: u32 = 16;
+
+#[derive(Default)]
+pub struct Meter {
+    pub record: Record,
+    /// An operator's limit on sending, in bytes a second.
+    send_cap: Option<f64>,
+    inward: Speed,
+    /// The part that crosses the domain's uplink.
+    from_afar: Speed,
+    received: Rate,
+    /// A chunk is taken to be on its way until the next is asked for.
+    outward: Speed,
+    last_served: Option<(u32, Time)>,
+    sent: Rate,
+    served: BTreeMap<(Digest, Addr), (Rate, Time)>,
+    read_disk_at: Option<Time>,
+    jammed_at: Option<Time>,
+}
+
+/// The most bytes a second that an agent has seen sustained.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub link: u64,
+    /// From outside its domain.
+    pub uplink: u64,
+}
+
+/// A reading of the [`Meter`], in bytes a second and for all versions together.
+#[derive(Clone, Debug, Default)]
+pub struct Traffic {
+    /// How fast the link is working, in the quicker direction.
+    pub speed: f64,
+    /// What it could send.
+    pub capacity: f64,
+    pub receiving: f64,
+    pub sending: f64,
+    /// The part of `sending` that each peer takes of the reader's own version.
+    pub served: Vec<(Addr, f64)>,
+    /// Bytes asked for and not yet received.
+    pub in_flight: u64,
+    /// How far back those rates look.
+    pub memory: Time,
+    pub record: Record,
+    /// It works at a sliver of its record, and no cap or disk explains that.
+    pub is_trickling: bool,
+    /// It trickles, and its own queue has lately held up every message.
+    pub is_jammed: bool,
+}
+
+impl Meter {
+    pub fn new(send_cap: Option<u64>) -> Self {
+        Self { send_cap: send_cap.map(|cap| cap as f64), ..Self::default() }
+    }
+
+    /// `is_far` for storage, a lender, or a peer in another domain.
+    pub fn begin_fetch(&mut self, bytes: u32, is_far: bool, now: Time) {
+        self.inward.begin(bytes, now);
+        if is_far {
+            self.from_afar.begin(bytes, now);
+        }
+    }
+
+    pub fn end_fetch(&mut self, bytes: u32, is_far: bool, has_landed: bool, now: Time) {
+        self.inward.end(bytes, has_landed, now);
+        if is_far {
+            self.from_afar.end(bytes, has_landed, now);
+        }
+        if has_landed {
+            self.received.add(bytes, self.memory(now), now);
+            // A shaper passes a lone chunk in a flash, and a bunch flatters a rate. The lesser is safe from both.
+            let sustained = self.inward.get(now).min(self.received.get(self.memory(now), now));
+            self.record.link = self.record.link.max(sustained as u64);
+            self.record.uplink = self.record.uplink.max(self.from_afar.get(now).min(sustained) as u64);
+        }
+    }
+
+    /// A peer has asked for a chunk that we hold, or have read for it.
+    pub fn serve(&mut self, version: Digest, to: Addr, bytes: u32, now: Time) {
+        match self.last_served.replace((bytes, now)) {
+            Some((last, at)) if now < at + STALL => self.outward.end(last, true, now),
+            _ => self.outward = Speed::presumed(self.record.link as f64, bytes),
+        }
+        self.outward.begin(bytes, now);
+        let memory = self.memory(now);
+        let (rate, at) = self.served.entry((version, to)).or_default();
+        rate.add(bytes, memory, now);
+        *at = now;
+        self.sent.add(bytes, memory * RECORD_SPANS, now);
+        let sustained = self.sent.get(memory * RECORD_SPANS, now).min(self.outward.get(now));
+        self.record.link = self.record.link.max(sustained as u64);
+    }
+
+    /// A disk may be far slower than the link, with nothing wrong.
+    pub fn note_disk_read(&mut self, now: Time) {
+        self.read_disk_at = Some(now);
+    }
+
+    pub fn note_jam(&mut self, now: Time) {
+        self.jammed_at = Some(now);
+    }
+
+    pub fn read(&mut self, version: Digest, now: Time) -> Traffic {
+        let memory = self.memory(now);
+        self.served.retain(|_, (_, at)| now < *at + memory * RECORD_SPANS);
+        let rates = self.served.iter().map(|(&key, (rate, _))| (key, rate.get(memory, now)));
+        let sending = rates.clone().map(|(_, rate)| rate).sum::<f64>();
+        let (receiving, record) = (self.received.get(memory, now), self.record.link as f64);
+
+        // Links are as fast one way as the other, and while we receive, that is the fresher evidence.
+        let is_receiving = self.inward.in_flight() > 0 || receiving > self.inward.get(now) * FALLEN;
+        let inward = if is_receiving { self.inward.get(now) } else { 0.0 };
+        let capacity = if inward > 0.0 { inward } else { record.max(sending) };
+        let speed = inward.max(self.outward.get(now));
+
+        let is_excused = self.read_disk_at.is_some_and(|at| now < at + STALL)
+            || self.send_cap.is_some_and(|cap| sending > cap * FALLEN);
+        let is_trickling = speed < record * FALLEN && !is_excused;
+        self.jammed_at.take_if(|at| !is_trickling || *at + PENALTY < now);
+        Traffic {
+            speed,
+            capacity: self.send_cap.map_or(capacity, |cap| cap.min(capacity)),
+            receiving,
+            sending,
+            served: rates.filter(|((of, _), _)| *of == version).map(|((_, to), rate)| (to, rate)).collect(),
+            in_flight: self.inward.in_flight(),
+            memory,
+            record: self.record,
+            is_trickling,
+            is_jammed: self.jammed_at.is_some(),
+        }
+    }
+
+    fn memory(&self, now: Time) -> Time {
+        let chunk_bytes = self.inward.chunk_bytes().max(self.outward.chunk_bytes());
+        Rate::memory(chunk_bytes, self.inward.get(now).max(self.record.link as f64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    fn version() -> Digest {
+        Digest::of(b"")
+    }
+
+    /// Receives 1,000 bytes `every` so many milliseconds for 10 s, and says whether the link ever trickled.
+    fn receive(meter: &mut Meter, from: u64, every: u64) -> bool {
+        let starts = (from..from + 10_000).step_by(every as usize);
+        starts.fold(false, |has_trickled, start| {
+            meter.begin_fetch(1000, false, ms(start));
+            let is_trickling = meter.read(version(), ms(start + every)).is_trickling;
+            meter.end_fetch(1000, false, true, ms(start + every));
+            has_trickled || is_trickling
+        })
+    }
+
+    #[test]
+    fn a_link_trickles_at_a_twentieth_of_its_record_and_not_at_a_tenth() {
+        let mut meter = Meter::default();
+        assert!(!receive(&mut meter, 0, 10));
+        assert!(!receive(&mut meter, 10_000, 100));
+        assert!(receive(&mut meter, 20_000, 200));
+    }
+
+    #[test]
+    fn a_link_that_was_always_slow_does_not_trickle() {
+        assert!(!receive(&mut Meter::default(), 0, 1000));
+    }
+
+    #[test]
+    fn a_disk_explains_a_trickle() {
+        for is_from_disk in [false, true] {
+            let mut meter = Meter { record: Record { link: 1_000_000, uplink: 0 }, ..Meter::default() };
+            for at in (0..100).map(|n| ms(n * 100)) {
+                meter.serve(version(), ([10, 0, 0, 1], 1).into(), 1000, at);
+                if is_from_disk {
+                    meter.note_disk_read(at);
+                }
+            }
+            assert_eq!(meter.read(version(), ms(10_000)).is_trickling, !is_from_disk);
+        }
+    }
+
+    #[test]
+    fn a_burst_of_requests_sets_no_record() {
+        let mut meter = Meter { record: Record { link: 100_000, uplink: 0 }, ..Meter::default() };
+        (0..32).for_each(|peer| meter.serve(version(), ([10, 0, 0, peer], 1).into(), 1000, ms(0)));
+        assert_eq!(meter.record.link, 100_000);
+    }
+}

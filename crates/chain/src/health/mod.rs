@@ -1,0 +1,15 @@
+//! Telling a slow link from a failed one, and a late peer from a dead one.
+
+mod backoff;
+mod liveness;
+mod meter;
+mod speed;
+mod verdict;
+mod watchdog;
+
+pub use backoff::Backoff;
+pub use liveness::Liveness;
+pub use meter::{Meter, Record, Traffic};
+pub use speed::{Rate, Speed};
+pub use verdict::{FALLEN, Health, Jury, SLOW};
+pub use watchdog::Watchdog;

@@ -1,0 +1,45 @@
+//! The last resort of a load that gets nowhere: it stops relying on its planner. This keeps promise 4 when
+//! the planner can reach everyone and we cannot.
+
+use crate::{Time, timing::STUCK};
+
+/// Each time that we stop, planners drop us and start their clocks again. After this many they may never get anywhere.
+const STOPS: u32 = 3;
+
+pub struct Watchdog {
+    progressed: Time,
+    stops: u32,
+}
+
+impl Watchdog {
+    pub fn new(now: Time) -> Self {
+        Self { progressed: now, stops: 0 }
+    }
+
+    pub fn handle_stop(&mut self) {
+        self.stops += 1;
+    }
+
+    /// When something last came.
+    pub fn progressed(&self) -> Time {
+        self.progressed
+    }
+
+    /// Whether our own pauses are why nothing comes.
+    pub fn is_flapping(&self, now: Time) -> bool {
+        self.stops >= STOPS && now - self.progressed > STUCK * 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_wait_is_our_own_fault_only_if_we_keep_stopping() {
+        let mut watchdog = Watchdog::new(Time::ZERO);
+        assert!(!watchdog.is_flapping(STUCK * 3));
+        (0..STOPS).for_each(|_| watchdog.handle_stop());
+        assert!(watchdog.is_flapping(STUCK * 3) && !watchdog.is_flapping(STUCK));
+    }
+}

@@ -1,0 +1,21 @@
+//! The absolute times that several rules share. Every other threshold follows from measured rates and round trips.
+
+use crate::{Time, ms};
+
+/// Several round trips on a busy network, and less than TCP's first retry of a lost SYN. A peer that takes longer
+/// is gone around, which costs a reconnection if it was only late.
+pub const ANSWER: Time = ms(700);
+/// Allows for a few lost packets in a row. A peer this silent is given up, which may cost a second read of storage.
+pub const DEAD: Time = ms(2000);
+/// A fetch that gets no byte for this long has failed.
+pub const STALL: Time = ms(3000);
+/// No chunk for two stalls in a row, and the plan is no use to us.
+pub const STUCK: Time = ms(6000);
+/// How long a node stays relieved of a duty that it failed in: long enough for real work to get done without it.
+pub const PENALTY: Time = ms(20_000);
+/// How often a follower reports, and so the quickest that a planner learns anything.
+pub const BEAT: Time = ms(250);
+/// How often a connection with nothing to say shows that it is alive.
+pub const IDLE_BEAT: Time = ms(1000);
+/// The first rest after a failure. It doubles with each.
+pub const RETRY: Time = ms(100);

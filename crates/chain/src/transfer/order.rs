@@ -1,0 +1,73 @@
+//! Which of an upstream's chunks to ask for next.
+
+use chainload_model::{ChunkId, ChunkSet};
+
+use super::upstream::Upstream;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Order {
+    /// As offered, so that chunks with far to go are not left until last.
+    Oldest,
+    /// For a node that is being bypassed. Those who go around it take the oldest, so by the time that they want
+    /// what it fetches now, it will have it.
+    Newest,
+    /// For a reader that takes files as they land.
+    Lowest,
+    /// From a holder that is not the only source: the others begin at the low end.
+    Highest,
+}
+
+impl Order {
+    /// Narrows the ready chunks by each preference in turn, skipping any that would leave none.
+    pub fn pick<'a>(self, from: &Upstream, preferences: impl Iterator<Item = &'a ChunkSet>) -> Option<ChunkId> {
+        let mut narrowed: Option<ChunkSet> = None;
+        for preferred in preferences {
+            let candidates = narrowed.as_ref().unwrap_or(from.ready());
+            if !candidates.is_disjoint(preferred) {
+                narrowed = Some(candidates.common(preferred));
+            }
+        }
+        let candidates = narrowed.as_ref().unwrap_or(from.ready());
+        let overlap = |batch: &ChunkSet| (!batch.is_disjoint(candidates)).then(|| batch.common(candidates));
+        match self {
+            Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),
+            Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).max(),
+            Self::Lowest => candidates.min(),
+            Self::Highest => candidates.max(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        lanes::Lane,
+        ms,
+        talk::{Feed, Message, Offer},
+        transfer::Needs,
+    };
+
+    /// Offers 20 to 29, then 0 to 9, and then 10 to 19.
+    fn upstream() -> Upstream {
+        let feed = Feed { from: ([10, 0, 0, 1], 1).into(), lane: Lane::ALL, distance: 0, rank: 0 };
+        let mut upstream = Upstream::new(feed);
+        for (at, chunks) in [(0, 20..30), (100, 0..10), (200, 10..20)] {
+            let offer = Offer { chunks: chunks.collect(), ..Offer::default() };
+            upstream.handle_message(Message::Offer(offer), &Needs::of_chunks(30), ms(at));
+        }
+        upstream
+    }
+
+    #[test]
+    fn each_order_starts_at_its_own_end() {
+        let orders = [Order::Oldest, Order::Newest, Order::Lowest, Order::Highest];
+        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 19, 0, 29]);
+    }
+
+    #[test]
+    fn a_preference_that_cannot_be_met_is_skipped() {
+        let preferences = [(40..50).collect(), (5..15).collect(), (20..30).collect(), (12..25).collect()];
+        assert_eq!(Order::Oldest.pick(&upstream(), preferences.iter()), Some(12));
+    }
+}

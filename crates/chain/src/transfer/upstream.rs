@@ -1,0 +1,315 @@
+//! One upstream: what it has offered, what we have asked of it, and how it has behaved.
+
+use std::{collections::VecDeque, mem};
+
+use chainload_model::{ChunkId, ChunkSet};
+
+use super::{needs::Needs, spare::Allowance, window::Window};
+use crate::{
+    Node, Outcome, Source, Time,
+    health::Backoff,
+    talk::{ConnId, Feed, Lines, Message, Offer, Role},
+    timing::{DEAD, IDLE_BEAT, RETRY},
+};
+
+/// Why an upstream is not giving us all that we need.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trouble {
+    Slow,
+    Silent,
+    Unreachable,
+    Stalled,
+    Corrupt,
+}
+
+impl Trouble {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Slow => "slow",
+            Self::Silent => "silent",
+            Self::Unreachable => "unreachable",
+            Self::Stalled => "stalled",
+            Self::Corrupt => "corrupt",
+        }
+    }
+}
+
+pub struct Upstream {
+    feed: Feed,
+    /// Dropped from the plan, and kept only until its fetches end.
+    is_retired: bool,
+    conn: Option<ConnId>,
+    is_eager: bool,
+
+    offered: ChunkSet,
+    /// Offered, wanted, and ours to take from here.
+    ready: ChunkSet,
+    /// Its offers, oldest first, a tick's worth to a batch.
+    batches: VecDeque<(Time, ChunkSet)>,
+    /// Offers that it has just read from storage.
+    sole: ChunkSet,
+    /// The chunks that it has yet to load. `None` if it is not loading.
+    left: Option<u32>,
+
+    window: Window,
+    allowance: Allowance,
+    /// When the allowance next covers a fetch.
+    paid_until: Time,
+    /// Since when it has always had more for us than we had room to ask for.
+    backlogged: Option<Time>,
+
+    backoff: Backoff,
+    /// Fetches that we have given up on ourselves, which is no fault of its own.
+    aborted: ChunkSet,
+    /// Since when, and why, nothing good has come from it.
+    fault: Option<(Time, Trouble)>,
+}
+
+impl Upstream {
+    pub fn new(feed: Feed) -> Self {
+        Self {
+            feed,
+            is_retired: false,
+            conn: None,
+            is_eager: false,
+            offered: ChunkSet::default(),
+            ready: ChunkSet::default(),
+            batches: VecDeque::new(),
+            sole: ChunkSet::default(),
+            left: None,
+            window: Window::default(),
+            allowance: Allowance::default(),
+            paid_until: Time::ZERO,
+            backlogged: None,
+            backoff: Backoff::default(),
+            aborted: ChunkSet::default(),
+            fault: None,
+        }
+    }
+
+    /// Takes its place in a new plan, which may have none for it.
+    pub fn follow(&mut self, feed: Option<Feed>, needs: &Needs, lines: &mut Lines) {
+        self.is_retired = feed.is_none();
+        match feed {
+            None => self.disconnect(lines),
+            Some(feed) if mem::replace(&mut self.feed, feed) == feed && self.conn.is_some() => {}
+            Some(_) => self.subscribe(needs, lines),
+        }
+    }
+
+    pub fn handle_message(&mut self, message: Message, needs: &Needs, now: Time) {
+        self.fault.take_if(|(_, trouble)| matches!(trouble, Trouble::Silent | Trouble::Unreachable));
+        let Message::Offer(Offer { chunks, sole, left, allowance }) = message else { return };
+        (self.left, self.allowance) = (left, allowance);
+        self.offered.add_all(&chunks);
+        self.sole.add_all(&sole.common(&needs.wanted));
+        let chunks = self.ours(&chunks, needs);
+        self.ready.add_all(&chunks);
+        match self.batches.back_mut() {
+            Some((at, batch)) if now < *at + Node::TICK => batch.add_all(&chunks),
+            _ => self.batches.push_back((now, chunks)),
+        }
+    }
+
+    pub fn handle_closed(&mut self, lines: &mut Lines) {
+        self.disconnect(lines);
+        self.blame(Trouble::Unreachable, lines.now);
+    }
+
+    pub fn handle_fetched(&mut self, chunk: ChunkId, outcome: &Outcome, memory: Time, now: Time) {
+        if !self.window.end(chunk, *outcome == Outcome::Landed, memory, now) {
+            return;
+        }
+        match (outcome, self.aborted.remove(chunk)) {
+            (Outcome::Landed, _) => {
+                self.fault = None;
+                self.backoff.succeed();
+            }
+            (Outcome::Corrupt, _) => self.blame(Trouble::Corrupt, now),
+            (_, false) => self.blame(Trouble::Stalled, now),
+            (_, true) => {}
+        }
+    }
+
+    pub fn tick(&mut self, needs: &Needs, lines: &mut Lines) {
+        self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
+        let is_backlogged = !self.ready.is_empty() && !self.window.is_empty() && self.paid_until <= lines.now;
+        self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
+        match self.conn {
+            None if !self.is_retired => self.subscribe(needs, lines),
+            Some(conn) if lines.overdue(conn) >= IDLE_BEAT => _ = self.fault.get_or_insert((lines.now, Trouble::Silent)),
+            _ => {}
+        }
+    }
+
+    pub fn fetch(&mut self, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) {
+        let len = needs.fetch(chunk, Source::Peer(self.feed.from), &mut self.window, lines);
+        // TCP shares a link equally whatever the windows, so holding back means spacing fetches out.
+        if let Some(limit) = self.allowance.limit {
+            let cost = Time::try_from_secs_f64(f64::from(len) / limit as f64).unwrap_or(Time::MAX).min(DEAD);
+            self.paid_until = self.paid_until.max(lines.now.saturating_sub(Node::TICK.max(cost))) + cost;
+        }
+    }
+
+    /// Gives up every fetch in flight.
+    pub fn abort(&mut self, lines: &mut Lines) {
+        self.aborted = self.window.chunks().map(|(chunk, _)| chunk).collect();
+        self.backoff.fail(RETRY, lines.now);
+        lines.act(crate::Action::Abort(Source::Peer(self.feed.from)));
+    }
+
+    pub fn send(&self, message: Message, lines: &mut Lines) {
+        self.conn.into_iter().for_each(|conn| lines.send(conn, message.clone()));
+    }
+
+    pub fn set_eager(&mut self, is_eager: bool, lines: &mut Lines) {
+        if mem::replace(&mut self.is_eager, is_eager) != is_eager {
+            self.send(Message::Eager(is_eager), lines);
+        }
+    }
+
+    /// Starts again from all that was offered, after the rules for what to take have changed.
+    pub fn review(&mut self, needs: &Needs) {
+        let ready = self.ours(&self.offered, needs);
+        self.batches.push_front((Time::ZERO, ready.without(&self.ready)));
+        self.ready = ready;
+    }
+
+    /// Takes back a chunk whose fetch has failed, ahead of all others.
+    pub fn restore(&mut self, chunk: ChunkId, needs: &Needs) {
+        if self.can_serve(chunk, needs) {
+            self.ready.insert(chunk);
+            self.batches.push_front((Time::ZERO, [chunk].into_iter().collect()));
+        }
+    }
+
+    pub fn withdraw(&mut self, chunk: ChunkId) {
+        self.ready.remove(chunk);
+        self.sole.remove(chunk);
+    }
+
+    /// Forgets offers of chunks that need no importing after all.
+    pub fn cover(&mut self, chunks: &ChunkSet) {
+        if self.feed.distance > 0 {
+            self.ready.remove_all(chunks);
+        }
+    }
+
+    pub fn feed(&self) -> Feed {
+        self.feed
+    }
+
+    pub fn conn(&self) -> Option<ConnId> {
+        self.conn
+    }
+
+    pub fn window(&self) -> &Window {
+        &self.window
+    }
+
+    pub fn ready(&self) -> &ChunkSet {
+        &self.ready
+    }
+
+    pub fn sole(&self) -> &ChunkSet {
+        &self.sole
+    }
+
+    /// Oldest first. They may hold chunks that are no longer ready.
+    pub fn batches(&self) -> impl DoubleEndedIterator<Item = &ChunkSet> {
+        self.batches.iter().map(|(_, batch)| batch)
+    }
+
+    pub fn left(&self) -> Option<u32> {
+        self.left
+    }
+
+    pub fn allowance(&self) -> Allowance {
+        self.allowance
+    }
+
+    pub fn backlogged(&self) -> Option<Time> {
+        self.backlogged
+    }
+
+    pub fn fault(&self) -> Option<(Time, Trouble)> {
+        self.fault
+    }
+
+    /// What we want from here, and it has yet to offer.
+    pub fn awaited(&self, needs: &Needs) -> ChunkSet {
+        self.ours(&needs.wanted, needs).without(&self.offered)
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.is_retired
+    }
+
+    pub fn is_primary(&self) -> bool {
+        self.feed.is_primary() && !self.is_retired
+    }
+
+    pub fn is_usable(&self, lines: &Lines) -> bool {
+        !self.backoff.is_resting(lines.now) && self.conn.is_some_and(|conn| lines.overdue(conn) < IDLE_BEAT)
+    }
+
+    /// Whether its allowance covers another fetch.
+    pub fn is_paid_for(&self, now: Time) -> bool {
+        self.allowance.limit.is_none_or(|limit| limit > 0 && self.paid_until <= now)
+    }
+
+    /// A primary has a chunk on its way and its share of one more. Any other, or one that has failed us, has just the one.
+    pub fn has_room(&self, now: Time) -> bool {
+        let is_trusted = self.feed.is_primary() && self.backoff.failures() == 0;
+        self.window.has_room(1.0 + if is_trusted { self.feed.lane.share() } else { 0.0 }, now)
+    }
+
+    /// It has what we lack, and what it last sent was corrupt.
+    pub fn is_spoiling(&self) -> bool {
+        matches!(self.fault, Some((_, Trouble::Corrupt))) && !(self.ready.is_empty() && self.window.is_empty())
+    }
+
+    pub fn can_serve(&self, chunk: ChunkId, needs: &Needs) -> bool {
+        let is_allowed = self.feed.distance == 0 || !needs.covered.contains(chunk);
+        is_allowed && self.feed.lane.contains(chunk) && self.offered.contains(chunk)
+    }
+
+    /// Connects if need be, and says what we lack.
+    fn subscribe(&mut self, needs: &Needs, lines: &mut Lines) {
+        let subscribe = Message::Subscribe { by: lines.me, feed: self.feed, have: self.feed.lane.select(&needs.have) };
+        match self.conn {
+            Some(conn) => lines.send(conn, subscribe),
+            None if self.backoff.is_resting(lines.now) => return,
+            None => {
+                self.conn = Some(lines.open(Role::Intake, self.feed.from, subscribe));
+                self.is_eager = self.feed.is_primary();
+            }
+        }
+        if self.feed.is_primary() {
+            (self.allowance.limit, self.paid_until) = (None, Time::ZERO);
+            self.set_eager(true, lines);
+        }
+        self.review(needs);
+    }
+
+    fn disconnect(&mut self, lines: &mut Lines) {
+        self.conn.take().into_iter().for_each(|conn| lines.close(conn));
+        self.offered.clear();
+        self.ready.clear();
+        self.batches.clear();
+    }
+
+    fn blame(&mut self, trouble: Trouble, now: Time) {
+        self.fault = Some((self.fault.map_or(now, |(since, _)| since), trouble));
+        self.backoff.fail(RETRY, now);
+    }
+
+    /// Those of `chunks` that we want and may take from here.
+    fn ours(&self, chunks: &ChunkSet, needs: &Needs) -> ChunkSet {
+        let mut chunks = chunks.common(&needs.wanted);
+        if self.feed.distance > 0 {
+            chunks.remove_all(&needs.covered);
+        }
+        self.feed.lane.select(&chunks)
+    }
+}

@@ -1,0 +1,109 @@
+//! Whose chunks to fetch first, when nodes are not level.
+//!
+//! Every node's upload is needed, so one that is behind, whether late or slow, must relay from its
+//! first moment. Those ahead of it say what they lack, and it fetches that before what only it
+//! lacks. The word is passed up until it reaches a node that is not behind. A latecomer thus joins
+//! the chunks that are flowing now, and goes back for the rest when those above it have finished.
+
+use std::collections::BTreeMap;
+
+use chainload_model::{ChunkId, ChunkSet};
+
+use super::needs::Needs;
+use crate::{
+    Time,
+    talk::{ConnId, Hurry, Lack},
+    timing::IDLE_BEAT,
+};
+
+/// Bounds a message. The least urgent are merged into one.
+const MAX_LACKS: usize = 12;
+
+#[derive(Default)]
+pub struct Urgency {
+    heard: BTreeMap<ConnId, (Time, Hurry)>,
+    /// Of nodes well ahead of us, most urgent first.
+    lacks: Vec<Lack>,
+}
+
+impl Urgency {
+    pub fn handle_hurry(&mut self, conn: ConnId, hurry: Hurry, needs: &Needs, now: Time) {
+        self.heard.insert(conn, (now, hurry));
+        self.refresh(needs, now);
+    }
+
+    pub fn refresh(&mut self, needs: &Needs, now: Time) {
+        self.heard.retain(|_, (at, _)| now < *at + IDLE_BEAT);
+        let mut heard: Vec<_> = self.heard.values().flat_map(|(_, hurry)| &hurry.lacks).collect();
+        heard.retain(|lack| needs.is_behind(needs.left(), lack.left));
+        heard.sort_by_key(|lack| lack.left);
+        self.lacks.clear();
+        for lack in heard {
+            let chunks = lack.chunks.common(&needs.wanted);
+            let is_full = self.lacks.len() >= MAX_LACKS;
+            match self.lacks.last_mut() {
+                Some(last) if is_full || !needs.is_behind(lack.left, last.left) => last.chunks.add_all(&chunks),
+                _ if chunks.is_empty() => {}
+                _ => self.lacks.push(Lack { left: lack.left, chunks }),
+            }
+        }
+    }
+
+    /// What those ahead of an upstream with `left` to go, ourselves included, are waiting for it to have.
+    pub fn pass_on(&self, left: u32, awaited: impl FnOnce() -> ChunkSet, needs: &Needs) -> Vec<Lack> {
+        let theirs = self.lacks.iter().map(|lack| (lack.left, &lack.chunks));
+        let all = theirs.chain([(needs.left(), &needs.wanted)]);
+        let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
+        let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };
+        let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: chunks.common(&awaited) });
+        lacks.filter(|lack| !lack.chunks.is_empty()).collect()
+    }
+
+    /// Most urgent first.
+    pub fn lacks(&self) -> impl Iterator<Item = &ChunkSet> {
+        self.lacks.iter().map(|lack| &lack.chunks)
+    }
+
+    /// Whether those who wait on us also take chunks from around us.
+    pub fn is_bypassed(&self) -> bool {
+        !self.lacks.is_empty() && self.heard.values().any(|(_, hurry)| hurry.is_bypassing)
+    }
+
+    /// How many of these are among what matters most.
+    pub fn count(&self, chunks: &ChunkSet) -> u64 {
+        self.lacks().next().map_or_else(|| chunks.len(), |lack| chunks.intersection_len(lack))
+    }
+
+    /// Whether others are waiting on us, and none of them for this chunk.
+    pub fn can_wait(&self, chunk: ChunkId) -> bool {
+        !self.lacks.is_empty() && !self.lacks().any(|lack| lack.contains(chunk))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hurried(lacks: &[(u32, std::ops::Range<u32>)], needs: &Needs) -> Urgency {
+        let lacks = lacks.iter().map(|(left, chunks)| Lack { left: *left, chunks: chunks.clone().collect() });
+        let mut urgency = Urgency::default();
+        urgency.handle_hurry(ConnId(1), Hurry { lacks: lacks.collect(), is_bypassing: false }, needs, Time::ZERO);
+        urgency
+    }
+
+    #[test]
+    fn the_nearest_to_finishing_come_first_and_those_level_with_us_not_at_all() {
+        let needs = Needs::of_chunks(200);
+        let urgency = hurried(&[(100, 100..200), (20, 180..200), (198, 2..200)], &needs);
+        assert_eq!(Vec::from_iter(urgency.lacks().map(|lack| lack.min())), [Some(180), Some(100)]);
+        assert!(urgency.can_wait(50) && !urgency.can_wait(150));
+    }
+
+    #[test]
+    fn word_is_passed_only_to_an_upstream_that_is_behind() {
+        let needs = Needs::of_chunks(200);
+        let urgency = hurried(&[(20, 180..200)], &needs);
+        assert!(urgency.pass_on(15, || ChunkSet::all(200), &needs).is_empty());
+        assert_eq!(urgency.pass_on(100, || (0..190).collect(), &needs)[0].chunks, (180..190).collect());
+    }
+}

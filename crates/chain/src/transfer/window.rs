@@ -1,0 +1,132 @@
+//! How much to have in flight from one source, found without being told any link's speed.
+
+use std::collections::BTreeMap;
+
+use chainload_model::ChunkId;
+
+use crate::{
+    Time,
+    health::{Rate, Speed},
+    ms,
+};
+
+/// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
+const SLACK: Time = ms(30);
+
+#[derive(Default)]
+pub struct Window {
+    /// Each chunk in flight, with its length and when we asked for it.
+    in_flight: BTreeMap<ChunkId, (u32, Time)>,
+    speed: Speed,
+    rate: Rate,
+    landed_bytes: u64,
+    /// The quickest that a whole chunk has come.
+    fastest: Option<Time>,
+    /// How long the last fetch took, whether or not it landed.
+    latest: Option<Time>,
+}
+
+impl Window {
+    /// Whether to ask for another chunk. The window holds what the path does, and `spare_chunks` more.
+    /// At first it at most doubles with each round, as TCP's does.
+    pub fn has_room(&self, spare_chunks: f64, now: Time) -> bool {
+        let (chunk, path) = (self.speed.chunk_bytes(), self.bytes_for(self.speed(now)));
+        self.is_empty() || self.bytes() + chunk / 2.0 < spare_chunks * chunk + path.min(self.landed_bytes as f64)
+    }
+
+    /// The bytes in flight that sustain this speed.
+    pub fn bytes_for(&self, speed: f64) -> f64 {
+        speed * (SLACK + self.fastest.unwrap_or_default()).as_secs_f64()
+    }
+
+    pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
+        assert!(self.in_flight.insert(chunk, (len, now)).is_none(), "a chunk is in flight once");
+        self.speed.begin(len, now);
+    }
+
+    /// Returns false if the chunk was not in flight.
+    pub fn end(&mut self, chunk: ChunkId, has_landed: bool, memory: Time, now: Time) -> bool {
+        let Some((len, asked)) = self.in_flight.remove(&chunk) else { return false };
+        let took = *self.latest.insert(now - asked);
+        if has_landed {
+            if f64::from(len) * 2.0 > self.speed.chunk_bytes() {
+                self.fastest = Some(self.fastest.map_or(took, |fastest| fastest.min(took)));
+            }
+            self.rate.add(len, memory, now);
+            self.landed_bytes += u64::from(len);
+        }
+        self.speed.end(len, has_landed, now);
+        true
+    }
+
+    /// Bytes a second that it delivers while it has something to.
+    pub fn speed(&self, now: Time) -> f64 {
+        self.speed.get(now)
+    }
+
+    /// Bytes a second that it is delivering.
+    pub fn rate(&self, memory: Time, now: Time) -> f64 {
+        self.rate.get(memory, now)
+    }
+
+    pub fn fastest(&self) -> Option<Time> {
+        self.fastest
+    }
+
+    /// How long the last fetch took.
+    pub fn latest(&self) -> Option<Time> {
+        self.latest
+    }
+
+    /// The chunk that has been in flight longest, and since when.
+    pub fn oldest(&self) -> Option<(ChunkId, Time)> {
+        self.chunks().min_by_key(|&(_, asked)| asked)
+    }
+
+    /// Each chunk in flight, and when we asked for it.
+    pub fn chunks(&self) -> impl Iterator<Item = (ChunkId, Time)> {
+        self.in_flight.iter().map(|(&chunk, &(_, asked))| (chunk, asked))
+    }
+
+    pub fn bytes(&self) -> f64 {
+        self.speed.in_flight() as f64
+    }
+
+    pub fn len(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The chunks in flight at the end, on a path that takes so long for each chunk and for the round trip.
+    fn settled(per_chunk: Time, round_trip: Time) -> usize {
+        let (mut window, mut now, mut free, mut next) = (Window::default(), Time::ZERO, Time::ZERO, 0);
+        let mut due = std::collections::VecDeque::new();
+        for _ in 0..5000 {
+            while window.has_room(2.0, now) {
+                free = free.max(now + round_trip) + per_chunk;
+                due.push_back((next, free));
+                window.start(next, 1000, now);
+                next += 1;
+            }
+            let (chunk, at) = due.pop_front().unwrap();
+            now = at;
+            window.end(chunk, true, ms(150), now);
+        }
+        window.len() + 1
+    }
+
+    #[test]
+    fn a_window_fills_its_path_and_little_more_at_any_speed() {
+        assert_eq!(settled(ms(10_000), ms(1)), 3);
+        assert!((110..=116).contains(&settled(ms(1), ms(80))));
+        assert!((90..=100).contains(&settled(Time::from_micros(333), Time::from_micros(100))));
+    }
+}
