@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chainload_chain::{Level, Note};
+use chainload_chain::{Health, Level, Note, Trouble};
 use chainload_model::Digest;
 use parking_lot::Mutex;
 use tracing::{info, warn};
@@ -22,11 +22,11 @@ pub enum Count {
     ControlBytesReceived,
     RefusedHandshakes,
     Elections(&'static str),
-    Bypasses(&'static str),
+    Bypasses(Trouble),
     Steals(&'static str),
-    Verdicts(&'static str),
+    Verdicts(Health),
     Secessions(&'static str),
-    StorageRereads(&'static str),
+    StorageRereads,
     StorageErrors(&'static str),
     StorageBlames,
 }
@@ -59,7 +59,7 @@ impl Count {
             Self::Steals(_) => ("steals", "Storage reads moved to a faster reader"),
             Self::Verdicts(_) => ("verdicts", "Changes in a planner's opinion of a follower"),
             Self::Secessions(_) => ("secessions", "Times that this node went on without its planner"),
-            Self::StorageRereads(_) => ("storage_rereads", "Chunks that must be read from storage again"),
+            Self::StorageRereads => ("storage_rereads", "Chunks that a domain read from storage more than once"),
             Self::StorageErrors(_) => ("storage_errors", "This node's failed reads of storage"),
             Self::StorageBlames => {
                 ("storage_blames", "Times that this node left a version's reads to others")
@@ -73,12 +73,11 @@ impl Count {
             Self::ReceivedBytes(Supplier::Domain) => Some(("source", "domain")),
             Self::ReceivedBytes(Supplier::Fleet) => Some(("source", "fleet")),
             Self::ReceivedBytes(Supplier::Storage) => Some(("source", "storage")),
+            Self::Bypasses(trouble) => Some(("reason", trouble.name())),
+            Self::Verdicts(health) => Some(("reason", health.name())),
             Self::Elections(reason)
-            | Self::Bypasses(reason)
             | Self::Steals(reason)
-            | Self::Verdicts(reason)
             | Self::Secessions(reason)
-            | Self::StorageRereads(reason)
             | Self::StorageErrors(reason) => Some(("reason", reason)),
             _ => None,
         }
@@ -120,16 +119,16 @@ impl Counters {
                 self.add(Count::Elections(name(level)), 1)
             }
             Note::Bypass { peer, reason } => {
-                info!(?version, %peer, reason, "bypassing an upstream");
+                info!(?version, %peer, reason = reason.name(), "bypassing an upstream");
                 self.add(Count::Bypasses(reason), 1)
             }
             Note::Steal { level, victim, chunks } => {
                 info!(?version, scope = name(level), %victim, chunks, reason = "would finish last", "stole chunks");
                 self.add(Count::Steals(name(level)), 1)
             }
-            Note::Reread { chunks, reason } => {
-                warn!(?version, chunks, reason, "reading from storage again");
-                self.add(Count::StorageRereads(reason), chunks)
+            Note::Reread { chunks } => {
+                warn!(?version, chunks, "this domain has read chunks from storage again");
+                self.add(Count::StorageRereads, chunks)
             }
             Note::Blamed(failure) => {
                 warn!(
@@ -140,7 +139,7 @@ impl Counters {
                 self.add(Count::StorageBlames, 1)
             }
             Note::Judged { level, peer, verdict } => {
-                info!(?version, scope = name(level), %peer, verdict, "judged a follower");
+                info!(?version, scope = name(level), %peer, verdict = verdict.name(), "judged a follower");
                 self.add(Count::Verdicts(verdict), 1)
             }
             Note::Seceded { level } => {

@@ -39,6 +39,7 @@ struct Errand {
     hash: Digest,
     takes_coding: bool,
     is_background: bool,
+    by: SocketAddr,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,7 +74,7 @@ impl Lenders {
         let takes_coding = shared.may_code(len as usize);
         let is_background = shared.is_background(model.digest);
         let errand =
-            Errand { model: model.clone(), file, id: job.id, offset, len, hash, takes_coding, is_background };
+            Errand { model: model.clone(), file, id: job.id, offset, len, hash, takes_coding, is_background, by: shared.me };
         step(frame::write(&mut connection, &errand)).await?;
         loop {
             match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
@@ -125,7 +126,7 @@ pub async fn lend(
     pacer: &mut Pacer,
     shared: &Arc<Shared>,
 ) -> io::Result<()> {
-    let Errand { model, file, id, offset, len, hash, takes_coding, is_background } =
+    let Errand { model, file, id, offset, len, hash, takes_coding, is_background, by } =
         frame::read(connection, MAX_FRAME_BYTES).await?;
     if len > Manifest::MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
@@ -133,7 +134,6 @@ pub async fn lend(
     let Some(_reading) = shared.departure.begin_read() else {
         return frame::write(connection, &Reply::Failed).await;
     };
-    shared.peaks.begin_chunk(len);
     let turn = pacer.admit(connection, (model.digest, len, is_background), shared)?;
     let mut read = std::pin::pin!(async {
         turn.await;
@@ -153,6 +153,8 @@ pub async fn lend(
     loop {
         let reply = match tokio::time::timeout(STILL_READING, &mut read).await {
             Ok(Ok((chunk, _room))) => {
+                session::send(shared, model.digest, Input::Event(Event::Lent(id)));
+                shared.link.serve(model.digest, by, len);
                 frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;
                 return shared.send_chunk(connection, Content::Read(chunk.bytes()), takes_coding).await;
             }

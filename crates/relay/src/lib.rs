@@ -60,7 +60,7 @@ use crate::{
     departure::Departure,
     protocol::MAX_MESSAGE_BYTES,
     session::{Handle, Input},
-    traffic::Peaks,
+    traffic::Link,
     trouble::Troubles,
 };
 
@@ -127,7 +127,7 @@ struct Shared {
     counters: Counters,
     departure: Departure,
     troubles: Troubles,
-    peaks: Peaks,
+    link: Link,
     answerer: OnceLock<Answerer>,
 }
 
@@ -142,6 +142,7 @@ impl Relay {
         store: Store,
         view: watch::Receiver<Option<View>>,
     ) -> Self {
+        let link = Link::new(config.max_send_rate);
         let shared = Arc::new(Shared {
             send_throttle: Throttle::new(config.max_send_rate),
             me,
@@ -158,7 +159,7 @@ impl Relay {
             counters: Counters::default(),
             departure: Departure::default(),
             troubles: Troubles::default(),
-            peaks: Peaks::default(),
+            link,
             answerer: OnceLock::new(),
         });
         tokio::spawn(server::serve(listener, shared.clone()));

@@ -115,7 +115,7 @@ async fn stream(
     queued_bytes: &AtomicU64,
     shared: &Shared,
 ) -> io::Result<()> {
-    let connection = step(shared.call(peer, &Hello::Chunks { version, is_bulk })).await?;
+    let connection = step(shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk })).await?;
     let mut decoder = Decoder::new(Alarm::new(&connection)?);
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();

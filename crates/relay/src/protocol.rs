@@ -22,7 +22,7 @@ pub enum Hello {
     Control(Digest),
     /// [`Request`]s of four bytes one way, and the chunks the other, in order: see `coding`.
     /// A chunk that cannot be served ends the connection. A bulk stream gets a thread at each end.
-    Chunks { version: Digest, is_bulk: bool },
+    Chunks { version: Digest, by: SocketAddr, is_bulk: bool },
     /// Answered by a length of four bytes, and the manifest.
     Manifest(Digest),
     /// Storage reads on the caller's behalf: see `lending`.

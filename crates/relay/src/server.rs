@@ -1,7 +1,7 @@
 //! Serving peers. Chunks go straight from the cache, which holds only verified ones; the state
 //! machines are not involved.
 
-use std::{io, net::IpAddr, sync::Arc};
+use std::{io, net::{IpAddr, SocketAddr}, sync::Arc};
 
 use chainload_cache::Extent;
 use chainload_model::{Digest, Manifest};
@@ -39,11 +39,11 @@ async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>)
     }
     match hello {
         Hello::Control(version) => session::send(&shared, version, Input::Accepted(connection)),
-        Hello::Chunks { version, is_bulk: false } => serve_chunks(connection, version, &shared).await?,
-        Hello::Chunks { version, is_bulk: true } => {
+        Hello::Chunks { version, by, is_bulk: false } => serve_chunks(connection, version, by, &shared).await?,
+        Hello::Chunks { version, by, is_bulk: true } => {
             let detached = connection.detach()?;
             threads::spawn("send", move || async move {
-                serve_chunks(detached.attach()?, version, &shared).await
+                serve_chunks(detached.attach()?, version, by, &shared).await
             });
         }
         Hello::Manifest(version) => {
@@ -89,7 +89,7 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
     tokio::time::timeout(ABANDONED, work).await?
 }
 
-async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) -> io::Result<()> {
+async fn serve_chunks(connection: Connection, version: Digest, by: SocketAddr, shared: &Shared) -> io::Result<()> {
     let mut connection = BufReader::with_capacity(256, connection);
     let (mut last, mut pacer) = (None, Pacer::default());
     loop {
@@ -100,8 +100,11 @@ async fn serve_chunks(connection: Connection, version: Digest, shared: &Shared) 
             let len = last.as_ref().map(|extent| extent.len).or_else(whole).ok_or(io::ErrorKind::NotFound)?;
             pacer.admit(connection.get_ref(), (version, len, request.is_background), shared)?.await;
             match &last {
-                Some(extent) => send_extent(connection.get_mut(), extent, request, shared).await,
-                None => send_from_disk(connection.get_mut(), version, request, shared).await,
+                Some(extent) => {
+ shared.link.serve(version, by, extent.len);
+ send_extent(connection.get_mut(), extent, request, shared).await
+}
+                None => send_from_disk(connection.get_mut(), (version, by), request, shared).await,
             }
             .inspect(|()| shared.departure.note_sent(version, request.chunk))
         })
@@ -124,14 +127,15 @@ async fn next_request(connection: &mut BufReader<Connection>, last: &mut Option<
 
 async fn send_from_disk(
     connection: &mut Connection,
-    version: Digest,
+    (version, by): (Digest, SocketAddr),
     request: Request,
     shared: &Shared,
 ) -> io::Result<()> {
     let cache = shared.cache.clone();
     let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, request.chunk)).await?;
     let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
-    shared.peaks.begin_disk_chunk(chunk.bytes().len() as u32);
+    shared.link.note_disk_read();
+    shared.link.serve(version, by, chunk.bytes().len() as u32);
     shared.send_chunk(connection, Content::Read(chunk.bytes()), request.takes_coding).await
 }
 
@@ -141,7 +145,6 @@ async fn send_extent(
     request: Request,
     shared: &Shared,
 ) -> io::Result<()> {
-    shared.peaks.begin_chunk(extent.len);
     tokio::select! {
         biased;
         sent = shared.send_chunk(connection, Content::Cached(extent), request.takes_coding) => sent,

@@ -97,6 +97,8 @@ struct Session {
     manifest_fetch: Option<AbortHandle>,
     controls: HashMap<ConnId, Control>,
     pipes: HashMap<SocketAddr, Pipe>,
+    /// Fetches in flight, as the meter was told of them: their lengths, and whether they cross the uplink.
+    metered: HashMap<ChunkId, (u32, bool)>,
     status: TransferStatus,
 }
 
@@ -106,9 +108,9 @@ impl Session {
         let budget =
             Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate };
         let mut node =
-            Node::new(Config { me: shared.me, stealing: config.stealing, budget }, Default::default());
-        // The first knock comes before the first tick, and a choked agent must not answer it.
-        let traffic = shared.traffic(&mut node);
+            Node::new(Config { me: shared.me, stealing: config.stealing, budget, spent: shared.link.recall(version) }, Default::default());
+        // The first knock comes before the first tick, and a jammed agent must not answer it.
+        let traffic = shared.traffic(version, &node);
         node.handle(Default::default(), Event::Traffic(traffic));
         let status = TransferStatus {
             version,
@@ -136,6 +138,7 @@ impl Session {
             manifest_fetch: None,
             controls: HashMap::new(),
             pipes: HashMap::new(),
+            metered: HashMap::new(),
             status,
         }
     }
@@ -157,6 +160,7 @@ impl Session {
                     self.restock();
                 },
                 _ = ticker.tick() => {
+                    self.tell(Event::Traffic(self.shared.traffic(self.status.version, &self.node)));
                     self.tell(Event::Tick);
                     ticks = (ticks + 1) % CHORE_TICKS;
                     if ticks == 0 && !self.do_chores(&inputs) {
@@ -180,6 +184,11 @@ impl Session {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::Event(event) => {
+                if let Event::Fetched(_, chunk, outcome) = &event
+                    && let Some((len, is_far)) = self.metered.remove(chunk)
+                {
+                    self.shared.link.end_fetch(len, is_far, *outcome == Outcome::Landed);
+                }
                 match event {
                     Event::Fetched(source, chunk, Outcome::Landed) => self.count(source, chunk),
                     Event::Fetched(Source::Peer(peer), chunk, Outcome::Corrupt) => {
@@ -333,7 +342,9 @@ impl Session {
         };
         let chunk = fill.manifest().chunk(id);
         tracing::trace!(chunk = id, ?source, "asked");
-        self.shared.peaks.begin_chunk(chunk.len);
+        let is_far = !matches!(source, Source::Peer(peer) if self.directory.members.contains(&peer));
+        self.shared.link.begin_fetch(chunk.len, is_far);
+        self.metered.insert(id, (chunk.len, is_far));
         let job = Job::new(source, id, chunk, slot, self.inbox.clone());
         if let Source::Peer(peer) = source {
             self.pipes
@@ -377,8 +388,6 @@ impl Session {
         }
         self.publish_status();
         self.manifest.iter().for_each(|manifest| shared.measure_link(manifest.chunk_bytes()));
-        let traffic = shared.traffic(&mut self.node);
-        self.tell(Event::Traffic(traffic));
         if self.status.loading {
             tracing::debug!(?version, held = self.status.held_bytes, "{:?}", self.node.status());
         }
@@ -386,9 +395,7 @@ impl Session {
         if self.node.is_idle() && !self.status.loading && inputs.is_empty() {
             shared.departure.forget(version);
             sessions.remove(&version);
-            if sessions.is_empty() {
-                shared.peaks.fall_idle();
-            }
+            shared.link.remember(version, self.node.spent());
             return false;
         }
         let sharers = sessions.values().filter(|handle| handle.is_granting).count().max(1) as u32;

@@ -1,49 +1,71 @@
-//! What each session is told of the whole agent's traffic, to tell an idle link from a shared one.
+//! The agent's one [`Meter`], which every session and stream reports to, and what it has read from storage.
 
-use std::{
-    sync::{
-        LazyLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Instant,
-};
+use std::{collections::VecDeque, net::SocketAddr, time::Instant};
 
-use chainload_chain::{Logbook, Node, Traffic};
+use chainload_chain::{Meter, Node, Traffic};
+use chainload_model::{ChunkSet, Digest};
 use parking_lot::Mutex;
 
 use crate::{Count, Shared};
 
-static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// Versions whose reads are remembered after their sessions end. Each takes a few bytes for each run of chunks.
+const MAX_REMEMBERED: usize = 4096;
 
-#[derive(Default)]
-pub struct Peaks {
-    logbook: Mutex<Logbook>,
-    sent_from_disk: AtomicU64,
+pub struct Link {
+    meter: Mutex<Meter>,
+    epoch: Instant,
+    /// Oldest first.
+    spent: Mutex<VecDeque<(Digest, ChunkSet)>>,
 }
 
-impl Peaks {
-    pub fn begin_chunk(&self, len: u32) {
-        self.logbook.lock().begin_chunk(len, EPOCH.elapsed());
+impl Link {
+    pub fn new(send_cap: Option<u64>) -> Self {
+        Self { meter: Meter::new(send_cap).into(), epoch: Instant::now(), spent: Mutex::default() }
     }
 
-    pub fn begin_disk_chunk(&self, len: u32) {
-        self.begin_chunk(len);
-        self.sent_from_disk.fetch_add(len.into(), Relaxed);
+    pub fn begin_fetch(&self, bytes: u32, is_far: bool) {
+        self.meter.lock().begin_fetch(bytes, is_far, self.epoch.elapsed());
     }
 
-    pub fn fall_idle(&self) {
-        self.logbook.lock().fall_idle();
+    pub fn end_fetch(&self, bytes: u32, is_far: bool, has_landed: bool) {
+        self.meter.lock().end_fetch(bytes, is_far, has_landed, self.epoch.elapsed());
+    }
+
+    pub fn serve(&self, version: Digest, to: SocketAddr, bytes: u32) {
+        self.meter.lock().serve(version, to, bytes, self.epoch.elapsed());
+    }
+
+    pub fn note_disk_read(&self) {
+        self.meter.lock().note_disk_read(self.epoch.elapsed());
+    }
+
+    /// A session begins. Returns what its forerunners read from storage.
+    pub fn recall(&self, version: Digest) -> ChunkSet {
+        self.meter.lock().forget_gain();
+        let mut spent = self.spent.lock();
+        let place = spent.iter().position(|(other, _)| *other == version);
+        place.and_then(|place| spent.remove(place)).map(|(_, chunks)| chunks).unwrap_or_default()
+    }
+
+    pub fn remember(&self, version: Digest, chunks: &ChunkSet) {
+        let mut spent = self.spent.lock();
+        spent.extend((!chunks.is_empty()).then(|| (version, chunks.clone())));
+        if spent.len() > MAX_REMEMBERED {
+            spent.pop_front();
+        }
     }
 }
 
 impl Shared {
-    pub(crate) fn traffic(&self, node: &mut Node) -> Traffic {
-        let mut logbook = self.peaks.logbook.lock();
-        let bytes = (self.counters.get(Count::SentBytes), self.counters.received_bytes());
-        Traffic {
-            sent_from_disk: self.peaks.sent_from_disk.load(Relaxed),
-            send_cap: self.config.max_send_rate,
-            ..logbook.consult(node, bytes, EPOCH.elapsed())
+    pub(crate) fn traffic(&self, version: Digest, node: &Node) -> Traffic {
+        let raw = self.counters.received_bytes() + self.counters.get(Count::SentBytes);
+        let wire = self.counters.get(Count::WireReceivedBytes) + self.counters.get(Count::WireSentBytes);
+        let mut meter = self.link.meter.lock();
+        let now = self.link.epoch.elapsed();
+        meter.note_totals(raw, wire);
+        if node.is_jammed() {
+            meter.note_jam(now);
         }
+        meter.read(version, now)
     }
 }

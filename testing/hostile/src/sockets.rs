@@ -130,15 +130,15 @@ fn relay(bytes: &[u8]) -> bool {
 fn relay_seeds() -> Vec<Vec<u8>> {
     let version = sample::manifest().digest();
     let numbers = [0u32, 14 | 1 << 31, 15].map(u32::to_le_bytes).concat();
-    let model = sample::lent_model();
+    let (model, by) = (sample::lent_model(), std::net::SocketAddr::from(([127, 0, 0, 1], 1)));
     let errand = |len: u32| {
-        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent"), true, false))]
+        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent"), true, false, by))]
             .concat()
     };
     let mut seeds = vec![
         framed(&Hello::Manifest(version)),
-        [framed(&Hello::Chunks { version, is_bulk: false }), numbers.clone()].concat(),
-        [framed(&Hello::Chunks { version, is_bulk: true }), numbers].concat(),
+        [framed(&Hello::Chunks { version, by, is_bulk: false }), numbers.clone()].concat(),
+        [framed(&Hello::Chunks { version, by, is_bulk: true }), numbers].concat(),
         framed(&Hello::Ask(vec![1, 2, 3])),
         framed(&Hello::Rotten(version, 0)),
         framed(&Hello::LendManifest(model.clone())),

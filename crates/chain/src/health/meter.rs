@@ -16,7 +16,9 @@ const RECORD_SPANS: u32 = 16;
 
 #[derive(Default)]
 pub struct Meter {
+    /// In bytes on the wire, so that it holds whether or not the next version can be coded.
     pub record: Record,
+    gain: Gain,
     /// An operator's limit on sending, in bytes a second.
     send_cap: Option<f64>,
     inward: Speed,
@@ -30,6 +32,14 @@ pub struct Meter {
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
     read_disk_at: Option<Time>,
     jammed_at: Option<Time>,
+}
+
+/// How many bytes of chunks each byte on the wire carries.
+#[derive(Default)]
+struct Gain {
+    value: Option<f64>,
+    /// The totals that the next sample counts from. `None` if nobody reports any, and chunks travel as they are.
+    totals: Option<(u64, u64)>,
 }
 
 /// The most bytes a second that an agent has seen sustained.
@@ -84,8 +94,7 @@ impl Meter {
             self.received.add(bytes, self.memory(now), now);
             // A shaper passes a lone chunk in a flash, and a bunch flatters a rate. The lesser is safe from both.
             let sustained = self.inward.get(now).min(self.received.get(self.memory(now), now));
-            self.record.link = self.record.link.max(sustained as u64);
-            self.record.uplink = self.record.uplink.max(self.from_afar.get(now).min(sustained) as u64);
+            self.beat_record(sustained, self.from_afar.get(now).min(sustained));
         }
     }
 
@@ -93,7 +102,7 @@ impl Meter {
     pub fn serve(&mut self, version: Digest, to: Addr, bytes: u32, now: Time) {
         match self.last_served.replace((bytes, now)) {
             Some((last, at)) if now < at + STALL => self.outward.end(last, true, now),
-            _ => self.outward = Speed::presumed(self.record.link as f64, bytes),
+            _ => self.outward = Speed::presumed(self.coded_record().link as f64, bytes),
         }
         self.outward.begin(bytes, now);
         let memory = self.memory(now);
@@ -102,7 +111,21 @@ impl Meter {
         *at = now;
         self.sent.add(bytes, memory * RECORD_SPANS, now);
         let sustained = self.sent.get(memory * RECORD_SPANS, now).min(self.outward.get(now));
-        self.record.link = self.record.link.max(sustained as u64);
+        self.beat_record(sustained, 0.0);
+    }
+
+    /// All the bytes of chunks that have come and gone, and what they took on the wire.
+    pub fn note_totals(&mut self, raw: u64, wire: u64) {
+        let (raw_before, wire_before) = *self.gain.totals.get_or_insert((raw, wire));
+        if (raw - raw_before) as f64 > self.chunk_bytes() * f64::from(RECORD_SPANS) {
+            let value = (raw - raw_before) as f64 / (wire - wire_before).max(1) as f64;
+            self.gain = Gain { value: Some(value.max(1.0)), totals: Some((raw, wire)) };
+        }
+    }
+
+    /// Another version is about to flow.
+    pub fn forget_gain(&mut self) {
+        self.gain.value = None;
     }
 
     /// A disk may be far slower than the link, with nothing wrong.
@@ -119,7 +142,7 @@ impl Meter {
         self.served.retain(|_, (_, at)| now < *at + memory * RECORD_SPANS);
         let rates = self.served.iter().map(|(&key, (rate, _))| (key, rate.get(memory, now)));
         let sending = rates.clone().map(|(_, rate)| rate).sum::<f64>();
-        let (receiving, record) = (self.received.get(memory, now), self.record.link as f64);
+        let (receiving, record) = (self.received.get(memory, now), self.coded_record().link as f64);
 
         // Links are as fast one way as the other, and while we receive, that is the fresher evidence.
         let is_receiving = self.inward.in_flight() > 0 || receiving > self.inward.get(now) * FALLEN;
@@ -139,15 +162,30 @@ impl Meter {
             served: rates.filter(|((of, _), _)| *of == version).map(|((_, to), rate)| (to, rate)).collect(),
             in_flight: self.inward.in_flight(),
             memory,
-            record: self.record,
+            record: self.coded_record(),
             is_trickling,
             is_jammed: self.jammed_at.is_some(),
         }
     }
 
     fn memory(&self, now: Time) -> Time {
-        let chunk_bytes = self.inward.chunk_bytes().max(self.outward.chunk_bytes());
-        Rate::memory(chunk_bytes, self.inward.get(now).max(self.record.link as f64))
+        Rate::memory(self.chunk_bytes(), self.inward.get(now).max(self.record.link as f64)).mul_f64(crate::tune!("MEM", 1.0))
+    }
+
+    fn chunk_bytes(&self) -> f64 {
+        self.inward.chunk_bytes().max(self.outward.chunk_bytes())
+    }
+
+    fn beat_record(&mut self, link: f64, uplink: f64) {
+        let Some(gain) = self.gain.value.or(self.gain.totals.is_none().then_some(1.0)) else { return };
+        self.record.link = self.record.link.max((link / gain) as u64);
+        self.record.uplink = self.record.uplink.max((uplink / gain) as u64);
+    }
+
+    /// The record, in bytes of the chunks that are flowing now.
+    fn coded_record(&self) -> Record {
+        let coded = |wire: u64| (wire as f64 * self.gain.value.unwrap_or(1.0)) as u64;
+        Record { link: coded(self.record.link), uplink: coded(self.record.uplink) }
     }
 }
 

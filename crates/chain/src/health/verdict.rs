@@ -65,7 +65,7 @@ impl Jury {
         for (addr, gauge, is_loading) in followers {
             jury.trickling.insert(addr, gauge.is_trickling);
             if is_loading {
-                jury.fastest = jury.fastest.max(gauge.speed as f64);
+                jury.fastest = jury.fastest.max(gauge.speed.min(gauge.receiving) as f64);
                 jury.potential = jury.potential.max(gauge.potential as f64);
                 if let Some(upstream) = gauge.waiting_on {
                     *jury.awaited.entry(upstream).or_default() |= gauge.is_trickling;
@@ -123,7 +123,7 @@ mod tests {
     }
 
     fn loader(speed: u64) -> Gauge {
-        Gauge { speed, potential: 1000, has_backlog: true, ..Gauge::default() }
+        Gauge { speed, receiving: speed, potential: 1000, has_backlog: true, ..Gauge::default() }
     }
 
     fn waiter(speed: u64) -> Gauge {

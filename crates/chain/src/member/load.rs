@@ -116,7 +116,7 @@ impl Load {
         let backlog = self.intake.backlog(&self.needs, lines) as f64;
         let mut ask = 0;
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
-        if backlog <= self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0) {
+        if backlog <= self.needs.chunks_in(READ_AHEAD.mul_f64(crate::tune!("RA", 1.0)), self.rate(traffic, lines.now)).max(4.0) {
             ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
             self.head.windows().flat_map(Window::chunks).for_each(|(chunk, _)| self.intake.withdraw(chunk));
         }
@@ -143,13 +143,13 @@ impl Load {
         let shown = self.intake.best_speed(lines.now);
         let potential = self.ceiling.unwrap_or(shown.max(traffic.record.link as f64)).max(traffic.speed);
         let backlogged: Vec<_> = self.intake.backlogged(lines).collect();
-        let is_short = traffic.speed < potential * SLOW;
         // A node with no record may still have seen one upstream do far better than all of them together.
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
         Gauge {
             potential: potential as u64,
-            has_backlog: !backlogged.is_empty(),
-            waiting_on: backlogged.first().filter(|_| is_short).map(|feed| feed.from),
+            has_backlog: backlogged.iter().any(|feed| feed.distance == 0),
+            has_any_backlog: !backlogged.is_empty(),
+            waiting_on: backlogged.first().filter(|_| self.ceiling.is_none()).map(|feed| feed.from),
             is_trickling: own.is_trickling || (is_alone && traffic.speed < shown * FALLEN),
             ..own
         }

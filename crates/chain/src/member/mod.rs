@@ -216,8 +216,8 @@ impl Member {
             }
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
-        let Traffic { speed, record, is_trickling, .. } = self.traffic;
-        let gauge = Gauge { speed: speed as u64, record, is_trickling, ..Gauge::default() };
+        let Traffic { speed, receiving, record, is_trickling, .. } = self.traffic;
+        let gauge = Gauge { speed: speed as u64, receiving: receiving as u64, record, is_trickling, ..Gauge::default() };
         let Some(load) = &mut self.load else { return self.follower.set_gauge(gauge) };
         load.tick(&self.traffic, lines);
         self.follower.set_gauge(if load.is_running { load.gauge(gauge, &self.traffic, lines) } else { gauge });

@@ -102,8 +102,9 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
 
 /// Lanes go to the healthiest, in proportion to their speed.
 fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
-    let best = entries.iter().map(|entry| entry.health.max(Health::Halved)).min();
-    entries.retain(|entry| Some(entry.health.max(Health::Halved)) == best);
+    let floor = if crate::tune!("NARROW", 0.0) > 0.0 { Health::Halved } else { Health::Good };
+    let best = entries.iter().map(|entry| entry.health.max(floor)).min();
+    entries.retain(|entry| Some(entry.health.max(floor)) == best);
     entries.truncate(MAX_LANES);
     let weights: Vec<_> =
         entries.iter().map(|entry| if entry.health == Health::Good { crate::tune!("W", 4.0) as u32 } else { 1 }).collect();

@@ -23,13 +23,16 @@ impl DomainPlanner {
         let has_awaited_exit = |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
         let total = all().fold(0, |sum: u64, gauge| sum.saturating_add(gauge.speed));
         let record = Record { link: most(|gauge| gauge.record.link), uplink: most(|gauge| gauge.record.uplink) };
+        let has_backlog = importers().filter(|gauge| gauge.has_any_backlog).count() * 2 > importers().count();
         let is_excused = all().any(|gauge| gauge.speed > 0 && !gauge.is_trickling);
         Gauge {
             speed: importers().map(|gauge| gauge.speed).max().unwrap_or(total),
             potential: most(|gauge| gauge.potential),
             record,
             is_trickling: (total as f64) < record.uplink as f64 * FALLEN && !is_excused,
-            has_backlog: importers().filter(|gauge| gauge.has_backlog).count() * 2 > importers().count(),
+            receiving: most(|gauge| gauge.receiving),
+            has_backlog,
+            has_any_backlog: has_backlog,
             waiting_on: self.route.primaries.iter().copied().find(has_awaited_exit),
         }
     }

@@ -23,11 +23,7 @@ impl Roster {
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {
             let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
-            entry.grade = match jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade) {
-                // A domain has no lane of its own to narrow.
-                Health::Halved if self.level == Level::Fleet => Health::Good,
-                grade => grade,
-            };
+            entry.grade = jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade);
             let health = match () {
                 _ if late > DEAD => Health::Dead,
                 _ if late > ANSWER - BEAT || entry.closed_at.is_some() => Health::Silent,

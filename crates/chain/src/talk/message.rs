@@ -86,8 +86,6 @@ pub struct Offer {
 pub struct Hurry {
     /// What those ahead of it lack, most urgent first.
     pub lacks: Vec<Lack>,
-    /// They take chunks from around it too.
-    pub is_bypassing: bool,
 }
 
 /// Chunks that a node with `left` to go is waiting for.
@@ -154,7 +152,9 @@ pub struct Report {
 /// How a follower's link is doing, for all versions together. Speeds are bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gauge {
+    /// While it has work.
     pub speed: u64,
+    pub receiving: u64,
     /// What a loader has reason to think that it could receive.
     pub potential: u64,
     pub record: Record,
@@ -162,7 +162,9 @@ pub struct Gauge {
     pub is_trickling: bool,
     /// Its upstreams have more for it than it can take.
     pub has_backlog: bool,
-    /// Such an upstream, if the loader is well below its potential.
+    /// The same, counting those in other domains.
+    pub has_any_backlog: bool,
+    /// Such an upstream, unless the loader knows that its own link is the limit.
     pub waiting_on: Option<Addr>,
 }
 

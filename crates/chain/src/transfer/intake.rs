@@ -113,7 +113,7 @@ impl Intake {
             }
             // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
             let upstream = &self.upstreams[place];
-            let spare = upstream.allowance().limit.unwrap_or(0) as f64;
+            let spare = upstream.allowance().limit.unwrap_or(upstream.allowance().capacity / 3) as f64;
             is_stopped[kind] |= is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
         }
     }
@@ -223,7 +223,13 @@ impl Intake {
         if standby.feed().distance > 1 && self.upstreams.iter().any(|up| up.is_primary() && !up.window().is_empty()) {
             return false;
         }
-        traffic.receiving - self.standby_rate(traffic, now) < standby.allowance().capacity as f64 * tune!("SHORT", 0.88)
+        let capacity = standby.allowance().capacity as f64;
+        let is_alike = |up: &&Upstream| up.is_primary() && (up.feed().distance > 0) == (standby.feed().distance > 0);
+        let mut primaries = self.upstreams.iter().filter(is_alike).peekable();
+        let is_helper = standby.feed().distance > 0 && standby.window().is_empty() && primaries.clone().any(|up| up.allowance().capacity as f64 * SLOW > capacity);
+        let is_primary_slow = primaries.peek().is_none() || primaries.any(|up| up.speed(traffic.memory, now) < capacity * tune!("PSLOW", 0.75));
+        let is_helper = is_helper || (standby.feed().distance > 0 && capacity < traffic.speed * SLOW);
+        is_helper || (is_primary_slow && traffic.receiving - self.standby_rate(traffic, now) < capacity * tune!("SHORT", 0.88))
     }
 
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
@@ -240,7 +246,7 @@ impl Intake {
         }
         let is_slow = from.window().speed(now) < traffic.record.link as f64 * SLOW;
         let order = match (from.left(), &needs.first) {
-            (Some(_), _) if self.urgency.is_bypassed() && tune!("NEWEST", 1.0) > 0.0 => Order::Newest,
+            (Some(_), first) if traffic.speed < from.allowance().capacity as f64 * SLOW && from.backlogged().is_some() && (self.urgency.lacks().next().is_some() || (first.is_none() && tune!("NEWEST", 1.0) > 0.0)) => Order::Newest,
             (None, None) if !from.is_primary() || (is_slow && from.feed().distance < 0 + 9 && tune!("HIGH", 0.0) > 0.0) => Order::Highest,
             (_, Some(_)) if self.urgency.lacks().next().is_none() => Order::Lowest,
             _ => Order::Oldest,
@@ -295,8 +301,7 @@ impl Intake {
         };
         let lacks = self.urgency.pass_on(left, awaited, needs);
         if !lacks.is_empty() {
-            let is_bypassing = self.bypassing.is_some() || !upstream.is_primary() || self.urgency.is_bypassed();
-            upstream.send(Message::Hurry(Hurry { lacks, is_bypassing }), lines);
+            upstream.send(Message::Hurry(Hurry { lacks }), lines);
         }
     }
 }

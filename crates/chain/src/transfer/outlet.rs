@@ -16,6 +16,8 @@ use crate::{
 #[derive(Default)]
 pub struct Outlet {
     subscribers: BTreeMap<ConnId, Subscriber>,
+    shared_at: Option<Time>,
+    checks: crate::health::Backoff,
 }
 
 struct Subscriber {
@@ -41,7 +43,7 @@ impl Outlet {
             addr,
             feed,
             presumed: Rate::starting_at(presumed, now),
-            allowance: Allowance::default(),
+            allowance: Allowance { limit: Some(0), ..Allowance::default() },
             is_eager: old.map_or(feed.is_primary(), |old| old.is_eager),
             unsent: feed.lane.select(useful),
             unsent_sole: ChunkSet::default(),
@@ -52,6 +54,20 @@ impl Outlet {
     }
 
     pub fn share_upload(&mut self, traffic: &Traffic, now: Time) {
+        let is_sharing = self.subscribers.values().any(|it| !it.feed.is_primary() && it.is_eager && !it.allowance.is_zero());
+        if !is_sharing {
+            self.shared_at = Some(now).filter(|_| false);
+        } else if now - *self.shared_at.get_or_insert(now) > self.checks.stretch(traffic.memory.mul_f64(crate::tune!("CHECK", 2.0))) {
+            self.checks.fail(Time::ZERO, now);
+            self.shared_at = None;
+            for it in self.subscribers.values_mut().filter(|it| it.feed.is_primary()) {
+                let rate = traffic.served.iter().find(|(to, _)| *to == it.addr).map_or(0.0, |&(_, rate)| rate);
+                let share = traffic.capacity * it.feed.lane.share();
+                if rate > share * 0.35 {
+                    it.presumed = Rate::starting_at((share - rate).max(0.0), now);
+                }
+            }
+        }
         let claim = |subscriber: &Subscriber| {
             let served = traffic.served.iter().find(|(to, _)| *to == subscriber.addr);
             let rate = served.map_or(0.0, |&(_, rate)| rate) + subscriber.presumed.get(traffic.memory, now);
@@ -59,7 +75,7 @@ impl Outlet {
         };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
-            subscriber.allowance = Allowance::of(claim, &claims, traffic);
+            subscriber.allowance = Allowance::of(claim, &claims, subscriber.allowance, traffic);
         }
     }
 
@@ -105,6 +121,6 @@ impl Subscriber {
         let has_chunks = !self.unsent.is_empty() && !self.allowance.is_zero();
         // It may be about to want an allowance that it has not had, and only we can tell it so.
         let has_opened = told.is_zero() && self.allowance.limit.is_none_or(|limit| limit > self.allowance.capacity / 4);
-        has_opened || (has_chunks && !is_loading) || (is_due && (has_chunks || self.allowance.differs_from(told)))
+        has_opened || (has_chunks && !is_loading) || (is_due && (has_chunks || (self.allowance.differs_from(told) && !(self.allowance.is_zero() && told.is_zero()))))
     }
 }

@@ -32,19 +32,26 @@ pub struct Claim {
 }
 
 impl Allowance {
-    pub fn of(claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
+    pub fn of(claim: &Claim, all: &[Claim], was: Self, traffic: &Traffic) -> Self {
         let Traffic { capacity, sending, .. } = *traffic;
         let precedence = |claim: &Claim| (claim.feed.rank, claim.feed.distance);
         let other_versions = sending - traffic.served.iter().map(|(_, rate)| rate).sum::<f64>();
-        let before = all.iter().filter(|other| other.by != claim.by && precedence(other) <= precedence(claim));
-        let taken = other_versions + before.map(|other| other.rate).sum::<f64>();
+        let due = |claim: &Claim| capacity * claim.feed.lane.share() * tune!("OVERDRAFT", 1.1);
+        let claimed = |other: &Claim| match other.feed {
+            _ if other.by == claim.by => 0.0,
+            // What an importer takes beyond its due comes after everything else.
+            Feed { rank: 0, distance: 1.., .. } => other.rate.min(due(other)),
+            _ if claim.feed.is_primary() || precedence(other) <= precedence(claim) => other.rate,
+            _ => 0.0,
+        };
+        let taken = other_versions + all.iter().map(claimed).sum::<f64>();
         let spare = capacity - taken * headroom();
         let limit = if claim.feed.is_primary() {
             // A lane is its importer's due, whoever else is waiting.
-            Some(spare.max(capacity * claim.feed.lane.share() * tune!("OVERDRAFT", 1.1)))
+            Some((capacity - taken * headroom()).max(due(claim)))
                 .filter(|&limit| claim.feed.distance > 0 && limit < capacity * (1.0 - noise()))
         } else {
-            Some(if spare > capacity * noise() { spare } else { 0.0 })
+            Some(if spare > capacity * if was.is_zero() { tune!("OPEN", 0.3) } else { tune!("CLOSE", 0.02) } { spare } else { 0.0 }).filter(|&limit| limit == 0.0 || tune!("GEN", 1.0) == 0.0)
         };
         Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
     }
@@ -56,7 +63,7 @@ impl Allowance {
     /// Whether the change is more than noise.
     pub fn differs_from(self, old: Self) -> bool {
         let moved = |new: u64, old: u64| new.abs_diff(old) as f64 > new.max(old) as f64 * noise() * 2.0;
-        match (self.limit, old.limit) {
+        moved(self.capacity, old.capacity) || match (self.limit, old.limit) {
             (Some(new), Some(old)) => moved(new, old),
             (new, old) => new != old,
         }
@@ -80,7 +87,7 @@ mod tests {
         let served = claims.iter().map(|claim| (claim.by, claim.rate)).collect();
         let sending = other_versions + rates.iter().sum::<f64>();
         let traffic = Traffic { capacity: 1000.0, sending, served, ..Traffic::default() };
-        claims.iter().map(|claim| Allowance::of(claim, &claims, &traffic).limit).collect()
+        claims.iter().map(|claim| Allowance::of(claim, &claims, Allowance::default(), &traffic).limit).collect()
     }
 
     #[test]

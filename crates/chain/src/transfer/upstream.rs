@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Why an upstream is not giving us all that we need.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trouble {
     Slow,
     Silent,
@@ -50,6 +50,7 @@ pub struct Upstream {
     sole: ChunkSet,
     /// The chunks that it has yet to load. `None` if it is not loading.
     left: Option<u32>,
+    offered_at: Time,
 
     window: Window,
     allowance: Allowance,
@@ -77,6 +78,7 @@ impl Upstream {
             batches: VecDeque::new(),
             sole: ChunkSet::default(),
             left: None,
+            offered_at: Time::ZERO,
             window: Window::default(),
             allowance: Allowance::default(),
             paid_until: Time::ZERO,
@@ -102,6 +104,7 @@ impl Upstream {
         let Message::Offer(Offer { chunks, sole, left, allowance }) = message else { return };
         (self.left, self.allowance) = (left, allowance);
         self.offered.add_all(&chunks);
+        self.offered_at = if chunks.is_empty() { self.offered_at } else { now };
         self.sole.add_all(&sole.common(&needs.wanted));
         let chunks = self.ours(&chunks, needs);
         self.ready.add_all(&chunks);
@@ -132,6 +135,7 @@ impl Upstream {
     }
 
     pub fn tick(&mut self, needs: &Needs, lines: &mut Lines) {
+        self.window.set_queueing(lines.worst_delay());
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_backlogged = !self.ready.is_empty() && !self.window.is_empty() && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
@@ -228,6 +232,17 @@ impl Upstream {
         self.allowance
     }
 
+    /// Bytes a second that its link can do, as far as we can tell.
+    pub fn speed(&self, memory: Time, now: Time) -> f64 {
+        if self.left.is_none() && !self.window.is_empty() {
+            return self.window.speed(now) / self.feed.lane.share();
+        }
+        // It may have stopped since it last spoke.
+        let due = memory.div_f64(self.feed.lane.share().max(0.01)).mul_f64(crate::tune!("GAP", 0.5)) + if self.is_eager { Time::ZERO } else { crate::timing::BEAT };
+        let is_quiet = now > self.offered_at + due && (self.left.is_some() || self.ready.is_empty());
+        if is_quiet || self.fault.is_some() { 0.0 } else { self.allowance.capacity as f64 }
+    }
+
     pub fn backlogged(&self) -> Option<Time> {
         self.backlogged
     }
@@ -260,7 +275,7 @@ impl Upstream {
 
     /// A primary has a chunk on its way and its share of one more. Any other, or one that has failed us, has just the one.
     pub fn has_room(&self, now: Time) -> bool {
-        let is_trusted = self.feed.is_primary() && self.backoff.failures() == 0;
+        let is_trusted = (self.feed.is_primary() || crate::tune!("TRUST", 1.0) > 0.0) && self.backoff.failures() == 0;
         self.window.has_room(1.0 + if is_trusted { self.feed.lane.share() } else { 0.0 }, now)
     }
 

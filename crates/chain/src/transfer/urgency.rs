@@ -64,11 +64,6 @@ impl Urgency {
         self.lacks.iter().map(|lack| &lack.chunks)
     }
 
-    /// Whether those who wait on us also take chunks from around us.
-    pub fn is_bypassed(&self) -> bool {
-        !self.lacks.is_empty() && self.heard.values().any(|(_, hurry)| hurry.is_bypassing)
-    }
-
     /// How many of these are among what matters most.
     pub fn count(&self, chunks: &ChunkSet) -> u64 {
         self.lacks().next().map_or_else(|| chunks.len(), |lack| chunks.intersection_len(lack))
@@ -87,7 +82,7 @@ mod tests {
     fn hurried(lacks: &[(u32, std::ops::Range<u32>)], needs: &Needs) -> Urgency {
         let lacks = lacks.iter().map(|(left, chunks)| Lack { left: *left, chunks: chunks.clone().collect() });
         let mut urgency = Urgency::default();
-        urgency.handle_hurry(ConnId(1), Hurry { lacks: lacks.collect(), is_bypassing: false }, needs, Time::ZERO);
+        urgency.handle_hurry(ConnId(1), Hurry { lacks: lacks.collect() }, needs, Time::ZERO);
         urgency
     }
 

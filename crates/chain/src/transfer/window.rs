@@ -20,6 +20,7 @@ pub struct Window {
     speed: Speed,
     rate: Rate,
     landed_bytes: u64,
+    queueing: Time,
     /// The quickest that a whole chunk has come.
     fastest: Option<Time>,
     /// How long the last fetch took, whether or not it landed.
@@ -36,7 +37,12 @@ impl Window {
 
     /// The bytes in flight that sustain this speed.
     pub fn bytes_for(&self, speed: f64) -> f64 {
-        speed * (SLACK + self.fastest.unwrap_or_default()).as_secs_f64()
+        speed * (SLACK.mul_f64(crate::tune!("SLACK", 1.0)) + self.fastest.unwrap_or_default()).as_secs_f64()
+            + (speed * self.queueing.as_secs_f64() * crate::tune!("QM", 2.0)).min(self.speed.chunk_bytes() * crate::tune!("QC", 5.0))
+    }
+
+    pub fn set_queueing(&mut self, delay: Time) {
+        self.queueing = delay;
     }
 
     pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
