@@ -52,6 +52,7 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
         ("2 racks and 1", together(fleet(4, &[&[2, 1]], 0))),
         ("twelve sites", together(fleet(2, &[&[3; 12]], 30))),
         ("arrivals over 3 s", arriving(3.0, three(1, 0))),
+        ("arrivals, 80 ms apart", arriving(3.0, three(1, 80))),
         ("arrivals over 20 s", arriving(20.0, three(2, 0))),
         ("arrivals, three levels", arriving(10.0, nested(1))),
         ("one holder", together(holding(&[9], 1.0))),

@@ -218,7 +218,10 @@ impl FleetPlanner {
         for (addr, mut upstreams) in sites::upstreams(self.roster.entries.values(), is_reader) {
             upstreams.standbys.truncate(crate::tune!("FS", 4.0) as usize);
             let permit = permits.remove(&addr).unwrap_or_default();
-            let route = Route { primaries: upstreams.primaries, standbys: upstreams.standbys, permit };
+            let entries = &self.roster.entries;
+            let sources = upstreams.primaries.iter().chain(&upstreams.standbys);
+            let crossings = sources.map(|&from| (from, sites::crossings(&entries[&from], &entries[&addr]))).collect();
+            let route = Route { primaries: upstreams.primaries, standbys: upstreams.standbys, crossings, permit };
             if old.get(&addr) != Some(&route) {
                 self.roster.order(addr, Order::Route(route.clone()), lines);
             }

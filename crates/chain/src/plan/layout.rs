@@ -112,22 +112,23 @@ fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
 }
 
 fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Route, border: &Border) {
-    let mut add_exit = |rank, from, lane: Lane| {
+    let mut add_exit = |rank, domain: Addr, from, lane: Lane| {
+        let distance = route.crossings.get(&domain).map_or(1, |sites| sites.saturating_add(1));
         if let Some(lane) = lane.overlap(ours) {
-            add(feeds, Feed { from, lane, distance: 1, rank });
+            add(feeds, Feed { from, lane, distance, rank });
         }
     };
     let ranked = route.primaries.iter().map(|domain| (0, domain)).chain((1..).zip(&route.standbys));
     for (rank, &domain) in ranked {
-        border.exits_of(domain).iter().for_each(|exit| add_exit(rank, exit.addr, exit.lane));
+        border.exits_of(domain).iter().for_each(|exit| add_exit(rank, domain, exit.addr, exit.lane));
     }
     // Where no other domain has a lane, the next node in its exit's ring has it too.
     for &domain in &route.primaries {
         let (helpers, exits): (Vec<Exit>, Vec<_>) = border.exits_of(domain).iter().partition(|exit| exit.lane == Lane::NONE);
-        helpers.iter().for_each(|helper| add_exit(1, helper.addr, Lane::ALL));
+        helpers.iter().for_each(|helper| add_exit(1, domain, helper.addr, Lane::ALL));
         for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
             // If that is a primary already, it cannot stand by as well, so it takes over.
-            add_exit(if accused.contains(&exit.addr) { 0 } else { 2 }, next.addr, exit.lane);
+            add_exit(if accused.contains(&exit.addr) { 0 } else { 2 }, domain, next.addr, exit.lane);
         }
     }
 }

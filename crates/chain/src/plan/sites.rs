@@ -30,6 +30,11 @@ pub fn closeness(one: &Entry, other: &Entry) -> usize {
     one.standing.site.iter().zip(&other.standing.site).take_while(|(one, other)| one == other).count()
 }
 
+/// How many sites a chunk enters between two domains.
+pub fn crossings(from: &Entry, to: &Entry) -> u8 {
+    (to.standing.site.len() - closeness(from, to)).try_into().unwrap_or(u8::MAX)
+}
+
 struct Rings<F> {
     upstreams: BTreeMap<Addr, Upstreams>,
     is_reader: F,

@@ -1,6 +1,8 @@
 //! Each connection is one conversation, named by its first message. State lasts as long as the
 //! connection, so a node that returns on an old address cannot be mistaken for its former self.
 
+use std::collections::BTreeMap;
+
 use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
@@ -227,6 +229,8 @@ impl Feed {
 pub struct Route {
     pub primaries: Vec<Addr>,
     pub standbys: Vec<Addr>,
+    /// For each of those, how many sites a chunk enters on its way from there.
+    pub crossings: BTreeMap<Addr, u8>,
     pub permit: Permit,
 }
 
