@@ -219,8 +219,7 @@ impl Intake {
 
     /// Whether we would receive less than this standby can, without any standby.
     fn is_short(&self, standby: &Upstream, traffic: &Traffic, now: Time) -> bool {
-        // A second copy would cross the site's link, so that is only for when nothing else comes.
-        if standby.feed().distance > 1 && self.upstreams.iter().any(|up| up.is_primary() && !up.window().is_empty()) {
+        if self.is_detour(standby) {
             return false;
         }
         let capacity = standby.allowance().capacity as f64;
@@ -230,6 +229,14 @@ impl Intake {
         let is_primary_slow = primaries.peek().is_none() || primaries.any(|up| up.speed(traffic.memory, now) < capacity * tune!("PSLOW", 0.75));
         let is_helper = is_helper || (standby.feed().distance > 0 && capacity < traffic.speed * SLOW);
         is_helper || (is_primary_slow && traffic.receiving - self.standby_rate(traffic, now) < capacity * tune!("SHORT", 0.88))
+    }
+
+    /// Whether the standby would bring a second copy into a site, though our own way into it still works.
+    fn is_detour(&self, standby: &Upstream) -> bool {
+        let primaries = || self.upstreams.iter().filter(|upstream| upstream.is_primary());
+        let furthest = primaries().map(|primary| primary.feed().distance).max().unwrap_or(0);
+        standby.feed().distance > furthest.max(1)
+            && primaries().filter(|primary| primary.feed().distance == furthest).all(|primary| primary.fault().is_none())
     }
 
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
