@@ -38,7 +38,14 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
     let freeze = |who, scenario: Scenario| scenario.at(4.0, Step::Strike(who, Fault::Freeze, None));
     let mut narrow = three(4, 0);
     narrow.fleet.sites.link = 8e6;
+    let flat = |mut scenario: Scenario| {
+        scenario.fleet.sites = Sites::default();
+        together(scenario)
+    };
     vec![
+        ("control: no sites", flat(three(4, 0))),
+        ("control: racks of one", flat(three(1, 0))),
+        ("control: one holder", flat(holding(&[9], 1.0))),
         ("three sites", together(three(4, 0))),
         ("racks of one", together(three(1, 0))),
         ("30 ms apart", together(three(4, 30))),
