@@ -225,9 +225,8 @@ impl Intake {
         let capacity = standby.allowance().capacity as f64;
         let is_alike = |up: &&Upstream| up.is_primary() && (up.feed().distance > 0) == (standby.feed().distance > 0);
         let mut primaries = self.upstreams.iter().filter(is_alike).peekable();
-        let is_helper = standby.feed().distance > 0 && standby.window().is_empty() && primaries.clone().any(|up| up.allowance().capacity as f64 * SLOW > capacity);
         let is_primary_slow = primaries.peek().is_none() || primaries.any(|up| up.speed(traffic.memory, now) < capacity * tune!("PSLOW", 0.75));
-        let is_helper = is_helper || (standby.feed().distance > 0 && capacity < traffic.speed * SLOW);
+        let is_helper = standby.feed().distance > 0 && capacity < traffic.speed * SLOW;
         is_helper || (is_primary_slow && traffic.receiving - self.standby_rate(traffic, now) < capacity * tune!("SHORT", 0.88))
     }
 

@@ -57,7 +57,7 @@ impl Outlet {
         let is_sharing = self.subscribers.values().any(|it| !it.feed.is_primary() && it.is_eager && !it.allowance.is_zero());
         if !is_sharing {
             self.shared_at = Some(now).filter(|_| false);
-        } else if now - *self.shared_at.get_or_insert(now) > self.checks.stretch(traffic.memory.mul_f64(crate::tune!("CHECK", 2.0))) {
+        } else if now - *self.shared_at.get_or_insert(now) > self.checks.stretch(traffic.memory.mul_f64(crate::tune!("CHECK", 999.0))) {
             self.checks.fail(Time::ZERO, now);
             self.shared_at = None;
             for it in self.subscribers.values_mut().filter(|it| it.feed.is_primary()) {
