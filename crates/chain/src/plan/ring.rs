@@ -45,7 +45,28 @@ impl<'a> Ring<'a> {
         let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
         let turn = |entry: &Entry| entry.standing.since.map(|since| since.saturating_add(shuffle(entry)));
         ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
+        if crate::tune!("SPREAD", 1.0) > 0.0 {
+ ring.spread_slow_nodes();
+}
         ring
+    }
+
+    /// A slow node between two fast ones takes only upload that it pays back. Several in a row would share one
+    /// fast node's, so each moves on to the nearest gap that has the fewest.
+    fn spread_slow_nodes(&mut self) {
+        let is_slow = |entry: &Entry| entry.is_loading() && entry.health > Health::Good;
+        let (mut gaps, mut slow) = (Vec::<Vec<&Entry>>::new(), Vec::new());
+        for &entry in &self.places {
+            if is_slow(entry) { slow.push((gaps.len(), entry)) } else { gaps.push(vec![entry]) }
+        }
+        let count = gaps.len();
+        for (next, entry) in slow {
+            let onwards = (next + count.saturating_sub(1)..).take(count).map(|gap| gap % count);
+            let Some(gap) = onwards.min_by_key(|&gap| gaps[gap].len()) else { return };
+            gaps[gap].push(entry);
+        }
+        gaps.iter_mut().for_each(|gap| gap[1..].sort_by_key(|entry| entry.health));
+        self.places = gaps.concat();
     }
 
     pub fn loaders(&self) -> Vec<&'a Entry> {

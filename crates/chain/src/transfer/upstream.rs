@@ -276,7 +276,7 @@ impl Upstream {
     /// A primary has a chunk on its way and its share of one more. Any other, or one that has failed us, has just the one.
     pub fn has_room(&self, now: Time) -> bool {
         let is_trusted = self.feed.is_primary() && self.backoff.failures() == 0;
-        self.window.has_room(if is_trusted { 1.0 + self.feed.lane.share() } else { crate::tune!("ALPHA", 1.0) }, now)
+        self.window.has_room(if is_trusted { 1.0 + self.feed.lane.share() } else { crate::tune!("ALPHA", 1.6) }, now)
     }
 
     /// It has what we lack, and what it last sent was corrupt.
