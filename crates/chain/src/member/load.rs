@@ -147,7 +147,7 @@ impl Load {
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
         Gauge {
             potential: potential as u64,
-            has_backlog: backlogged.iter().any(|feed| feed.distance == 0),
+            has_backlog: self.intake.is_outpaced(traffic, lines),
             has_any_backlog: !backlogged.is_empty(),
             waiting_on: backlogged.first().filter(|_| self.ceiling.is_none()).map(|feed| feed.from),
             is_trickling: own.is_trickling || (is_alone && traffic.speed < shown * FALLEN),

@@ -19,6 +19,8 @@ pub struct Entry {
     pub gauge: Gauge,
     /// What its gauge alone earns it.
     pub grade: Health,
+    /// Since when its gauge has earned it another.
+    pub regraded: Option<Time>,
     pub health: Health,
     pub is_seed: bool,
     pub outcast_until: Option<Time>,

@@ -102,6 +102,7 @@ impl Roster {
                     have,
                     gauge: Gauge::default(),
                     grade: Health::Good,
+                    regraded: None,
                     health: Health::Good,
                     is_seed: false,
                     outcast_until,

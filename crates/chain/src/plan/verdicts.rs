@@ -23,7 +23,11 @@ impl Roster {
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {
             let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
-            entry.grade = jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade);
+            let grade = jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade);
+            entry.regraded = (grade != entry.grade).then(|| entry.regraded.unwrap_or(lines.now));
+            if entry.regraded.is_some_and(|since| lines.waited(since) >= BEAT.mul_f64(crate::tune!("PERS", 2.0))) {
+                entry.grade = grade;
+            }
             let health = match () {
                 _ if late > DEAD => Health::Dead,
                 _ if late > ANSWER - BEAT || entry.closed_at.is_some() => Health::Silent,

@@ -160,6 +160,13 @@ impl Intake {
         self.upstreams.iter().filter(has_lasted).map(Upstream::feed)
     }
 
+    /// Whether our own ring has long had more for us than we can take, from a faster link than ours.
+    pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
+        let has_lasted = |up: &&Upstream| up.backlogged().is_some_and(|since| lines.waited(since) >= BEAT * 2);
+        let mut ring = self.upstreams.iter().filter(has_lasted).filter(|up| up.is_primary() && up.feed().distance == 0);
+        ring.any(|up| up.allowance().capacity as f64 > traffic.speed * crate::tune!("OUTP", 1.1))
+    }
+
     /// Bytes a second that the quickest upstream delivers, when it has something to.
     pub fn best_speed(&self, now: Time) -> f64 {
         self.upstreams.iter().map(|upstream| upstream.window().speed(now)).fold(0.0, f64::max)

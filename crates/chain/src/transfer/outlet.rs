@@ -17,7 +17,8 @@ use crate::{
 pub struct Outlet {
     subscribers: BTreeMap<ConnId, Subscriber>,
     shared_at: Option<Time>,
-    checks: crate::health::Backoff,
+    checks: i32,
+    closed_until: Time,
 }
 
 struct Subscriber {
@@ -54,19 +55,16 @@ impl Outlet {
     }
 
     pub fn share_upload(&mut self, traffic: &Traffic, now: Time) {
-        let is_sharing = self.subscribers.values().any(|it| !it.feed.is_primary() && it.is_eager && !it.allowance.is_zero());
-        if !is_sharing {
-            self.shared_at = Some(now).filter(|_| false);
-        } else if now - *self.shared_at.get_or_insert(now) > self.checks.stretch(traffic.memory.mul_f64(crate::tune!("CHECK", 999.0))) {
-            self.checks.fail(Time::ZERO, now);
-            self.shared_at = None;
-            for it in self.subscribers.values_mut().filter(|it| it.feed.is_primary()) {
-                let rate = traffic.served.iter().find(|(to, _)| *to == it.addr).map_or(0.0, |&(_, rate)| rate);
-                let share = traffic.capacity * it.feed.lane.share();
-                if rate > share * 0.35 {
-                    it.presumed = Rate::starting_at((share - rate).max(0.0), now);
-                }
-            }
+        let rate_of = |addr| traffic.served.iter().find(|(to, _)| *to == addr).map_or(0.0, |&(_, rate)| rate);
+        let rate = |is_primary| self.subscribers.values().filter(|it| it.feed.is_primary() == is_primary).map(|it| rate_of(it.addr)).sum::<f64>();
+        let is_contested = rate(false) > traffic.capacity * 0.1 && rate(true) > traffic.capacity * crate::tune!("CONT", 0.3);
+        let len = traffic.memory.mul_f64(crate::tune!("CLEN", 2.0));
+        if !is_contested {
+            if self.shared_at.take_if(|_| now > self.closed_until + len * 2).is_some() { self.checks = 0; }
+        } else if now > self.closed_until && now - *self.shared_at.get_or_insert(now) > traffic.memory.mul_f64(crate::tune!("CHECK", 1.0) * crate::tune!("CG", 6.0).powi(self.checks)) {
+            self.checks += 1;
+            self.closed_until = now + len;
+            self.shared_at = Some(self.closed_until.min(now));
         }
         let claim = |subscriber: &Subscriber| {
             let served = traffic.served.iter().find(|(to, _)| *to == subscriber.addr);
@@ -76,6 +74,9 @@ impl Outlet {
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = Allowance::of(claim, &claims, subscriber.allowance, traffic);
+            if now < self.closed_until && !subscriber.feed.is_primary() {
+ subscriber.allowance.limit = Some(0);
+}
         }
     }
 
@@ -121,6 +122,6 @@ impl Subscriber {
         let has_chunks = !self.unsent.is_empty() && !self.allowance.is_zero();
         // It may be about to want an allowance that it has not had, and only we can tell it so.
         let has_opened = told.is_zero() && self.allowance.limit.is_none_or(|limit| limit > self.allowance.capacity / 4);
-        has_opened || (has_chunks && !is_loading) || (is_due && (has_chunks || (self.allowance.differs_from(told) && !(self.allowance.is_zero() && told.is_zero()))))
+        has_opened || (self.allowance.is_zero() && !told.is_zero()) || (has_chunks && !is_loading) || (is_due && (has_chunks || (self.allowance.differs_from(told) && !(self.allowance.is_zero() && told.is_zero()))))
     }
 }

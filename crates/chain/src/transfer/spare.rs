@@ -51,7 +51,7 @@ impl Allowance {
             Some((capacity - taken * headroom()).max(due(claim)))
                 .filter(|&limit| claim.feed.distance > 0 && limit < capacity * (1.0 - noise()))
         } else {
-            Some(if spare > capacity * if was.is_zero() { tune!("OPEN", 0.3) } else { tune!("CLOSE", 0.02) } { spare } else { 0.0 }).filter(|&limit| limit == 0.0 || all.iter().any(|other| other.by != claim.by && precedence(other) <= precedence(claim) && other.rate > capacity * tune!("GEN", 0.35)))
+            Some(if spare > capacity * if was.is_zero() { tune!("OPEN", 0.3) } else { tune!("CLOSE", 0.02) } { spare } else { 0.0 }).filter(|&limit| limit == 0.0 || all.iter().any(|other| other.by != claim.by && precedence(other) <= precedence(claim) && other.rate > capacity * tune!("GEN", -1.0)))
         };
         Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
     }

@@ -238,7 +238,7 @@ impl Upstream {
             return self.window.speed(now) / self.feed.lane.share();
         }
         // It may have stopped since it last spoke.
-        let due = memory.div_f64(self.feed.lane.share().max(0.01)).mul_f64(crate::tune!("GAP", 0.5)) + if self.is_eager { Time::ZERO } else { crate::timing::BEAT };
+        let due = memory.div_f64(self.feed.lane.share().max(0.01)).mul_f64(crate::tune!("GAP", 1.0)) + if self.is_eager { Time::ZERO } else { crate::timing::BEAT };
         let is_quiet = now > self.offered_at + due && (self.left.is_some() || self.ready.is_empty());
         if is_quiet || self.fault.is_some() { 0.0 } else { self.allowance.capacity as f64 }
     }
