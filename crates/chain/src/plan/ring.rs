@@ -114,7 +114,7 @@ impl<'a> Ring<'a> {
         // A slow node is no way around another, so it does not count.
         let (mut good, further) = (0, back.chain(&self.seeds).take(STANDBYS * 2));
         let further = further.take_while(|entry| {
-            let is_needed = good < STANDBYS - 1;
+            let is_needed = good < crate::tune!("NS", 2.0) as usize;
             good += usize::from(entry.health == Health::Good);
             is_needed
         });

@@ -114,7 +114,7 @@ impl Intake {
             // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
             let upstream = &self.upstreams[place];
             let spare = upstream.allowance().limit.unwrap_or(upstream.allowance().capacity / 3) as f64;
-            is_stopped[kind] |= is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
+            is_stopped[kind] |= tune!("MESH", 0.0) == 0.0 && is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -229,6 +229,8 @@ impl Intake {
         if self.is_detour(standby) {
             return false;
         }
+        if tune!("MESH", 0.0) == 1.0 { return true; }
+        if tune!("MESH", 0.0) == 2.0 { return self.upstreams.iter().filter(|up| up.feed().rank < standby.feed().rank).map(|up| up.window().len()).sum::<usize>() < tune!("BUDGET", 4.0) as usize; }
         let capacity = standby.allowance().capacity as f64;
         let is_alike = |up: &&Upstream| up.is_primary() && (up.feed().distance > 0) == (standby.feed().distance > 0);
         let mut primaries = self.upstreams.iter().filter(is_alike).peekable();
@@ -253,12 +255,13 @@ impl Intake {
         let others = || self.upstreams.iter().filter(|other| other.feed().from != from.feed().from);
         // While we bypass, what little each link carries should be what no other has.
         let mut rare = ChunkSet::default();
-        if self.bypassing.is_some() || from.feed().distance > 1 {
+        if tune!("MESH", 0.0) > 0.0 || self.bypassing.is_some() || from.feed().distance > 1 {
             rare = from.ready().clone();
             others().filter(|other| !other.allowance().is_zero()).for_each(|other| rare.remove_all(other.ready()));
         }
         let is_slow = from.window().speed(now) < traffic.record.link as f64 * SLOW;
         let order = match (from.left(), &needs.first) {
+            _ if tune!("RAND", 0.0) > 0.0 => Order::Random(lines.me.ip().to_string().bytes().fold(now.as_micros() as u32, |h, b| (h ^ u32::from(b)).wrapping_mul(0x9E37_79B9)) >> 8),
             (Some(_), first) if traffic.speed < from.allowance().capacity as f64 * SLOW && from.backlogged().is_some() && (self.urgency.lacks().next().is_some() || (first.is_none() && tune!("NEWEST", 1.0) > 0.0)) => Order::Newest,
             (None, None) if !from.is_primary() || (is_slow && from.feed().distance < 0 + 9 && tune!("HIGH", 0.0) > 0.0) => Order::Highest,
             (_, Some(_)) if self.urgency.lacks().next().is_none() => Order::Lowest,

@@ -15,6 +15,7 @@ pub enum Order {
     Lowest,
     /// From a holder that is not the only source: the others begin at the low end.
     Highest,
+    Random(u32),
 }
 
 impl Order {
@@ -32,6 +33,7 @@ impl Order {
         match self {
             Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),
             Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).max(),
+            Self::Random(lot) => candidates.select(lot % candidates.len().max(1) as u32),
             Self::Lowest => candidates.min(),
             Self::Highest => candidates.max(),
         }

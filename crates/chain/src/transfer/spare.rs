@@ -53,6 +53,7 @@ impl Allowance {
         } else {
             Some(if spare > capacity * if was.is_zero() { tune!("OPEN", 0.3) } else { tune!("CLOSE", 0.02) } { spare } else { 0.0 }).filter(|&limit| limit == 0.0 || all.iter().any(|other| other.by != claim.by && precedence(other) <= precedence(claim) && other.rate > capacity * tune!("GEN", -1.0)))
         };
+        let limit = limit.filter(|_| tune!("MESH", 0.0) == 0.0 || (tune!("MESH", 0.0) == 2.0 && claim.feed.distance > 0 && false));
         Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
     }
 
