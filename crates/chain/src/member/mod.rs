@@ -360,6 +360,7 @@ impl Member {
                 .collect(),
             cut_off: self.cut_off_until.is_some(),
             trapped: ChunkSet::default(),
+            slow: 0,
         }
     }
 }

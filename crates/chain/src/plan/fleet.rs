@@ -180,6 +180,7 @@ impl FleetPlanner {
     fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
         let ring = Ring::new(self.roster.entries.values());
         let loaders = ring.loaders();
+        let is_meshed = ring.has_many_slow();
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
         let mut lending: Vec<_> = self
@@ -221,7 +222,7 @@ impl FleetPlanner {
             let entries = &self.roster.entries;
             let sources = upstreams.primaries.iter().chain(&upstreams.standbys);
             let crossings = sources.map(|&from| (from, sites::crossings(&entries[&from], &entries[&addr]))).collect();
-            let route = Route { primaries: upstreams.primaries, standbys: upstreams.standbys, crossings, permit };
+            let route = Route { is_meshed, primaries: upstreams.primaries, standbys: upstreams.standbys, crossings, permit };
             if old.get(&addr) != Some(&route) {
                 self.roster.order(addr, Order::Route(route.clone()), lines);
             }

@@ -32,7 +32,8 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
-        let ring = Ring::new(roster.entries.values());
+        let mut ring = Ring::new(roster.entries.values());
+        ring.is_uneven = route.is_meshed || ring.has_many_slow();
         let mut permits = permits::deal(&route.permit, ring.loaders(), roster);
         let upstreams = ring.upstreams();
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
@@ -56,7 +57,7 @@ impl Layout {
             let mut feeds = Vec::new();
             // An outcast relays nothing in return, so everyone bears a share of feeding it.
             if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 {
-                feeds.extend(feeders.iter().map(|exit| Feed {
+                feeds.extend(feeders.iter().map(|exit| Feed { is_meshed: false,
                     from: exit.addr,
                     lane: exit.lane,
                     distance: 0,
@@ -64,12 +65,13 @@ impl Layout {
                 }));
             }
             ranked.for_each(|(rank, from)| {
-                add(&mut feeds, Feed { from, lane: Lane::ALL, distance: 0, rank })
+                add(&mut feeds, Feed { is_meshed: false, from, lane: Lane::ALL, distance: 0, rank })
             });
             if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
                 add_imports(&mut feeds, import.lane, &accused, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
+            feeds.iter_mut().for_each(|feed| feed.is_meshed = if feed.distance == 0 { ring.is_uneven } else { route.is_meshed && feed.distance == 1 });
             plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
@@ -115,7 +117,7 @@ fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Rout
     let mut add_exit = |rank, domain: Addr, from, lane: Lane| {
         let distance = route.crossings.get(&domain).map_or(1, |sites| sites.saturating_add(1));
         if let Some(lane) = lane.overlap(ours) {
-            add(feeds, Feed { from, lane, distance, rank });
+            add(feeds, Feed { is_meshed: false, from, lane, distance, rank });
         }
     };
     let ranked = route.primaries.iter().map(|domain| (0, domain)).chain((1..).zip(&route.standbys));

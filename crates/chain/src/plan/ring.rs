@@ -26,11 +26,12 @@ pub struct Ring<'a> {
     pub seeds: Vec<&'a Entry>,
     /// Outside the ring, with some, or slow to send them.
     pub partial: Vec<&'a Entry>,
+    pub is_uneven: bool,
 }
 
 impl<'a> Ring<'a> {
     pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new() };
+        let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new(), is_uneven: false };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
             if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some() && !entry.is_seed)
             {
@@ -45,7 +46,7 @@ impl<'a> Ring<'a> {
         let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
         let turn = |entry: &Entry| entry.standing.since.map(|since| since.saturating_add(shuffle(entry)));
         ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
-        if crate::tune!("SPREAD", 1.0) > 0.0 {
+        if crate::tune!("SPREAD", 0.0) > 0.0 {
  ring.spread_slow_nodes();
 }
         ring
@@ -67,6 +68,13 @@ impl<'a> Ring<'a> {
         }
         gaps.iter_mut().for_each(|gap| gap[1..].sort_by_key(|entry| entry.health));
         self.places = gaps.concat();
+    }
+
+    pub fn has_many_slow(&self) -> bool {
+        let loaders = self.loaders().into_iter();
+        let count = |entry: &Entry| entry.standing.loaders.max(1);
+        let (slow, all) = loaders.fold((0u64, 0u64), |(slow, all), entry| (slow + u64::from(if entry.health > Health::Good { count(entry) } else { entry.standing.slow }), all + u64::from(count(entry))));
+        slow * 10 > all || crate::tune!("FORCE", 0.0) > 0.0
     }
 
     pub fn loaders(&self) -> Vec<&'a Entry> {
@@ -112,12 +120,15 @@ impl<'a> Ring<'a> {
         let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Outcast);
         let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
         // A slow node is no way around another, so it does not count.
-        let (mut good, further) = (0, back.chain(&self.seeds).take(STANDBYS * 2));
+        let (mut good, further) = (0, back.chain(&self.seeds).take(STANDBYS * 4));
         let further = further.take_while(|entry| {
-            let is_needed = good < crate::tune!("NS", 2.0) as usize;
+            let is_needed = good < if self.is_uneven { crate::tune!("NS", 6.0) as usize } else { 2 };
             good += usize::from(entry.health == Health::Good);
             is_needed
         });
+        let is_slow = self.places[place].health > Health::Good;
+        let further = further.enumerate().filter(|(n, entry)| entry.health == Health::Good || *n < crate::tune!("SN", 3.0) as usize).map(|(_, entry)| entry);
+        let further = further.take(if is_slow && self.is_uneven { crate::tune!("SS", 1.0) as usize } else { usize::MAX });
         let mut standbys: Vec<_> = further.map(|entry| entry.addr).collect();
         standbys.dedup();
         Upstreams { primaries, standbys }

@@ -88,6 +88,7 @@ impl DomainPlanner {
             blame: self.blame(),
             accused,
             cut_off: false,
+            slow: self.roster.present().filter(|entry| entry.is_loading() && entry.health > crate::Health::Good).count() as u32,
             trapped: self.roster.trapped.clone(),
         }
     }

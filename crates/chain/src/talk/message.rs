@@ -111,6 +111,8 @@ pub struct Standing {
     pub restoring: ChunkSet,
     /// Loading nodes that do not blame their storage, and so can read it.
     pub loaders: u32,
+    /// Those of a domain's loaders that are slower than the rest.
+    pub slow: u32,
     /// Idle nodes, which can read storage for others.
     pub lenders: Vec<Addr>,
     /// Failed storage reads since the last good one.
@@ -216,6 +218,8 @@ pub struct Feed {
     pub distance: u8,
     /// 0 for the chain itself. Higher ranks stand by, and are used only as far as lower ones fall short.
     pub rank: u8,
+    /// Used in full whatever its rank, because links are too uneven for a ring.
+    pub is_meshed: bool,
 }
 
 impl Feed {
@@ -229,6 +233,7 @@ impl Feed {
 pub struct Route {
     pub primaries: Vec<Addr>,
     pub standbys: Vec<Addr>,
+    pub is_meshed: bool,
     /// For each of those, how many sites a chunk enters on its way from there.
     pub crossings: BTreeMap<Addr, u8>,
     pub permit: Permit,

@@ -114,7 +114,7 @@ impl Intake {
             // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
             let upstream = &self.upstreams[place];
             let spare = upstream.allowance().limit.unwrap_or(upstream.allowance().capacity / 3) as f64;
-            is_stopped[kind] |= tune!("MESH", 0.0) == 0.0 && is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
+            is_stopped[kind] |= !upstream.feed().is_meshed && is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -229,8 +229,9 @@ impl Intake {
         if self.is_detour(standby) {
             return false;
         }
-        if tune!("MESH", 0.0) == 1.0 { return true; }
-        if tune!("MESH", 0.0) == 2.0 { return self.upstreams.iter().filter(|up| up.feed().rank < standby.feed().rank).map(|up| up.window().len()).sum::<usize>() < tune!("BUDGET", 4.0) as usize; }
+        if standby.feed().is_meshed {
+ return true;
+ }
         let capacity = standby.allowance().capacity as f64;
         let is_alike = |up: &&Upstream| up.is_primary() && (up.feed().distance > 0) == (standby.feed().distance > 0);
         let mut primaries = self.upstreams.iter().filter(is_alike).peekable();
@@ -255,13 +256,13 @@ impl Intake {
         let others = || self.upstreams.iter().filter(|other| other.feed().from != from.feed().from);
         // While we bypass, what little each link carries should be what no other has.
         let mut rare = ChunkSet::default();
-        if tune!("MESH", 0.0) > 0.0 || self.bypassing.is_some() || from.feed().distance > 1 {
+        if (from.feed().is_meshed && tune!("RARE", 1.0) > 0.0) || self.bypassing.is_some() || from.feed().distance > 1 {
             rare = from.ready().clone();
             others().filter(|other| !other.allowance().is_zero()).for_each(|other| rare.remove_all(other.ready()));
         }
         let is_slow = from.window().speed(now) < traffic.record.link as f64 * SLOW;
         let order = match (from.left(), &needs.first) {
-            _ if tune!("RAND", 0.0) > 0.0 => Order::Random(lines.me.ip().to_string().bytes().fold(now.as_micros() as u32, |h, b| (h ^ u32::from(b)).wrapping_mul(0x9E37_79B9)) >> 8),
+            _ if from.feed().is_meshed && !(traffic.speed < from.allowance().capacity as f64 * SLOW && tune!("MNEW", 0.0) > 0.0) => Order::Random(lines.me.ip().to_string().bytes().fold(now.as_micros() as u32, |h, b| (h ^ u32::from(b)).wrapping_mul(0x9E37_79B9)) >> 8),
             (Some(_), first) if traffic.speed < from.allowance().capacity as f64 * SLOW && from.backlogged().is_some() && (self.urgency.lacks().next().is_some() || (first.is_none() && tune!("NEWEST", 1.0) > 0.0)) => Order::Newest,
             (None, None) if !from.is_primary() || (is_slow && from.feed().distance < 0 + 9 && tune!("HIGH", 0.0) > 0.0) => Order::Highest,
             (_, Some(_)) if self.urgency.lacks().next().is_none() => Order::Lowest,
@@ -343,7 +344,7 @@ mod tests {
 
     /// How many of these standbys, each with 100 chunks and so much to spare of 1,000,000, are asked for any.
     fn standbys_asked(count: u8, spare: u64, receiving: f64) -> usize {
-        let feeds: Vec<_> = (1..=count).map(|rank| Feed { from: addr(rank), lane: Lane::ALL, distance: 0, rank }).collect();
+        let feeds: Vec<_> = (1..=count).map(|rank| Feed { is_meshed: false, from: addr(rank), lane: Lane::ALL, distance: 0, rank }).collect();
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut intake, allowance) = (Intake::default(), Allowance { limit: Some(spare), capacity: 1_000_000 });
         intake.set_feeds(&feeds, &needs, &mut lines);
@@ -372,8 +373,8 @@ mod tests {
         let mut needs = Needs::of_chunks(200);
         (needs.have, needs.wanted, needs.covered) = ((0..100).collect(), (100..200).collect(), (0..150).collect());
         let lanes = Lane::split(&[1, 1]);
-        let ring = Feed { from: addr(1), lane: Lane::ALL, distance: 0, rank: 0 };
-        let import = Feed { from: addr(2), lane: lanes[0], distance: 1, rank: 0 };
+        let ring = Feed { is_meshed: false, from: addr(1), lane: Lane::ALL, distance: 0, rank: 0 };
+        let import = Feed { is_meshed: false, from: addr(2), lane: lanes[0], distance: 1, rank: 0 };
         let (mut intake, mut lines) = (Intake::default(), Lines::new(addr(0), Time::ZERO));
         intake.set_feeds(&[ring, import], &needs, &mut lines);
         offer(&mut intake, ring, Offer { left: Some(200), ..Offer::default() }, &needs, &mut lines);

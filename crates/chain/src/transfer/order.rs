@@ -52,7 +52,7 @@ mod tests {
 
     /// Offers 20 to 29, then 0 to 9, and then 10 to 19.
     fn upstream() -> Upstream {
-        let feed = Feed { from: ([10, 0, 0, 1], 1).into(), lane: Lane::ALL, distance: 0, rank: 0 };
+        let feed = Feed { is_meshed: false, from: ([10, 0, 0, 1], 1).into(), lane: Lane::ALL, distance: 0, rank: 0 };
         let mut upstream = Upstream::new(feed);
         for (at, chunks) in [(0, 20..30), (100, 0..10), (200, 10..20)] {
             let offer = Offer { chunks: chunks.collect(), ..Offer::default() };

@@ -74,7 +74,7 @@ impl Outlet {
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = Allowance::of(claim, &claims, subscriber.allowance, traffic);
-            if now < self.closed_until && crate::tune!("MESH", 0.0) == 0.0 && !subscriber.feed.is_primary() {
+            if now < self.closed_until && !subscriber.feed.is_meshed && !subscriber.feed.is_primary() {
  subscriber.allowance.limit = Some(0);
 }
         }

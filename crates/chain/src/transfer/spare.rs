@@ -51,9 +51,9 @@ impl Allowance {
             Some((capacity - taken * headroom()).max(due(claim)))
                 .filter(|&limit| claim.feed.distance > 0 && limit < capacity * (1.0 - noise()))
         } else {
-            Some(if spare > capacity * if was.is_zero() { tune!("OPEN", 0.3) } else { tune!("CLOSE", 0.02) } { spare } else { 0.0 }).filter(|&limit| limit == 0.0 || all.iter().any(|other| other.by != claim.by && precedence(other) <= precedence(claim) && other.rate > capacity * tune!("GEN", -1.0)))
+            Some(if spare > capacity * if was.is_zero() { tune!("OPEN", 0.3) } else { tune!("CLOSE", 0.02) } { spare } else { 0.0 })
         };
-        let limit = limit.filter(|_| tune!("MESH", 0.0) == 0.0 || (tune!("MESH", 0.0) == 2.0 && claim.feed.distance > 0 && false));
+        let limit = limit.filter(|_| !claim.feed.is_meshed);
         Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
     }
 
@@ -82,7 +82,7 @@ mod tests {
         let feeds = [(0, 0, Lane::ALL), (0, 1, quarter), (1, 0, Lane::ALL), (2, 0, Lane::ALL)];
         let claim = |(n, (rank, distance, lane)): (usize, (u8, u8, Lane))| {
             let by = ([10, 0, 0, 1], n as u16).into();
-            Claim { by, feed: Feed { from: by, lane, distance, rank }, rate: rates[n] }
+            Claim { by, feed: Feed { is_meshed: false, from: by, lane, distance, rank }, rate: rates[n] }
         };
         let claims: Vec<_> = feeds.into_iter().enumerate().map(claim).collect();
         let served = claims.iter().map(|claim| (claim.by, claim.rate)).collect();

@@ -135,7 +135,7 @@ impl Upstream {
     }
 
     pub fn tick(&mut self, needs: &Needs, lines: &mut Lines) {
-        self.window.set_queueing(lines.worst_delay(), self.feed.is_primary());
+        self.window.set_queueing(lines.worst_delay(), !self.feed.is_meshed || (self.feed.is_primary() && crate::tune!("EQ", 0.0) == 0.0));
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_backlogged = !self.ready.is_empty() && !self.window.is_empty() && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
@@ -275,8 +275,8 @@ impl Upstream {
 
     /// A primary has a chunk on its way and its share of one more. Any other, or one that has failed us, has just the one.
     pub fn has_room(&self, now: Time) -> bool {
-        let is_trusted = self.feed.is_primary() && self.backoff.failures() == 0;
-        self.window.has_room(if is_trusted { 1.0 + self.feed.lane.share() } else { crate::tune!("ALPHA", 1.6) }, now)
+        let is_trusted = self.feed.is_primary() && !(self.feed.is_meshed && crate::tune!("EQ", 0.0) > 0.0) && self.backoff.failures() == 0;
+        self.window.has_room(if is_trusted { 1.0 + self.feed.lane.share() } else if self.feed.is_meshed { 1.0 } else { 1.6 }, now)
     }
 
     /// It has what we lack, and what it last sent was corrupt.

@@ -38,8 +38,8 @@ impl Window {
 
     /// The bytes in flight that sustain this speed.
     pub fn bytes_for(&self, speed: f64) -> f64 {
-        speed * (SLACK.mul_f64(if self.yields { crate::tune!("YS", 1.0) } else { crate::tune!("SLACK", 1.0) }) + self.fastest.unwrap_or_default()).as_secs_f64()
-            + (speed * self.queueing.as_secs_f64() * if self.yields { crate::tune!("YQ", 2.0) } else { crate::tune!("QM", 2.0) }).min(self.speed.chunk_bytes() * crate::tune!("QC", 5.0))
+        speed * (SLACK.mul_f64(if self.yields { crate::tune!("YS", 0.2) } else { crate::tune!("SLACK", 1.0) }) + self.fastest.unwrap_or_default()).as_secs_f64()
+            + (speed * self.queueing.as_secs_f64() * if self.yields { crate::tune!("YQ", 0.5) } else { crate::tune!("QM", 2.0) }).min(self.speed.chunk_bytes() * crate::tune!("QC", 5.0))
     }
 
     pub fn set_queueing(&mut self, delay: Time, is_primary: bool) {
