@@ -18,15 +18,10 @@ impl Lane {
     pub const ALL: Self = Self { start: 0, end: CIRCLE };
     pub const NONE: Self = Self { start: 0, end: 0 };
 
-    /// Adjacent lanes that cover the circle, in proportion to `weights`, which are above zero.
-    pub fn split(weights: &[u32]) -> Vec<Self> {
-        let (total, mut sum) = (weights.iter().sum::<u32>(), 0);
-        let lane = |weight: &u32| {
-            let start = sum * CIRCLE / total;
-            sum += weight;
-            Self { start, end: sum * CIRCLE / total }
-        };
-        weights.iter().map(lane).collect()
+    /// Adjacent lanes of equal width that cover the circle.
+    pub fn split(count: usize) -> Vec<Self> {
+        let edge = |number| (number * CIRCLE as usize / count) as u32;
+        (0..count).map(|number| Self { start: edge(number), end: edge(number + 1) }).collect()
     }
 
     /// The part of a version that it carries.
@@ -59,10 +54,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lanes_share_any_run_of_chunks_by_weight() {
+    fn lanes_share_any_run_of_chunks_equally() {
         let run: ChunkSet = (70_000..70_800).collect();
-        let shares: Vec<_> = Lane::split(&[4, 2, 2]).iter().map(|lane| lane.select(&run).len()).collect();
+        let shares: Vec<_> = Lane::split(4).iter().map(|lane| lane.select(&run).len()).collect();
         assert_eq!(shares.iter().sum::<u64>(), 800);
-        assert!(shares.iter().zip([400, 200, 200]).all(|(got, fair)| got.abs_diff(fair) <= 3), "{shares:?}");
+        assert!(shares.iter().all(|got| got.abs_diff(200) <= 3), "{shares:?}");
     }
 }

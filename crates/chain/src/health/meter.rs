@@ -169,7 +169,7 @@ impl Meter {
     }
 
     fn memory(&self, now: Time) -> Time {
-        Rate::memory(self.chunk_bytes(), self.inward.get(now).max(self.record.link as f64)).mul_f64(crate::tune!("MEM", 1.0))
+        Rate::memory(self.chunk_bytes(), self.inward.get(now).max(self.record.link as f64))
     }
 
     fn chunk_bytes(&self) -> f64 {

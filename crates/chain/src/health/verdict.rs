@@ -20,7 +20,7 @@ const HYSTERESIS: f64 = 1.15;
 pub enum Health {
     #[default]
     Good,
-    /// A loader at about half speed. It gets a narrow lane.
+    /// A loader at about half speed. It gets no lane, if a faster one can take it.
     Halved,
     /// It relays what it can, and has no other duty. Domains that never read its chunks may read them from storage.
     Slow,

@@ -113,7 +113,7 @@ impl Load {
         if !self.is_running {
             return 0;
         }
-        let backlog = self.intake.backlog(&self.needs, lines) as f64;
+        let backlog = self.intake.backlog(lines) as f64;
         let mut ask = 0;
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
         if backlog <= self.needs.chunks_in(READ_AHEAD.mul_f64(crate::tune!("RA", 1.0)), self.rate(traffic, lines.now)).max(4.0) {

@@ -194,9 +194,9 @@ impl Member {
                 self.outlet.subscribe(conn, by, feed, &useful.unwrap_or_default(), &self.traffic, lines.now);
             }
             Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
-            Some(Message::Hurry(hurry)) => {
+            Some(Message::Hurry(lacks)) => {
                 if let Some(load) = &mut self.load {
-                    load.intake.handle_hurry(conn, hurry, &load.needs, lines.now);
+                    load.intake.handle_hurry(conn, lacks, &load.needs, lines.now);
                 }
             }
             Some(_) => {}

@@ -21,6 +21,8 @@ use crate::{
 
 /// Everyone stays in touch this long after the last load, in case another follows.
 const LINGER: Time = ms(2000);
+/// Each costs a connection between planners, and one for each lane.
+const MAX_STANDBYS: usize = 4;
 
 pub struct FleetPlanner {
     pub roster: Roster,
@@ -180,7 +182,7 @@ impl FleetPlanner {
     fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
         let ring = Ring::new(self.roster.entries.values());
         let loaders = ring.loaders();
-        let is_meshed = ring.has_many_slow();
+        let is_meshed = ring.is_meshed;
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
         let mut lending: Vec<_> = self
@@ -217,7 +219,7 @@ impl FleetPlanner {
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);
         for (addr, mut upstreams) in sites::upstreams(self.roster.entries.values(), is_reader) {
-            upstreams.standbys.truncate(crate::tune!("FS", 4.0) as usize);
+            upstreams.standbys.truncate(MAX_STANDBYS);
             let permit = permits.remove(&addr).unwrap_or_default();
             let entries = &self.roster.entries;
             let sources = upstreams.primaries.iter().chain(&upstreams.standbys);

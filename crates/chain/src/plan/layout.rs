@@ -33,7 +33,7 @@ pub struct Layout {
 impl Layout {
     pub fn new(roster: &Roster, route: &Route, border: &Border) -> Self {
         let mut ring = Ring::new(roster.entries.values());
-        ring.is_uneven = route.is_meshed || ring.has_many_slow();
+        ring.is_meshed |= route.is_meshed;
         let mut permits = permits::deal(&route.permit, ring.loaders(), roster);
         let upstreams = ring.upstreams();
         let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
@@ -57,21 +57,17 @@ impl Layout {
             let mut feeds = Vec::new();
             // An outcast relays nothing in return, so everyone bears a share of feeding it.
             if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 {
-                feeds.extend(feeders.iter().map(|exit| Feed { is_meshed: false,
-                    from: exit.addr,
-                    lane: exit.lane,
-                    distance: 0,
-                    rank: 0,
-                }));
+                feeds.extend(feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }));
             }
-            ranked.for_each(|(rank, from)| {
-                add(&mut feeds, Feed { is_meshed: false, from, lane: Lane::ALL, distance: 0, rank })
-            });
+            ranked.for_each(|(rank, from)| add(&mut feeds, Feed::in_ring(from, rank)));
             if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
                 add_imports(&mut feeds, import.lane, &accused, route, border);
             }
             feeds.retain(|feed| feed.from != addr);
-            feeds.iter_mut().for_each(|feed| feed.is_meshed = if feed.distance == 0 { ring.is_uneven } else { route.is_meshed && feed.distance == 1 });
+            for feed in &mut feeds {
+                // A mesh across a site's link would take a chunk in twice.
+                feed.is_meshed = if feed.distance == 0 { ring.is_meshed } else { route.is_meshed && feed.distance == 1 };
+            }
             plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
@@ -102,22 +98,19 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
     })
 }
 
-/// Lanes go to the healthiest, in proportion to their speed.
+/// Lanes go to the healthiest, since a lane is only as fast as the node that it passes through.
 fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
-    let floor = if crate::tune!("NARROW", 0.0) > 0.0 { Health::Halved } else { Health::Good };
-    let best = entries.iter().map(|entry| entry.health.max(floor)).min();
-    entries.retain(|entry| Some(entry.health.max(floor)) == best);
+    let best = entries.iter().map(|entry| entry.health).min();
+    entries.retain(|entry| Some(entry.health) == best);
     entries.truncate(MAX_LANES);
-    let weights: Vec<_> =
-        entries.iter().map(|entry| if entry.health == Health::Good { crate::tune!("W", 4.0) as u32 } else { 1 }).collect();
-    entries.iter().zip(Lane::split(&weights)).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
+    entries.iter().zip(Lane::split(entries.len())).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
 }
 
 fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Route, border: &Border) {
     let mut add_exit = |rank, domain: Addr, from, lane: Lane| {
         let distance = route.crossings.get(&domain).map_or(1, |sites| sites.saturating_add(1));
         if let Some(lane) = lane.overlap(ours) {
-            add(feeds, Feed { is_meshed: false, from, lane, distance, rank });
+            add(feeds, Feed { lane, distance, ..Feed::in_ring(from, rank) });
         }
     };
     let ranked = route.primaries.iter().map(|domain| (0, domain)).chain((1..).zip(&route.standbys));

@@ -19,3 +19,4 @@ mod verdicts;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;
+pub use ring::MESH_WIDTH;

@@ -2,12 +2,19 @@
 //!
 //! Loaders form a ring, roughly in order of arrival. A chunk may enter anywhere and travels until it
 //! meets one who has it, so each point of entry heads a chain of its own, and every link is busy.
+//!
+//! That leaves no slack, which suits equal links. Where many are slow, each node takes from several before it at
+//! once, and TCP finds the shares. Such a mesh costs equal links about a tenth, so it is used only where needed.
 
 use super::entry::Entry;
 use crate::{Addr, health::Health};
 
-/// This many slow nodes in a row can be gone around.
-const STANDBYS: usize = 3;
+/// The healthy standbys of a place in a ring. The planner names more if it finds any slow.
+const STANDBYS: usize = 2;
+/// And in a mesh: enough that upload which one node leaves idle is found by another.
+pub const MESH_WIDTH: usize = 6;
+/// A ring is meshed once more than one in this many of its nodes is slow.
+const MESH_FROM: u64 = 10;
 /// Those who arrive within this many milliseconds are shuffled. Each arrival stalls the place after
 /// it for a moment, and in strict order that would be the first place every time.
 const SHUFFLE_MS: u64 = 8000;
@@ -26,12 +33,13 @@ pub struct Ring<'a> {
     pub seeds: Vec<&'a Entry>,
     /// Outside the ring, with some, or slow to send them.
     pub partial: Vec<&'a Entry>,
-    pub is_uneven: bool,
+    /// So many nodes are slow that each takes from all its upstreams at once.
+    pub is_meshed: bool,
 }
 
 impl<'a> Ring<'a> {
     pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new(), is_uneven: false };
+        let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new(), is_meshed: false };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
             if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some() && !entry.is_seed)
             {
@@ -46,35 +54,8 @@ impl<'a> Ring<'a> {
         let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
         let turn = |entry: &Entry| entry.standing.since.map(|since| since.saturating_add(shuffle(entry)));
         ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
-        if crate::tune!("SPREAD", 0.0) > 0.0 {
- ring.spread_slow_nodes();
-}
+        ring.is_meshed = ring.has_many_slow();
         ring
-    }
-
-    /// A slow node between two fast ones takes only upload that it pays back. Several in a row would share one
-    /// fast node's, so each moves on to the nearest gap that has the fewest.
-    fn spread_slow_nodes(&mut self) {
-        let is_slow = |entry: &Entry| entry.is_loading() && entry.health > Health::Good;
-        let (mut gaps, mut slow) = (Vec::<Vec<&Entry>>::new(), Vec::new());
-        for &entry in &self.places {
-            if is_slow(entry) { slow.push((gaps.len(), entry)) } else { gaps.push(vec![entry]) }
-        }
-        let count = gaps.len();
-        for (next, entry) in slow {
-            let onwards = (next + count.saturating_sub(1)..).take(count).map(|gap| gap % count);
-            let Some(gap) = onwards.min_by_key(|&gap| gaps[gap].len()) else { return };
-            gaps[gap].push(entry);
-        }
-        gaps.iter_mut().for_each(|gap| gap[1..].sort_by_key(|entry| entry.health));
-        self.places = gaps.concat();
-    }
-
-    pub fn has_many_slow(&self) -> bool {
-        let loaders = self.loaders().into_iter();
-        let count = |entry: &Entry| entry.standing.loaders.max(1);
-        let (slow, all) = loaders.fold((0u64, 0u64), |(slow, all), entry| (slow + u64::from(if entry.health > Health::Good { count(entry) } else { entry.standing.slow }), all + u64::from(count(entry))));
-        slow * 10 > all || crate::tune!("FORCE", 0.0) > 0.0
     }
 
     pub fn loaders(&self) -> Vec<&'a Entry> {
@@ -101,7 +82,7 @@ impl<'a> Ring<'a> {
             upstreams
                 .standbys
                 .splice(..0, Some(next_seed).filter(|&next| next != seed.addr).into_iter().chain(displaced));
-            upstreams.standbys.truncate(STANDBYS);
+            upstreams.standbys.truncate(self.width() + 1);
         }
         for (number, holder) in self.partial.iter().enumerate().filter(|_| seeds.is_empty()) {
             // One accuser cannot cast a holder out, so get a second opinion.
@@ -115,21 +96,34 @@ impl<'a> Ring<'a> {
         all
     }
 
+    fn width(&self) -> usize {
+        if self.is_meshed { MESH_WIDTH } else { STANDBYS }
+    }
+
+    fn has_many_slow(&self) -> bool {
+        let (mut slow, mut all) = (0, 0);
+        for entry in self.loaders() {
+            let nodes = entry.standing.loaders.max(1);
+            slow += u64::from(if entry.health > Health::Good { nodes } else { entry.standing.slow });
+            all += u64::from(nodes);
+        }
+        slow * MESH_FROM > all
+    }
+
     fn before(&self, place: usize) -> Upstreams {
         let (after, before) = (&self.places[place + 1..], &self.places[..place]);
         let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Outcast);
         let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
-        // A slow node is no way around another, so it does not count.
-        let (mut good, further) = (0, back.chain(&self.seeds).take(STANDBYS * 4));
-        let further = further.take_while(|entry| {
-            let is_needed = good < if self.is_uneven { crate::tune!("NS", 6.0) as usize } else { 2 };
-            good += usize::from(entry.health == Health::Good);
-            is_needed
-        });
-        let is_slow = self.places[place].health > Health::Good;
-        let further = further.enumerate().filter(|(n, entry)| entry.health == Health::Good || *n < crate::tune!("SN", 3.0) as usize).map(|(_, entry)| entry);
-        let further = further.take(if is_slow && self.is_uneven { crate::tune!("SS", 1.0) as usize } else { usize::MAX });
-        let mut standbys: Vec<_> = further.map(|entry| entry.addr).collect();
+        // A slow node's link is thinned out by each stream, so it gets few, and serves only its neighbours.
+        let is_slow = |entry: &Entry| entry.health > Health::Good;
+        let mut wanted = if is_slow(self.places[place]) { 1 } else { self.width() };
+        let mut standbys = Vec::new();
+        for (distance, entry) in back.chain(&self.seeds).take(MESH_WIDTH * 2).enumerate() {
+            if wanted > 0 && (!is_slow(entry) || distance <= STANDBYS) {
+                standbys.push(entry.addr);
+                wanted -= usize::from(!is_slow(entry));
+            }
+        }
         standbys.dedup();
         Upstreams { primaries, standbys }
     }

@@ -65,8 +65,7 @@ impl<F: Fn(Addr) -> bool> Rings<F> {
         sites.into_values().for_each(|site| parts.extend(self.lay(site)));
         let parts: BTreeMap<_, _> = parts.into_iter().map(|part| (part.gateway.addr, part)).collect();
 
-        let mut ring = Ring::new(parts.values().map(|part| part.gateway));
-        ring.is_uneven = ring.has_many_slow();
+        let ring = Ring::new(parts.values().map(|part| part.gateway));
         for (addr, Upstreams { primaries, standbys }) in ring.upstreams() {
             let parts = &parts;
             let exit = |rank: usize| move |addr: &Addr| parts[addr].exits.get(rank).copied();

@@ -24,8 +24,9 @@ impl Roster {
         for entry in self.entries.values_mut() {
             let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
             let grade = jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade);
+            // A node that a bypass has squeezed recovers within this time.
             entry.regraded = (grade != entry.grade).then(|| entry.regraded.unwrap_or(lines.now));
-            if entry.regraded.is_some_and(|since| lines.waited(since) >= BEAT.mul_f64(crate::tune!("PERS", 2.0))) {
+            if entry.regraded.is_some_and(|since| lines.waited(since) >= BEAT * 2) {
                 entry.grade = grade;
             }
             let health = match () {

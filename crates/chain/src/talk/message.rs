@@ -66,14 +66,15 @@ pub enum Message {
         feed: Feed,
         have: ChunkSet,
     },
-    Hurry(Hurry),
+    /// From downstream, to an upstream that is behind: what those ahead of it lack, most urgent first.
+    Hurry(Vec<Lack>),
     /// From downstream: whether it is waiting for offers, or has enough to get on with.
     Eager(bool),
     Offer(Offer),
 }
 
 /// From upstream.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub chunks: ChunkSet,
     /// Those that it read from storage.
@@ -81,13 +82,6 @@ pub struct Offer {
     /// Chunks that it has yet to load. `None` if it is not loading.
     pub left: Option<u32>,
     pub allowance: Allowance,
-}
-
-/// From downstream, to an upstream that is behind.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hurry {
-    /// What those ahead of it lack, most urgent first.
-    pub lacks: Vec<Lack>,
 }
 
 /// Chunks that a node with `left` to go is waiting for.
@@ -223,6 +217,10 @@ pub struct Feed {
 }
 
 impl Feed {
+    pub fn in_ring(from: Addr, rank: u8) -> Self {
+        Self { from, lane: Lane::ALL, distance: 0, rank, is_meshed: false }
+    }
+
     pub fn is_primary(self) -> bool {
         self.rank == 0
     }
@@ -233,6 +231,7 @@ impl Feed {
 pub struct Route {
     pub primaries: Vec<Addr>,
     pub standbys: Vec<Addr>,
+    /// So many of the fleet's nodes are slow that every feed is used in full.
     pub is_meshed: bool,
     /// For each of those, how many sites a chunk enters on its way from there.
     pub crossings: BTreeMap<Addr, u8>,

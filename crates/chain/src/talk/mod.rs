@@ -7,7 +7,7 @@ mod message;
 
 pub use follower::Follower;
 pub use lines::{ConnId, Lines, Role};
-pub use message::{Blame, Exit, Feed, Gauge, Hurry, Lack, Level, Message, Offer, Order, Permit, Plan, Report, Route, Standing};
+pub use message::{Blame, Exit, Feed, Gauge, Lack, Level, Message, Offer, Order, Permit, Plan, Report, Route, Standing};
 
 use crate::{Time, timing::{ANSWER, PENALTY}};
 

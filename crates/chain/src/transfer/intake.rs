@@ -1,21 +1,23 @@
 //! Fetching from upstreams: all that the primaries have, and from standbys what they can spare, if we are short.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::{
+    bypass::{self, Bypass},
     needs::Needs,
     order::Order,
     overdue::is_overdue,
-    upstream::{Trouble, Upstream},
+    upstream::Upstream,
     urgency::Urgency,
     window::Window,
 };
 use crate::{
-    Addr, Note, Outcome, Time, Traffic, UpstreamStatus,
+    Addr, Outcome, Time, Traffic, UpstreamStatus,
     health::SLOW,
-    talk::{ConnId, Feed, Hurry, Lines, Message},
+    talk::{ConnId, Feed, Lack, Lines, Message},
     timing::{ANSWER, BEAT, DEAD, STALL},
-    tune,
 };
 
 #[derive(Default)]
@@ -26,10 +28,7 @@ pub struct Intake {
     hurried: Time,
     /// Chunks whose last fetch failed. Any upstream is asked for these, whatever it can spare.
     failed: ChunkSet,
-    /// Since when standbys have made up a good part of what we receive.
-    bypassing: Option<Time>,
-    /// The primary that we have said we are going around, and why.
-    bypassed: Option<(Addr, Trouble)>,
+    bypass: Bypass,
 }
 
 impl Intake {
@@ -42,7 +41,7 @@ impl Intake {
         for upstream in &mut self.upstreams {
             upstream.follow(feeds.iter().copied().find(|feed| feed.from == upstream.feed().from), needs, lines);
         }
-        self.upstreams.sort_by_key(|upstream| (upstream.feed().rank, u8::MAX - upstream.feed().distance.min(1)));
+        self.upstreams.sort_by_key(|upstream| (upstream.feed().rank, upstream.feed().distance == 0));
     }
 
     /// `None` is the end of the connection.
@@ -59,8 +58,8 @@ impl Intake {
         }
     }
 
-    pub fn handle_hurry(&mut self, conn: ConnId, hurry: Hurry, needs: &Needs, now: Time) {
-        self.urgency.handle_hurry(conn, hurry, needs, now);
+    pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
+        self.urgency.handle_hurry(conn, lacks, needs, now);
         // News goes up the chain in half the time.
         self.hurried = self.hurried.min(now.saturating_sub(BEAT));
     }
@@ -105,7 +104,7 @@ impl Intake {
         for place in 0..self.upstreams.len() {
             let upstream = &self.upstreams[place];
             let (is_standby, kind) = (!upstream.is_primary(), usize::from(upstream.feed().distance > 0));
-            if upstream.ready().is_empty() || (is_standby && (is_stopped[kind] || !self.is_short(upstream, traffic, now))) {
+            if upstream.ready().is_empty() || (is_standby && (is_stopped[kind] || !bypass::is_needed(upstream, &self.upstreams, traffic, now))) {
                 continue;
             }
             while let Some(chunk) = self.next_from(&self.upstreams[place], needs, traffic, lines) {
@@ -113,8 +112,8 @@ impl Intake {
             }
             // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
             let upstream = &self.upstreams[place];
-            let spare = upstream.allowance().limit.unwrap_or(upstream.allowance().capacity / 3) as f64;
-            is_stopped[kind] |= !upstream.feed().is_meshed && is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
+            let spare = upstream.allowance().limit.unwrap_or(0) as f64;
+            is_stopped[kind] |= is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -127,7 +126,7 @@ impl Intake {
         for place in 0..self.upstreams.len() {
             let upstream = &self.upstreams[place];
             let is_eager = match self.urgency.count(upstream.ready()) as f64 {
-                _ if !upstream.is_primary() => Some(self.is_short(upstream, traffic, now) && !upstream.allowance().is_zero()),
+                _ if !upstream.is_primary() => Some(bypass::is_needed(upstream, &self.upstreams, traffic, now) && !upstream.allowance().is_zero()),
                 backlog => (backlog < well_fed || backlog > well_fed * 2.0).then_some(backlog < well_fed),
             };
             let is_late = self.is_late(upstream, storage, needs, traffic, lines);
@@ -138,7 +137,7 @@ impl Intake {
                 upstream.abort(lines);
             }
         }
-        self.note_bypass(traffic, lines);
+        self.bypass.tick(&self.upstreams, traffic, lines);
         if self.hurried + BEAT * 3 / 2 <= now {
             self.hurried = now;
             self.urgency.refresh(needs, now);
@@ -147,24 +146,21 @@ impl Intake {
     }
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
-    pub fn backlog(&self, needs: &Needs, lines: &Lines) -> u64 {
+    pub fn backlog(&self, lines: &Lines) -> u64 {
         let is_flowing = |up: &&Upstream| up.is_primary() && up.is_usable(lines) && up.fault().is_none();
         let relays = self.upstreams.iter().filter(is_flowing).filter(|upstream| upstream.left().is_some());
-        let _ = needs;
         relays.map(|upstream| self.urgency.count(upstream.ready())).sum()
     }
 
     /// Upstreams that have had more for us than we could take, for long enough to measure.
     pub fn backlogged(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
-        let has_lasted = |up: &&Upstream| up.backlogged().is_some_and(|since| lines.waited(since) >= BEAT * 2);
-        self.upstreams.iter().filter(has_lasted).map(Upstream::feed)
+        self.long_backlogged(lines).map(Upstream::feed)
     }
 
-    /// Whether our own ring has long had more for us than we can take, from a faster link than ours.
+    /// Whether one of them is in our own domain, and has a faster link than ours.
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
-        let has_lasted = |up: &&Upstream| up.backlogged().is_some_and(|since| lines.waited(since) >= BEAT * 2);
-        let mut ring = self.upstreams.iter().filter(has_lasted).filter(|up| up.is_primary() && up.feed().distance == 0);
-        ring.any(|up| up.allowance().capacity as f64 > traffic.speed * crate::tune!("OUTP", 1.1))
+        let is_ring = |up: &&Upstream| up.feed().distance == 0 && (up.is_primary() || up.feed().is_meshed);
+        self.long_backlogged(lines).filter(is_ring).any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -200,7 +196,7 @@ impl Intake {
             standby: !upstream.is_primary(),
             rate: upstream.window().rate(traffic.memory, now) as u64,
             backlog: upstream.ready().len(),
-            bypassed: self.bypassed.filter(|(peer, _)| *peer == upstream.feed().from).map(|(_, why)| why.name().into()),
+            bypassed: self.bypass.reason(upstream.feed().from).map(|why| why.name().into()),
         };
         self.upstreams.iter().filter(|upstream| !upstream.is_retired()).map(status).collect()
     }
@@ -219,64 +215,51 @@ impl Intake {
         self.upstreams[place].fetch(chunk, needs, lines);
     }
 
-    fn standby_rate(&self, traffic: &Traffic, now: Time) -> f64 {
-        let standbys = self.upstreams.iter().filter(|upstream| !upstream.feed().is_primary());
-        standbys.map(|standby| standby.window().rate(traffic.memory, now)).sum()
-    }
-
-    /// Whether we would receive less than this standby can, without any standby.
-    fn is_short(&self, standby: &Upstream, traffic: &Traffic, now: Time) -> bool {
-        if self.is_detour(standby) {
-            return false;
-        }
-        if standby.feed().is_meshed {
- return true;
- }
-        let capacity = standby.allowance().capacity as f64;
-        let is_alike = |up: &&Upstream| up.is_primary() && (up.feed().distance > 0) == (standby.feed().distance > 0);
-        let mut primaries = self.upstreams.iter().filter(is_alike).peekable();
-        let is_primary_slow = primaries.peek().is_none() || primaries.any(|up| up.speed(traffic.memory, now) < capacity * tune!("PSLOW", 0.75));
-        let is_helper = standby.feed().distance > 0 && capacity < traffic.speed * SLOW;
-        is_helper || (is_primary_slow && traffic.receiving - self.standby_rate(traffic, now) < capacity * tune!("SHORT", 0.88))
-    }
-
-    /// Whether the standby would bring a second copy into a site, though our own way into it still works.
-    fn is_detour(&self, standby: &Upstream) -> bool {
-        let primaries = || self.upstreams.iter().filter(|upstream| upstream.is_primary());
-        let furthest = primaries().map(|primary| primary.feed().distance).max().unwrap_or(0);
-        standby.feed().distance > furthest.max(1)
-            && primaries().filter(|primary| primary.feed().distance == furthest).all(|primary| primary.fault().is_none())
+    fn long_backlogged(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
+        self.upstreams.iter().filter(|up| up.backlogged().is_some_and(|since| lines.waited(since) >= BEAT * 2))
     }
 
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
-        let now = lines.now;
+        let (feed, now) = (from.feed(), lines.now);
         if from.ready().is_empty() || !from.is_paid_for(now) || !from.has_room(now) || !from.is_usable(lines) {
             return None;
         }
-        let others = || self.upstreams.iter().filter(|other| other.feed().from != from.feed().from);
-        // While we bypass, what little each link carries should be what no other has.
+        let others = || self.upstreams.iter().filter(|other| other.feed().from != feed.from);
+        // With several links in use, each should carry what no other has.
         let mut rare = ChunkSet::default();
-        if (from.feed().is_meshed && tune!("RARE", 1.0) > 0.0) || self.bypassing.is_some() || from.feed().distance > 1 {
+        if feed.is_meshed || self.bypass.is_on() || feed.distance > 1 {
             rare = from.ready().clone();
             others().filter(|other| !other.allowance().is_zero()).for_each(|other| rare.remove_all(other.ready()));
         }
-        let is_slow = from.window().speed(now) < traffic.record.link as f64 * SLOW;
-        let order = match (from.left(), &needs.first) {
-            _ if from.feed().is_meshed && !(traffic.speed < from.allowance().capacity as f64 * SLOW && tune!("MNEW", 0.0) > 0.0) => Order::Random(lines.me.ip().to_string().bytes().fold(now.as_micros() as u32, |h, b| (h ^ u32::from(b)).wrapping_mul(0x9E37_79B9)) >> 8),
-            (Some(_), first) if traffic.speed < from.allowance().capacity as f64 * SLOW && from.backlogged().is_some() && (self.urgency.lacks().next().is_some() || (first.is_none() && tune!("NEWEST", 1.0) > 0.0)) => Order::Newest,
-            (None, None) if !from.is_primary() || (is_slow && from.feed().distance < 0 + 9 && tune!("HIGH", 0.0) > 0.0) => Order::Highest,
-            (_, Some(_)) if self.urgency.lacks().next().is_none() => Order::Lowest,
-            _ => Order::Oldest,
-        };
         let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(from.ready()));
-        let chunk = order.pick(from, needs.first.iter().chain([from.sole()]).chain(urgent).chain([&rare]))?;
-        let is_nearer_by = |other: &Upstream| other.feed().distance < from.feed().distance && other.is_usable(lines);
-        if from.feed().distance > 1 && others().any(|other| other.is_primary() && is_nearer_by(other) && other.ready().contains(chunk)) {
-            return None;
-        }
+        let preferences = needs.first.iter().chain([from.sole()]).chain(urgent).chain([&rare]);
+        let chunk = self.order(from, needs, traffic, lines).pick(from, preferences)?;
+
+        // What a nearer upstream has must not cross a site's link.
+        let is_nearer = |other: &&Upstream| other.is_primary() && other.feed().distance < feed.distance;
+        let is_at_hand = feed.distance > 1
+            && others().filter(is_nearer).any(|other| other.is_usable(lines) && other.ready().contains(chunk));
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
-        let is_in_the_way = self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
-        (!is_in_the_way).then_some(chunk)
+        let is_in_the_way =
+            self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
+        (!is_at_hand && !is_in_the_way).then_some(chunk)
+    }
+
+    fn order(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Order {
+        let is_hurried = self.urgency.lacks().next().is_some();
+        let is_outpaced = traffic.speed < from.allowance().capacity as f64 * SLOW && from.backlogged().is_some();
+        let is_shared = from.feed().is_meshed || (!from.is_primary() && (from.left().is_none() || crate::tune!("SRAND", 0.0) > 0.0));
+        let lot = || BuildHasherDefault::<DefaultHasher>::default().hash_one((lines.me, needs.wanted.len()));
+        match () {
+            // A reader that takes files as they land is served from about the next second's worth.
+            _ if is_shared && needs.first.is_some() => {
+                Order::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
+            }
+            _ if is_shared => Order::Random(lot()),
+            _ if is_hurried && is_outpaced && from.left().is_some() && crate::tune!("NEWEST", 1.0) > 0.0 => Order::Newest,
+            _ if needs.first.is_some() && !is_hurried && crate::tune!("LOWEST", 1.0) > 0.0 => Order::Lowest,
+            _ => Order::Oldest,
+        }
     }
 
     /// Whether the upstream's oldest fetch should go to another, or to storage.
@@ -289,18 +272,6 @@ impl Intake {
         let left = needs.time_left(traffic.capacity.max(traffic.record.link as f64));
         let mut others = self.upstreams.iter().filter(able).map(Upstream::window).chain(storage);
         others.any(|other| is_overdue(lines.waited(asked), from.window(), other, left, lines.now))
-    }
-
-    fn note_bypass(&mut self, traffic: &Traffic, lines: &mut Lines) {
-        let share = self.standby_rate(traffic, lines.now) / traffic.receiving;
-        self.bypassing = (share > tune!("BYP", 0.1)).then(|| self.bypassing.unwrap_or(lines.now));
-        let has_lasted = self.bypassing.is_some_and(|since| lines.now - since > ANSWER);
-        let primaries = self.upstreams.iter().filter(|upstream| upstream.is_primary() && has_lasted);
-        let furthest_behind = primaries.max_by_key(|upstream| (upstream.fault().is_some(), upstream.left()));
-        let bypassed = furthest_behind.map(|up| (up.feed().from, up.fault().map_or(Trouble::Slow, |(_, why)| why)));
-        if let (None, Some((peer, reason))) = (std::mem::replace(&mut self.bypassed, bypassed), bypassed) {
-            lines.note(Note::Bypass { peer, reason });
-        }
     }
 
     /// Tells an upstream that is behind what it should fetch first.
@@ -318,7 +289,7 @@ impl Intake {
         };
         let lacks = self.urgency.pass_on(left, awaited, needs);
         if !lacks.is_empty() {
-            upstream.send(Message::Hurry(Hurry { lacks }), lines);
+            upstream.send(Message::Hurry(lacks), lines);
         }
     }
 }
@@ -344,12 +315,12 @@ mod tests {
 
     /// How many of these standbys, each with 100 chunks and so much to spare of 1,000,000, are asked for any.
     fn standbys_asked(count: u8, spare: u64, receiving: f64) -> usize {
-        let feeds: Vec<_> = (1..=count).map(|rank| Feed { is_meshed: false, from: addr(rank), lane: Lane::ALL, distance: 0, rank }).collect();
+        let feeds: Vec<_> = (1..=count).map(|rank| Feed::in_ring(addr(rank), rank)).collect();
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut intake, allowance) = (Intake::default(), Allowance { limit: Some(spare), capacity: 1_000_000 });
         intake.set_feeds(&feeds, &needs, &mut lines);
         for feed in feeds {
-            let all = Offer { chunks: ChunkSet::all(100), allowance, ..Offer::default() };
+            let all = Offer { chunks: ChunkSet::all(100), sole: ChunkSet::default(), left: None, allowance };
             offer(&mut intake, feed, all, &needs, &mut lines);
         }
         intake.pump(&mut needs, &Traffic { receiving, memory: BEAT, ..Traffic::default() }, &mut lines);
@@ -372,15 +343,14 @@ mod tests {
     fn the_ring_is_not_hurried_for_what_we_must_import() {
         let mut needs = Needs::of_chunks(200);
         (needs.have, needs.wanted, needs.covered) = ((0..100).collect(), (100..200).collect(), (0..150).collect());
-        let lanes = Lane::split(&[1, 1]);
-        let ring = Feed { is_meshed: false, from: addr(1), lane: Lane::ALL, distance: 0, rank: 0 };
-        let import = Feed { is_meshed: false, from: addr(2), lane: lanes[0], distance: 1, rank: 0 };
+        let (lanes, ring) = (Lane::split(2), Feed::in_ring(addr(1), 0));
+        let import = Feed { lane: lanes[0], distance: 1, ..Feed::in_ring(addr(2), 0) };
         let (mut intake, mut lines) = (Intake::default(), Lines::new(addr(0), Time::ZERO));
         intake.set_feeds(&[ring, import], &needs, &mut lines);
-        offer(&mut intake, ring, Offer { left: Some(200), ..Offer::default() }, &needs, &mut lines);
+        offer(&mut intake, ring, Offer { chunks: ChunkSet::default(), sole: ChunkSet::default(), left: Some(200), allowance: Allowance::ALL }, &needs, &mut lines);
 
-        let Some(Action::Send(_, Message::Hurry(hurry))) = lines.actions.back() else { panic!("no hurry") };
+        let Some(Action::Send(_, Message::Hurry(lacks))) = lines.actions.back() else { panic!("no hurry") };
         let expected = (100..200).filter(|&chunk| chunk < 150 || lanes[1].contains(chunk));
-        assert_eq!(hurry.lacks[0].chunks, expected.collect());
+        assert_eq!(lacks[0].chunks, expected.collect());
     }
 }

@@ -1,12 +1,14 @@
 //! Moving chunks between peers. Upstreams offer chunks and downstreams ask for them, so each chunk moves once however
 //! many links there are, and going around a node is only a matter of asking someone else.
 
+mod bypass;
 mod intake;
 mod needs;
 mod order;
 mod outlet;
 mod overdue;
 mod spare;
+mod trial;
 mod upstream;
 mod urgency;
 mod window;

@@ -13,9 +13,8 @@ pub enum Order {
     Newest,
     /// For a reader that takes files as they land.
     Lowest,
-    /// From a holder that is not the only source: the others begin at the low end.
-    Highest,
-    Random(u32),
+    /// By this lot, so that nodes which share a source come to have different chunks to give each other.
+    Random(u64),
 }
 
 impl Order {
@@ -33,9 +32,8 @@ impl Order {
         match self {
             Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),
             Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).max(),
-            Self::Random(lot) => candidates.select(lot % candidates.len().max(1) as u32),
+            Self::Random(lot) => candidates.select((lot % candidates.len().max(1)) as u32),
             Self::Lowest => candidates.min(),
-            Self::Highest => candidates.max(),
         }
     }
 }
@@ -44,18 +42,16 @@ impl Order {
 mod tests {
     use super::*;
     use crate::{
-        lanes::Lane,
         ms,
         talk::{Feed, Message, Offer},
-        transfer::Needs,
+        transfer::{Allowance, Needs},
     };
 
     /// Offers 20 to 29, then 0 to 9, and then 10 to 19.
     fn upstream() -> Upstream {
-        let feed = Feed { is_meshed: false, from: ([10, 0, 0, 1], 1).into(), lane: Lane::ALL, distance: 0, rank: 0 };
-        let mut upstream = Upstream::new(feed);
+        let mut upstream = Upstream::new(Feed::in_ring(([10, 0, 0, 1], 1).into(), 0));
         for (at, chunks) in [(0, 20..30), (100, 0..10), (200, 10..20)] {
-            let offer = Offer { chunks: chunks.collect(), ..Offer::default() };
+            let offer = Offer { chunks: chunks.collect(), sole: ChunkSet::default(), left: None, allowance: Allowance::ALL };
             upstream.handle_message(Message::Offer(offer), &Needs::of_chunks(30), ms(at));
         }
         upstream
@@ -63,8 +59,8 @@ mod tests {
 
     #[test]
     fn each_order_starts_at_its_own_end() {
-        let orders = [Order::Oldest, Order::Newest, Order::Lowest, Order::Highest];
-        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 19, 0, 29]);
+        let orders = [Order::Oldest, Order::Newest, Order::Lowest, Order::Random(37)];
+        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 19, 0, 7]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::spare::{Allowance, Claim};
+use super::{spare::{Allowance, Claim}, trial::Trial};
 use crate::{
     Addr, Time, Traffic,
     health::Rate,
@@ -16,9 +16,7 @@ use crate::{
 #[derive(Default)]
 pub struct Outlet {
     subscribers: BTreeMap<ConnId, Subscriber>,
-    shared_at: Option<Time>,
-    checks: i32,
-    closed_until: Time,
+    trial: Trial,
 }
 
 struct Subscriber {
@@ -44,7 +42,7 @@ impl Outlet {
             addr,
             feed,
             presumed: Rate::starting_at(presumed, now),
-            allowance: Allowance { limit: Some(0), ..Allowance::default() },
+            allowance: Allowance::NONE,
             is_eager: old.map_or(feed.is_primary(), |old| old.is_eager),
             unsent: feed.lane.select(useful),
             unsent_sole: ChunkSet::default(),
@@ -55,28 +53,22 @@ impl Outlet {
     }
 
     pub fn share_upload(&mut self, traffic: &Traffic, now: Time) {
-        let rate_of = |addr| traffic.served.iter().find(|(to, _)| *to == addr).map_or(0.0, |&(_, rate)| rate);
-        let rate = |is_primary| self.subscribers.values().filter(|it| it.feed.is_primary() == is_primary).map(|it| rate_of(it.addr)).sum::<f64>();
-        let is_contested = rate(false) > traffic.capacity * 0.1 && rate(true) > traffic.capacity * crate::tune!("CONT", 0.3);
-        let len = traffic.memory.mul_f64(crate::tune!("CLEN", 2.0));
-        if !is_contested {
-            if self.shared_at.take_if(|_| now > self.closed_until + len * 2).is_some() { self.checks = 0; }
-        } else if now > self.closed_until && now - *self.shared_at.get_or_insert(now) > traffic.memory.mul_f64(crate::tune!("CHECK", 1.0) * crate::tune!("CG", 6.0).powi(self.checks)) {
-            self.checks += 1;
-            self.closed_until = now + len;
-            self.shared_at = Some(self.closed_until.min(now));
-        }
         let claim = |subscriber: &Subscriber| {
             let served = traffic.served.iter().find(|(to, _)| *to == subscriber.addr);
             let rate = served.map_or(0.0, |&(_, rate)| rate) + subscriber.presumed.get(traffic.memory, now);
             Claim { by: subscriber.addr, feed: subscriber.feed, rate }
         };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
+        let share = |is_primary| {
+            let claims = claims.iter().filter(|claim| claim.feed.is_primary() == is_primary && !claim.feed.is_meshed);
+            claims.map(|claim| claim.rate).sum::<f64>() / traffic.capacity
+        };
+        let is_on_trial = self.trial.poll(share(true), share(false), traffic.memory, now);
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
-            subscriber.allowance = Allowance::of(claim, &claims, subscriber.allowance, traffic);
-            if now < self.closed_until && !subscriber.feed.is_meshed && !subscriber.feed.is_primary() {
- subscriber.allowance.limit = Some(0);
-}
+            subscriber.allowance = subscriber.allowance.next(claim, &claims, traffic);
+            if is_on_trial && !claim.feed.is_primary() && !claim.feed.is_meshed {
+                subscriber.allowance.limit = Some(0);
+            }
         }
     }
 
@@ -120,8 +112,8 @@ impl Subscriber {
         let Some((at, told)) = self.told else { return true };
         let is_due = self.is_eager || at + BEAT <= now;
         let has_chunks = !self.unsent.is_empty() && !self.allowance.is_zero();
-        // It may be about to want an allowance that it has not had, and only we can tell it so.
-        let has_opened = told.is_zero() && self.allowance.limit.is_none_or(|limit| limit > self.allowance.capacity / 4);
-        has_opened || (self.allowance.is_zero() && !told.is_zero()) || (has_chunks && !is_loading) || (is_due && (has_chunks || (self.allowance.differs_from(told) && !(self.allowance.is_zero() && told.is_zero()))))
+        self.allowance.is_zero() != told.is_zero()
+            || (has_chunks && !is_loading)
+            || (is_due && (has_chunks || self.allowance.differs_from(told)))
     }
 }

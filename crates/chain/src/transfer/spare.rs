@@ -1,21 +1,18 @@
-//! The sender decides who may use its upload. This one rule is all there is to going around a slow node.
+//! The sender decides who may use its upload.
 //!
 //! Our successor in the ring comes first, then the importers of our lane, and then the standbys, nearest first.
-//! Each is allowed what those before it leave: everything behind a frozen node, half behind one at half speed, and
-//! nothing behind a healthy one. Because only spare upload is given away, one bypass does not cause the next.
+//! Each is allowed what those before it leave: everything behind a frozen node, and nothing behind a healthy one.
+//! Because only spare upload is given away, one bypass does not cause the next.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Traffic, talk::Feed, tune};
+use crate::{Addr, Traffic, health::SLOW, talk::Feed};
 
-/// We keep back this much more than others are using. If they were slow only for want of it, they speed up,
-/// and more is kept back.
-pub fn headroom() -> f64 { tune!("HEADROOM", 1.05) }
-/// Less than this share of our upload is noise in the measurement.
-fn noise() -> f64 { tune!("NOISE", 0.05) }
+/// Rates are measured to about this share. Others are left that much more than they use, so that they can speed up.
+const NOISE: f64 = 0.05;
 
 /// What one downstream may take, in bytes a second.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Allowance {
     /// `None` if it may take all that it can.
     pub limit: Option<u64>,
@@ -23,37 +20,39 @@ pub struct Allowance {
     pub capacity: u64,
 }
 
-/// One downstream, as its claim on our upload.
+/// One downstream's use of our upload.
 pub struct Claim {
     pub by: Addr,
     pub feed: Feed,
-    /// Bytes a second that it is taking.
+    /// Bytes a second.
     pub rate: f64,
 }
 
 impl Allowance {
-    pub fn of(claim: &Claim, all: &[Claim], was: Self, traffic: &Traffic) -> Self {
+    pub const NONE: Self = Self { limit: Some(0), capacity: 0 };
+    pub const ALL: Self = Self { limit: None, capacity: 0 };
+
+    /// What follows this allowance, now that the upload is used like this.
+    pub fn next(self, claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
         let Traffic { capacity, sending, .. } = *traffic;
         let precedence = |claim: &Claim| (claim.feed.rank, claim.feed.distance);
-        let other_versions = sending - traffic.served.iter().map(|(_, rate)| rate).sum::<f64>();
-        let due = |claim: &Claim| capacity * claim.feed.lane.share() * tune!("OVERDRAFT", 1.1);
+        // An importer is due its lane, and a little more to catch up. The rest of what it takes comes last.
+        let due = |claim: &Claim| capacity * claim.feed.lane.share() * (1.0 + NOISE * 2.0);
         let claimed = |other: &Claim| match other.feed {
             _ if other.by == claim.by => 0.0,
-            // What an importer takes beyond its due comes after everything else.
             Feed { rank: 0, distance: 1.., .. } => other.rate.min(due(other)),
             _ if claim.feed.is_primary() || precedence(other) <= precedence(claim) => other.rate,
             _ => 0.0,
         };
-        let taken = other_versions + all.iter().map(claimed).sum::<f64>();
-        let spare = capacity - taken * headroom();
-        let limit = if claim.feed.is_primary() {
-            // A lane is its importer's due, whoever else is waiting.
-            Some((capacity - taken * headroom()).max(due(claim)))
-                .filter(|&limit| claim.feed.distance > 0 && limit < capacity * (1.0 - noise()))
-        } else {
-            Some(if spare > capacity * if was.is_zero() { tune!("OPEN", 0.3) } else { tune!("CLOSE", 0.02) } { spare } else { 0.0 })
+        let other_versions = sending - traffic.served.iter().map(|(_, rate)| rate).sum::<f64>();
+        let spare = capacity - (other_versions + all.iter().map(claimed).sum::<f64>()) * (1.0 + NOISE);
+        let limit = match claim.feed {
+            Feed { is_meshed: true, .. } | Feed { rank: 0, distance: 0, .. } => None,
+            Feed { rank: 0, .. } => Some(spare.max(due(claim))).filter(|&limit| limit < capacity * (1.0 - NOISE)),
+            // A bypass begins only if those before it are clearly slow.
+            _ if self.is_zero() && spare < capacity * (1.0 - SLOW) => Some(0.0),
+            _ => Some(spare.max(0.0)),
         };
-        let limit = limit.filter(|_| !claim.feed.is_meshed);
         Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
     }
 
@@ -63,10 +62,11 @@ impl Allowance {
 
     /// Whether the change is more than noise.
     pub fn differs_from(self, old: Self) -> bool {
-        let moved = |new: u64, old: u64| new.abs_diff(old) as f64 > new.max(old) as f64 * noise() * 2.0;
-        moved(self.capacity, old.capacity) || match (self.limit, old.limit) {
-            (Some(new), Some(old)) => moved(new, old),
-            (new, old) => new != old,
+        let has_moved = |new: u64, old: u64| new.abs_diff(old) as f64 > new.max(old) as f64 * NOISE * 2.0;
+        match (self.limit, old.limit) {
+            (Some(0), Some(0)) => false,
+            (Some(new), Some(old)) if has_moved(new, old) => true,
+            (new, before) => new.is_some() != before.is_some() || has_moved(self.capacity, old.capacity),
         }
     }
 }
@@ -77,33 +77,39 @@ mod tests {
     use crate::lanes::Lane;
 
     /// The limits of a successor, an importer of a quarter, and two standbys, when they take these rates of 1,000.
-    fn limits(rates: [f64; 4], other_versions: f64) -> Vec<Option<u64>> {
-        let quarter = Lane::split(&[1, 3])[0];
+    fn limits(was: Allowance, rates: [f64; 4], other_versions: f64) -> Vec<Option<u64>> {
+        let quarter = Lane::split(4)[0];
         let feeds = [(0, 0, Lane::ALL), (0, 1, quarter), (1, 0, Lane::ALL), (2, 0, Lane::ALL)];
         let claim = |(n, (rank, distance, lane)): (usize, (u8, u8, Lane))| {
             let by = ([10, 0, 0, 1], n as u16).into();
-            Claim { by, feed: Feed { is_meshed: false, from: by, lane, distance, rank }, rate: rates[n] }
+            Claim { by, feed: Feed { lane, distance, ..Feed::in_ring(by, rank) }, rate: rates[n] }
         };
         let claims: Vec<_> = feeds.into_iter().enumerate().map(claim).collect();
         let served = claims.iter().map(|claim| (claim.by, claim.rate)).collect();
         let sending = other_versions + rates.iter().sum::<f64>();
         let traffic = Traffic { capacity: 1000.0, sending, served, ..Traffic::default() };
-        claims.iter().map(|claim| Allowance::of(claim, &claims, Allowance::default(), &traffic).limit).collect()
+        claims.iter().map(|claim| was.next(claim, &claims, &traffic).limit).collect()
     }
 
     #[test]
     fn nothing_is_spare_in_a_healthy_ring() {
-        assert_eq!(limits([750.0, 250.0, 0.0, 0.0], 0.0), [None, Some(275), Some(0), Some(0)]);
+        assert_eq!(limits(Allowance::ALL, [750.0, 250.0, 0.0, 0.0], 0.0), [None, Some(275), Some(0), Some(0)]);
     }
 
     #[test]
     fn what_a_slow_successor_leaves_goes_to_the_nearest_who_wants_it() {
-        assert_eq!(limits([150.0, 250.0, 0.0, 0.0], 0.0)[2..], [Some(580), Some(580)]);
-        assert_eq!(limits([150.0, 250.0, 580.0, 0.0], 0.0)[2..], [Some(580), Some(0)]);
+        assert_eq!(limits(Allowance::NONE, [150.0, 250.0, 0.0, 0.0], 0.0)[2..], [Some(580), Some(580)]);
+        assert_eq!(limits(Allowance::ALL, [150.0, 250.0, 580.0, 0.0], 0.0)[2..], [Some(580), Some(0)]);
+    }
+
+    #[test]
+    fn a_little_to_spare_keeps_a_bypass_going_and_does_not_start_one() {
+        assert_eq!(limits(Allowance::ALL, [550.0, 250.0, 0.0, 0.0], 0.0)[2], Some(160));
+        assert_eq!(limits(Allowance::NONE, [550.0, 250.0, 0.0, 0.0], 0.0)[2], Some(0));
     }
 
     #[test]
     fn other_versions_come_before_standbys() {
-        assert_eq!(limits([150.0, 250.0, 0.0, 0.0], 600.0), [None, Some(275), Some(0), Some(0)]);
+        assert_eq!(limits(Allowance::ALL, [150.0, 250.0, 0.0, 0.0], 600.0), [None, Some(275), Some(0), Some(0)]);
     }
 }

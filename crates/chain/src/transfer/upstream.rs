@@ -6,10 +6,10 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use super::{needs::Needs, spare::Allowance, window::Window};
 use crate::{
-    Node, Outcome, Source, Time,
+    Action, Node, Outcome, Source, Time,
     health::Backoff,
     talk::{ConnId, Feed, Lines, Message, Offer, Role},
-    timing::{DEAD, IDLE_BEAT, RETRY},
+    timing::{BEAT, DEAD, IDLE_BEAT, RETRY},
 };
 
 /// Why an upstream is not giving us all that we need.
@@ -80,7 +80,7 @@ impl Upstream {
             left: None,
             offered_at: Time::ZERO,
             window: Window::default(),
-            allowance: Allowance::default(),
+            allowance: Allowance::NONE,
             paid_until: Time::ZERO,
             backlogged: None,
             backoff: Backoff::default(),
@@ -135,7 +135,7 @@ impl Upstream {
     }
 
     pub fn tick(&mut self, needs: &Needs, lines: &mut Lines) {
-        self.window.set_queueing(lines.worst_delay(), !self.feed.is_meshed || (self.feed.is_primary() && crate::tune!("EQ", 0.0) == 0.0));
+        self.window.set_conditions(lines.worst_delay(), self.feed.is_meshed);
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_backlogged = !self.ready.is_empty() && !self.window.is_empty() && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
@@ -159,7 +159,7 @@ impl Upstream {
     pub fn abort(&mut self, lines: &mut Lines) {
         self.aborted = self.window.chunks().map(|(chunk, _)| chunk).collect();
         self.backoff.fail(RETRY, lines.now);
-        lines.act(crate::Action::Abort(Source::Peer(self.feed.from)));
+        lines.act(Action::Abort(Source::Peer(self.feed.from)));
     }
 
     pub fn send(&self, message: Message, lines: &mut Lines) {
@@ -238,7 +238,8 @@ impl Upstream {
             return self.window.speed(now) / self.feed.lane.share();
         }
         // It may have stopped since it last spoke.
-        let due = memory.div_f64(self.feed.lane.share().max(0.01)).mul_f64(crate::tune!("GAP", 1.0)) + if self.is_eager { Time::ZERO } else { crate::timing::BEAT };
+        let gap = Time::try_from_secs_f64(memory.as_secs_f64() / self.feed.lane.share()).unwrap_or(DEAD);
+        let due = gap + if self.is_eager { Time::ZERO } else { BEAT };
         let is_quiet = now > self.offered_at + due && (self.left.is_some() || self.ready.is_empty());
         if is_quiet || self.fault.is_some() { 0.0 } else { self.allowance.capacity as f64 }
     }
@@ -273,10 +274,10 @@ impl Upstream {
         self.allowance.limit.is_none_or(|limit| limit > 0 && self.paid_until <= now)
     }
 
-    /// A primary has a chunk on its way and its share of one more. Any other, or one that has failed us, has just the one.
+    /// A link in a ring has a chunk on its way, and its share of one more. In a mesh, other links fill the gaps.
     pub fn has_room(&self, now: Time) -> bool {
-        let is_trusted = self.feed.is_primary() && !(self.feed.is_meshed && crate::tune!("EQ", 0.0) > 0.0) && self.backoff.failures() == 0;
-        self.window.has_room(if is_trusted { 1.0 + self.feed.lane.share() } else if self.feed.is_meshed { 1.0 } else { 1.6 }, now)
+        let is_trusted = !self.feed.is_meshed && self.backoff.failures() == 0;
+        self.window.has_room(1.0 + if is_trusted { self.feed.lane.share() } else { 0.0 }, now)
     }
 
     /// It has what we lack, and what it last sent was corrupt.

@@ -12,7 +12,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::needs::Needs;
 use crate::{
     Time,
-    talk::{ConnId, Hurry, Lack},
+    talk::{ConnId, Lack},
     timing::IDLE_BEAT,
 };
 
@@ -21,20 +21,20 @@ const MAX_LACKS: usize = 12;
 
 #[derive(Default)]
 pub struct Urgency {
-    heard: BTreeMap<ConnId, (Time, Hurry)>,
+    heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
     /// Of nodes well ahead of us, most urgent first.
     lacks: Vec<Lack>,
 }
 
 impl Urgency {
-    pub fn handle_hurry(&mut self, conn: ConnId, hurry: Hurry, needs: &Needs, now: Time) {
-        self.heard.insert(conn, (now, hurry));
+    pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
+        self.heard.insert(conn, (now, lacks));
         self.refresh(needs, now);
     }
 
     pub fn refresh(&mut self, needs: &Needs, now: Time) {
         self.heard.retain(|_, (at, _)| now < *at + IDLE_BEAT);
-        let mut heard: Vec<_> = self.heard.values().flat_map(|(_, hurry)| &hurry.lacks).collect();
+        let mut heard: Vec<_> = self.heard.values().flat_map(|(_, lacks)| lacks).collect();
         heard.retain(|lack| needs.is_behind(needs.left(), lack.left));
         heard.sort_by_key(|lack| lack.left);
         self.lacks.clear();
@@ -82,7 +82,7 @@ mod tests {
     fn hurried(lacks: &[(u32, std::ops::Range<u32>)], needs: &Needs) -> Urgency {
         let lacks = lacks.iter().map(|(left, chunks)| Lack { left: *left, chunks: chunks.clone().collect() });
         let mut urgency = Urgency::default();
-        urgency.handle_hurry(ConnId(1), Hurry { lacks: lacks.collect() }, needs, Time::ZERO);
+        urgency.handle_hurry(ConnId(1), lacks.collect(), needs, Time::ZERO);
         urgency
     }
 

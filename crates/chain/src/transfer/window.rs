@@ -8,10 +8,13 @@ use crate::{
     Time,
     health::{Rate, Speed},
     ms,
+    plan::MESH_WIDTH,
 };
 
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
 const SLACK: Time = ms(30);
+/// Our own fetches add to the queues that they make up for, so that is held to this many chunks.
+const MAX_QUEUEING_CHUNKS: f64 = 5.0;
 
 #[derive(Default)]
 pub struct Window {
@@ -20,8 +23,10 @@ pub struct Window {
     speed: Speed,
     rate: Rate,
     landed_bytes: u64,
+    /// How long small messages wait in queues, as our requests then do too.
     queueing: Time,
-    yields: bool,
+    /// One of many that share our link, and so it keeps only a fraction of the usual queue.
+    is_one_of_many: bool,
     /// The quickest that a whole chunk has come.
     fastest: Option<Time>,
     /// How long the last fetch took, whether or not it landed.
@@ -38,13 +43,14 @@ impl Window {
 
     /// The bytes in flight that sustain this speed.
     pub fn bytes_for(&self, speed: f64) -> f64 {
-        speed * (SLACK.mul_f64(if self.yields { crate::tune!("YS", 0.2) } else { crate::tune!("SLACK", 1.0) }) + self.fastest.unwrap_or_default()).as_secs_f64()
-            + (speed * self.queueing.as_secs_f64() * if self.yields { crate::tune!("YQ", 0.5) } else { crate::tune!("QM", 2.0) }).min(self.speed.chunk_bytes() * crate::tune!("QC", 5.0))
+        let slack = speed * SLACK.as_secs_f64()
+            + (speed * (self.queueing * 2).as_secs_f64()).min(self.speed.chunk_bytes() * MAX_QUEUEING_CHUNKS);
+        let share = if self.is_one_of_many { MESH_WIDTH as f64 } else { 1.0 };
+        speed * self.fastest.unwrap_or_default().as_secs_f64() + slack / share
     }
 
-    pub fn set_queueing(&mut self, delay: Time, is_primary: bool) {
-        self.yields = !is_primary;
-        self.queueing = delay;
+    pub fn set_conditions(&mut self, queueing: Time, is_one_of_many: bool) {
+        (self.queueing, self.is_one_of_many) = (queueing, is_one_of_many);
     }
 
     pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
