@@ -22,9 +22,6 @@ pub use status::{Status, UpstreamStatus};
 pub use talk::{ConnId, Level, Message};
 pub use transfer::Trouble;
 
-macro_rules! tune { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }
-pub(crate) use tune;
-
 /// Where an agent listens, which is also its identity in a plan.
 pub type Addr = std::net::SocketAddr;
 

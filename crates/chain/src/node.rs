@@ -2,10 +2,10 @@
 
 use std::{mem, sync::Arc};
 
-use chainload_model::ChunkSet;
+use chainload_model::{ChunkSet, Digest};
 
 use crate::{
-    Action, Config, ConnId, Directory, Event, Level, Message, Status, Time,
+    Action, Config, ConnId, Directory, Event, Level, Message, Meter, Status, Time, Traffic,
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner},
@@ -92,9 +92,14 @@ impl Node {
         self.member.spent()
     }
 
-    /// Whether the link trickles and holds up every message. If so, tell the [`Meter`](crate::Meter).
-    pub fn is_jammed(&self) -> bool {
-        self.member.is_trickling() && self.lines.is_jammed()
+    /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
+    pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
+        meter.record.burst = meter.record.burst.max(self.member.best_speed(self.lines.now) as u64);
+        meter.note_round_trip(self.lines.round_trip(), now);
+        if self.member.is_trickling() && self.lines.is_jammed() {
+            meter.note_jam(now);
+        }
+        meter.read(version, now)
     }
 
     pub fn status(&self) -> Status {
@@ -212,7 +217,10 @@ impl Node {
                 self.config.budget = budget;
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
-            Event::Traffic(traffic) => return self.member.handle_traffic(traffic, lines.now),
+            Event::Traffic(traffic) => {
+ lines.set_round_trip(traffic.round_trip);
+ return self.member.handle_traffic(traffic, lines.now);
+}
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
             Event::Fetched(source, chunk, outcome) => self.member.handle_fetched(source, chunk, outcome, lines),
             Event::Lent(chunk) => self.member.spend(chunk, lines),
@@ -245,7 +253,7 @@ impl Node {
         }
         match (role, message, &mut self.domain, &mut self.fleet) {
             (Role::Intake, message, ..) => self.member.handle_upstream(conn, message, lines),
-            (Role::Probe, Some(Message::Present), ..) => self.member.handle_lender_answer(conn, lines),
+            (Role::Probe, Some(Message::Present { .. }), ..) => self.member.handle_lender_answer(conn, lines),
             (Role::Outlet, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
             (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
@@ -282,8 +290,8 @@ impl Node {
             // A knock stays open until its election is over, and may be pinged meanwhile.
             Message::Beat { .. } | Message::Ping(_) | Message::Pong(_) => {}
             Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
-            Message::Probe(_) if !self.member.is_aside() => lines.send(conn, Message::Present),
-            Message::Knock { .. } => lines.send(conn, Message::Present),
+            Message::Probe(_) if !self.member.is_aside() => lines.answer(conn),
+            Message::Knock { .. } => lines.answer(conn),
             Message::Summon { level, planner, is_senior } => {
                 let follower = match level {
                     Level::Domain => Some(&mut self.member.follower),
@@ -296,7 +304,7 @@ impl Node {
                 if (is_leading || level == Level::Fleet) && self.member.is_aside() {
                     lines.close(conn);
                 } else {
-                    lines.send(conn, Message::Present);
+                    lines.answer(conn);
                 }
                 (self.member.is_enlisted, self.due.member) = (true, true);
             }
@@ -334,7 +342,7 @@ mod tests {
         }
         let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         assert!(
-            matches!(actions[..], [Action::Send(_, Message::Present), Action::Send(_, Message::Pong(7))]),
+            matches!(actions[..], [Action::Send(_, Message::Present { .. }), Action::Send(_, Message::Pong(7))]),
             "{actions:?}"
         );
     }

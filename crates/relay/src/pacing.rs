@@ -23,7 +23,7 @@ impl Pacing {
     }
 
     pub fn resume(self, connection: &Connection) {
-        if self.is_suspended && std::env::var("BBR").is_ok() {
+        if self.is_suspended {
             _ = set_tcp_congestion(connection.tcp(), PACED);
         }
     }

@@ -61,11 +61,7 @@ impl Shared {
         let raw = self.counters.received_bytes() + self.counters.get(Count::SentBytes);
         let wire = self.counters.get(Count::WireReceivedBytes) + self.counters.get(Count::WireSentBytes);
         let mut meter = self.link.meter.lock();
-        let now = self.link.epoch.elapsed();
         meter.note_totals(raw, wire);
-        if node.is_jammed() {
-            meter.note_jam(now);
-        }
-        meter.read(version, now)
+        node.consult(&mut meter, version, self.link.epoch.elapsed())
     }
 }

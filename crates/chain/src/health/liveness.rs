@@ -9,7 +9,7 @@ use crate::{
     timing::{DEAD, IDLE_BEAT},
 };
 
-const BEATS_PER_PING: u32 = 4;
+const BEATS_PER_PING: u32 = 2;
 
 pub struct Liveness {
     heard: Time,
@@ -47,6 +47,10 @@ impl Liveness {
     /// When their next word should have come, even after a lost packet.
     pub fn due(&self) -> Time {
         self.heard + self.their_beat + self.round_trip * 3
+    }
+
+    pub fn round_trip(&self) -> Time {
+        self.round_trip
     }
 
     /// The round trip, or how long the next has taken so far.

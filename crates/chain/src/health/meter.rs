@@ -32,6 +32,8 @@ pub struct Meter {
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
     read_disk_at: Option<Time>,
     jammed_at: Option<Time>,
+    /// The longest of late, and when it was seen.
+    round_trip: (Time, Time),
 }
 
 /// How many bytes of chunks each byte on the wire carries.
@@ -48,6 +50,8 @@ pub struct Record {
     pub link: u64,
     /// From outside its domain.
     pub uplink: u64,
+    /// From one upstream, over the moments in which it had something to send. A shaper can flatter this.
+    pub burst: u64,
 }
 
 /// A reading of the [`Meter`], in bytes a second and for all versions together.
@@ -66,6 +70,8 @@ pub struct Traffic {
     /// How far back those rates look.
     pub memory: Time,
     pub record: Record,
+    /// The longest that any of the agent's connections has lately seen.
+    pub round_trip: Time,
     /// It works at a sliver of its record, and no cap or disk explains that.
     pub is_trickling: bool,
     /// It trickles, and its own queue has lately held up every message.
@@ -133,11 +139,17 @@ impl Meter {
         self.read_disk_at = Some(now);
     }
 
-    pub fn note_jam(&mut self, now: Time) {
+    pub(crate) fn note_round_trip(&mut self, round_trip: Time, now: Time) {
+        if round_trip >= self.round_trip.0 || self.round_trip.1 + STALL < now {
+            self.round_trip = (round_trip, now);
+        }
+    }
+
+    pub(crate) fn note_jam(&mut self, now: Time) {
         self.jammed_at = Some(now);
     }
 
-    pub fn read(&mut self, version: Digest, now: Time) -> Traffic {
+    pub(crate) fn read(&mut self, version: Digest, now: Time) -> Traffic {
         let memory = self.memory(now);
         self.served.retain(|_, (_, at)| now < *at + memory * RECORD_SPANS);
         let rates = self.served.iter().map(|(&key, (rate, _))| (key, rate.get(memory, now)));
@@ -163,6 +175,7 @@ impl Meter {
             in_flight: self.inward.in_flight(),
             memory,
             record: self.coded_record(),
+            round_trip: self.round_trip.0,
             is_trickling,
             is_jammed: self.jammed_at.is_some(),
         }
@@ -185,7 +198,7 @@ impl Meter {
     /// The record, in bytes of the chunks that are flowing now.
     fn coded_record(&self) -> Record {
         let coded = |wire: u64| (wire as f64 * self.gain.value.unwrap_or(1.0)) as u64;
-        Record { link: coded(self.record.link), uplink: coded(self.record.uplink) }
+        Record { link: coded(self.record.link), uplink: coded(self.record.uplink), burst: self.record.burst }
     }
 }
 
@@ -225,7 +238,7 @@ mod tests {
     #[test]
     fn a_disk_explains_a_trickle() {
         for is_from_disk in [false, true] {
-            let mut meter = Meter { record: Record { link: 1_000_000, uplink: 0 }, ..Meter::default() };
+            let mut meter = Meter { record: Record { link: 1_000_000, ..Record::default() }, ..Meter::default() };
             for at in (0..100).map(|n| ms(n * 100)) {
                 meter.serve(version(), ([10, 0, 0, 1], 1).into(), 1000, at);
                 if is_from_disk {
@@ -238,7 +251,7 @@ mod tests {
 
     #[test]
     fn a_burst_of_requests_sets_no_record() {
-        let mut meter = Meter { record: Record { link: 100_000, uplink: 0 }, ..Meter::default() };
+        let mut meter = Meter { record: Record { link: 100_000, ..Record::default() }, ..Meter::default() };
         (0..32).for_each(|peer| meter.serve(version(), ([10, 0, 0, peer], 1).into(), 1000, ms(0)));
         assert_eq!(meter.record.link, 100_000);
     }

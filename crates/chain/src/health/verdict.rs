@@ -89,7 +89,7 @@ impl Jury {
             Health::Failed
         } else if !is_loading {
             // An uplink that has never done better is as likely to hold back storage as the holder.
-            let is_usual = gauge.record.link as f64 >= self.potential * SLOW
+            let is_usual = gauge.record.link.max(gauge.record.burst) as f64 >= self.potential * SLOW
                 && gauge.record.uplink > 0
                 && !is_under(gauge.record.uplink as f64, Health::Slow);
             let is_wanted = was_slow || self.awaited.contains_key(&addr);
@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn an_uplink_that_was_always_narrow_is_not_slow() {
-        let behind = |uplink| Gauge { record: Record { link: 1000, uplink }, ..holder(100) };
+        let behind = |uplink| Gauge { record: Record { link: 1000, uplink, burst: 0 }, ..holder(100) };
         assert_eq!(grades(&[behind(100), waiter(100)])[0], Health::Good);
         assert_eq!(grades(&[behind(1000), waiter(100)])[0], Health::Slow);
     }

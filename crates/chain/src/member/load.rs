@@ -116,11 +116,12 @@ impl Load {
         let backlog = self.intake.backlog(lines) as f64;
         let mut ask = 0;
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
-        if backlog <= self.needs.chunks_in(READ_AHEAD.mul_f64(crate::tune!("RA", 1.0)), self.rate(traffic, lines.now)).max(4.0) {
+        if backlog <= self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0) {
             ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
             self.head.windows().flat_map(Window::chunks).for_each(|(chunk, _)| self.intake.withdraw(chunk));
         }
         self.intake.pump(&mut self.needs, traffic, lines);
+        self.intake.poll_hurry(&self.needs, lines);
         ask
     }
 

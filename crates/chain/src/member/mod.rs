@@ -70,6 +70,11 @@ impl Member {
         self.traffic.is_trickling
     }
 
+    /// Bytes a second that the quickest upstream delivers, when it has something to.
+    pub fn best_speed(&self, now: Time) -> f64 {
+        self.load.as_ref().map_or(0.0, |load| load.intake.best_speed(now))
+    }
+
     pub fn spent(&self) -> &ChunkSet {
         &self.spent
     }

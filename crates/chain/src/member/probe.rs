@@ -32,8 +32,7 @@ impl Probe {
 
     /// Knocks while the lender is late. One that hangs up has stood aside, and gives no answer either.
     pub fn has_failed(&mut self, lender: Addr, is_late: bool, lines: &mut Lines) -> bool {
-        let patience = DEAD + lines.worst_delay() * 3;
-        if let Some(conn) = self.knock.take_if(|_| !is_late || lines.waited(self.knocked) > patience) {
+        if let Some(conn) = self.knock.take_if(|_| !is_late || lines.waited_for_answer(self.knocked) > DEAD) {
             lines.close(conn);
             return is_late;
         }

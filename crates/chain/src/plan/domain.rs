@@ -90,6 +90,10 @@ impl DomainPlanner {
     ) -> bool {
         if is_tick {
             self.roster.tick(lines);
+            if !self.relief.is_empty() {
+                self.relief = self.relief.common(&self.outstanding());
+                self.roster.is_dirty |= self.relief.is_empty();
+            }
             self.follower.set_gauge(self.gauge());
             self.border.watch(&self.route, lines);
         }
@@ -145,6 +149,7 @@ impl DomainPlanner {
             Order::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
             Order::Relieve(chunks) => {
                 self.obey(Order::Grant(chunks.clone()), lines);
+                self.roster.is_dirty |= self.relief.is_empty();
                 self.relief.add_all(&chunks);
             }
             Order::Grant(chunks) => {
@@ -176,7 +181,10 @@ impl DomainPlanner {
     }
 
     fn replan(&mut self, lines: &mut Lines) {
-        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
+        let mut route = self.route.clone();
+        // We know only what our own domain has read, so another's lenders might read a trapped chunk twice.
+        route.permit.lenders.retain(|lender| self.relief.is_empty() || self.roster.entries.contains_key(lender));
+        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &route, &self.border));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
         for import in &self.layout.imports {

@@ -17,6 +17,8 @@ pub struct Entry {
     pub standing: Standing,
     pub have: ChunkSet,
     pub gauge: Gauge,
+    /// The speed that it is graded on.
+    pub managed: u64,
     /// What its gauge alone earns it.
     pub grade: Health,
     /// Since when its gauge has earned it another.

@@ -95,8 +95,7 @@ impl FleetPlanner {
         let Roster { entries, trapped, ledger, .. } = &mut self.roster;
         let barred = |addr| {
             let entry = entries.get(&addr).filter(|_| may_read(addr))?;
-            // Only a domain itself knows what it has read, so it must not borrow another's link for trapped chunks.
-            let mut barred = if self.lends_across_domains { trapped.clone() } else { entry.declined.common(trapped) };
+            let mut barred = entry.declined.common(trapped);
             barred.add_all(&entry.have);
             barred.add_all(&entry.trapped);
             Some(barred)
@@ -207,11 +206,6 @@ impl FleetPlanner {
         // If every loader blames its storage, one of them still has to borrow.
         let mut permits =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
-        if !self.roster.trapped.is_subset(&self.roster.held) {
-            for (addr, permit) in &mut permits {
-                permit.lenders.retain(|lender| self.roster.entries[addr].standing.lenders.contains(lender));
-            }
-        }
         self.lends_across_domains = permits.iter().any(|(addr, permit)| {
             permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
         });

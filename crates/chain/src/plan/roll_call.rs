@@ -5,12 +5,10 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Addr, Time, ms,
+    Addr, Node, Time,
     talk::{ConnId, Level, Lines, Message, Role, retry_after},
+    timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, RETRY},
 };
-
-/// One that has answered and not joined may have had a late dismissal from its last planner.
-const AGAIN: Time = ms(400);
 
 pub struct RollCall {
     level: Level,
@@ -49,7 +47,7 @@ impl RollCall {
     }
 
     pub fn poll(&mut self, absent: &[Addr], by_seniority: &[Addr], lines: &mut Lines) {
-        let waited = lines.waited(*self.began.insert(self.began.unwrap_or(lines.now)));
+        let waited = lines.waited_for_answer(*self.began.insert(self.began.unwrap_or(lines.now)));
         self.absent.retain(|addr, call| {
             let is_current = absent.contains(addr);
             if !is_current {
@@ -59,9 +57,10 @@ impl RollCall {
         });
         for &addr in absent {
             let last = self.absent.get(&addr);
+            // One that has answered and not joined may have had a late dismissal from its last planner.
             let gap = |call: &Call| {
                 if call.is_present == Some(true) && !self.is_over {
-                    AGAIN
+                    BEAT * 2
                 } else {
                     retry_after(call.at - call.first_at)
                 }
@@ -81,14 +80,15 @@ impl RollCall {
         }
         // One that answers and does not join still follows another planner, who may be granting.
         // Missing a domain only costs a second copy, so the fleet planner is less patient.
-        let (for_silent, for_present) = match self.level {
-            Level::Domain => (ms(1000), ms(5000)),
-            Level::Fleet => (ms(400), ms(2000)),
+        // A domain whose planner refuses us has lost it, and its deputy is about to call.
+        let (for_silent, for_present, for_refusing) = match self.level {
+            Level::Domain => (IDLE_BEAT, DEAD * 2 + IDLE_BEAT, Time::ZERO),
+            Level::Fleet => (ANSWER / 2 + Node::TICK, DEAD, RETRY),
         };
         self.is_over |= self.absent.values().all(|call| match call.is_present {
-            None => waited > for_silent && lines.waited(call.first_at) > ms(200),
+            None => waited > for_silent && lines.waited(call.first_at) > RETRY * 2,
             Some(true) => waited > for_present,
-            Some(false) => true,
+            Some(false) => waited >= for_refusing,
         });
     }
 }

@@ -101,6 +101,7 @@ impl Roster {
                     standing: *standing,
                     have,
                     gauge: Gauge::default(),
+                    managed: 0,
                     grade: Health::Good,
                     regraded: None,
                     health: Health::Good,
@@ -116,7 +117,7 @@ impl Roster {
                 return Some(addr);
             }
             Message::Report(report) => self.handle_report(conn, *report, lines),
-            Message::Present => self.roll_call.handle_answer(conn, true, lines),
+            Message::Present { .. } => self.roll_call.handle_answer(conn, true, lines),
             _ => {}
         }
         None

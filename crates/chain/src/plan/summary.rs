@@ -22,7 +22,7 @@ impl DomainPlanner {
         let is_awaited = |addr| all().any(|gauge| gauge.waiting_on == Some(addr));
         let has_awaited_exit = |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
         let total = all().fold(0, |sum: u64, gauge| sum.saturating_add(gauge.speed));
-        let record = Record { link: most(|gauge| gauge.record.link), uplink: most(|gauge| gauge.record.uplink) };
+        let record = Record { link: most(|gauge| gauge.record.link), uplink: most(|gauge| gauge.record.uplink), burst: most(|gauge| gauge.record.burst) };
         let has_backlog = importers().filter(|gauge| gauge.has_any_backlog).count() * 2 > importers().count();
         let is_excused = all().any(|gauge| gauge.speed > 0 && !gauge.is_trickling);
         Gauge {

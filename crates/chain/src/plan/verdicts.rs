@@ -6,7 +6,7 @@ use super::{entry::Entry, roster::Roster};
 use crate::{
     Addr, Note, Time, Want,
     health::{Health, Jury},
-    talk::{Level, Lines},
+    talk::{Gauge, Level, Lines},
     timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY},
 };
 
@@ -23,7 +23,10 @@ impl Roster {
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {
             let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
-            let grade = jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade);
+            // Once storage helps, less is asked of a slow holder. What counts is what it managed alone.
+            let is_relieved = entry.grade == Health::Slow && !entry.is_loading();
+            entry.managed = entry.gauge.speed.max(if is_relieved { entry.managed } else { 0 });
+            let grade = jury.grade(entry.addr, &Gauge { speed: entry.managed, ..entry.gauge }, entry.is_loading(), entry.grade);
             // A node that a bypass has squeezed recovers within this time.
             entry.regraded = (grade != entry.grade).then(|| entry.regraded.unwrap_or(lines.now));
             if entry.regraded.is_some_and(|since| lines.waited(since) >= BEAT * 2) {

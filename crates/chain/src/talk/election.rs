@@ -46,7 +46,7 @@ impl Election {
 
     /// The winner and an open line to it, once everyone more senior has failed to answer.
     pub fn poll_winner(&mut self, lines: &mut Lines) -> Option<(Addr, ConnId)> {
-        let is_out = |k: &Knock| k.is_present.map_or_else(|| lines.waited(k.at) > ANSWER, |present| !present);
+        let is_out = |k: &Knock| k.is_present.map_or_else(|| lines.waited_for_answer(k.at) > ANSWER, |present| !present);
         let first = self.knocks.iter().position(|knock| !is_out(knock));
         if let Some(place) = first.filter(|&place| self.knocks[place].is_present.is_some()) {
             let winner = self.knocks.remove(place).conn;

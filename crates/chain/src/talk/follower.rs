@@ -59,7 +59,7 @@ impl Follower {
 
     /// Returns the message if it is our planner's.
     pub fn handle_message(&mut self, conn: ConnId, message: Message) -> Option<Message> {
-        if let (Some(election), Message::Present) = (&mut self.election, &message) {
+        if let (Some(election), Message::Present { .. }) = (&mut self.election, &message) {
             election.handle_answer(conn, true);
         }
         self.planner.filter(|&(_, line)| line == conn).map(|_| message)

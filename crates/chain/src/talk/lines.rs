@@ -31,6 +31,9 @@ pub struct Lines {
     outer_now: Time,
     /// Our worst recent lateness, fading.
     lag: Time,
+    /// The longest round trip that our agent has lately seen, and that it or any peer has. The second fades.
+    agents: Time,
+    reported: Time,
     next_id: u64,
     conns: BTreeMap<ConnId, Conn>,
     pub actions: VecDeque<Action>,
@@ -47,8 +50,8 @@ struct Conn {
 
 impl Lines {
     pub fn new(me: Addr, outer_now: Time) -> Self {
-        let (conns, actions, inbox) = Default::default();
-        Self { me, now: Time::ZERO, outer_now, lag: Time::ZERO, next_id: 0, conns, actions, inbox }
+        let (conns, actions, inbox, lag, agents, reported) = Default::default();
+        Self { me, now: Time::ZERO, outer_now, lag, agents, reported, next_id: 0, conns, actions, inbox }
     }
 
     /// Moves the clock, and returns the time since it last moved.
@@ -56,6 +59,7 @@ impl Lines {
         let step = outer_now.saturating_sub(self.outer_now);
         self.outer_now += step;
         self.now += step.min(BEAT);
+        self.reported = self.reported.saturating_sub(step.min(BEAT) / 8);
         let faded = self.lag.saturating_sub(step.min(BEAT) / 8);
         self.lag = faded.max(step.saturating_sub(Node::TICK).min(BEAT * 2));
         step
@@ -71,9 +75,26 @@ impl Lines {
         self.conns.get(&id).map_or(Time::MAX, |conn| self.waited(conn.liveness.due()))
     }
 
-    /// The longest round trip to any peer.
-    pub fn worst_delay(&self) -> Time {
-        self.conns.values().map(|conn| conn.liveness.delay(self.now).min(DEAD)).max().unwrap_or_default()
+    /// The same for an answer on a new connection, which takes about four round trips. The queue may be at the far
+    /// end, where we have yet to measure it, so this goes by the longest that we or our peers have seen anywhere.
+    pub fn waited_for_answer(&self, then: Time) -> Time {
+        self.waited(then).saturating_sub(self.round_trip().max(self.reported) * 4)
+    }
+
+    /// The longest recent round trip to any peer.
+    pub fn round_trip(&self) -> Time {
+        self.conns.values().map(|conn| conn.liveness.round_trip()).max().unwrap_or_default()
+    }
+
+    /// Of the agent as a whole.
+    pub fn set_round_trip(&mut self, round_trip: Time) {
+        self.agents = round_trip;
+        self.reported = self.reported.max(round_trip);
+    }
+
+    pub fn answer(&mut self, id: ConnId) {
+        let round_trip_ms = self.agents.as_millis().try_into().unwrap_or(u16::MAX);
+        self.send(id, Message::Present { round_trip_ms });
     }
 
     /// Whether two or more of our planners and followers are all slow to answer. The queue is then at our own end.
@@ -140,6 +161,9 @@ impl Lines {
     }
 
     pub fn handle_message(&mut self, id: ConnId, message: &Message) {
+        if let Message::Present { round_trip_ms } = *message {
+            self.reported = self.reported.max(Time::from_millis(round_trip_ms.into()).min(DEAD));
+        }
         self.conns.entry(id).and_modify(|conn| conn.liveness.handle_heard(message, self.now));
     }
 

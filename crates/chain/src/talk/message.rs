@@ -40,8 +40,10 @@ pub enum Message {
     },
     /// To a lender that is late. The bytes are ballast, which a failed link is slow to carry.
     Probe(Vec<u8>),
-    /// Answers any of those three.
-    Present,
+    /// Answers any of those three, with the longest round trip that the agent has lately seen.
+    Present {
+        round_trip_ms: u16,
+    },
 
     /// From a follower, with all that a new planner needs to know of it.
     Join {

@@ -26,6 +26,7 @@ pub struct Intake {
     upstreams: Vec<Upstream>,
     urgency: Urgency,
     hurried: Time,
+    has_news: bool,
     /// Chunks whose last fetch failed. Any upstream is asked for these, whatever it can spare.
     failed: ChunkSet,
     bypass: Bypass,
@@ -60,8 +61,7 @@ impl Intake {
 
     pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
         self.urgency.handle_hurry(conn, lacks, needs, now);
-        // News goes up the chain in half the time.
-        self.hurried = self.hurried.min(now.saturating_sub(BEAT));
+        self.has_news = true;
     }
 
     pub fn handle_fetched(&mut self, peer: Addr, chunk: ChunkId, outcome: &Outcome, traffic: &Traffic, now: Time) {
@@ -113,7 +113,16 @@ impl Intake {
             // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
             let upstream = &self.upstreams[place];
             let spare = upstream.allowance().limit.unwrap_or(0) as f64;
-            is_stopped[kind] |= is_standby && !upstream.has_room(now) && upstream.window().speed(now) < spare / 2.0;
+            is_stopped[kind] |= is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
+        }
+    }
+
+    /// Tells upstreams that are behind what to fetch first: twice a beat if there is news, and else now and then.
+    pub fn poll_hurry(&mut self, needs: &Needs, lines: &mut Lines) {
+        if self.hurried + if self.has_news { BEAT / 2 } else { BEAT * 3 / 2 } <= lines.now {
+            (self.hurried, self.has_news) = (lines.now, false);
+            self.urgency.refresh(needs, lines.now);
+            self.upstreams.iter().for_each(|upstream| self.hurry(upstream, needs, lines));
         }
     }
 
@@ -138,11 +147,6 @@ impl Intake {
             }
         }
         self.bypass.tick(&self.upstreams, traffic, lines);
-        if self.hurried + BEAT * 3 / 2 <= now {
-            self.hurried = now;
-            self.urgency.refresh(needs, now);
-            self.upstreams.iter().for_each(|upstream| self.hurry(upstream, needs, lines));
-        }
     }
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
@@ -247,8 +251,7 @@ impl Intake {
 
     fn order(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Order {
         let is_hurried = self.urgency.lacks().next().is_some();
-        let is_outpaced = traffic.speed < from.allowance().capacity as f64 * SLOW && from.backlogged().is_some();
-        let is_shared = from.feed().is_meshed || (!from.is_primary() && (from.left().is_none() || crate::tune!("SRAND", 0.0) > 0.0));
+        let is_shared = from.feed().is_meshed || (!from.is_primary() && from.left().is_none());
         let lot = || BuildHasherDefault::<DefaultHasher>::default().hash_one((lines.me, needs.wanted.len()));
         match () {
             // A reader that takes files as they land is served from about the next second's worth.
@@ -256,8 +259,7 @@ impl Intake {
                 Order::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
             }
             _ if is_shared => Order::Random(lot()),
-            _ if is_hurried && is_outpaced && from.left().is_some() && crate::tune!("NEWEST", 1.0) > 0.0 => Order::Newest,
-            _ if needs.first.is_some() && !is_hurried && crate::tune!("LOWEST", 1.0) > 0.0 => Order::Lowest,
+            _ if needs.first.is_some() && !is_hurried => Order::Lowest,
             _ => Order::Oldest,
         }
     }
@@ -276,7 +278,7 @@ impl Intake {
 
     /// Tells an upstream that is behind what it should fetch first.
     fn hurry(&self, upstream: &Upstream, needs: &Needs, lines: &mut Lines) {
-        let is_in_use = upstream.is_primary() || !upstream.allowance().is_zero();
+        let is_in_use = upstream.is_primary() || upstream.feed().is_meshed;
         let Some(left) = upstream.left().filter(|_| is_in_use) else { return };
         let awaited = || {
             let mut awaited = upstream.awaited(needs);

@@ -8,9 +8,6 @@ use super::upstream::Upstream;
 pub enum Order {
     /// As offered, so that chunks with far to go are not left until last.
     Oldest,
-    /// For a node that is being bypassed. Those who go around it take the oldest, so by the time that they want
-    /// what it fetches now, it will have it.
-    Newest,
     /// For a reader that takes files as they land.
     Lowest,
     /// By this lot, so that nodes which share a source come to have different chunks to give each other.
@@ -31,7 +28,6 @@ impl Order {
         let overlap = |batch: &ChunkSet| (!batch.is_disjoint(candidates)).then(|| batch.common(candidates));
         match self {
             Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),
-            Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).max(),
             Self::Random(lot) => candidates.select((lot % candidates.len().max(1)) as u32),
             Self::Lowest => candidates.min(),
         }
@@ -59,8 +55,8 @@ mod tests {
 
     #[test]
     fn each_order_starts_at_its_own_end() {
-        let orders = [Order::Oldest, Order::Newest, Order::Lowest, Order::Random(37)];
-        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 19, 0, 7]);
+        let orders = [Order::Oldest, Order::Lowest, Order::Random(37)];
+        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 0, 7]);
     }
 
     #[test]

@@ -135,7 +135,7 @@ impl Upstream {
     }
 
     pub fn tick(&mut self, needs: &Needs, lines: &mut Lines) {
-        self.window.set_conditions(lines.worst_delay(), self.feed.is_meshed);
+        self.window.set_conditions(lines.round_trip(), self.feed.is_meshed);
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_backlogged = !self.ready.is_empty() && !self.window.is_empty() && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
@@ -220,7 +220,7 @@ impl Upstream {
     }
 
     /// Oldest first. They may hold chunks that are no longer ready.
-    pub fn batches(&self) -> impl DoubleEndedIterator<Item = &ChunkSet> {
+    pub fn batches(&self) -> impl Iterator<Item = &ChunkSet> {
         self.batches.iter().map(|(_, batch)| batch)
     }
 

@@ -22,6 +22,8 @@ pub struct Window {
     in_flight: BTreeMap<ChunkId, (u32, Time)>,
     speed: Speed,
     rate: Rate,
+    /// How far back the rate looks: a few fetches, since those that run side by side land together.
+    memory: Time,
     landed_bytes: u64,
     /// How long small messages wait in queues, as our requests then do too.
     queueing: Time,
@@ -35,9 +37,9 @@ pub struct Window {
 
 impl Window {
     /// Whether to ask for another chunk. The window holds what the path does, and `spare_chunks` more.
-    /// At first it at most doubles with each round, as TCP's does.
+    /// It at most doubles with each round, as TCP's does.
     pub fn has_room(&self, spare_chunks: f64, now: Time) -> bool {
-        let (chunk, path) = (self.speed.chunk_bytes(), self.bytes_for(self.speed(now)));
+        let (chunk, path) = (self.speed.chunk_bytes(), self.bytes_for(self.speed(now).min(self.rate(self.memory, now) * 2.0)));
         self.is_empty() || self.bytes() + chunk / 2.0 < spare_chunks * chunk + path.min(self.landed_bytes as f64)
     }
 
@@ -61,6 +63,8 @@ impl Window {
     /// Returns false if the chunk was not in flight.
     pub fn end(&mut self, chunk: ChunkId, has_landed: bool, memory: Time, now: Time) -> bool {
         let Some((len, asked)) = self.in_flight.remove(&chunk) else { return false };
+        self.memory = memory.max(self.fastest.unwrap_or_default() * 4);
+        let memory = self.memory;
         let took = *self.latest.insert(now - asked);
         if has_landed {
             if f64::from(len) * 2.0 > self.speed.chunk_bytes() {
@@ -80,7 +84,7 @@ impl Window {
 
     /// Bytes a second that it is delivering.
     pub fn rate(&self, memory: Time, now: Time) -> f64 {
-        self.rate.get(memory, now)
+        self.rate.get(memory.max(self.memory).max(SLACK), now)
     }
 
     pub fn fastest(&self) -> Option<Time> {

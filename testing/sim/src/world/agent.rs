@@ -113,7 +113,7 @@ impl World<'_> {
         let first = self.rng.u32(..count);
         let fleet = &self.scenario.fleet;
         let (link, uplink) = (fleet.link_of(host), fleet.uplink_of(fleet.rack_of(host)));
-        self.hosts[host].meter.record = Record { link: link as u64, uplink: link.min(uplink) as u64 };
+        self.hosts[host].meter.record = Record { link: link as u64, uplink: link.min(uplink) as u64, burst: 0 };
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
         for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {
@@ -231,10 +231,8 @@ impl World<'_> {
 
     fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
         let agent = &mut self.hosts[host];
-        if agent.copies[model].transfer.as_ref().is_some_and(|transfer| transfer.node.is_jammed()) {
-            agent.meter.note_jam(self.agenda.now);
-        }
-        agent.meter.read(self.manifests[model].digest(), self.agenda.now)
+        let node = &agent.copies[model].transfer.as_ref().expect("the node is awake").node;
+        node.consult(&mut agent.meter, self.manifests[model].digest(), self.agenda.now)
     }
 
     /// Whether a fetch from there crosses the host's uplink.

@@ -51,7 +51,7 @@ impl World<'_> {
     pub(super) fn send(&mut self, host: HostId, model: ModelId, id: ConnId, message: Message) {
         let line = self.transfer(host, model).connections.get(&id).copied();
         // A real caller waits for the handshake, so a thawed host never hears the calls given up meanwhile.
-        let is_stale_answer = matches!(message, Message::Present)
+        let is_stale_answer = matches!(message, Message::Present { .. })
             && line.is_some_and(|(number, _)| mem::take(&mut self.connection(number).was_abandoned));
         if !is_stale_answer {
             self.check_message(host, model, &message);
