@@ -131,6 +131,7 @@ impl Head {
                 .checked
                 .filter(|&chunk| self.granted.contains(chunk))
                 .into_iter()
+                .chain(needs.first.iter().flat_map(|first| first.common(&self.granted).iter().collect::<Vec<_>>()))
                 .chain(self.granted.iter())
                 .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {

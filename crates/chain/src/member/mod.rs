@@ -351,6 +351,7 @@ impl Member {
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
             manifest_at: load.map(|_| lines.me),
             restoring: running.map(|load| load.needs.restoring.clone()).unwrap_or_default(),
+            first: running.and_then(|load| load.needs.first.clone()).unwrap_or_default(),
             loaders: u32::from(running.is_some() && !is_blaming),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
             storage_failures: match self.want {

@@ -19,6 +19,8 @@ pub struct Ledger {
     pub pool: ChunkSet,
     /// Granted chunks that a lender in another domain may be reading.
     pub lent: ChunkSet,
+    /// Granted before any others.
+    pub first: ChunkSet,
     readers: BTreeMap<Addr, Reader>,
     updated: Time,
 }
@@ -126,8 +128,9 @@ impl Ledger {
         }
         askers.sort_by_key(|(_, reader, _)| reader.returned);
         for (addr, reader, held) in askers {
-            let chunks: ChunkSet =
-                self.pool.without(&held).take_first(reader.asked as usize);
+            let free = self.pool.without(&held);
+            let mut chunks = free.common(&self.first).take_first(reader.asked as usize);
+            chunks.add_all(&free.without(&self.first).take_first(reader.asked as usize - chunks.len() as usize));
             self.pool.remove_all(&chunks);
             if chunks.is_empty() {
                 thieves.push((reader.left(), reader.rate()));

@@ -231,6 +231,7 @@ impl Roster {
         self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);
         let was_loading = entry.is_loading();
         if let Some(standing) = report.standing {
+            self.ledger.first.add_all(&standing.first);
             self.must_recount |= (&standing.restoring, &standing.trapped) != (&entry.standing.restoring, &entry.standing.trapped);
             entry.standing = standing;
         }

@@ -76,6 +76,7 @@ impl DomainPlanner {
             manifest_at: members().find_map(|standing| standing.manifest_at),
             // These reach the fleet planner as chunks that we hold.
             restoring: ChunkSet::default(),
+            first: self.roster.ledger.first.clone(),
             loaders: loaders().filter(|standing| standing.loaders > 0).count() as u32,
             lenders: self
                 .roster

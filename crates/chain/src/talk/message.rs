@@ -105,6 +105,8 @@ pub struct Standing {
     pub manifest_at: Option<Addr>,
     /// What its own disk is bringing it, which nobody need read from storage.
     pub restoring: ChunkSet,
+    /// What a reader that starts early needs before the rest, as in [`Stock::first`](crate::Stock::first).
+    pub first: ChunkSet,
     /// Loading nodes that do not blame their storage, and so can read it.
     pub loaders: u32,
     /// Those of a domain's loaders that are slower than the rest.
