@@ -41,15 +41,7 @@ impl Node {
     pub fn new(config: Config, now: Time) -> Self {
         let lines = Lines::new(config.me, now);
         let member = Member::new(config.spent.clone());
-        Self {
-            config,
-            lines,
-            directory: None,
-            member,
-            domain: None,
-            fleet: None,
-            due: Due::default(),
-        }
+        Self { config, lines, directory: None, member, domain: None, fleet: None, due: Due::default() }
     }
 
     /// Names a connection that a peer has opened.
@@ -218,11 +210,13 @@ impl Node {
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
             Event::Traffic(traffic) => {
- lines.set_round_trip(traffic.round_trip);
- return self.member.handle_traffic(traffic, lines.now);
-}
+                lines.set_round_trip(traffic.round_trip);
+                return self.member.handle_traffic(traffic, lines.now);
+            }
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
-            Event::Fetched(source, chunk, outcome) => self.member.handle_fetched(source, chunk, outcome, lines),
+            Event::Fetched(source, chunk, outcome) => {
+                self.member.handle_fetched(source, chunk, outcome, lines)
+            }
             Event::Lent(chunk) => self.member.spend(chunk, lines),
             Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
             Event::ManifestFailed(failure) => self.member.handle_manifest_failed(failure, lines),
@@ -334,15 +328,20 @@ mod tests {
     #[test]
     fn a_candidate_that_is_pinged_stays_on_the_line() {
         let budget = Budget { readers: 1, bytes_per_second: None };
-        let mut node =
-            Node::new(Config { me: ([10, 0, 0, 1], 1).into(), stealing: true, budget, spent: ChunkSet::default() }, Time::ZERO);
+        let mut node = Node::new(
+            Config { me: ([10, 0, 0, 1], 1).into(), stealing: true, budget, spent: ChunkSet::default() },
+            Time::ZERO,
+        );
         let conn = node.accept(Time::ZERO);
         for message in [Message::Knock { level: Level::Fleet, if_leading: false }, Message::Ping(7)] {
             node.handle(Time::ZERO, Event::Message(conn, message));
         }
         let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         assert!(
-            matches!(actions[..], [Action::Send(_, Message::Present { .. }), Action::Send(_, Message::Pong(7))]),
+            matches!(
+                actions[..],
+                [Action::Send(_, Message::Present { .. }), Action::Send(_, Message::Pong(7))]
+            ),
             "{actions:?}"
         );
     }

@@ -59,7 +59,9 @@ impl Count {
             Self::Steals(_) => ("steals", "Storage reads moved to a faster reader"),
             Self::Verdicts(_) => ("verdicts", "Changes in a planner's opinion of a follower"),
             Self::Secessions(_) => ("secessions", "Times that this node went on without its planner"),
-            Self::StorageRereads => ("storage_rereads", "Chunks that a domain read from storage more than once"),
+            Self::StorageRereads => {
+                ("storage_rereads", "Chunks that a domain read from storage more than once")
+            }
             Self::StorageErrors(_) => ("storage_errors", "This node's failed reads of storage"),
             Self::StorageBlames => {
                 ("storage_blames", "Times that this node left a version's reads to others")

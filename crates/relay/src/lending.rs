@@ -73,8 +73,17 @@ impl Lenders {
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
         let takes_coding = shared.may_code(len as usize);
         let is_background = shared.is_background(model.digest);
-        let errand =
-            Errand { model: model.clone(), file, id: job.id, offset, len, hash, takes_coding, is_background, by: shared.me };
+        let errand = Errand {
+            model: model.clone(),
+            file,
+            id: job.id,
+            offset,
+            len,
+            hash,
+            takes_coding,
+            is_background,
+            by: shared.me,
+        };
         step(frame::write(&mut connection, &errand)).await?;
         loop {
             match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {

@@ -6,6 +6,7 @@
 mod alarm;
 mod background;
 mod coding;
+mod congestion;
 mod control;
 mod counters;
 mod departure;
@@ -13,7 +14,6 @@ mod job;
 mod lending;
 mod manifests;
 mod order;
-mod pacing;
 mod pipe;
 mod protocol;
 mod restorer;

@@ -1,7 +1,7 @@
 //! Serving peers. Chunks go straight from the cache, which holds only verified ones; the state
 //! machines are not involved.
 
-use std::{io, net::{IpAddr, SocketAddr}, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use chainload_cache::Extent;
 use chainload_model::{Digest, Manifest};
@@ -12,9 +12,8 @@ use crate::{
     Shared,
     background::Pacer,
     coding::Content,
-    lending,
+    congestion, lending,
     manifests::manifest_from_storage,
-    pacing::Pacing,
     protocol::{Hello, MAX_MESSAGE_BYTES, Request, step},
     session::{self, Input},
     threads,
@@ -24,22 +23,19 @@ use crate::{
 const ABANDONED: std::time::Duration = std::time::Duration::from_secs(300);
 
 pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
-    let pacing = Pacing::suspend(&listener);
+    congestion::avoid_bbr(&listener);
     loop {
-        tokio::spawn(answer(listener.accept().await, pacing, shared.clone()));
+        tokio::spawn(answer(listener.accept().await, shared.clone()));
     }
 }
 
-async fn answer(mut connection: Connection, pacing: Pacing, shared: Arc<Shared>) -> io::Result<()> {
+async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
     let hello = step(frame::read(&mut connection, MAX_MESSAGE_BYTES)).await?;
-    if !(matches!(hello, Hello::Chunks { is_bulk: true, .. })
-        && shared.is_in_domain(connection.tcp().peer_addr()?.ip()))
-    {
-        pacing.resume(&connection);
-    }
     match hello {
         Hello::Control(version) => session::send(&shared, version, Input::Accepted(connection)),
-        Hello::Chunks { version, by, is_bulk: false } => serve_chunks(connection, version, by, &shared).await?,
+        Hello::Chunks { version, by, is_bulk: false } => {
+            serve_chunks(connection, version, by, &shared).await?
+        }
         Hello::Chunks { version, by, is_bulk: true } => {
             let detached = connection.detach()?;
             threads::spawn("send", move || async move {
@@ -89,7 +85,12 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
     tokio::time::timeout(ABANDONED, work).await?
 }
 
-async fn serve_chunks(connection: Connection, version: Digest, by: SocketAddr, shared: &Shared) -> io::Result<()> {
+async fn serve_chunks(
+    connection: Connection,
+    version: Digest,
+    by: SocketAddr,
+    shared: &Shared,
+) -> io::Result<()> {
     let mut connection = BufReader::with_capacity(256, connection);
     let (mut last, mut pacer) = (None, Pacer::default());
     loop {
@@ -101,9 +102,9 @@ async fn serve_chunks(connection: Connection, version: Digest, by: SocketAddr, s
             pacer.admit(connection.get_ref(), (version, len, request.is_background), shared)?.await;
             match &last {
                 Some(extent) => {
- shared.link.serve(version, by, extent.len);
- send_extent(connection.get_mut(), extent, request, shared).await
-}
+                    shared.link.serve(version, by, extent.len);
+                    send_extent(connection.get_mut(), extent, request, shared).await
+                }
                 None => send_from_disk(connection.get_mut(), (version, by), request, shared).await,
             }
             .inspect(|()| shared.departure.note_sent(version, request.chunk))
@@ -149,15 +150,5 @@ async fn send_extent(
         biased;
         sent = shared.send_chunk(connection, Content::Cached(extent), request.takes_coding) => sent,
         () = extent.overdue() => Err(io::ErrorKind::TimedOut.into()),
-    }
-}
-
-impl Shared {
-    fn is_in_domain(&self, ip: IpAddr) -> bool {
-        self.view
-            .borrow()
-            .iter()
-            .flat_map(|view| &view.members)
-            .any(|peer| peer.addr.ip() == ip.to_canonical())
     }
 }

@@ -107,8 +107,10 @@ impl Session {
         let config = &shared.config;
         let budget =
             Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate };
-        let mut node =
-            Node::new(Config { me: shared.me, stealing: config.stealing, budget, spent: shared.link.recall(version) }, Default::default());
+        let mut node = Node::new(
+            Config { me: shared.me, stealing: config.stealing, budget, spent: shared.link.recall(version) },
+            Default::default(),
+        );
         // The first knock comes before the first tick, and a jammed agent must not answer it.
         let traffic = shared.traffic(version, &node);
         node.handle(Default::default(), Event::Traffic(traffic));

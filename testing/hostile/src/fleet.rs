@@ -80,7 +80,13 @@ impl Fleet {
             let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
             let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)], site: Vec::new() });
             underway.extend([(node, Event::Directory(directory)), (node, Event::Stock(stock.clone()))]);
-            nodes.push((Node::new(Config { me: addr(node), stealing: true, budget }, Time::ZERO), stock));
+            nodes.push((
+                Node::new(
+                    Config { me: addr(node), stealing: true, budget, spent: Default::default() },
+                    Time::ZERO,
+                ),
+                stock,
+            ));
         }
         let (ends, overdue, heard) = Default::default();
         Self { scene, now: Time::ZERO, manifest: sample::manifest(), nodes, ends, underway, overdue, heard }

@@ -30,7 +30,8 @@ pub enum Family {
 }
 
 impl Family {
-    pub const ALL: [Self; 6] = [Self::Roomy, Self::Crowded, Self::Wide, Self::Uneven, Self::Sited, Self::Views];
+    pub const ALL: [Self; 6] =
+        [Self::Roomy, Self::Crowded, Self::Wide, Self::Uneven, Self::Sited, Self::Views];
 
     pub fn draw(self, seed: u64) -> Scenario {
         match self {

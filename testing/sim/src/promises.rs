@@ -79,10 +79,11 @@ impl World<'_> {
 
     /// One node's trouble is its own, so a load may fail only on what its own host has seen.
     pub fn check_failure(&mut self, host: HostId, model: ModelId, failure: &Failure) {
-        if !self.hosts[host].copies[model].failures_seen.contains(failure) {
+        let is_fresh = |(seen, at): &(Failure, Time)| seen == failure && self.agenda.now <= *at + STARVED / 4;
+        if !self.hosts[host].copies[model].failures_seen.iter().any(is_fresh) {
             self.violate(
                 "promise 4",
-                format!("host {host} failed with {failure:?}, though its storage has not done that"),
+                format!("host {host} failed with {failure:?}, though its storage has not done that lately"),
             );
         }
         // Nor may it fail while a sound host could have helped, unless other faults keep them apart.

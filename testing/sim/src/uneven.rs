@@ -29,8 +29,7 @@ pub fn draw_uneven(seed: u64) -> Scenario {
     let (scale, chunk_bytes) = pick(rng, SCALES);
     let fleet = uneven_fleet(rng, scale);
     let models = (0..pick(rng, [1, 1, 1, 2, 3])).map(|_| model(rng, &fleet, chunk_bytes)).collect();
-    let mut scenario =
-        Scenario { seed, models, skewed_files: rng.u8(..3) == 0, ..Scenario::empty(fleet) };
+    let mut scenario = Scenario { seed, models, skewed_files: rng.u8(..3) == 0, ..Scenario::empty(fleet) };
     for model in 0..scenario.models.len() {
         add_loads(rng, &mut scenario, model);
     }

@@ -238,7 +238,8 @@ mod tests {
     #[test]
     fn a_disk_explains_a_trickle() {
         for is_from_disk in [false, true] {
-            let mut meter = Meter { record: Record { link: 1_000_000, ..Record::default() }, ..Meter::default() };
+            let mut meter =
+                Meter { record: Record { link: 1_000_000, ..Record::default() }, ..Meter::default() };
             for at in (0..100).map(|n| ms(n * 100)) {
                 meter.serve(version(), ([10, 0, 0, 1], 1).into(), 1000, at);
                 if is_from_disk {

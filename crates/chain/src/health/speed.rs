@@ -94,7 +94,10 @@ impl Speed {
 
     /// Fetches that run side by side land together, so it spans two rounds of them too.
     fn span_bytes(&self, speed: f64) -> f64 {
-        (SPAN_CHUNKS * self.chunk_bytes).max(speed * SPAN.as_secs_f64()).max(2.0 * self.in_flight as f64).max(1.0)
+        (SPAN_CHUNKS * self.chunk_bytes)
+            .max(speed * SPAN.as_secs_f64())
+            .max(2.0 * self.in_flight as f64)
+            .max(1.0)
     }
 }
 

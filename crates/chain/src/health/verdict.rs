@@ -85,7 +85,10 @@ impl Jury {
         let has_failed = gauge.is_trickling && (is_upstream_idle || self.awaited.get(&addr) == Some(&true));
         let was_slow = matches!(was, Health::Slow | Health::Failed);
 
-        if (has_failed || was == Health::Failed) && gauge.is_trickling && is_under(self.potential, Health::Failed) {
+        if (has_failed || was == Health::Failed)
+            && gauge.is_trickling
+            && is_under(self.potential, Health::Failed)
+        {
             Health::Failed
         } else if !is_loading {
             // An uplink that has never done better is as likely to hold back storage as the holder.
@@ -93,7 +96,11 @@ impl Jury {
                 && gauge.record.uplink > 0
                 && !is_under(gauge.record.uplink as f64, Health::Slow);
             let is_wanted = was_slow || self.awaited.contains_key(&addr);
-            if is_wanted && is_under(self.potential, Health::Slow) && !is_usual { Health::Slow } else { Health::Good }
+            if is_wanted && is_under(self.potential, Health::Slow) && !is_usual {
+                Health::Slow
+            } else {
+                Health::Good
+            }
         } else if !gauge.has_backlog && was == Health::Good {
             Health::Good
         } else if is_under(self.fastest / 2.0, Health::Slow) {

@@ -9,15 +9,23 @@ const STOPS: u32 = 3;
 pub struct Watchdog {
     progressed: Time,
     stops: u32,
+    asked: Time,
 }
 
 impl Watchdog {
     pub fn new(now: Time) -> Self {
-        Self { progressed: now, stops: 0 }
+        Self { progressed: now, stops: 0, asked: now }
     }
 
     pub fn handle_stop(&mut self) {
         self.stops += 1;
+    }
+
+    /// Whether to ask our upstreams again. An offer is made only once, and may have been garbled on its way.
+    pub fn should_ask_again(&mut self, now: Time) -> bool {
+        let is_due = self.asked + STUCK < now;
+        self.asked = if is_due { now } else { self.asked };
+        is_due
     }
 
     /// When something last came.

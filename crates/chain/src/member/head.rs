@@ -53,7 +53,16 @@ impl Default for Head {
     fn default() -> Self {
         let (permit, granted, returned, doubted) = Default::default();
         let channels = [(Source::Storage, Channel::default())].into();
-        Self { permit, granted, returned, channels, doubted, only_borrows: false, checked: None, backlogged: None }
+        Self {
+            permit,
+            granted,
+            returned,
+            channels,
+            doubted,
+            only_borrows: false,
+            checked: None,
+            backlogged: None,
+        }
     }
 }
 
@@ -118,7 +127,13 @@ impl Head {
     }
 
     /// Starts what reads it can, and returns how many more chunks to ask for.
-    pub fn pump(&mut self, use_lenders: bool, needs: &mut Needs, traffic: &Traffic, lines: &mut Lines) -> u32 {
+    pub fn pump(
+        &mut self,
+        use_lenders: bool,
+        needs: &mut Needs,
+        traffic: &Traffic,
+        lines: &mut Lines,
+    ) -> u32 {
         let now = lines.now;
         let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
@@ -128,14 +143,18 @@ impl Head {
             self.give_back(usize::MAX);
         }
         while let Some(chunk) = self
-                .checked
-                .filter(|&chunk| self.granted.contains(chunk))
-                .into_iter()
-                .chain(needs.first.iter().flat_map(|first| first.common(&self.granted).iter().collect::<Vec<_>>()))
-                .chain(self.granted.iter())
-                .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
+            .checked
+            .filter(|&chunk| self.granted.contains(chunk))
+            .into_iter()
+            .chain(
+                needs.first.iter().flat_map(|first| first.common(&self.granted).iter().collect::<Vec<_>>()),
+            )
+            .chain(self.granted.iter())
+            .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
-            let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else { break };
+            let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
+                break;
+            };
             let channel = self.channels.entry(source).or_default();
             self.granted.remove(chunk);
             let len = needs.fetch(chunk, source, &mut channel.window, lines);
@@ -145,7 +164,8 @@ impl Head {
             }
         }
         let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS);
-        let is_rested = self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));
+        let is_rested =
+            self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));
         let is_busy = self.windows().any(|window| !window.is_empty());
         self.backlogged = is_busy.then(|| self.backlogged.unwrap_or(now));
         let is_low = (self.granted.intersection_len(&needs.wanted) as f64) < enough / 3.0;
@@ -213,9 +233,12 @@ impl Head {
         let use_lenders = use_lenders && bytes < MIN_GRANT_CHUNKS * chunk_bytes + sustaining.min(rate) * 1.25;
         let is_free = |channel: &Channel| {
             let spare_chunks = if channel.backoff.failures() == 0 { 1.5 } else { 1.0 };
-            channel.window.has_room(spare_chunks, now) && !channel.backoff.is_resting(now) && channel.paid_until <= now
+            channel.window.has_room(spare_chunks, now)
+                && !channel.backoff.is_resting(now)
+                && channel.paid_until <= now
         };
-        let free = self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
+        let free =
+            self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
         free.min_by_key(|(source, c)| (c.backoff.failures(), **source != Source::Storage, c.window.len()))
             .map(|(&source, _)| source)
     }

@@ -31,7 +31,14 @@ pub struct Load {
 impl Load {
     pub fn new(manifest: Arc<Manifest>, now: Time) -> Self {
         let (needs, watchdog) = (Needs::new(manifest), Watchdog::new(now));
-        Self { needs, intake: Intake::default(), head: Head::default(), is_running: false, watchdog, ceiling: None }
+        Self {
+            needs,
+            intake: Intake::default(),
+            head: Head::default(),
+            is_running: false,
+            watchdog,
+            ceiling: None,
+        }
     }
 
     pub fn restock(&mut self, have: ChunkSet, should_run: bool, lines: &mut Lines) {
@@ -128,6 +135,9 @@ impl Load {
     pub fn tick(&mut self, traffic: &Traffic, lines: &mut Lines) {
         if self.intake.is_crawling(lines.now) {
             self.watchdog = Watchdog::new(lines.now);
+        }
+        if self.is_running && self.watchdog.should_ask_again(lines.now) {
+            self.intake.ask_again(&self.needs, lines);
         }
         self.head.probe_lenders(self.is_running, lines);
         self.intake.tick(self.head.own_reads(), &self.needs, traffic, lines);

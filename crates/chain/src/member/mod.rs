@@ -1,5 +1,6 @@
 //! The part of a node that holds, fetches and relays chunks, under its domain planner's advice.
 
+mod blame;
 mod head;
 mod load;
 mod probe;
@@ -9,7 +10,7 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use self::{load::Load, seeker::Seeker};
+use self::{blame::OwnBlame, load::Load, seeker::Seeker};
 use crate::{
     Action, Directory, Failure, Note, Outcome, Source, Status, Stock, Time, Traffic, Want,
     talk::{Blame, ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
@@ -31,9 +32,7 @@ pub struct Member {
     plan: Plan,
     seeker: Seeker,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
-    blame: Option<Failure>,
-    /// With nothing landing until then, our storage may have been mended, and be the only way left.
-    blamed_until: Time,
+    blame: Option<OwnBlame>,
     /// We stay off duty as an importer for a while, after failing as one.
     cut_off_until: Option<Time>,
 }
@@ -52,7 +51,6 @@ impl Member {
             plan: Plan::default(),
             seeker: Seeker::default(),
             blame: None,
-            blamed_until: Time::ZERO,
             cut_off_until: None,
         }
     }
@@ -131,7 +129,7 @@ impl Member {
             self.blame_storage(failure, lines);
         }
         if outcome == Outcome::Landed {
-            self.blamed_until = lines.now + PENALTY;
+            self.blame.iter_mut().for_each(|blame| blame.handle_landed(lines.now));
             self.announce(chunk, !matches!(source, Source::Peer(_)));
             if source == Source::Storage {
                 self.spend(chunk, lines);
@@ -165,11 +163,14 @@ impl Member {
     }
 
     pub fn is_flapping(&self, lines: &Lines) -> bool {
-        self.load.as_ref().is_some_and(|load| load.is_running && !load.is_fetching() && load.watchdog.is_flapping(lines.now))
+        self.load.as_ref().is_some_and(|load| {
+            load.is_running && !load.is_fetching() && load.watchdog.is_flapping(lines.now)
+        })
     }
 
     /// After a pause our grant may be someone else's.
     pub fn handle_pause(&mut self) {
+        self.blame.iter_mut().for_each(OwnBlame::handle_pause);
         if let Some(load) = &mut self.load {
             load.head.give_back(usize::MAX);
         }
@@ -183,8 +184,8 @@ impl Member {
 
     pub fn handle_upstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
         if let Some(load) = &mut self.load {
- load.intake.handle_message(conn, message, &load.needs, lines);
-}
+            load.intake.handle_message(conn, message, &load.needs, lines);
+        }
     }
 
     pub fn handle_lender_answer(&mut self, conn: ConnId, lines: &mut Lines) {
@@ -213,7 +214,7 @@ impl Member {
             self.seeker.tick(lines);
         }
 
-        if self.blamed_until < lines.now {
+        if self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now)) {
             match self.want {
                 // A seeker has kept trying its own storage, and no peer has been able to help.
                 Want::Manifest => self.obey(Order::GiveUp, lines),
@@ -222,10 +223,20 @@ impl Member {
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
         let Traffic { speed, receiving, record, is_trickling, .. } = self.traffic;
-        let gauge = Gauge { speed: speed as u64, receiving: receiving as u64, record, is_trickling, ..Gauge::default() };
+        let gauge = Gauge {
+            speed: speed as u64,
+            receiving: receiving as u64,
+            record,
+            is_trickling,
+            ..Gauge::default()
+        };
         let Some(load) = &mut self.load else { return self.follower.set_gauge(gauge) };
         load.tick(&self.traffic, lines);
-        self.follower.set_gauge(if load.is_running { load.gauge(gauge, &self.traffic, lines) } else { gauge });
+        self.follower.set_gauge(if load.is_running {
+            load.gauge(gauge, &self.traffic, lines)
+        } else {
+            gauge
+        });
         match load.poll_stuck(lines) {
             Some(true) => self.follower.secede(lines),
             Some(false) => self.cut_off_until = Some(lines.now + PENALTY),
@@ -305,7 +316,11 @@ impl Member {
                 load.head.check(chunk);
             }
             (Order::GiveUp, load) => {
-                let Some(failure) = self.blame.take().filter(|_| self.want != Want::Nothing) else { return };
+                let Some(blame) = self.blame.take().filter(|_| self.want != Want::Nothing) else { return };
+                // With the blame gone, we read again.
+                let Some(failure) = blame.into_verdict(lines.now) else {
+                    return self.seeker = Seeker::new(lines.now);
+                };
                 load.iter_mut().for_each(|load| load.stop(lines));
                 self.want = Want::Nothing;
                 lines.act(Action::Fail(failure));
@@ -327,9 +342,12 @@ impl Member {
     }
 
     fn blame_storage(&mut self, failure: Failure, lines: &mut Lines) {
-        if self.blame.is_none() {
-            lines.note(Note::Blamed(failure.clone()));
-            (self.blame, self.blamed_until) = (Some(failure), lines.now + PENALTY);
+        match &mut self.blame {
+            Some(blame) => blame.handle_failed(&failure, lines.now),
+            None => {
+                lines.note(Note::Blamed(failure.clone()));
+                self.blame = Some(OwnBlame::new(failure, lines.now));
+            }
         }
     }
 
@@ -337,8 +355,8 @@ impl Member {
         let load = self.load.as_ref();
         let running = load.filter(|load| load.is_running);
         let is_blaming = self.blame.is_some() && self.want != Want::Nothing;
-        let chunk = match (&self.blame, running) {
-            (&Some(Failure::BadSource(chunk, _)), Some(load)) if !load.needs.have.contains(chunk) => {
+        let chunk = match (self.blame.as_ref().map(OwnBlame::failure), running) {
+            (Some(&Failure::BadSource(chunk, _)), Some(load)) if !load.needs.have.contains(chunk) => {
                 Some(chunk)
             }
             _ => None,
@@ -359,11 +377,7 @@ impl Member {
                 _ => running.map_or(0, |load| load.head.own_failures()),
             },
             blame: Blame { by_any: is_blaming, by_all: is_blaming, chunk },
-            accused: running
-                .iter()
-                .flat_map(|l| l.intake.accused(lines.now))
-                .map(|feed| feed.from)
-                .collect(),
+            accused: running.iter().flat_map(|l| l.intake.accused(lines.now)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.is_some(),
             trapped: ChunkSet::default(),
             slow: 0,

@@ -1,11 +1,10 @@
 //! Getting the manifest from wherever the planner says. It is not a chunk: when peers are slow to
 //! supply it, storage may be asked without a permit.
 
-use crate::{Action, Source, Time, ms, talk::Lines};
+use crate::{Action, Source, Time, ms, talk::Lines, timing::IDLE_BEAT};
 
 /// Doubles each time it runs out, so that a fetch that is merely slow gets to finish.
 const PATIENCE: Time = ms(5000);
-const AFTER_FAILURE: Time = ms(1000);
 
 #[derive(Default)]
 pub struct Seeker {
@@ -36,7 +35,7 @@ impl Seeker {
 
     pub fn handle_failed(&mut self, is_permanent: bool, now: Time) {
         self.failures += u32::from(self.source.take() == Some(Source::Storage));
-        self.fallback = now + if is_permanent { PATIENCE } else { AFTER_FAILURE };
+        self.fallback = now + if is_permanent { PATIENCE } else { IDLE_BEAT };
     }
 
     pub fn tick(&mut self, lines: &mut Lines) {

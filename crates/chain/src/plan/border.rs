@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Addr, Time, ms,
+    Addr, Time,
     talk::{ConnId, Exit, Lines, Message, Role, Route},
+    timing::{ANSWER, BEAT, DEAD},
 };
-
-const REDIAL: Time = ms(250);
-const UNREACHABLE: Time = ms(2500);
 
 #[derive(Default)]
 pub struct Border {
@@ -31,7 +29,7 @@ impl Border {
     }
 
     pub fn unreachable(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
-        self.upstream.iter().filter(|(_, n)| lines.waited(n.heard) > UNREACHABLE).map(|(&addr, _)| addr)
+        self.upstream.iter().filter(|(_, n)| lines.waited(n.heard) > DEAD + ANSWER).map(|(&addr, _)| addr)
     }
 
     /// Returns whether an upstream domain's exits have changed.
@@ -62,7 +60,7 @@ impl Border {
         for &addr in domains() {
             let new = Neighbour { conn: None, dialled: None, heard: lines.now, exits: Vec::new() };
             let neighbour = self.upstream.entry(addr).or_insert(new);
-            if neighbour.conn.is_none() && neighbour.dialled.is_none_or(|at| at + REDIAL <= lines.now) {
+            if neighbour.conn.is_none() && neighbour.dialled.is_none_or(|at| at + BEAT <= lines.now) {
                 neighbour.dialled = Some(lines.now);
                 neighbour.conn = Some(lines.open(Role::Border, addr, Message::WatchExits));
             }

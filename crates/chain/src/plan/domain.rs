@@ -7,14 +7,10 @@ use chainload_model::ChunkSet;
 
 use super::{border::Border, layout::Layout, permits, roster::Roster};
 use crate::{
-    Addr, Directory, Source, Time, Want, ms,
+    Addr, Directory, Source, Time, Want,
     talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route},
+    timing::{BEAT, DEAD, IDLE_BEAT, STUCK},
 };
-
-/// We join the fleet planner when our roll call is over, or after this long: for the silent, and for the slow.
-const JOIN_ANYWAY: (Time, Time) = (ms(250), ms(1000));
-/// Nothing new has entered the domain for this long, and the domain before it does not answer or sends garbage.
-const STUCK: Time = ms(8000);
 
 pub struct DomainPlanner {
     pub roster: Roster,
@@ -108,7 +104,8 @@ impl DomainPlanner {
             lines.close_all(Role::Border);
             return false;
         }
-        let patience = if self.roster.roll_call.expects_more() { JOIN_ANYWAY.1 } else { JOIN_ANYWAY.0 };
+        // We join the fleet planner when our roll call is over, or after a while: longer for the slow than for the silent.
+        let patience = if self.roster.roll_call.expects_more() { IDLE_BEAT } else { BEAT };
         let is_ready = self.roster.roll_call.is_over() || lines.waited(self.born) > patience;
         if is_ready && self.follower.poll_election(directory, lines) {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
@@ -164,7 +161,7 @@ impl DomainPlanner {
                 let short = count - self.roster.ledger.pool.take_last(count as usize).len() as u32;
                 if let Some((head, order)) = self.roster.ledger.reclaim(short, lines.now) {
                     self.roster.order(head, order, lines);
-                    self.owed = Some((short, lines.now + ms(300)));
+                    self.owed = Some((short, lines.now + BEAT));
                 }
             }
             Order::Census(chunks) => {
@@ -183,7 +180,10 @@ impl DomainPlanner {
     fn replan(&mut self, lines: &mut Lines) {
         let mut route = self.route.clone();
         // We know only what our own domain has read, so another's lenders might read a trapped chunk twice.
-        route.permit.lenders.retain(|lender| self.relief.is_empty() || self.roster.entries.contains_key(lender));
+        route
+            .permit
+            .lenders
+            .retain(|lender| self.relief.is_empty() || self.roster.entries.contains_key(lender));
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &route, &self.border));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
@@ -232,7 +232,8 @@ impl DomainPlanner {
             let unreported = lost.common(&self.fleet_grant).without(&self.outstanding());
             self.fleet_grant.remove_all(&unreported);
             self.credit(unreported);
-        } else if !self.censuses.is_empty() && !self.roster.awaits_census() {
+        } else if !self.censuses.is_empty() && !self.roster.awaits_census() && self.roster.roll_call.is_over()
+        {
             for chunks in mem::take(&mut self.censuses) {
                 self.credit(chunks.common(&self.roster.held));
                 self.follower.news.answers += 1;
@@ -254,8 +255,9 @@ impl DomainPlanner {
         } else if self.roster.roll_call.is_over() && !awaits_census {
             let held_back = permits::held_back(self.roster.entries.values(), is_head, ledger);
             let may_read = |addr| is_head(addr) && !held_back.contains(&addr);
-            let held_by =
-                |addr| self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone());
+            let held_by = |addr| {
+                self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone())
+            };
             let orders = ledger.poll_orders(held_by, self.stealing, lines.now);
             self.follower.ask(ledger.demand(is_head).saturating_mul(2));
             orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));
@@ -304,8 +306,8 @@ impl DomainPlanner {
         let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
         if self.layout.plans.is_empty() {
             self.grew = lines.now;
-        } else if (is_walled_in && lines.waited(self.grew) > STUCK)
-            || (has_no_importer && lines.waited(self.grew) > STUCK / 8)
+        } else if (is_walled_in && lines.waited(self.grew) > STUCK + DEAD)
+            || (has_no_importer && lines.waited(self.grew) > IDLE_BEAT)
         {
             self.follower.secede(lines);
             (self.route, self.roster.is_dirty, self.grew) = (Route::default(), true, lines.now);

@@ -184,11 +184,8 @@ impl FleetPlanner {
         let is_meshed = ring.is_meshed;
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
-        let mut lending: Vec<_> = self
-            .roster
-            .present()
-            .filter(|entry| entry.health == Health::Good)
-            .collect();
+        let mut lending: Vec<_> =
+            self.roster.present().filter(|entry| entry.health == Health::Good).collect();
         lending.sort_by_cached_key(|entry| {
             let nearest =
                 loaders.iter().take(budget.readers as usize).map(|to| sites::closeness(entry, to)).max();
@@ -217,8 +214,15 @@ impl FleetPlanner {
             let permit = permits.remove(&addr).unwrap_or_default();
             let entries = &self.roster.entries;
             let sources = upstreams.primaries.iter().chain(&upstreams.standbys);
-            let crossings = sources.map(|&from| (from, sites::crossings(&entries[&from], &entries[&addr]))).collect();
-            let route = Route { is_meshed, primaries: upstreams.primaries, standbys: upstreams.standbys, crossings, permit };
+            let crossings =
+                sources.map(|&from| (from, sites::crossings(&entries[&from], &entries[&addr]))).collect();
+            let route = Route {
+                is_meshed,
+                primaries: upstreams.primaries,
+                standbys: upstreams.standbys,
+                crossings,
+                permit,
+            };
             if old.get(&addr) != Some(&route) {
                 self.roster.order(addr, Order::Route(route.clone()), lines);
             }

@@ -2,10 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Addr, Source, Time, ms};
-
-/// Then the seeker is sent elsewhere, and each further try may take this much longer.
-const DEADLINE: Time = ms(1500);
+use crate::{Addr, Source, Time, timing::ANSWER};
 
 #[derive(Default)]
 pub struct Herald {
@@ -14,6 +11,7 @@ pub struct Herald {
 
 struct Errand {
     source: Source,
+    /// Then the seeker is sent elsewhere. Each further try may take longer.
     deadline: Time,
     tries: u32,
 }
@@ -61,7 +59,7 @@ impl Herald {
                 break;
             };
             let tries = last.map_or(1, |errand| errand.tries + 1);
-            self.errands.insert(seeker, Errand { source, deadline: now + DEADLINE * tries, tries });
+            self.errands.insert(seeker, Errand { source, deadline: now + ANSWER * 2 * tries, tries });
             sent.push((seeker, source));
         }
         sent

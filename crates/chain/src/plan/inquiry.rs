@@ -7,18 +7,14 @@
 
 use chainload_model::ChunkId;
 
-use crate::{Time, ms, talk::Order};
+use crate::{
+    Time, ms,
+    talk::Order,
+    timing::{BEAT, IDLE_BEAT, STALL},
+};
 
-/// A returned chunk waits for the next grant, and heads ask for one every second.
-const BEFORE_CHECK: Time = ms(2000);
-/// In a mass restart, the node that can help may be a moment later than the one that needs it.
-const LEAST_PATIENCE: Time = ms(1500);
-/// Orders are repeated for those who arrive meanwhile.
-const REPEAT: Time = ms(500);
 /// Bounds the wait for loaders that cannot reach storage at all, and for thousands of lenders to take turns.
 const PATIENCE: Time = ms(10_000);
-/// The same when only lenders are left to try the manifest, as they are after every mistyped digest.
-const MANIFEST_PATIENCE: Time = ms(3000);
 
 /// What the fleet lacks, and some node could not read.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,16 +47,22 @@ impl Inquiry {
         self.missing = known.or(missing.map(|missing| (missing, now)));
         let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
         let order = match (missing, hope, now - since) {
-            (_, Hope::Nobody, waited) if waited >= LEAST_PATIENCE => Order::GiveUp,
+            // In a mass restart, the node that can help may be a moment later than the one that needs it.
+            (_, Hope::Nobody, waited) if waited >= BEAT * 6 => Order::GiveUp,
             (_, _, waited) if waited >= PATIENCE => Order::GiveUp,
-            (Missing::Manifest, Hope::Lenders, waited) if waited >= MANIFEST_PATIENCE => Order::GiveUp,
-            (Missing::Chunk(chunk), _, waited) if waited >= BEFORE_CHECK => Order::Check(chunk),
+            // As after every mistyped digest.
+            (Missing::Manifest, Hope::Lenders, waited) if waited >= STALL => Order::GiveUp,
+            // A returned chunk waits for the next grant, and heads ask for one every second.
+            (Missing::Chunk(chunk), Hope::Loaders | Hope::Lenders, waited) if waited >= IDLE_BEAT => {
+                Order::Check(chunk)
+            }
             _ => return None,
         };
         if matches!(order, Order::GiveUp) {
             self.missing = None;
         }
-        self.quiet_until = now + REPEAT;
+        // Orders are repeated for those who arrive meanwhile.
+        self.quiet_until = now + BEAT * 2;
         Some(order)
     }
 }
@@ -80,14 +82,14 @@ mod tests {
     fn loads_are_given_up_soon_only_if_nobody_is_left_to_try() {
         let chunk = |_| Some(Missing::Chunk(7));
         assert_eq!(first_order(chunk, Hope::Nobody), Some((1500, "GiveUp".into())));
-        assert_eq!(first_order(chunk, Hope::Lenders), Some((2000, "Check(7)".into())));
-        assert_eq!(first_order(chunk, Hope::Loaders), Some((2000, "Check(7)".into())));
+        assert_eq!(first_order(chunk, Hope::Lenders), Some((1000, "Check(7)".into())));
+        assert_eq!(first_order(chunk, Hope::Loaders), Some((1000, "Check(7)".into())));
         assert_eq!(first_order(|_| None, Hope::Nobody), None);
     }
 
     #[test]
     fn nothing_is_ordered_while_others_keep_supplying_what_is_missing() {
-        let moving_on = |at| Some(Missing::Chunk(at as u32 / 1500));
+        let moving_on = |at| Some(Missing::Chunk(at as u32 / 900));
         assert_eq!(first_order(moving_on, Hope::Loaders), None);
     }
 

@@ -42,8 +42,15 @@ impl Layout {
         let mut exits = choose_exits(&ring, &upstreams);
         // A lone exit's upload is partly spent on its slow rack-mates, so they stand by to make that up.
         if let [only] = exits[..] {
-            let slow = ring.loaders().into_iter().filter(|entry| entry.addr != only.addr && entry.health <= Health::Slow);
-            exits.extend(slow.filter(|entry| entry.health > Health::Good).take(MAX_LANES).map(|entry| Exit { addr: entry.addr, lane: Lane::NONE }));
+            let slow = ring
+                .loaders()
+                .into_iter()
+                .filter(|entry| entry.addr != only.addr && entry.health <= Health::Slow);
+            exits.extend(
+                slow.filter(|entry| entry.health > Health::Good)
+                    .take(MAX_LANES)
+                    .map(|entry| Exit { addr: entry.addr, lane: Lane::NONE }),
+            );
         }
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
@@ -57,7 +64,9 @@ impl Layout {
             let mut feeds = Vec::new();
             // An outcast relays nothing in return, so everyone bears a share of feeding it.
             if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 {
-                feeds.extend(feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }));
+                feeds.extend(
+                    feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }),
+                );
             }
             ranked.for_each(|(rank, from)| add(&mut feeds, Feed::in_ring(from, rank)));
             if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
@@ -66,7 +75,8 @@ impl Layout {
             feeds.retain(|feed| feed.from != addr);
             for feed in &mut feeds {
                 // A mesh across a site's link would take a chunk in twice.
-                feed.is_meshed = if feed.distance == 0 { ring.is_meshed } else { route.is_meshed && feed.distance == 1 };
+                feed.is_meshed =
+                    if feed.distance == 0 { ring.is_meshed } else { route.is_meshed && feed.distance == 1 };
             }
             plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
         }
@@ -103,7 +113,11 @@ fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
     let best = entries.iter().map(|entry| entry.health).min();
     entries.retain(|entry| Some(entry.health) == best);
     entries.truncate(MAX_LANES);
-    entries.iter().zip(Lane::split(entries.len())).map(|(entry, lane)| Exit { addr: entry.addr, lane }).collect()
+    entries
+        .iter()
+        .zip(Lane::split(entries.len()))
+        .map(|(entry, lane)| Exit { addr: entry.addr, lane })
+        .collect()
 }
 
 fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Route, border: &Border) {
@@ -119,7 +133,8 @@ fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Rout
     }
     // Where no other domain has a lane, the next node in its exit's ring has it too.
     for &domain in &route.primaries {
-        let (helpers, exits): (Vec<Exit>, Vec<_>) = border.exits_of(domain).iter().partition(|exit| exit.lane == Lane::NONE);
+        let (helpers, exits): (Vec<Exit>, Vec<_>) =
+            border.exits_of(domain).iter().partition(|exit| exit.lane == Lane::NONE);
         helpers.iter().for_each(|helper| add_exit(1, domain, helper.addr, Lane::ALL));
         for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
             // If that is a primary already, it cannot stand by as well, so it takes over.

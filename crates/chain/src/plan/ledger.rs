@@ -7,10 +7,8 @@ use std::collections::BTreeMap;
 
 use chainload_model::ChunkSet;
 
-use crate::{Addr, Time, ms, talk::Order};
+use crate::{Addr, Time, talk::Order, timing::BEAT};
 
-/// Time for a victim to answer, and for its rate to show the effect.
-const BETWEEN_STEALS: Time = ms(300);
 /// Rates look back over about this many busy seconds.
 const MEMORY: f64 = 1.5;
 
@@ -116,7 +114,8 @@ impl Ledger {
         let (mut orders, mut thieves) = (Vec::new(), Vec::new());
         let mut askers = Vec::new();
         for (&addr, reader) in &mut self.readers {
-            reader.robbed.take_if(|at| *at + BETWEEN_STEALS < now);
+            // A victim needs a beat to answer, and for its rate to show the effect.
+            reader.robbed.take_if(|at| *at + BEAT < now);
             if !reader.granted.is_empty() {
                 (reader.landed, reader.busy) = (reader.landed * fade, reader.busy * fade + elapsed);
             }
@@ -130,7 +129,9 @@ impl Ledger {
         for (addr, reader, held) in askers {
             let free = self.pool.without(&held);
             let mut chunks = free.common(&self.first).take_first(reader.asked as usize);
-            chunks.add_all(&free.without(&self.first).take_first(reader.asked as usize - chunks.len() as usize));
+            chunks.add_all(
+                &free.without(&self.first).take_first(reader.asked as usize - chunks.len() as usize),
+            );
             self.pool.remove_all(&chunks);
             if chunks.is_empty() {
                 thieves.push((reader.left(), reader.rate()));
@@ -168,6 +169,7 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ms;
 
     #[test]
     fn a_fast_thief_takes_nearly_all_from_a_slow_victim_and_only_once_it_is_returned() {
@@ -204,7 +206,8 @@ mod tests {
 
     #[test]
     fn chunks_that_another_domain_may_be_reading_are_not_forgone() {
-        let (reader, mut ledger) = ("10.0.0.1:1".parse().unwrap(), Ledger { lent: (0..5).collect(), ..Ledger::default() });
+        let (reader, mut ledger) =
+            ("10.0.0.1:1".parse().unwrap(), Ledger { lent: (0..5).collect(), ..Ledger::default() });
         ledger.adopt(reader, (0..20).collect());
         assert_eq!(ledger.forgo(reader), (5..20).collect());
         assert_eq!(ledger.granted(), (0..5).collect());

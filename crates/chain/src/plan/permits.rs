@@ -2,12 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::{
-    entry::Entry,
-    ledger::Ledger,
-    roster::Roster,
-    sites::closeness,
-};
+use super::{entry::Entry, ledger::Ledger, roster::Roster, sites::closeness};
 use crate::{Addr, health::Health, talk::Permit};
 
 /// After this many failed reads in a row, even a slow node is the better reader.

@@ -4,12 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
-use super::{
-    entry::Entry,
-    herald::Herald,
-    ledger::Ledger,
-    roll_call::RollCall,
-};
+use super::{entry::Entry, herald::Herald, ledger::Ledger, roll_call::RollCall};
 use crate::{
     Addr, Note, Source, Want,
     health::Health,
@@ -232,7 +227,8 @@ impl Roster {
         let was_loading = entry.is_loading();
         if let Some(standing) = report.standing {
             self.ledger.first.add_all(&standing.first);
-            self.must_recount |= (&standing.restoring, &standing.trapped) != (&entry.standing.restoring, &entry.standing.trapped);
+            self.must_recount |= (&standing.restoring, &standing.trapped)
+                != (&entry.standing.restoring, &entry.standing.trapped);
             entry.standing = standing;
         }
         let has_begun = entry.is_loading() && !was_loading;

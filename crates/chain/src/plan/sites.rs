@@ -160,7 +160,7 @@ mod tests {
                 standing: standing.into(),
                 have: ChunkSet::all(held),
                 permit: ChunkSet::default(),
- spent: ChunkSet::default(),
+                spent: ChunkSet::default(),
             };
             roster.handle_message(lines.add(Role::New), join, &mut lines);
         }

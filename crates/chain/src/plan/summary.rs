@@ -4,8 +4,7 @@ use chainload_model::ChunkSet;
 
 use super::domain::DomainPlanner;
 use crate::{
-    Addr, Want,
-    Record,
+    Addr, Record, Want,
     health::FALLEN,
     talk::{Blame, Gauge, Lines, Standing},
 };
@@ -18,11 +17,18 @@ impl DomainPlanner {
     pub(super) fn gauge(&self) -> Gauge {
         let all = || self.roster.present().map(|entry| &entry.gauge);
         let most = |of: fn(&Gauge) -> u64| all().map(of).max().unwrap_or(0);
-        let importers = || self.layout.imports.iter().filter_map(|lane| Some(&self.roster.entries.get(&lane.addr)?.gauge));
+        let importers = || {
+            self.layout.imports.iter().filter_map(|lane| Some(&self.roster.entries.get(&lane.addr)?.gauge))
+        };
         let is_awaited = |addr| all().any(|gauge| gauge.waiting_on == Some(addr));
-        let has_awaited_exit = |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
+        let has_awaited_exit =
+            |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
         let total = all().fold(0, |sum: u64, gauge| sum.saturating_add(gauge.speed));
-        let record = Record { link: most(|gauge| gauge.record.link), uplink: most(|gauge| gauge.record.uplink), burst: most(|gauge| gauge.record.burst) };
+        let record = Record {
+            link: most(|gauge| gauge.record.link),
+            uplink: most(|gauge| gauge.record.uplink),
+            burst: most(|gauge| gauge.record.burst),
+        };
         let has_backlog = importers().filter(|gauge| gauge.has_any_backlog).count() * 2 > importers().count();
         let is_excused = all().any(|gauge| gauge.speed > 0 && !gauge.is_trickling);
         Gauge {
@@ -89,7 +95,11 @@ impl DomainPlanner {
             blame: self.blame(),
             accused,
             cut_off: false,
-            slow: self.roster.present().filter(|entry| entry.is_loading() && entry.health > crate::Health::Good).count() as u32,
+            slow: self
+                .roster
+                .present()
+                .filter(|entry| entry.is_loading() && entry.health > crate::Health::Good)
+                .count() as u32,
             trapped: self.roster.trapped.clone(),
         }
     }

@@ -26,7 +26,12 @@ impl Roster {
             // Once storage helps, less is asked of a slow holder. What counts is what it managed alone.
             let is_relieved = entry.grade == Health::Slow && !entry.is_loading();
             entry.managed = entry.gauge.speed.max(if is_relieved { entry.managed } else { 0 });
-            let grade = jury.grade(entry.addr, &Gauge { speed: entry.managed, ..entry.gauge }, entry.is_loading(), entry.grade);
+            let grade = jury.grade(
+                entry.addr,
+                &Gauge { speed: entry.managed, ..entry.gauge },
+                entry.is_loading(),
+                entry.grade,
+            );
             // A node that a bypass has squeezed recovers within this time.
             entry.regraded = (grade != entry.grade).then(|| entry.regraded.unwrap_or(lines.now));
             if entry.regraded.is_some_and(|since| lines.waited(since) >= BEAT * 2) {
@@ -88,8 +93,9 @@ impl Roster {
             let is_needed = loaders == 0 && entry.is_loading();
             entry.outcast_until.take_if(|until| *until < now || is_needed);
             let others = loaders.saturating_sub(entry.is_loading().into());
-            let is_accused =
-                accusers.get(&entry.addr).is_some_and(|&(count, is_credible)| others > 0 && count > 1 && is_credible);
+            let is_accused = accusers
+                .get(&entry.addr)
+                .is_some_and(|&(count, is_credible)| others > 0 && count > 1 && is_credible);
             if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
                 (entry.outcast_until, loaders) = (Some(now + PENALTY), others);
             }

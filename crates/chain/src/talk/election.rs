@@ -4,7 +4,10 @@
 //! down or out of reach: nodes that can reach each other pick the same planner.
 
 use super::{ConnId, Level, Lines, Message, Role};
-use crate::{Addr, Time, timing::{ANSWER, RETRY}};
+use crate::{
+    Addr, Time,
+    timing::{ANSWER, RETRY},
+};
 
 pub struct Election {
     level: Level,
@@ -46,7 +49,9 @@ impl Election {
 
     /// The winner and an open line to it, once everyone more senior has failed to answer.
     pub fn poll_winner(&mut self, lines: &mut Lines) -> Option<(Addr, ConnId)> {
-        let is_out = |k: &Knock| k.is_present.map_or_else(|| lines.waited_for_answer(k.at) > ANSWER, |present| !present);
+        let is_out = |k: &Knock| {
+            k.is_present.map_or_else(|| lines.waited_for_answer(k.at) > ANSWER, |present| !present)
+        };
         let first = self.knocks.iter().position(|knock| !is_out(knock));
         if let Some(place) = first.filter(|&place| self.knocks[place].is_present.is_some()) {
             let winner = self.knocks.remove(place).conn;

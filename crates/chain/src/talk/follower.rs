@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, mem};
 use chainload_model::ChunkSet;
 
 use super::{ConnId, Gauge, Level, Lines, Message, Report, Standing, election::Election, retry_after};
-use crate::{Addr, Directory, Note, Time, timing::{IDLE_BEAT, PENALTY}};
+use crate::{
+    Addr, Directory, Note, Time,
+    timing::{IDLE_BEAT, PENALTY},
+};
 
 pub struct Follower {
     level: Level,
@@ -155,9 +158,13 @@ impl Follower {
 
     /// Speeds are news only when they have moved by an eighth.
     pub fn set_gauge(&mut self, new: Gauge) {
-        let speeds = |gauge: Gauge| [gauge.speed, gauge.receiving, gauge.potential, gauge.record.link, gauge.record.uplink];
-        let flags = |gauge: Gauge| (gauge.is_trickling, gauge.has_backlog, gauge.has_any_backlog, gauge.waiting_on);
-        let has_moved = speeds(self.gauged).into_iter().zip(speeds(new)).any(|(old, new)| old.abs_diff(new) > old / 8);
+        let speeds = |gauge: Gauge| {
+            [gauge.speed, gauge.receiving, gauge.potential, gauge.record.link, gauge.record.uplink]
+        };
+        let flags =
+            |gauge: Gauge| (gauge.is_trickling, gauge.has_backlog, gauge.has_any_backlog, gauge.waiting_on);
+        let has_moved =
+            speeds(self.gauged).into_iter().zip(speeds(new)).any(|(old, new)| old.abs_diff(new) > old / 8);
         if has_moved || flags(self.gauged) != flags(new) {
             (self.gauged, self.news.gauge) = (new, Some(new));
         }

@@ -6,7 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Level, Message};
-use crate::{Action, Addr, Event, Node, Note, Time, health::Liveness, timing::{BEAT, DEAD, IDLE_BEAT}};
+use crate::{
+    Action, Addr, Event, Node, Note, Time,
+    health::Liveness,
+    timing::{BEAT, DEAD, IDLE_BEAT},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
@@ -99,9 +103,11 @@ impl Lines {
 
     /// Whether two or more of our planners and followers are all slow to answer. The queue is then at our own end.
     pub fn is_jammed(&self) -> bool {
-        let is_witness = |conn: &&Conn| conn.twin.is_none() && matches!(conn.role, Role::Planner(_) | Role::Follower(_));
+        let is_witness =
+            |conn: &&Conn| conn.twin.is_none() && matches!(conn.role, Role::Planner(_) | Role::Follower(_));
         let mut witnesses = self.conns.values().filter(is_witness);
-        witnesses.clone().count() > 1 && witnesses.all(|conn| self.waited(self.now - conn.liveness.delay(self.now)) > BEAT)
+        witnesses.clone().count() > 1
+            && witnesses.all(|conn| self.waited(self.now - conn.liveness.delay(self.now)) > BEAT)
     }
 
     pub fn add(&mut self, role: Role) -> ConnId {

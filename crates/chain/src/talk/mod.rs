@@ -7,9 +7,14 @@ mod message;
 
 pub use follower::Follower;
 pub use lines::{ConnId, Lines, Role};
-pub use message::{Blame, Exit, Feed, Gauge, Lack, Level, Message, Offer, Order, Permit, Plan, Report, Route, Standing};
+pub use message::{
+    Blame, Exit, Feed, Gauge, Lack, Level, Message, Offer, Order, Permit, Plan, Report, Route, Standing,
+};
 
-use crate::{Time, timing::{ANSWER, PENALTY}};
+use crate::{
+    Time,
+    timing::{ANSWER, PENALTY},
+};
 
 /// When to call again on one who has been absent this long. A frozen node wakes to every call at once.
 pub fn retry_after(absence: Time) -> Time {

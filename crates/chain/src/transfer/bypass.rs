@@ -1,12 +1,7 @@
 //! When to take what a standby can spare, and saying so when that lasts.
 
 use super::upstream::{Trouble, Upstream};
-use crate::{
-    Addr, Note, Time, Traffic,
-    health::SLOW,
-    talk::Lines,
-    timing::ANSWER,
-};
+use crate::{Addr, Note, Time, Traffic, health::SLOW, talk::Lines, timing::ANSWER};
 
 /// We are short if the chain gives us less than this share of what a standby's link can do.
 const SHORT: f64 = 0.88;
@@ -29,7 +24,8 @@ pub fn is_needed(standby: &Upstream, all: &[Upstream], traffic: &Traffic, now: T
     if feed.distance > 0 && capacity < traffic.speed * SLOW {
         return true;
     }
-    let mut alike = primaries().filter(|primary| (primary.feed().distance > 0) == (feed.distance > 0)).peekable();
+    let mut alike =
+        primaries().filter(|primary| (primary.feed().distance > 0) == (feed.distance > 0)).peekable();
     let is_chain_slow =
         alike.peek().is_none() || alike.any(|primary| primary.speed(traffic.memory, now) < capacity * SLOW);
     is_chain_slow && traffic.receiving - standby_rate(all, traffic, now) < capacity * SHORT
@@ -86,9 +82,11 @@ mod tests {
     /// Whether a standby of 1,000 is needed, when we receive so much and our primary last spoke, at 0 ms, of such a link.
     fn needed(receiving: f64, primary: u64, distance: u8, now: u64) -> bool {
         let all = [(0, 0, primary), (1, distance, 1000)].map(|(rank, distance, capacity)| {
-            let mut upstream = Upstream::new(Feed { distance, ..Feed::in_ring(([10, 0, 0, rank], 1).into(), rank) });
+            let mut upstream =
+                Upstream::new(Feed { distance, ..Feed::in_ring(([10, 0, 0, rank], 1).into(), rank) });
             let allowance = Allowance { limit: None, capacity };
-            let offer = Offer { chunks: ChunkSet::all(1), sole: ChunkSet::default(), left: Some(9), allowance };
+            let offer =
+                Offer { chunks: ChunkSet::all(1), sole: ChunkSet::default(), left: Some(9), allowance };
             upstream.handle_message(Message::Offer(offer), &Needs::of_chunks(10), Time::ZERO);
             upstream
         });

@@ -40,14 +40,26 @@ impl Intake {
             }
         }
         for upstream in &mut self.upstreams {
-            upstream.follow(feeds.iter().copied().find(|feed| feed.from == upstream.feed().from), needs, lines);
+            upstream.follow(
+                feeds.iter().copied().find(|feed| feed.from == upstream.feed().from),
+                needs,
+                lines,
+            );
         }
         self.upstreams.sort_by_key(|upstream| (upstream.feed().rank, upstream.feed().distance == 0));
     }
 
     /// `None` is the end of the connection.
-    pub fn handle_message(&mut self, conn: ConnId, message: Option<Message>, needs: &Needs, lines: &mut Lines) {
-        let Some(place) = self.upstreams.iter().position(|upstream| upstream.conn() == Some(conn)) else { return };
+    pub fn handle_message(
+        &mut self,
+        conn: ConnId,
+        message: Option<Message>,
+        needs: &Needs,
+        lines: &mut Lines,
+    ) {
+        let Some(place) = self.upstreams.iter().position(|upstream| upstream.conn() == Some(conn)) else {
+            return;
+        };
         let upstream = &mut self.upstreams[place];
         let is_first = upstream.left().is_none();
         match message {
@@ -64,7 +76,14 @@ impl Intake {
         self.has_news = true;
     }
 
-    pub fn handle_fetched(&mut self, peer: Addr, chunk: ChunkId, outcome: &Outcome, traffic: &Traffic, now: Time) {
+    pub fn handle_fetched(
+        &mut self,
+        peer: Addr,
+        chunk: ChunkId,
+        outcome: &Outcome,
+        traffic: &Traffic,
+        now: Time,
+    ) {
         if let Some(place) = self.find(peer) {
             self.upstreams[place].handle_fetched(chunk, outcome, traffic.memory, now);
         }
@@ -81,6 +100,11 @@ impl Intake {
         self.upstreams.iter_mut().for_each(|upstream| upstream.review(needs));
     }
 
+    /// Has every upstream say again what it holds.
+    pub fn ask_again(&mut self, needs: &Needs, lines: &mut Lines) {
+        self.upstreams.iter_mut().filter(|up| !up.is_retired()).for_each(|up| up.subscribe(needs, lines));
+    }
+
     pub fn cover(&mut self, chunks: &ChunkSet) {
         self.upstreams.iter_mut().for_each(|upstream| upstream.cover(chunks));
     }
@@ -95,7 +119,8 @@ impl Intake {
         let now = lines.now;
         for chunk in self.failed.common(&needs.wanted).iter() {
             let able = |(_, up): &(usize, &Upstream)| up.ready().contains(chunk) && up.is_usable(lines);
-            let quickest = self.upstreams.iter().enumerate().filter(able).min_by_key(|(_, up)| up.window().latest());
+            let quickest =
+                self.upstreams.iter().enumerate().filter(able).min_by_key(|(_, up)| up.window().latest());
             if let Some((place, _)) = quickest.filter(|(_, upstream)| upstream.has_room(now)) {
                 self.fetch(place, chunk, needs, lines);
             }
@@ -104,7 +129,10 @@ impl Intake {
         for place in 0..self.upstreams.len() {
             let upstream = &self.upstreams[place];
             let (is_standby, kind) = (!upstream.is_primary(), usize::from(upstream.feed().distance > 0));
-            if upstream.ready().is_empty() || (is_standby && (is_stopped[kind] || !bypass::is_needed(upstream, &self.upstreams, traffic, now))) {
+            if upstream.ready().is_empty()
+                || (is_standby
+                    && (is_stopped[kind] || !bypass::is_needed(upstream, &self.upstreams, traffic, now)))
+            {
                 continue;
             }
             while let Some(chunk) = self.next_from(&self.upstreams[place], needs, traffic, lines) {
@@ -113,7 +141,8 @@ impl Intake {
             // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
             let upstream = &self.upstreams[place];
             let spare = upstream.allowance().limit.unwrap_or(0) as f64;
-            is_stopped[kind] |= is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
+            is_stopped[kind] |=
+                is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -127,7 +156,13 @@ impl Intake {
     }
 
     /// `storage` is the window of our own reads, with the chunks that we may read.
-    pub fn tick(&mut self, storage: (&Window, &ChunkSet), needs: &Needs, traffic: &Traffic, lines: &mut Lines) {
+    pub fn tick(
+        &mut self,
+        storage: (&Window, &ChunkSet),
+        needs: &Needs,
+        traffic: &Traffic,
+        lines: &mut Lines,
+    ) {
         let now = lines.now;
         self.upstreams.retain(|upstream| !upstream.is_retired() || !upstream.window().is_empty());
         // With two beats' worth to get on with, offers may come in batches.
@@ -135,7 +170,10 @@ impl Intake {
         for place in 0..self.upstreams.len() {
             let upstream = &self.upstreams[place];
             let is_eager = match self.urgency.count(upstream.ready()) as f64 {
-                _ if !upstream.is_primary() => Some(bypass::is_needed(upstream, &self.upstreams, traffic, now) && !upstream.allowance().is_zero()),
+                _ if !upstream.is_primary() => Some(
+                    bypass::is_needed(upstream, &self.upstreams, traffic, now)
+                        && !upstream.allowance().is_zero(),
+                ),
                 backlog => (backlog < well_fed || backlog > well_fed * 2.0).then_some(backlog < well_fed),
             };
             let is_late = self.is_late(upstream, storage, needs, traffic, lines);
@@ -164,7 +202,9 @@ impl Intake {
     /// Whether one of them is in our own domain, and has a faster link than ours.
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
         let is_ring = |up: &&Upstream| up.feed().distance == 0 && (up.is_primary() || up.feed().is_meshed);
-        self.long_backlogged(lines).filter(is_ring).any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
+        self.long_backlogged(lines)
+            .filter(is_ring)
+            .any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -190,7 +230,9 @@ impl Intake {
 
     /// Those of them that stop us: the chain itself, or a standby that has what we lack and spoils it.
     pub fn culprits(&self, now: Time) -> impl Iterator<Item = Feed> {
-        self.faulty(now).filter(|upstream| upstream.is_primary() || upstream.is_spoiling()).map(Upstream::feed)
+        self.faulty(now)
+            .filter(|upstream| upstream.is_primary() || upstream.is_spoiling())
+            .map(Upstream::feed)
     }
 
     pub fn status(&self, traffic: &Traffic, now: Time) -> Vec<UpstreamStatus> {
@@ -220,12 +262,15 @@ impl Intake {
     }
 
     fn long_backlogged(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
-        self.upstreams.iter().filter(|up| up.backlogged().is_some_and(|since| lines.waited(since) >= BEAT * 2))
+        self.upstreams
+            .iter()
+            .filter(|up| up.backlogged().is_some_and(|since| lines.waited(since) >= BEAT * 2))
     }
 
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
         let (feed, now) = (from.feed(), lines.now);
-        if from.ready().is_empty() || !from.is_paid_for(now) || !from.has_room(now) || !from.is_usable(lines) {
+        if from.ready().is_empty() || !from.is_paid_for(now) || !from.has_room(now) || !from.is_usable(lines)
+        {
             return None;
         }
         let others = || self.upstreams.iter().filter(|other| other.feed().from != feed.from);
@@ -233,16 +278,24 @@ impl Intake {
         let mut rare = ChunkSet::default();
         if feed.is_meshed || self.bypass.is_on() || feed.distance > 1 {
             rare = from.ready().clone();
-            others().filter(|other| !other.allowance().is_zero()).for_each(|other| rare.remove_all(other.ready()));
+            others()
+                .filter(|other| !other.allowance().is_zero())
+                .for_each(|other| rare.remove_all(other.ready()));
         }
         let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(from.ready()));
-        let preferences = needs.first.iter().chain([from.sole()]).chain(urgent).chain([&rare]);
-        let chunk = self.order(from, needs, traffic, lines).pick(from, preferences)?;
+        let order = self.order(from, needs, traffic, lines);
+        let chunk = match &needs.first {
+            // Storage is read far ahead of the links, so what it has just given would put off what the reader needs.
+            Some(first) => order.pick(from, [first].into_iter().chain(urgent)),
+            None => order.pick(from, [from.sole()].into_iter().chain(urgent).chain([&rare])),
+        }?;
 
         // What a nearer upstream has must not cross a site's link.
         let is_nearer = |other: &&Upstream| other.is_primary() && other.feed().distance < feed.distance;
         let is_at_hand = feed.distance > 1
-            && others().filter(is_nearer).any(|other| other.is_usable(lines) && other.ready().contains(chunk));
+            && others()
+                .filter(is_nearer)
+                .any(|other| other.is_usable(lines) && other.ready().contains(chunk));
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
         let is_in_the_way =
             self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
@@ -250,7 +303,6 @@ impl Intake {
     }
 
     fn order(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Order {
-        let is_hurried = self.urgency.lacks().next().is_some();
         let is_shared = from.feed().is_meshed || (!from.is_primary() && from.left().is_none());
         let lot = || BuildHasherDefault::<DefaultHasher>::default().hash_one((lines.me, needs.wanted.len()));
         match () {
@@ -259,13 +311,20 @@ impl Intake {
                 Order::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
             }
             _ if is_shared => Order::Random(lot()),
-            _ if needs.first.is_some() && !is_hurried => Order::Lowest,
+            _ if needs.first.is_some() => Order::Lowest,
             _ => Order::Oldest,
         }
     }
 
     /// Whether the upstream's oldest fetch should go to another, or to storage.
-    fn is_late(&self, from: &Upstream, storage: (&Window, &ChunkSet), needs: &Needs, traffic: &Traffic, lines: &Lines) -> bool {
+    fn is_late(
+        &self,
+        from: &Upstream,
+        storage: (&Window, &ChunkSet),
+        needs: &Needs,
+        traffic: &Traffic,
+        lines: &Lines,
+    ) -> bool {
         let Some((chunk, asked)) = from.window().oldest() else { return false };
         let able = |other: &&Upstream| {
             other.feed().from != from.feed().from && other.is_usable(lines) && other.can_serve(chunk, needs)
@@ -283,7 +342,8 @@ impl Intake {
         let awaited = || {
             let mut awaited = upstream.awaited(needs);
             // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
-            let imports = self.upstreams.iter().filter(|import| import.is_primary() && import.feed().distance > 0);
+            let imports =
+                self.upstreams.iter().filter(|import| import.is_primary() && import.feed().distance > 0);
             for import in imports.filter(|_| upstream.feed().distance == 0) {
                 awaited.remove_all(&import.feed().lane.select(&awaited.without(&needs.covered)));
             }
@@ -299,12 +359,7 @@ impl Intake {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        Action,
-        lanes::Lane,
-        talk::Offer,
-        transfer::spare::Allowance,
-    };
+    use crate::{Action, lanes::Lane, talk::Offer, transfer::spare::Allowance};
 
     fn addr(host: u8) -> Addr {
         ([10, 0, 0, host], 1).into()
@@ -319,7 +374,8 @@ mod tests {
     fn standbys_asked(count: u8, spare: u64, receiving: f64) -> usize {
         let feeds: Vec<_> = (1..=count).map(|rank| Feed::in_ring(addr(rank), rank)).collect();
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
-        let (mut intake, allowance) = (Intake::default(), Allowance { limit: Some(spare), capacity: 1_000_000 });
+        let (mut intake, allowance) =
+            (Intake::default(), Allowance { limit: Some(spare), capacity: 1_000_000 });
         intake.set_feeds(&feeds, &needs, &mut lines);
         for feed in feeds {
             let all = Offer { chunks: ChunkSet::all(100), sole: ChunkSet::default(), left: None, allowance };
@@ -344,12 +400,24 @@ mod tests {
     #[test]
     fn the_ring_is_not_hurried_for_what_we_must_import() {
         let mut needs = Needs::of_chunks(200);
-        (needs.have, needs.wanted, needs.covered) = ((0..100).collect(), (100..200).collect(), (0..150).collect());
+        (needs.have, needs.wanted, needs.covered) =
+            ((0..100).collect(), (100..200).collect(), (0..150).collect());
         let (lanes, ring) = (Lane::split(2), Feed::in_ring(addr(1), 0));
         let import = Feed { lane: lanes[0], distance: 1, ..Feed::in_ring(addr(2), 0) };
         let (mut intake, mut lines) = (Intake::default(), Lines::new(addr(0), Time::ZERO));
         intake.set_feeds(&[ring, import], &needs, &mut lines);
-        offer(&mut intake, ring, Offer { chunks: ChunkSet::default(), sole: ChunkSet::default(), left: Some(200), allowance: Allowance::ALL }, &needs, &mut lines);
+        offer(
+            &mut intake,
+            ring,
+            Offer {
+                chunks: ChunkSet::default(),
+                sole: ChunkSet::default(),
+                left: Some(200),
+                allowance: Allowance::ALL,
+            },
+            &needs,
+            &mut lines,
+        );
 
         let Some(Action::Send(_, Message::Hurry(lacks))) = lines.actions.back() else { panic!("no hurry") };
         let expected = (100..200).filter(|&chunk| chunk < 150 || lanes[1].contains(chunk));

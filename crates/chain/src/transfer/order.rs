@@ -16,7 +16,11 @@ pub enum Order {
 
 impl Order {
     /// Narrows the ready chunks by each preference in turn, skipping any that would leave none.
-    pub fn pick<'a>(self, from: &Upstream, preferences: impl Iterator<Item = &'a ChunkSet>) -> Option<ChunkId> {
+    pub fn pick<'a>(
+        self,
+        from: &Upstream,
+        preferences: impl Iterator<Item = &'a ChunkSet>,
+    ) -> Option<ChunkId> {
         let mut narrowed: Option<ChunkSet> = None;
         for preferred in preferences {
             let candidates = narrowed.as_ref().unwrap_or(from.ready());
@@ -47,7 +51,12 @@ mod tests {
     fn upstream() -> Upstream {
         let mut upstream = Upstream::new(Feed::in_ring(([10, 0, 0, 1], 1).into(), 0));
         for (at, chunks) in [(0, 20..30), (100, 0..10), (200, 10..20)] {
-            let offer = Offer { chunks: chunks.collect(), sole: ChunkSet::default(), left: None, allowance: Allowance::ALL };
+            let offer = Offer {
+                chunks: chunks.collect(),
+                sole: ChunkSet::default(),
+                left: None,
+                allowance: Allowance::ALL,
+            };
             upstream.handle_message(Message::Offer(offer), &Needs::of_chunks(30), ms(at));
         }
         upstream

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{spare::{Allowance, Claim}, trial::Trial};
+use super::{
+    spare::{Allowance, Claim},
+    trial::Trial,
+};
 use crate::{
     Addr, Time, Traffic,
     health::Rate,
@@ -34,7 +37,15 @@ struct Subscriber {
 }
 
 impl Outlet {
-    pub fn subscribe(&mut self, conn: ConnId, addr: Addr, feed: Feed, useful: &ChunkSet, traffic: &Traffic, now: Time) {
+    pub fn subscribe(
+        &mut self,
+        conn: ConnId,
+        addr: Addr,
+        feed: Feed,
+        useful: &ChunkSet,
+        traffic: &Traffic,
+        now: Time,
+    ) {
         let old = self.subscribers.get(&conn);
         let is_new_primary = feed.is_primary() && old.is_none_or(|old| !old.feed.is_primary());
         let presumed = if is_new_primary { traffic.capacity * feed.lane.share() } else { 0.0 };
@@ -60,7 +71,8 @@ impl Outlet {
         };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
         let share = |is_primary| {
-            let claims = claims.iter().filter(|claim| claim.feed.is_primary() == is_primary && !claim.feed.is_meshed);
+            let claims =
+                claims.iter().filter(|claim| claim.feed.is_primary() == is_primary && !claim.feed.is_meshed);
             claims.map(|claim| claim.rate).sum::<f64>() / traffic.capacity
         };
         let is_on_trial = self.trial.poll(share(true), share(false), traffic.memory, now);
@@ -82,7 +94,9 @@ impl Outlet {
 
     /// `is_sole` if we have just read it from storage.
     pub fn offer(&mut self, chunk: ChunkId, is_sole: bool) {
-        for subscriber in self.subscribers.values_mut().filter(|subscriber| subscriber.feed.lane.contains(chunk)) {
+        for subscriber in
+            self.subscribers.values_mut().filter(|subscriber| subscriber.feed.lane.contains(chunk))
+        {
             subscriber.unsent.insert(chunk);
             if is_sole {
                 subscriber.unsent_sole.insert(chunk);
@@ -100,8 +114,12 @@ impl Outlet {
         for (&conn, subscriber) in &mut self.subscribers {
             if subscriber.has_news(left.is_some(), lines.now) {
                 subscriber.told = Some((lines.now, subscriber.allowance));
-                let (chunks, sole) = (mem::take(&mut subscriber.unsent), mem::take(&mut subscriber.unsent_sole));
-                lines.send(conn, Message::Offer(Offer { chunks, sole, left, allowance: subscriber.allowance }));
+                let (chunks, sole) =
+                    (mem::take(&mut subscriber.unsent), mem::take(&mut subscriber.unsent_sole));
+                lines.send(
+                    conn,
+                    Message::Offer(Offer { chunks, sole, left, allowance: subscriber.allowance }),
+                );
             }
         }
     }

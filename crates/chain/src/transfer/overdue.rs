@@ -32,8 +32,12 @@ mod tests {
 
     #[test]
     fn a_late_fetch_moves_sooner_when_it_holds_up_the_end() {
-        let moves = |waited, left| is_overdue(ms(waited), &after(20, true), &after(20, true), ms(left), ms(9000));
-        assert_eq!([moves(300, 0), moves(400, 0), moves(400, 9000), moves(1500, 9000)], [false, true, false, true]);
+        let moves =
+            |waited, left| is_overdue(ms(waited), &after(20, true), &after(20, true), ms(left), ms(9000));
+        assert_eq!(
+            [moves(300, 0), moves(400, 0), moves(400, 9000), moves(1500, 9000)],
+            [false, true, false, true]
+        );
     }
 
     #[test]
@@ -43,7 +47,8 @@ mod tests {
 
     #[test]
     fn a_fetch_goes_back_only_after_much_longer_than_it_waited_there() {
-        let moves = |waited| is_overdue(ms(waited), &Window::default(), &after(1000, false), Time::ZERO, ms(9000));
+        let moves =
+            |waited| is_overdue(ms(waited), &Window::default(), &after(1000, false), Time::ZERO, ms(9000));
         assert!(!moves(3900) && moves(4100));
     }
 }

@@ -48,7 +48,9 @@ impl Allowance {
         let spare = capacity - (other_versions + all.iter().map(claimed).sum::<f64>()) * (1.0 + NOISE);
         let limit = match claim.feed {
             Feed { is_meshed: true, .. } | Feed { rank: 0, distance: 0, .. } => None,
-            Feed { rank: 0, .. } => Some(spare.max(due(claim))).filter(|&limit| limit < capacity * (1.0 - NOISE)),
+            Feed { rank: 0, .. } => {
+                Some(spare.max(due(claim))).filter(|&limit| limit < capacity * (1.0 - NOISE))
+            }
             // A bypass begins only if those before it are clearly slow.
             _ if self.is_zero() && spare < capacity * (1.0 - SLOW) => Some(0.0),
             _ => Some(spare.max(0.0)),
@@ -93,7 +95,10 @@ mod tests {
 
     #[test]
     fn nothing_is_spare_in_a_healthy_ring() {
-        assert_eq!(limits(Allowance::ALL, [750.0, 250.0, 0.0, 0.0], 0.0), [None, Some(275), Some(0), Some(0)]);
+        assert_eq!(
+            limits(Allowance::ALL, [750.0, 250.0, 0.0, 0.0], 0.0),
+            [None, Some(275), Some(0), Some(0)]
+        );
     }
 
     #[test]
@@ -110,6 +115,9 @@ mod tests {
 
     #[test]
     fn other_versions_come_before_standbys() {
-        assert_eq!(limits(Allowance::ALL, [150.0, 250.0, 0.0, 0.0], 600.0), [None, Some(275), Some(0), Some(0)]);
+        assert_eq!(
+            limits(Allowance::ALL, [150.0, 250.0, 0.0, 0.0], 600.0),
+            [None, Some(275), Some(0), Some(0)]
+        );
     }
 }

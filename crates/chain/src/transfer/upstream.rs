@@ -141,7 +141,9 @@ impl Upstream {
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
         match self.conn {
             None if !self.is_retired => self.subscribe(needs, lines),
-            Some(conn) if lines.overdue(conn) >= IDLE_BEAT => _ = self.fault.get_or_insert((lines.now, Trouble::Silent)),
+            Some(conn) if lines.overdue(conn) >= IDLE_BEAT => {
+                _ = self.fault.get_or_insert((lines.now, Trouble::Silent))
+            }
             _ => {}
         }
     }
@@ -282,7 +284,8 @@ impl Upstream {
 
     /// It has what we lack, and what it last sent was corrupt.
     pub fn is_spoiling(&self) -> bool {
-        matches!(self.fault, Some((_, Trouble::Corrupt))) && !(self.ready.is_empty() && self.window.is_empty())
+        matches!(self.fault, Some((_, Trouble::Corrupt)))
+            && !(self.ready.is_empty() && self.window.is_empty())
     }
 
     pub fn can_serve(&self, chunk: ChunkId, needs: &Needs) -> bool {
@@ -291,8 +294,9 @@ impl Upstream {
     }
 
     /// Connects if need be, and says what we lack.
-    fn subscribe(&mut self, needs: &Needs, lines: &mut Lines) {
-        let subscribe = Message::Subscribe { by: lines.me, feed: self.feed, have: self.feed.lane.select(&needs.have) };
+    pub fn subscribe(&mut self, needs: &Needs, lines: &mut Lines) {
+        let subscribe =
+            Message::Subscribe { by: lines.me, feed: self.feed, have: self.feed.lane.select(&needs.have) };
         match self.conn {
             Some(conn) => lines.send(conn, subscribe),
             None if self.backoff.is_resting(lines.now) => return,

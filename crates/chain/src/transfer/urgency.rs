@@ -42,7 +42,9 @@ impl Urgency {
             let chunks = lack.chunks.common(&needs.wanted);
             let is_full = self.lacks.len() >= MAX_LACKS;
             match self.lacks.last_mut() {
-                Some(last) if is_full || !needs.is_behind(lack.left, last.left) => last.chunks.add_all(&chunks),
+                Some(last) if is_full || !needs.is_behind(lack.left, last.left) => {
+                    last.chunks.add_all(&chunks)
+                }
                 _ if chunks.is_empty() => {}
                 _ => self.lacks.push(Lack { left: lack.left, chunks }),
             }

@@ -39,8 +39,12 @@ impl Window {
     /// Whether to ask for another chunk. The window holds what the path does, and `spare_chunks` more.
     /// It at most doubles with each round, as TCP's does.
     pub fn has_room(&self, spare_chunks: f64, now: Time) -> bool {
-        let (chunk, path) = (self.speed.chunk_bytes(), self.bytes_for(self.speed(now).min(self.rate(self.memory, now) * 2.0)));
-        self.is_empty() || self.bytes() + chunk / 2.0 < spare_chunks * chunk + path.min(self.landed_bytes as f64)
+        let (chunk, path) = (
+            self.speed.chunk_bytes(),
+            self.bytes_for(self.speed(now).min(self.rate(self.memory, now) * 2.0)),
+        );
+        self.is_empty()
+            || self.bytes() + chunk / 2.0 < spare_chunks * chunk + path.min(self.landed_bytes as f64)
     }
 
     /// The bytes in flight that sustain this speed.

@@ -81,7 +81,11 @@ impl Loader {
 
     /// All that it sends for the chunk.
     async fn answer(&self, takes_coding: bool) -> Vec<u8> {
-        let hello = Hello::Chunks { version: self.fill.manifest().digest(), by: ([127, 0, 0, 1], 1).into(), is_bulk: false };
+        let hello = Hello::Chunks {
+            version: self.fill.manifest().digest(),
+            by: ([127, 0, 0, 1], 1).into(),
+            is_bulk: false,
+        };
         let (mut connection, mut answer) =
             (self.relay.call(self.relay.me, &hello).await.unwrap(), Vec::new());
         connection

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Meter, Node, Note, Record, Source, Stock, Traffic,
-    Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Meter, Node, Note, Record, Source, Stock,
+    Traffic, Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -53,8 +53,8 @@ pub struct Copy {
     pub asked: Option<Time>,
     pub is_admitted: bool,
     pub must_evict: bool,
-    /// How its own storage has failed it since the load began.
-    pub failures_seen: Vec<Failure>,
+    /// How its own storage has failed it since the load began, and when.
+    pub failures_seen: Vec<(Failure, Time)>,
     pub progressed: Time,
     pub transfer: Option<Transfer>,
 }
@@ -113,7 +113,8 @@ impl World<'_> {
         let first = self.rng.u32(..count);
         let fleet = &self.scenario.fleet;
         let (link, uplink) = (fleet.link_of(host), fleet.uplink_of(fleet.rack_of(host)));
-        self.hosts[host].meter.record = Record { link: link as u64, uplink: link.min(uplink) as u64, burst: 0 };
+        self.hosts[host].meter.record =
+            Record { link: link as u64, uplink: link.min(uplink) as u64, burst: 0 };
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
         for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {
@@ -194,7 +195,8 @@ impl World<'_> {
             let (fleet, now, number) = (&self.scenario.fleet, self.agenda.now, self.next_number());
             let budget = Budget { readers: fleet.readers, bytes_per_second: None };
             let spent = self.hosts[host].copies[model].spent.clone();
-            let mut node = Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget, spent }, now);
+            let mut node =
+                Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget, spent }, now);
             node.handle(now, Event::Stock(self.stock(host, model)));
             if let Some(view) = self.hosts[host].view.clone().filter(|_| self.hosts[host].has_view) {
                 node.handle(now, Event::Directory(view));

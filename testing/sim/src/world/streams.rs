@@ -112,7 +112,7 @@ impl<'a> World<'a> {
         }
         self.launch(number);
         if let Some(Outcome::BadSource(failure)) = arrived.as_ref().map(|flight| &flight.outcome) {
-            self.hosts[to].copies[model].failures_seen.push(failure.clone());
+            self.hosts[to].copies[model].failures_seen.push((failure.clone(), now));
         }
         match arrived.map(|flight| (flight.cargo, flight.outcome)) {
             Some((Cargo::Chunk(chunk), outcome)) => {

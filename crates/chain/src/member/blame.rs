@@ -1,0 +1,72 @@
+//! Why a node has stopped reading its own storage, for itself or for others.
+
+use crate::{
+    Failure, Time,
+    timing::{PENALTY, STUCK},
+};
+
+pub struct OwnBlame {
+    failure: Failure,
+    /// When a read last failed like this. `None` if we have been paused since, for we cannot tell how long.
+    failed_at: Option<Time>,
+    /// When it was made, or a chunk last came from elsewhere.
+    renewed: Time,
+}
+
+impl OwnBlame {
+    pub fn new(failure: Failure, now: Time) -> Self {
+        Self { failure, failed_at: Some(now), renewed: now }
+    }
+
+    pub fn failure(&self) -> &Failure {
+        &self.failure
+    }
+
+    pub fn handle_failed(&mut self, failure: &Failure, now: Time) {
+        if *failure == self.failure {
+            self.failed_at = Some(now);
+        }
+    }
+
+    pub fn handle_landed(&mut self, now: Time) {
+        self.renewed = now;
+    }
+
+    pub fn handle_pause(&mut self) {
+        self.failed_at = None;
+    }
+
+    /// With nothing landing, our storage may have been mended, and be the only way left.
+    pub fn has_lapsed(&self, now: Time) -> bool {
+        self.renewed + PENALTY < now
+    }
+
+    /// The failure, if it is fresh enough to fail a load on. Otherwise storage must be tried again.
+    pub fn into_verdict(self, now: Time) -> Option<Failure> {
+        self.failed_at.filter(|&at| now <= at + STUCK * 2).map(|_| self.failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn blame() -> OwnBlame {
+        OwnBlame::new(Failure::UnknownVersion(String::new()), Time::ZERO)
+    }
+
+    #[test]
+    fn only_a_fresh_failure_fails_a_load_however_often_the_blame_is_renewed() {
+        assert!(blame().into_verdict(STUCK).is_some());
+        let mut renewed = blame();
+        renewed.handle_landed(PENALTY);
+        assert!(!renewed.has_lapsed(PENALTY * 2) && renewed.into_verdict(PENALTY).is_none());
+    }
+
+    #[test]
+    fn a_pause_makes_a_failure_stale() {
+        let mut blame = blame();
+        blame.handle_pause();
+        assert!(blame.into_verdict(Time::ZERO).is_none());
+    }
+}
