@@ -140,6 +140,6 @@ def test_only_versions_that_differ_in_nothing_but_values_share_a_cache_key(clust
         {FIRST: save({"layer0": layer.reshape(1000, 100)})},
         {FIRST: save({"layer0": layer.astype("float16")})},
         {"config.json": json.dumps({"rope_theta": 1}).encode()},
-        {"custom_model.py": b"pass"},
+        {"modeling.py": b"pass"},
     ]
     assert len({today, *(key(f"other{n}", changes) for n, changes in enumerate(others))}) == 5

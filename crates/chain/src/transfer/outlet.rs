@@ -10,7 +10,7 @@ use super::{
     trial::Trial,
 };
 use crate::{
-    Addr, Time, Traffic,
+    Addr, Node, Time, Traffic,
     health::Rate,
     talk::{ConnId, Feed, Lines, Message, Offer},
     timing::BEAT,
@@ -128,7 +128,13 @@ impl Outlet {
 impl Subscriber {
     fn has_news(&self, is_loading: bool, now: Time) -> bool {
         let Some((at, told)) = self.told else { return true };
-        let is_due = self.is_eager || at + BEAT <= now;
+        // A mesh has many subscribers, who each have other offers to get on with. On a fast link, theirs come a few at a time.
+        let gap = match (self.is_eager, self.feed.is_meshed) {
+            (false, _) => BEAT,
+            (true, true) => Node::TICK / 10,
+            (true, false) => Time::ZERO,
+        };
+        let is_due = at + gap <= now;
         let has_chunks = !self.unsent.is_empty() && !self.allowance.is_zero();
         self.allowance.is_zero() != told.is_zero()
             || (has_chunks && !is_loading)

@@ -36,7 +36,10 @@ async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
 }
 
 async fn fetch(from: &Shared, version: Digest, is_background: bool) {
-    let mut connection = from.call(from.me, &Hello::Chunks { version, is_bulk: false }).await.unwrap();
+    let mut connection = from
+        .call(from.me, &Hello::Chunks { version, by: ([127, 0, 0, 1], 1).into(), is_bulk: false })
+        .await
+        .unwrap();
     connection.write_all(&Request { chunk: 0, takes_coding: false, is_background }.to_bytes()).await.unwrap();
     let mut chunk = [0; CHUNK.len()];
     connection.read_exact(&mut chunk).await.unwrap();
