@@ -4,6 +4,8 @@
 
 use std::{
     fs,
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -42,7 +44,8 @@ impl SlowDisk {
     pub fn handle_fetch(&self, bytes: u64, took: Duration) {
         let (file, rate) = (self.file.clone(), rate_of(bytes, took));
         if self.link_rate.fetch_max(rate, Relaxed) < rate {
-            detached(move || _ = fs::write(file, rate.to_string()));
+            let private = fs::File::options().write(true).create(true).truncate(true).mode(0o600).clone();
+            detached(move || _ = private.open(file).and_then(|mut file| write!(file, "{rate}")));
         }
     }
 

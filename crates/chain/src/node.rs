@@ -107,7 +107,7 @@ impl Node {
         let step = self.lines.advance(now);
         // Others may have found us silent, and after twice as long may have written us off.
         if step > ANSWER {
-            self.member.handle_stop();
+            self.member.handle_stop(step);
         }
         if step > ANSWER * 2 {
             self.member.handle_pause();

@@ -66,6 +66,7 @@ impl Speed {
     }
 
     pub fn end(&mut self, bytes: u32, has_landed: bool, now: Time) {
+        *self = self.after(now);
         let landed = if has_landed { f64::from(bytes) } else { 0.0 };
         let fade = (-landed / self.span_bytes(self.get(now))).exp();
         self.bytes = self.bytes * fade + landed;
@@ -80,8 +81,8 @@ impl Speed {
         if self.seconds == 0.0 {
             return 0.0;
         }
-        let waited = if self.in_flight > 0 { now.saturating_sub(self.since).as_secs_f64() } else { 0.0 };
-        (self.bytes / self.seconds).min((self.bytes + self.in_flight as f64) / (self.seconds + waited))
+        let Self { bytes, seconds, .. } = self.after(now);
+        (bytes / seconds).min((bytes + self.in_flight as f64) / (seconds + self.waited(now).as_secs_f64()))
     }
 
     pub fn in_flight(&self) -> u64 {
@@ -90,6 +91,19 @@ impl Speed {
 
     pub fn chunk_bytes(&self) -> f64 {
         self.chunk_bytes
+    }
+
+    fn waited(&self, now: Time) -> Time {
+        if self.in_flight > 0 { now.saturating_sub(self.since) } else { Time::ZERO }
+    }
+
+    /// A wait for one chunk that fills the whole span of time leaves only the span of chunks to remember.
+    fn after(mut self, now: Time) -> Self {
+        if self.waited(now) > SPAN && self.bytes > self.span_bytes(0.0) {
+            let share = self.span_bytes(0.0) / self.bytes;
+            (self.bytes, self.seconds) = (self.bytes * share, self.seconds * share);
+        }
+        self
     }
 
     /// Fetches that run side by side land together, so it spans two rounds of them too.

@@ -59,18 +59,24 @@ pub struct Jury {
 }
 
 impl Jury {
-    /// Each follower comes with whether it is loading.
-    pub fn new<'a>(followers: impl Iterator<Item = (Addr, &'a Gauge, bool)>) -> Self {
-        let mut jury = Self::default();
+    /// Each follower comes with whether it is loading. `peak` carries the fastest rate from one jury to the next.
+    pub fn new<'a>(followers: impl Iterator<Item = (Addr, &'a Gauge, bool)>, peak: &mut f64) -> Self {
+        let (mut jury, mut has_loaders, mut is_anyone_starved) = (Self::default(), false, false);
         for (addr, gauge, is_loading) in followers {
             jury.trickling.insert(addr, gauge.is_trickling);
             if is_loading {
                 jury.fastest = jury.fastest.max(gauge.speed.min(gauge.receiving) as f64);
+                (has_loaders, is_anyone_starved) = (true, is_anyone_starved || !gauge.has_backlog);
                 jury.potential = jury.potential.max(gauge.potential as f64);
                 if let Some(upstream) = gauge.waiting_on {
                     *jury.awaited.entry(upstream).or_default() |= gauge.is_trickling;
                 }
             }
+        }
+        // A loader that waits for a slow one's chunks shows no rate, just when it is most needed as a yardstick.
+        *peak = if has_loaders { peak.max(jury.fastest) } else { 0.0 };
+        if is_anyone_starved {
+            jury.fastest = *peak;
         }
         jury
     }
@@ -125,7 +131,7 @@ mod tests {
     /// Loaders are those with a potential.
     fn grades(gauges: &[Gauge]) -> Vec<Health> {
         let all = || gauges.iter().enumerate().map(|(n, gauge)| (addr(n), gauge, gauge.potential > 0));
-        let jury = Jury::new(all());
+        let jury = Jury::new(all(), &mut 0.0);
         all().map(|(addr, gauge, is_loading)| jury.grade(addr, gauge, is_loading, Health::Good)).collect()
     }
 

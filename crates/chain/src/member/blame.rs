@@ -7,15 +7,16 @@ use crate::{
 
 pub struct OwnBlame {
     failure: Failure,
-    /// When a read last failed like this. `None` if we have been paused since, for we cannot tell how long.
-    failed_at: Option<Time>,
+    /// When a read last failed like this, and for how long we have been paused since.
+    failed_at: Time,
+    paused: Time,
     /// When it was made, or a chunk last came from elsewhere.
     renewed: Time,
 }
 
 impl OwnBlame {
     pub fn new(failure: Failure, now: Time) -> Self {
-        Self { failure, failed_at: Some(now), renewed: now }
+        Self { failure, failed_at: now, paused: Time::ZERO, renewed: now }
     }
 
     pub fn failure(&self) -> &Failure {
@@ -24,7 +25,7 @@ impl OwnBlame {
 
     pub fn handle_failed(&mut self, failure: &Failure, now: Time) {
         if *failure == self.failure {
-            self.failed_at = Some(now);
+            (self.failed_at, self.paused) = (now, Time::ZERO);
         }
     }
 
@@ -32,8 +33,8 @@ impl OwnBlame {
         self.renewed = now;
     }
 
-    pub fn handle_pause(&mut self) {
-        self.failed_at = None;
+    pub fn handle_pause(&mut self, length: Time) {
+        self.paused += length;
     }
 
     /// With nothing landing, our storage may have been mended, and be the only way left.
@@ -43,7 +44,7 @@ impl OwnBlame {
 
     /// The failure, if it is fresh enough to fail a load on. Otherwise storage must be tried again.
     pub fn into_verdict(self, now: Time) -> Option<Failure> {
-        self.failed_at.filter(|&at| now <= at + STUCK * 2).map(|_| self.failure)
+        (now + self.paused <= self.failed_at + STUCK * 2).then_some(self.failure)
     }
 }
 
@@ -64,9 +65,9 @@ mod tests {
     }
 
     #[test]
-    fn a_pause_makes_a_failure_stale() {
+    fn a_long_pause_makes_a_failure_stale() {
         let mut blame = blame();
-        blame.handle_pause();
+        blame.handle_pause(PENALTY);
         assert!(blame.into_verdict(Time::ZERO).is_none());
     }
 }

@@ -158,7 +158,8 @@ impl Member {
         }
     }
 
-    pub fn handle_stop(&mut self) {
+    pub fn handle_stop(&mut self, length: Time) {
+        self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         self.load.iter_mut().for_each(|load| load.watchdog.handle_stop());
     }
 
@@ -170,7 +171,6 @@ impl Member {
 
     /// After a pause our grant may be someone else's.
     pub fn handle_pause(&mut self) {
-        self.blame.iter_mut().for_each(OwnBlame::handle_pause);
         if let Some(load) = &mut self.load {
             load.head.give_back(usize::MAX);
         }

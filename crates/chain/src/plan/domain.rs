@@ -244,7 +244,9 @@ impl DomainPlanner {
     fn grant(&mut self, lines: &mut Lines) {
         let awaits_census = self.roster.awaits_census();
         let ledger = &mut self.roster.ledger;
-        ledger.pool.remove_all(&self.relief.common(&self.roster.spent));
+        let declined = self.relief.common(&self.roster.spent).common(&ledger.pool);
+        ledger.pool.remove_all(&declined);
+        self.follower.news.spent.add_all(&declined);
         self.owed.take_if(|(count, until)| {
             *count -= ledger.pool.take_last(*count as usize).len() as u32;
             *count == 0 || *until < lines.now

@@ -97,7 +97,6 @@ impl FleetPlanner {
             let entry = entries.get(&addr).filter(|_| may_read(addr))?;
             let mut barred = entry.declined.common(trapped);
             barred.add_all(&entry.have);
-            barred.add_all(&entry.trapped);
             Some(barred)
         };
         for (domain, order) in ledger.poll_orders(barred, self.stealing, lines.now) {

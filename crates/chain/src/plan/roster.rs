@@ -32,6 +32,8 @@ pub struct Roster {
     herald: Herald,
     /// Something that plans depend on has changed.
     pub is_dirty: bool,
+    /// The most bytes a second that any loader has received, since there were none.
+    pub(super) peak: f64,
     pub(super) plans_this_tick: usize,
     pub(super) must_recount: bool,
 }
@@ -50,6 +52,7 @@ impl Roster {
             roll_call: RollCall::new(level),
             herald: Herald::default(),
             is_dirty: true,
+            peak: 0.0,
             plans_this_tick: 0,
             must_recount: false,
         }
@@ -167,7 +170,7 @@ impl Roster {
     }
 
     pub fn awaits_census(&self) -> bool {
-        self.present().any(|entry| entry.unanswered_censuses > 0)
+        self.present().any(|entry| entry.unanswered_censuses > 0 && entry.health != Health::Failed)
     }
 
     pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
@@ -216,9 +219,10 @@ impl Roster {
         entry.have.remove_all(&report.lost);
         entry.unanswered_censuses = entry.unanswered_censuses.saturating_sub(report.answers);
         entry.trapped.remove_all(&report.lost);
-        entry.declined.add_all(&report.returned.common(&self.trapped));
-        if let chunks @ 1.. = report.spent.intersection_len(&self.spent) {
-            lines.note(Note::Reread { chunks });
+        match (self.level, report.spent.intersection_len(&self.spent)) {
+            (Level::Fleet, _) => entry.declined.add_all(&report.spent),
+            (Level::Domain, 0) => {}
+            (Level::Domain, chunks) => lines.note(Note::Reread { chunks }),
         }
         self.spent.add_all(&report.spent);
         entry.gauge = report.gauge.unwrap_or(entry.gauge);

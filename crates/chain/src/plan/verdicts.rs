@@ -18,7 +18,9 @@ impl Roster {
     pub fn tick(&mut self, lines: &mut Lines) {
         self.plans_this_tick = 0;
         self.cast_out(lines.now);
-        let jury = Jury::new(self.present().map(|entry| (entry.addr, &entry.gauge, entry.is_loading())));
+        let present = self.entries.values().filter(|entry| entry.health != Health::Silent);
+        let jury =
+            Jury::new(present.map(|entry| (entry.addr, &entry.gauge, entry.is_loading())), &mut self.peak);
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {

@@ -143,7 +143,8 @@ pub struct Report {
     pub lost: ChunkSet,
     /// Granted chunks that it will not read.
     pub returned: ChunkSet,
-    /// Chunks that a member has read from storage, for itself or for another.
+    /// Chunks that a member has read from storage, for itself or for another. A domain names only
+    /// those that it is declining for that reason.
     pub spent: ChunkSet,
     /// It has now answered this many more censuses.
     pub answers: u32,
