@@ -14,7 +14,7 @@ use super::{
     window::Window,
 };
 use crate::{
-    Addr, Outcome, Time, Traffic, UpstreamStatus,
+    Action, Addr, Outcome, Source, Time, Traffic, UpstreamStatus,
     health::SLOW,
     talk::{ConnId, Feed, Lack, Lines, Message},
     timing::{ANSWER, BEAT, DEAD, STALL},
@@ -185,6 +185,9 @@ impl Intake {
             }
         }
         self.bypass.tick(&self.upstreams, traffic, lines);
+        if self.can_replace(storage.0, needs, lines) {
+            lines.act(Action::Abort(Source::Storage));
+        }
     }
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
@@ -335,6 +338,17 @@ impl Intake {
         others.any(|other| is_overdue(lines.waited(asked), from.window(), other, left, lines.now))
     }
 
+    /// Whether our reads of storage have stalled, and upstreams have every one of those chunks by now.
+    fn can_replace(&self, reads: &Window, needs: &Needs, lines: &Lines) -> bool {
+        let is_replaceable = |(chunk, asked)| {
+            let waited = lines.waited(asked);
+            let mut able =
+                self.upstreams.iter().filter(|up| up.is_usable(lines) && up.can_serve(chunk, needs));
+            waited > STALL && able.any(|up| is_overdue(waited, reads, up.window(), Time::ZERO, lines.now))
+        };
+        !reads.is_empty() && reads.chunks().all(is_replaceable)
+    }
+
     /// Tells an upstream that is behind what it should fetch first.
     fn hurry(&self, upstream: &Upstream, needs: &Needs, lines: &mut Lines) {
         let is_in_use = upstream.is_primary() || upstream.feed().is_meshed;
@@ -359,7 +373,7 @@ impl Intake {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Action, lanes::Lane, talk::Offer, transfer::spare::Allowance};
+    use crate::{lanes::Lane, talk::Offer, transfer::spare::Allowance};
 
     fn addr(host: u8) -> Addr {
         ([10, 0, 0, host], 1).into()
@@ -395,6 +409,24 @@ mod tests {
     #[test]
     fn a_node_whose_own_link_crawls_does_not_ask_every_standby() {
         assert_eq!(standbys_asked(15, 1_000_000, 0.0), 1);
+    }
+
+    #[test]
+    fn reads_of_hung_storage_are_given_up_once_an_upstream_has_them_all() {
+        let (mut needs, mut lines) = (Needs::of_chunks(3), Lines::new(addr(0), Time::ZERO));
+        let (mut intake, mut reads, ring) = (Intake::default(), Window::default(), Feed::in_ring(addr(1), 0));
+        let traffic = Traffic { memory: BEAT, ..Traffic::default() };
+        let of = |chunks| Offer { chunks, sole: ChunkSet::default(), left: None, allowance: Allowance::ALL };
+        (1..3).for_each(|chunk| _ = needs.fetch(chunk, Source::Storage, &mut reads, &mut lines));
+        (0..20).for_each(|beat| _ = lines.advance(BEAT * beat));
+
+        intake.set_feeds(&[ring], &needs, &mut lines);
+        offer(&mut intake, ring, of((0..2).collect()), &needs, &mut lines);
+        intake.pump(&mut needs, &traffic, &mut lines);
+        intake.handle_fetched(ring.from, 0, &Outcome::Landed, &traffic, lines.now + BEAT / 10);
+        assert!(!intake.can_replace(&reads, &needs, &lines));
+        offer(&mut intake, ring, of((2..3).collect()), &needs, &mut lines);
+        assert!(intake.can_replace(&reads, &needs, &lines));
     }
 
     #[test]
