@@ -1,5 +1,7 @@
 # Between domains: a ring, 32 heads, and chunks that cross a link quickly
 
+> The ring and its lanes remain. [slow-links.md](slow-links.md) replaces the pacing of imports and the bypassing, and adds a mesh for uneven links.
+
 Every node must take in a whole copy, so the floor is the model over one node's link. A chain adds a
 hop's delay for each place in it. The judge's own fixed ring through all nodes takes 55.4 s on 400
 nodes (floor 51.2 s), but at 1,008 nodes its hops are as long as the floor. A tree is the usual answer

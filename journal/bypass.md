@@ -1,5 +1,7 @@
 # Going around a slow node
 
+> History: [slow-links.md](slow-links.md) replaces these rules, and some of the files named here are gone.
+
 In a ring every node sends one copy and receives one, so there is no slack. Two things follow. A moment in which a
 node's link is idle is lost for good, so a bypass must start at once. And upload that a bypass takes is taken from
 someone, so a needless bypass makes a second slow node. Every design below met the first need. The work was the second.

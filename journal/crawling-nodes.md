@@ -1,5 +1,7 @@
 # What a crawling node cost its neighbours
 
+> History: [slow-links.md](slow-links.md) replaces the detectors that were mended here.
+
 The judge's storm, 400 agents with twelve at 5% among other faults, had gone from 56-59 s to 61.7 s. We had put that down
 to noise. Three more seeds took 63.8, 62.1 and 62.7 s, and each node's rate over time showed healthy nodes standing still for
 4.5 s at a stretch, always just after a slow one in the ring.

@@ -1,5 +1,7 @@
 # Planners without a leader lock
 
+> The election and the roll call remain. [slow-links.md](slow-links.md) replaces the rules for slow planners and members.
+
 Promise 5 needs one arbiter of storage reads for each domain. Promise 4 needs loads to finish with etcd gone. Peers'
 users report what happens between the two: the control plane hiccups, and every node goes to storage.
 

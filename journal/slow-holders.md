@@ -1,5 +1,7 @@
 # When one slow node sets everyone's pace
 
+> History: [slow-links.md](slow-links.md) replaces the boycott and its 15% threshold, and the files named here are gone.
+
 [A bypass](bypass.md) needs someone else to ask, and a verdict needs a fast node to compare with. Neither exists when the
 slow node is the only holder of a version, or the only other loader, or the planner. We knew from one seed of
 [the independent check](independent-check.md), in which a healthy node waited two minutes for a one-second load. A

@@ -1,0 +1,60 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their figures, and our wrong guesses. An entry describes the
+code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../docs/benchmarks.md) describe today's.
+
+## Moving chunks
+
+- [between-domains](between-domains.md): Domains form a ring, which beat two kinds of tree, and 32 heads read storage.
+- [sites](sites.md): Sites are rings within rings, so that one copy enters each.
+- [latecomers](latecomers.md): A latecomer first fetches what those ahead of it lack.
+- [slow-links](slow-links.md): How slow links are handled now: spare upload, verdicts, and a mesh where many are slow.
+- [old-detectors](old-detectors.md): What each of the 38 earlier mechanisms bought, when switched off.
+- [bypass](bypass.md) (history): Five earlier ways to go around a slow node.
+- [crawling-nodes](crawling-nodes.md) (history): Four bugs by which a crawling node stalled its neighbours.
+- [slow-holders](slow-holders.md) (history): The boycott of a node that set everyone's pace.
+- [prefetch-pacing](prefetch-pacing.md): A prefetch takes half of a serving node's link.
+
+## Planning and membership
+
+- [planners](planners.md): The planner is the most senior agent that answers, with no lock.
+- [control-plane](control-plane.md): What planning costs, and why there is a council.
+- [joining-the-registry](joining-the-registry.md): An agent joins etcd in two round trips.
+- [peer-handshake](peer-handshake.md): How agents recognise each other.
+- [upgrades](upgrades.md): Protocol versions and secrets change without splitting the fleet.
+
+## Speed
+
+- [coding](coding.md): We wrote our own codec for weights, and code again at each hop.
+- [line-rate](line-rate.md): What it takes to receive, verify and forward 7.1 GB/s.
+- [readying-pages](readying-pages.md): Pages are populated without the file's lock, and small ones are made huge.
+- [tls-cost](tls-cost.md): What mutual TLS costs.
+- [early-start](early-start.md): An engine starts on a directory of links, before its weights.
+- [compile-caches](compile-caches.md): Today's compile cache serves tomorrow's version.
+
+## The cache
+
+- [tiers-and-leases](tiers-and-leases.md): One mechanism makes every move between tiers, and the kernel holds leases.
+- [eviction-policy](eviction-policy.md): Which version to evict, and why not the least recently used.
+- [evicting-while-fetching](evicting-while-fetching.md): A load starts on credit, while its victims are still going.
+- [restoring-from-peers](restoring-from-peers.md): After a reboot, the disk may race the links.
+- [run-and-the-agent](run-and-the-agent.md): `run` becomes its command, and passes it the lease.
+- [local-users](local-users.md): Other users, and memory that changes, are kept from readers.
+
+## Storage and installing
+
+- [reading-storage](reading-storage.md): Publishing, reading, and when to give up on a read.
+- [storage-views](storage-views.md): A load fails only on its own node's evidence.
+- [sources](sources.md): Models may stay on a hub or in an OCI registry.
+- [installing](installing.md): The wheel, the Helm chart and `doctor`.
+
+## Testing and measuring
+
+- [test-rigs](test-rigs.md): The rigs share one judge, one shaper and one name for each fault.
+- [simulator](simulator.md): What the simulator models, what it found, and its error.
+- [local-cluster](local-cluster.md): A cluster of real processes that needs no root.
+- [independent-check](independent-check.md): What a checker written from the documents alone found.
+- [fuzzing](fuzzing.md): Fuzzing the decoders, and what lies behind them.
+- [real-machines](real-machines.md): Runs on up to 400 separate machines.
+- [baseline](baseline.md): The first commit that did the whole job.
+- [earlier-benchmarks](earlier-benchmarks.md): The figures of earlier commits.
