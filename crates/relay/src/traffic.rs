@@ -58,9 +58,10 @@ impl Link {
 
 impl Shared {
     pub(crate) fn traffic(&self, version: Digest, node: &Node) -> Traffic {
+        // Totals are read under the lock, or two sessions could make them seem to fall.
+        let mut meter = self.link.meter.lock();
         let raw = self.counters.received_bytes() + self.counters.get(Count::SentBytes);
         let wire = self.counters.get(Count::WireReceivedBytes) + self.counters.get(Count::WireSentBytes);
-        let mut meter = self.link.meter.lock();
         meter.note_totals(raw, wire);
         node.consult(&mut meter, version, self.link.epoch.elapsed())
     }
