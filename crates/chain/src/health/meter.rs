@@ -236,6 +236,18 @@ mod tests {
     }
 
     #[test]
+    fn a_jam_is_remembered_until_more_than_a_trickle_has_passed() {
+        let mut meter = Meter::default();
+        receive(&mut meter, 0, 10);
+        receive(&mut meter, 10_000, 200);
+        meter.note_jam(ms(20_000));
+        receive(&mut meter, 20_000, 200);
+        assert!(meter.read(version(), ms(30_000)).is_jammed);
+        receive(&mut meter, 30_000, 10);
+        assert!(!meter.read(version(), ms(39_990)).is_jammed);
+    }
+
+    #[test]
     fn a_disk_explains_a_trickle() {
         for is_from_disk in [false, true] {
             let mut meter =

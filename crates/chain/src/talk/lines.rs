@@ -206,3 +206,28 @@ impl Lines {
         self.act(Action::Note(note));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_jammed_after_silence(hang_up: bool) -> bool {
+        let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
+        let ids = [Role::Planner(Level::Domain); 2].map(|role| lines.add(role));
+        (1..=100).any(|ticks| {
+            let now = Node::TICK * ticks;
+            lines.advance(now);
+            let pings = lines.conns.values_mut().filter_map(|conn| conn.liveness.poll(now));
+            if pings.filter(|message| matches!(message, Message::Ping(_))).count() > 0 && hang_up {
+                ids.into_iter().for_each(|id| lines.close(id));
+            }
+            lines.is_jammed()
+        })
+    }
+
+    #[test]
+    fn silence_is_a_jam_only_on_connections_that_are_still_open() {
+        assert!(is_jammed_after_silence(false));
+        assert!(!is_jammed_after_silence(true));
+    }
+}
