@@ -76,3 +76,14 @@ fn a_removal_gives_back_each_file_that_it_has_unlinked() {
     remove_counting(&folder, &|bytes| left.borrow_mut().push((bytes, measure(&folder)))).unwrap();
     assert_eq!(left.into_inner(), [(CHUNK as u64, CHUNK as u64), (CHUNK as u64, 0)]);
 }
+
+#[test]
+fn a_file_with_two_names_is_given_back_with_the_last() {
+    let node = Node::new([0, ONE, 0]);
+    let (folder, freed) = (node.memory.path().join("folder"), std::cell::RefCell::new(Vec::new()));
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(folder.join("a"), [1; CHUNK]).unwrap();
+    std::fs::hard_link(folder.join("a"), folder.join("b")).unwrap();
+    remove_counting(&folder, &|bytes| freed.borrow_mut().push(bytes)).unwrap();
+    assert_eq!(freed.into_inner(), [0, CHUNK as u64]);
+}

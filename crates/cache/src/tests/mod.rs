@@ -4,6 +4,7 @@ mod admission;
 mod coded;
 pub(crate) mod crashes;
 mod credit;
+mod descriptors;
 mod disk;
 mod early;
 mod leases;

@@ -39,11 +39,30 @@ pub(crate) fn occupied(metadata: &fs::Metadata) -> u64 {
     metadata.blocks() * 512
 }
 
-/// What a folder really occupies.
+/// What a folder really occupies. `None` if any of it cannot be seen, as when descriptors have run out.
+pub(crate) fn measure_whole(path: &Path) -> Option<u64> {
+    let mut is_whole = true;
+    Some(measure_noting(path, &mut is_whole)).filter(|_| is_whole)
+}
+
+/// What can be seen of a folder. That may be too little, so it must never lower a charge.
 pub(crate) fn measure(path: &Path) -> u64 {
-    let Ok(metadata) = fs::symlink_metadata(path) else { return 0 };
-    let entries = metadata.is_dir().then(|| fs::read_dir(path)).into_iter().flatten().flatten().flatten();
-    occupied(&metadata) + entries.map(|entry| measure(&entry.path())).sum::<u64>()
+    measure_noting(path, &mut true)
+}
+
+fn measure_noting(path: &Path, is_whole: &mut bool) -> u64 {
+    let mut bytes = 0;
+    let walked = fs::symlink_metadata(path).and_then(|found| {
+        bytes = occupied(&found);
+        if found.is_dir() {
+            for entry in fs::read_dir(path)? {
+                bytes += measure_noting(&entry?.path(), is_whole);
+            }
+        }
+        Ok(())
+    });
+    *is_whole &= walked.err().is_none_or(|error| error.kind() == ErrorKind::NotFound);
+    bytes
 }
 
 /// Removes all that it can, read-only folders included, and then reports the first error.
@@ -51,11 +70,12 @@ pub(crate) fn remove_tree(path: &Path) -> io::Result<()> {
     remove_counting(path, &|_| {})
 }
 
-/// The same, and tells what each file occupied once it is unlinked.
+/// The same, and tells what each file occupied once its last name is unlinked.
 pub(crate) fn remove_counting(path: &Path, on_freed: &impl Fn(u64)) -> io::Result<()> {
     let removed = fs::symlink_metadata(path).and_then(|found| {
         if !found.is_dir() {
-            return fs::remove_file(path).map(|()| on_freed(occupied(&found)));
+            let freed = if found.nlink() > 1 { 0 } else { occupied(&found) };
+            return fs::remove_file(path).map(|()| on_freed(freed));
         }
         set_mode(path, 0o700).or_else(|_| fs::remove_dir_all(path))?;
         let outcomes: Vec<_> =

@@ -19,7 +19,7 @@ use crate::{
     space::Space,
     tiers::{
         extent::{LINGER_PATIENCE, OpenFiles},
-        files::{measure, remove_counting},
+        files::{measure_whole, remove_counting},
         record::RECORD,
         root::TierPath,
         stable_path::remove_link_to,
@@ -156,5 +156,9 @@ fn unlink(dirs: &[(Tier, TierPath)], linked: &Mutex<Space>) -> Result<(), (io::E
         remove_counting(dir, &on_freed).err()
     };
     let Some(error) = dirs.iter().filter_map(remove).reduce(|first, _| first) else { return Ok(()) };
-    Err((error, dirs.iter().map(|(tier, dir)| Space::only(*tier, measure(dir))).sum()))
+    // What stopped the removal may stop the measuring too. Then all that was not seen to go still counts.
+    let left = |(tier, dir): &(Tier, TierPath)| {
+        Space::only(*tier, measure_whole(dir).unwrap_or_else(|| linked.lock()[*tier]))
+    };
+    Err((error, dirs.iter().map(left).sum()))
 }

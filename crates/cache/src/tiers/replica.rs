@@ -39,7 +39,7 @@ use crate::{
         device::ExposedFile,
         early::Arrivals,
         extent::OpenFiles,
-        files::{make_dirs, measure, open_for_mending, open_for_writing, with_parents},
+        files::{make_dirs, measure_whole, open_for_mending, open_for_writing, with_parents},
         record::{BOOT, RECORD, Record},
         removal::Removal,
         root::TierPath,
@@ -331,8 +331,10 @@ impl StoredReplica for Replica {
     }
 
     fn measure(&self) -> Option<Space> {
-        let would_hang = self.is_on_disk() && self.watchdog.is_hanging();
-        (!would_hang).then(|| Space(self.dirs.each_ref().map(|dir| dir.as_deref().map_or(0, measure))))
+        if self.is_on_disk() && self.watchdog.is_hanging() {
+            return None;
+        }
+        self.layout.tiers().map(|tier| Some(Space::only(tier, measure_whole(self.dir(tier))?))).sum()
     }
 
     fn close(&self) {
