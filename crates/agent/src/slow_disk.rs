@@ -5,7 +5,7 @@
 use std::{
     fs,
     io::Write,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -22,6 +22,7 @@ use crate::Agent;
 
 /// Over less time than this, a rate says more about buffers than about a disk or a link.
 const SAMPLE: Duration = Duration::from_secs(1);
+const PRIVATE: u32 = 0o600;
 
 pub struct SlowDisk {
     file: PathBuf,
@@ -35,6 +36,7 @@ impl SlowDisk {
         let (file, link_rate) = (state_dir.join("link-rate"), Arc::<AtomicU64>::default());
         let (path, rate) = (file.clone(), link_rate.clone());
         detached(move || {
+            _ = fs::set_permissions(&path, fs::Permissions::from_mode(PRIVATE));
             let remembered = fs::read_to_string(path).ok().and_then(|text| text.parse().ok());
             rate.fetch_max(remembered.unwrap_or(0), Relaxed);
         });
@@ -44,7 +46,7 @@ impl SlowDisk {
     pub fn handle_fetch(&self, bytes: u64, took: Duration) {
         let (file, rate) = (self.file.clone(), rate_of(bytes, took));
         if self.link_rate.fetch_max(rate, Relaxed) < rate {
-            let private = fs::File::options().write(true).create(true).truncate(true).mode(0o600).clone();
+            let private = fs::File::options().write(true).create(true).truncate(true).mode(PRIVATE).clone();
             detached(move || _ = private.open(file).and_then(|mut file| write!(file, "{rate}")));
         }
     }
@@ -87,4 +89,29 @@ fn rate_of(bytes: u64, took: Duration) -> u64 {
 /// The state is kept on the disk, which may hang.
 fn detached(work: impl FnOnce() + Send + 'static) {
     _ = thread::Builder::new().name("link-rate".into()).spawn(work);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn await_private(file: &Path) {
+        let began = Instant::now();
+        while !fs::metadata(file).is_ok_and(|found| found.permissions().mode() & 0o777 == 0o600) {
+            assert!(began.elapsed() < Duration::from_secs(20), "{:?}", fs::metadata(file));
+            thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn the_remembered_rate_is_private_whether_it_is_new_or_found() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join("link-rate");
+        SlowDisk::new(dir.path()).handle_fetch(1, SAMPLE);
+        await_private(&file);
+
+        fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+        SlowDisk::new(dir.path());
+        await_private(&file);
+    }
 }
