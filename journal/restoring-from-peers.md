@@ -33,6 +33,14 @@ The slowest node's wait, in seconds:
 
 The second row missed two limits. Links stop coding on a crowded machine, which accounts for the first of them.
 
+## A holder that nobody called
+A test in which three disks each hold a third once read six chunks from storage. Our first guess was that the last node had answered the roll call
+without its disk's chunks, but an idle member does report them. The logs showed a roll call that was over 30 ms before that node joined. It had
+restarted 40 ms earlier, and the directory registry is polled only every 100 ms or more, so the planner's list lacked it.
+
+Making every roll call outlast a poll would slow each cold load, and letting the departed linger would not help a newcomer. Instead a version's
+session has the directory read again before it does anything. etcd sends changes as they happen, so there the gap is only that message's trip.
+
 ## Naming the flag
 Without the flag the node may not measure its link. A card's nominal speed is often unknown or far off in a virtual machine, so the agent
 keeps the best rate of its earlier fetches in its state directory. If a restore runs below that for a second, and the node knows of a peer,

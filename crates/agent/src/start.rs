@@ -73,6 +73,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     );
     let socket = Socket::claim(&config.socket)?;
     let agent = assemble(&config)?;
+    agent.relay.refresh_view_with(agent.registry.refresher());
     if let Some(addr) = config.metrics_listen {
         match http::bind(addr) {
             Err(error) if is_taken_by_another_user(addr, &error) => {

@@ -18,6 +18,11 @@ use std::{
     time::Duration,
 };
 
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+
 use crate::{
     Peer, RegistryError, Rollouts, View, escape,
     publisher::{Reporter, Term},
@@ -54,8 +59,14 @@ impl Directory {
         Ok(directory)
     }
 
-    pub async fn stay_registered(self: Arc<Self>, me: Peer, reporter: Reporter) {
-        let (mut places, mut warned) = (Places::default(), false);
+    /// Polls by the clock, and whenever one of `requests` comes.
+    pub async fn stay_registered(
+        self: Arc<Self>,
+        me: Peer,
+        reporter: Reporter,
+        mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
+    ) {
+        let (mut places, mut warned, mut waiting) = (Places::default(), false, Vec::new());
         loop {
             let entries = self.poll(&me, &mut places, &reporter).unwrap_or_else(|error| {
                 if !std::mem::replace(&mut warned, true) {
@@ -65,7 +76,11 @@ impl Directory {
                 0
             });
             warned &= !reporter.is_current();
-            tokio::time::sleep(POLL + POLL_PER_ENTRY * entries as u32).await;
+            waiting.drain(..).for_each(|done| reporter.flush(done));
+            let gap = POLL + POLL_PER_ENTRY * entries as u32;
+            if timeout(gap, requests.recv_many(&mut waiting, usize::MAX)).await == Ok(0) {
+                return;
+            }
         }
     }
 

@@ -14,7 +14,10 @@ use std::{collections::BTreeMap, io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 pub use etcd::{EtcdConfig, EtcdLogin};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, task::AbortHandle};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::AbortHandle,
+};
 
 use crate::{
     directory::Directory,
@@ -72,11 +75,16 @@ pub enum RegistryError {
 #[derive(Clone)]
 pub struct Registry(Arc<Inner>);
 
+/// Brings the view up to date on demand. It does not keep the membership alive.
+#[derive(Clone)]
+pub struct Refresher(mpsc::UnboundedSender<oneshot::Sender<()>>);
+
 struct Inner {
     me: Peer,
     service: Service,
     reporter: Reporter,
     view: watch::Receiver<Option<View>>,
+    refresher: Refresher,
     membership: Option<AbortHandle>,
 }
 
@@ -94,6 +102,7 @@ impl Registry {
         check_label("a domain's name", &me.domain)?;
         let state_dir = state_dir.filter(|_| matches!(backend, Backend::Etcd(_)));
         let (reporter, view) = publisher::start(me.clone(), state_dir);
+        let (refresher, requests) = mpsc::unbounded_channel();
         let (service, task) = match backend {
             Backend::Etcd(config) => {
                 let etcd = Arc::new(Etcd::new(config)?);
@@ -102,7 +111,8 @@ impl Registry {
             }
             Backend::Directory(path) => {
                 let directory = Arc::new(Directory::open(path)?);
-                let task = tokio::spawn(directory.clone().stay_registered(me.clone(), reporter.clone()));
+                let task =
+                    tokio::spawn(directory.clone().stay_registered(me.clone(), reporter.clone(), requests));
                 (Service::Directory(directory), Some(task))
             }
             Backend::Alone => {
@@ -112,12 +122,16 @@ impl Registry {
             }
         };
         let membership = task.map(|task| task.abort_handle());
-        Ok(Self(Arc::new(Inner { me, service, reporter, view, membership })))
+        Ok(Self(Arc::new(Inner { me, service, reporter, view, refresher: Refresher(refresher), membership })))
     }
 
     /// `None` only at the start, for at most 15 s.
     pub fn view(&self) -> watch::Receiver<Option<View>> {
         self.0.view.clone()
+    }
+
+    pub fn refresher(&self) -> Refresher {
+        self.0.refresher.clone()
     }
 
     /// Whether the view is being kept up to date.
@@ -184,6 +198,16 @@ impl Registry {
         if let Service::Etcd(etcd) = &self.0.service {
             etcd.leave().await;
         }
+    }
+}
+
+impl Refresher {
+    /// A directory is read again now, and not at its next poll. etcd sends each change as it happens,
+    /// so with that this ends at once.
+    pub async fn refresh(&self) {
+        let (done, refreshed) = oneshot::channel();
+        _ = self.0.send(done);
+        _ = refreshed.await;
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{mpsc, oneshot, watch},
     time::{Instant, sleep_until},
 };
 
@@ -37,7 +37,12 @@ pub struct Reporter {
 enum Report {
     Connected,
     Failed,
-    Listed { view: View, term: Term },
+    Listed {
+        view: View,
+        term: Term,
+    },
+    /// Answered once every earlier report shows in the view.
+    Flush(oneshot::Sender<()>),
 }
 
 /// Changes whenever we have had to register anew. Others may then be missing for the same reason.
@@ -98,6 +103,10 @@ impl Reporter {
         _ = self.reports.send(Report::Listed { view, term });
     }
 
+    pub fn flush(&self, done: oneshot::Sender<()>) {
+        _ = self.reports.send(Report::Flush(done));
+    }
+
     pub fn is_current(&self) -> bool {
         self.current.load(Relaxed)
     }
@@ -147,6 +156,7 @@ impl Publisher {
             Report::Connected => self.give_up = self.started + WAIT_SLOW,
             Report::Failed if self.remembered.is_some() => self.give_up = now,
             Report::Failed => self.give_up = self.give_up.min(now + WAIT_UNREACHABLE),
+            Report::Flush(done) => _ = done.send(()),
             Report::Listed { view, term } => {
                 let rejoined = self.term.replace(term) != Some(term);
                 if let Some(before) = self.view().filter(|_| rejoined) {

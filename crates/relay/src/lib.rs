@@ -40,7 +40,7 @@ use chainload_cache::{Cache, Fill};
 use chainload_chain::Status;
 pub use chainload_chain::UpstreamStatus;
 use chainload_model::{Digest, Manifest, ModelRef};
-use chainload_registry::View;
+use chainload_registry::{Refresher, View};
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener, Throttle, frame};
 pub use counters::{Count, Supplier};
@@ -117,6 +117,7 @@ struct Shared {
     cache: Cache,
     store: Store,
     view: watch::Receiver<Option<View>>,
+    refresher: OnceLock<Refresher>,
     sessions: Mutex<HashMap<Digest, Handle>>,
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
@@ -151,6 +152,7 @@ impl Relay {
             cache,
             store,
             view,
+            refresher: OnceLock::new(),
             sessions: Mutex::default(),
             background: Mutex::default(),
             in_order: Mutex::default(),
@@ -164,6 +166,11 @@ impl Relay {
         });
         tokio::spawn(server::serve(listener, shared.clone()));
         Self(shared)
+    }
+
+    /// Has the view brought up to date before each version's first plan. Only the first call counts.
+    pub fn refresh_view_with(&self, refresher: Refresher) {
+        _ = self.0.refresher.set(refresher);
     }
 
     /// From peers or storage. It waits out outages; drop it to cancel.

@@ -146,6 +146,10 @@ impl Session {
     }
 
     async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        // A roll call that missed a node that has just started would read storage for what that one holds.
+        if let Some(refresher) = self.shared.refresher.get() {
+            refresher.refresh().await;
+        }
         let (mut view, mut losses) = (self.shared.view.clone(), self.shared.cache.losses());
         let mut ticker = tokio::time::interval(Node::TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -51,7 +51,7 @@ fn disks_that_each_have_a_part_restore_everyone_without_storage() -> Result<()> 
         fs::write(&marks, every_third.collect::<Vec<_>>())?;
     }
     off.heal()?;
-    // An agent lists the members as it starts. Otherwise it may not yet have seen the others come back.
+    // The last of these may be missing from the others' latest lists when the loads begin.
     for node in cluster.all() {
         cluster.strike(Fault::Crash, &[node])?.heal()?;
     }
@@ -59,6 +59,23 @@ fn disks_that_each_have_a_part_restore_everyone_without_storage() -> Result<()> 
     all_served(&cluster.load_on(cluster.all(), &model)?)?;
     assert_eq!(cluster.reads(&model).bytes(), read);
     assert!(cluster.nodes.iter().all(|node| node.log().contains("beside_disk=true")));
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_has_only_just_come_back_spares_storage() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[2]))?;
+    for name in ["a", "b", "c"] {
+        let model = cluster.publish(name, Shape::of(MODEL_BYTES / 8))?;
+        cluster.load(1, &model)?.served()?;
+        let holder_off = cluster.strike(Fault::Crash, &[1])?;
+        // It lists the members as it starts, and the holder is not among them.
+        cluster.strike(Fault::Crash, &[0])?.heal()?;
+        holder_off.heal()?;
+        let read = cluster.reads(&model).bytes();
+        cluster.load(0, &model)?.served()?;
+        assert_eq!(cluster.reads(&model).bytes(), read);
+    }
     Ok(())
 }
 
