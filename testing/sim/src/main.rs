@@ -52,6 +52,9 @@ struct Restart {
     /// The share of its size that a chunk takes between agents: 0.68 for BF16, 0.85 for FP8.
     #[arg(long, default_value_t = 1.0)]
     coded_size: f64,
+    /// Start early, for an engine that takes the weights in order at so many MB a second.
+    #[arg(long)]
+    ingest_mb: Option<f64>,
     /// Loads start at random within this many seconds.
     #[arg(long, default_value_t = 0.0)]
     spread: f64,
@@ -107,8 +110,9 @@ impl Restart {
             Fleet { cold_agents: self.cold, readers: self.readers, ..Fleet::larkspur(racks, self.scale) };
         let model =
             Model { bytes: self.model_mb * 1_000_000, files: self.files, chunk_bytes: self.chunk_kib << 10 };
+        let ingest = self.ingest_mb.map(|mb| mb * 1e6);
         (0..self.nodes).fold(
-            Scenario { seed: self.seed, coded_size: self.coded_size, ..Scenario::new(fleet, model) },
+            Scenario { seed: self.seed, coded_size: self.coded_size, ingest, ..Scenario::new(fleet, model) },
             |scenario, host| scenario.at(rng.f64() * self.spread, Step::Load(Who::Host(host), 0)),
         )
     }

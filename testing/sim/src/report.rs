@@ -33,6 +33,8 @@ pub struct Wait {
     pub host: HostId,
     pub model: ModelId,
     pub took: Time,
+    /// Until an early engine has taken the last byte. For other loads it is the same as `took`.
+    pub ingested: Time,
     /// A fault named this host.
     pub was_struck: bool,
 }
@@ -58,6 +60,11 @@ impl Report {
         waits.map(|wait| wait.took).max().unwrap_or_default().as_secs_f64()
     }
 
+    /// Seconds until the last engine has taken the last byte.
+    pub fn slowest_engine(&self) -> f64 {
+        self.waits.iter().map(|wait| wait.ingested).max().unwrap_or_default().as_secs_f64()
+    }
+
     /// The worst wait of a host that no fault struck, over that host's own floor.
     pub fn over_floor(&self, scenario: &Scenario) -> f64 {
         let ratio = |wait: &Wait| wait.took.as_secs_f64() / scenario.floor_of(wait.host, wait.model);
@@ -71,6 +78,9 @@ impl fmt::Display for Report {
         traffic.sort();
         let (median, busiest) = (traffic[traffic.len() / 2], traffic[traffic.len() - 1]);
         writeln!(f, "slowest   {:.2} s healthy, {:.2} s struck", self.slowest(false), self.slowest(true))?;
+        if self.waits.iter().any(|wait| wait.ingested > wait.took) {
+            writeln!(f, "ingested  {:.2} s", self.slowest_engine())?;
+        }
         writeln!(
             f,
             "storage   {:.3} copies, {:.3} needless, {} chunks twice in a rack",

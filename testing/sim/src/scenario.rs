@@ -17,6 +17,8 @@ pub struct Scenario {
     pub skewed_files: bool,
     /// The share of its size that a chunk takes between agents. Storage sends all of it.
     pub coded_size: f64,
+    /// Loads start early, for an engine that takes so many bytes a second, in order. Only without [`Memory`].
+    pub ingest: Option<f64>,
     pub script: Vec<(When, Step)>,
 }
 
@@ -177,6 +179,7 @@ impl Scenario {
             models: Vec::new(),
             skewed_files: false,
             coded_size: 1.0,
+            ingest: None,
             script: Vec::new(),
         }
     }

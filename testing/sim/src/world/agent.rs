@@ -56,6 +56,8 @@ pub struct Copy {
     /// How its own storage has failed it since the load began, and when.
     pub failures_seen: Vec<(Failure, Time)>,
     pub progressed: Time,
+    /// The soonest that an early engine can finish, given when each chunk landed.
+    pub ingested: Time,
     pub transfer: Option<Transfer>,
 }
 
@@ -142,7 +144,8 @@ impl World<'_> {
         let is_complete = copy.have.len() == u64::from(self.manifests[model].chunk_count());
         if let Some(asked) = copy.asked.take_if(|_| is_complete) {
             copy.is_admitted = false;
-            self.report.waits.push(Wait { host, model, took: now - asked, was_struck });
+            let (took, ingested) = (now - asked, copy.ingested.max(now) - asked);
+            self.report.waits.push(Wait { host, model, took, ingested, was_struck });
         }
         let is_queued = copy.asked.is_some() && copy.has_manifest && !copy.is_admitted;
         self.tell_stock(host, model);
@@ -177,6 +180,11 @@ impl World<'_> {
         let copy = &mut self.hosts[host].copies[model];
         copy.have.insert(chunk);
         copy.progressed = now;
+        if let Some(rate) = self.scenario.ingest {
+            let rest = 1.0 - f64::from(chunk) / f64::from(manifest.chunk_count());
+            let rest = Time::from_secs_f64(rest * manifest.total_bytes() as f64 / rate);
+            copy.ingested = copy.ingested.max(now + rest);
+        }
         self.kept_bytes += u64::from(manifest.chunk(chunk).len);
         self.accounts[model].first_held[chunk as usize].get_or_insert(now);
         self.accounts[model].in_rack[self.network.rack_of[host]].insert(chunk);
@@ -310,7 +318,8 @@ impl World<'_> {
         let ahead = Time::from_secs_f64(ahead);
         let manifest = copy.has_manifest.then(|| self.manifests[model].clone());
         let wall_ms = (self.agenda.now + ahead).as_millis() as u64;
-        Stock { manifest, have: copy.have.clone(), want, wall_ms, ..Stock::default() }
+        let first = self.scenario.ingest.map(|_| ChunkSet::default());
+        Stock { manifest, have: copy.have.clone(), want, first, wall_ms, ..Stock::default() }
     }
 }
 

@@ -228,7 +228,7 @@ impl World<'_> {
                 ledger.refresh();
                 process.stage = Stage::Told(fill.claim.0.id, Some(fill.claim.clone()));
                 let (took, was_struck) = (now - process.began, host_state.was_struck);
-                self.report.waits.push(Wait { host, model, took, was_struck });
+                self.report.waits.push(Wait { host, model, took, ingested: took, was_struck });
                 match priority {
                     Priority::Reader => self.await_lock(host, number),
                     Priority::Prefetch => self.end_readers(host, |other, _| other == number),
