@@ -261,7 +261,8 @@ impl DomainPlanner {
                 self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone())
             };
             let orders = ledger.poll_orders(held_by, self.stealing, lines.now);
-            self.follower.ask(ledger.demand(is_head).saturating_mul(2));
+            // Asking for a head that is held back would never be satisfied, and would drain the fleet's pool.
+            self.follower.ask(ledger.demand(may_read).saturating_mul(2));
             orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));
         }
     }
