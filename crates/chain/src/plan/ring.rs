@@ -116,7 +116,13 @@ impl<'a> Ring<'a> {
         let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
         // A slow node's link is thinned out by each stream, so it gets few, and serves only its neighbours.
         let is_slow = |entry: &Entry| entry.health > Health::Good;
-        let mut wanted = if is_slow(self.places[place]) { 1 } else { self.width() };
+        // But a mesh is shared out by the stream, so a node that was misjudged needs enough to earn a better verdict.
+        let mut wanted = match self.places[place].health {
+            Health::Good => self.width(),
+            Health::Halved if self.is_meshed => MESH_WIDTH,
+            Health::Slow if self.is_meshed => MESH_WIDTH / 2,
+            _ => 1,
+        };
         let mut standbys = Vec::new();
         for (distance, entry) in back.chain(&self.seeds).take(MESH_WIDTH * 2).enumerate() {
             if wanted > 0 && (!is_slow(entry) || distance <= STANDBYS) {

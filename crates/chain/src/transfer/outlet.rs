@@ -70,12 +70,14 @@ impl Outlet {
             Claim { by: subscriber.addr, feed: subscriber.feed, rate }
         };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
-        let share = |is_primary| {
-            let claims =
-                claims.iter().filter(|claim| claim.feed.is_primary() == is_primary && !claim.feed.is_meshed);
-            claims.map(|claim| claim.rate).sum::<f64>() / traffic.capacity
+        let shares = |is_primary| {
+            let claims = claims
+                .iter()
+                .filter(move |claim| claim.feed.is_primary() == is_primary && !claim.feed.is_meshed);
+            claims.map(|claim| claim.rate / traffic.capacity)
         };
-        let is_on_trial = self.trial.poll(share(true), share(false), traffic.memory, now);
+        let (primaries, standby) = (shares(true).sum(), shares(false).fold(0.0, f64::max));
+        let is_on_trial = self.trial.poll(primaries, standby, traffic.memory, now);
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = subscriber.allowance.next(claim, &claims, traffic);
             if is_on_trial && !claim.feed.is_primary() && !claim.feed.is_meshed {

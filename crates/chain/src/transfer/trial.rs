@@ -18,10 +18,11 @@ pub struct Trial {
 }
 
 impl Trial {
-    /// Returns whether standbys are shut out. The shares are of our upload, and `memory` is what a rate needs to show.
-    pub fn poll(&mut self, primaries: f64, standbys: f64, memory: Time, now: Time) -> bool {
-        // One competitor cannot push a node much below half, so a node that is far below is slow for sure.
-        let is_contested = primaries > 1.0 - SLOW && standbys > (1.0 - SLOW) / 3.0;
+    /// Returns whether standbys are shut out. The shares of our upload are those of all primaries and of the busiest
+    /// standby, and `memory` is what a rate needs to show.
+    pub fn poll(&mut self, primaries: f64, standby: f64, memory: Time, now: Time) -> bool {
+        // However many compete, each gets about the same. A node that gets far less is slow for sure.
+        let is_contested = primaries > (primaries + standby) * (1.0 - SLOW) && standby > (1.0 - SLOW) / 3.0;
         // Fetches in flight need one memory to drain, and the new rate another to show.
         let length = memory * 2;
         if !is_contested && now > self.until + length * 2 {
@@ -43,9 +44,13 @@ mod tests {
 
     /// When each trial begins, in tenths of a second.
     fn trials(primaries: f64) -> Vec<u64> {
+        trials_against(primaries, 1.0 - primaries)
+    }
+
+    fn trials_against(primaries: f64, standby: f64) -> Vec<u64> {
         let (mut trial, mut was_on) = (Trial::default(), false);
         let begins = |&tenth: &u64| {
-            let is_on = trial.poll(primaries, 1.0 - primaries, ms(100), ms(tenth * 100));
+            let is_on = trial.poll(primaries, standby, ms(100), ms(tenth * 100));
             !std::mem::replace(&mut was_on, is_on) && is_on
         };
         (1..300).filter(begins).collect()
@@ -54,6 +59,11 @@ mod tests {
     #[test]
     fn a_node_at_half_speed_is_tried_ever_more_rarely() {
         assert_eq!(trials(0.5), [3, 10, 47, 264]);
+    }
+
+    #[test]
+    fn a_node_that_shares_equally_with_three_standbys_is_tried_too() {
+        assert_eq!(trials_against(0.25, 0.25), trials(0.5));
     }
 
     #[test]
