@@ -3,13 +3,16 @@
 
 use std::collections::HashSet;
 
+use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
 use serde::{Deserialize, Serialize};
 
 use crate::{ChunkId, Digest, MAX_CHUNKS};
 
 const MAGIC: &[u8] = b"chainload manifest 1\n";
-/// The first format, and then the headers. A version that has none keeps the first.
+/// Adds the headers, deflated with the list of files: no chunk moves until the manifest has, and they would be most
+/// of it. A version that has none keeps the first format.
 const MAGIC_WITH_HEADERS: &[u8] = b"chainload manifest 2\n";
+const DEFLATE_LEVEL: u8 = 6;
 
 /// Always valid: paths are sorted, distinct and stay inside their directory, and every chunk has a hash.
 #[derive(Debug)]
@@ -28,6 +31,9 @@ struct Body {
     /// One for each file, or else empty.
     #[serde(skip)]
     headers: Vec<Option<String>>,
+    /// The files and headers as they were published, if there are any headers.
+    #[serde(skip)]
+    deflated: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,13 +72,17 @@ impl Manifest {
 
     /// `files` are sorted by path, and `hashes` follow them chunk by chunk.
     pub fn new(chunk_bytes: u32, files: Vec<FileEntry>, hashes: Vec<Digest>) -> Result<Self, ManifestError> {
-        let body = Body { chunk_bytes, files, hashes, headers: Vec::new() };
+        let body = Body { chunk_bytes, files, hashes, headers: Vec::new(), deflated: None };
         Self::validate(Digest::of(&body.encode()), body)
     }
 
     /// Adds each file's safetensors header, if it has one. They become part of the version.
     pub fn with_headers(self, headers: Vec<Option<String>>) -> Result<Self, ManifestError> {
-        let body = Body { headers, ..self.body };
+        let deflated = headers.iter().any(Option::is_some).then(|| {
+            let listing = postcard::to_extend(&(&self.body.files, &headers), Vec::new());
+            compress_to_vec(&listing.expect("a Vec takes any length"), DEFLATE_LEVEL)
+        });
+        let body = Body { headers, deflated, ..self.body };
         Self::validate(Digest::of(&body.encode()), body)
     }
 
@@ -81,13 +91,11 @@ impl Manifest {
             return Err(ManifestError::Tampered);
         }
         let body = match (bytes.strip_prefix(MAGIC), bytes.strip_prefix(MAGIC_WITH_HEADERS)) {
-            (Some(encoded), _) => postcard::from_bytes(encoded),
-            (_, Some(encoded)) => {
-                postcard::from_bytes(encoded).map(|(body, headers)| Body { headers, ..body })
-            }
+            (Some(encoded), _) => postcard::from_bytes(encoded).ok(),
+            (_, Some(encoded)) => Body::decode_with_headers(encoded),
             _ => return Err(ManifestError::Malformed("unknown format; upgrade this agent")),
         };
-        let body = body.map_err(|_| ManifestError::Malformed("undecodable"))?;
+        let body = body.ok_or(ManifestError::Malformed("undecodable"))?;
         // Otherwise what we pass on to peers would have another digest.
         if body.encode() != bytes {
             return Err(ManifestError::Malformed("not in canonical form"));
@@ -172,11 +180,20 @@ impl Manifest {
 
 impl Body {
     fn encode(&self) -> Vec<u8> {
-        let encoded = match self.headers.iter().any(Option::is_some) {
-            true => postcard::to_extend(&(self, &self.headers), MAGIC_WITH_HEADERS.to_vec()),
-            false => postcard::to_extend(self, MAGIC.to_vec()),
+        let encoded = match &self.deflated {
+            Some(deflated) => {
+                postcard::to_extend(&(self.chunk_bytes, &self.hashes, deflated), MAGIC_WITH_HEADERS.to_vec())
+            }
+            None => postcard::to_extend(self, MAGIC.to_vec()),
         };
         encoded.expect("a Vec takes any length")
+    }
+
+    fn decode_with_headers(encoded: &[u8]) -> Option<Self> {
+        let (chunk_bytes, hashes, deflated): (_, _, &[u8]) = postcard::from_bytes(encoded).ok()?;
+        let listing = decompress_to_vec_with_limit(deflated, Manifest::MAX_ENCODED_BYTES).ok()?;
+        let (files, headers) = postcard::from_bytes(&listing).ok()?;
+        Some(Self { chunk_bytes, files, hashes, headers, deflated: Some(deflated.to_vec()) })
     }
 }
 
@@ -235,6 +252,19 @@ mod tests {
         assert_ne!(second.digest(), with(Some("{ }")).digest());
         let decoded = Manifest::decode(&second.encode(), second.digest()).unwrap();
         assert_eq!((decoded.header(0), decoded.header(1)), (None, Some("{}")));
+    }
+
+    /// If this digest changes, publishing the same files again gives another version.
+    #[test]
+    fn headers_are_deflated_and_always_in_the_same_way() {
+        let header: String =
+            (0..500).map(|n| format!(r#""layers.{n}.weight":{{"dtype":"BF16"}},"#)).collect();
+        let manifest = manifest(&[("a", 5)]).unwrap().with_headers(vec![Some(header.clone())]).unwrap();
+        assert!(manifest.encode().len() < header.len() / 5);
+        assert_eq!(
+            manifest.digest().to_string(),
+            "735bee1dec9883e2bc1c9f4c1092d3403bb99b0293fbf2e9111305e9811bcd5d"
+        );
     }
 
     #[test]
