@@ -28,6 +28,8 @@ pub struct Head {
     pub granted: ChunkSet,
     /// Given up, which the planner has yet to hear.
     pub returned: ChunkSet,
+    /// Reads that we have stopped, for upstreams to supply. They count as read.
+    abandoned: ChunkSet,
     channels: BTreeMap<Source, Channel>,
     /// Chunks that our own storage has failed to give us once. The second time, it is blamed.
     doubted: ChunkSet,
@@ -51,12 +53,13 @@ struct Channel {
 
 impl Default for Head {
     fn default() -> Self {
-        let (permit, granted, returned, doubted) = Default::default();
+        let (permit, granted, returned, abandoned, doubted) = Default::default();
         let channels = [(Source::Storage, Channel::default())].into();
         Self {
             permit,
             granted,
             returned,
+            abandoned,
             channels,
             doubted,
             only_borrows: false,
@@ -186,6 +189,15 @@ impl Head {
         }
     }
 
+    pub fn abandon_reads(&mut self, lines: &mut Lines) {
+        self.abandoned = self.own_reads().0.chunks().map(|(chunk, _)| chunk).collect();
+        lines.act(Action::Abort(Source::Storage));
+    }
+
+    pub fn has_abandoned(&self, chunk: ChunkId) -> bool {
+        self.abandoned.contains(chunk)
+    }
+
     pub fn handle_answer(&mut self, conn: ConnId, lines: &mut Lines) {
         self.channels.values_mut().for_each(|channel| channel.probe.handle_answer(conn, lines));
     }
@@ -198,12 +210,13 @@ impl Head {
     ) -> Option<Failure> {
         let channel = self.channels.get_mut(&source)?;
         channel.window.end(chunk, *outcome == Outcome::Landed, memory, now).then_some(())?;
+        let is_abandoned = self.abandoned.remove(chunk);
         if *outcome == Outcome::Landed {
             channel.backoff.succeed();
             channel.probe.note_speed(channel.window.speed(now));
             return None;
         }
-        self.granted.insert(chunk);
+        if is_abandoned { &mut self.returned } else { &mut self.granted }.insert(chunk);
         if let Outcome::BadSource(failure) = outcome {
             return (!self.doubted.insert(chunk)).then(|| failure.clone());
         }

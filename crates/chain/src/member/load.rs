@@ -141,6 +141,9 @@ impl Load {
         }
         self.head.probe_lenders(self.is_running, lines);
         self.intake.tick(self.head.own_reads(), &self.needs, traffic, lines);
+        if self.intake.can_replace(self.head.own_reads().0, &self.needs, lines) {
+            self.head.abandon_reads(lines);
+        }
 
         let sources = self.intake.backlogged(lines).count() + usize::from(self.head.is_backlogged(lines));
         self.ceiling = self.ceiling.filter(|ceiling| traffic.speed * SLOW < *ceiling);

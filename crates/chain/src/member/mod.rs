@@ -125,15 +125,17 @@ impl Member {
 
     pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, outcome: Outcome, lines: &mut Lines) {
         let Some(load) = &mut self.load else { return };
+        let is_spent =
+            source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
             self.blame_storage(failure, lines);
         }
         if outcome == Outcome::Landed {
             self.blame.iter_mut().for_each(|blame| blame.handle_landed(lines.now));
             self.announce(chunk, !matches!(source, Source::Peer(_)));
-            if source == Source::Storage {
-                self.spend(chunk, lines);
-            }
+        }
+        if is_spent {
+            self.spend(chunk, lines);
         }
     }
 

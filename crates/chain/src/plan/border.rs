@@ -29,7 +29,10 @@ impl Border {
     }
 
     pub fn unreachable(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
-        self.upstream.iter().filter(|(_, n)| lines.waited(n.heard) > DEAD + ANSWER).map(|(&addr, _)| addr)
+        self.upstream
+            .iter()
+            .filter(|(_, n)| lines.waited_for_answer(n.heard) > DEAD + ANSWER)
+            .map(|(&addr, _)| addr)
     }
 
     /// Returns whether an upstream domain's exits have changed.

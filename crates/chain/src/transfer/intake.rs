@@ -14,7 +14,7 @@ use super::{
     window::Window,
 };
 use crate::{
-    Action, Addr, Outcome, Source, Time, Traffic, UpstreamStatus,
+    Addr, Outcome, Time, Traffic, UpstreamStatus,
     health::SLOW,
     talk::{ConnId, Feed, Lack, Lines, Message},
     timing::{ANSWER, BEAT, DEAD, STALL},
@@ -185,9 +185,6 @@ impl Intake {
             }
         }
         self.bypass.tick(&self.upstreams, traffic, lines);
-        if self.can_replace(storage.0, needs, lines) {
-            lines.act(Action::Abort(Source::Storage));
-        }
     }
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
@@ -339,7 +336,7 @@ impl Intake {
     }
 
     /// Whether our reads of storage have stalled, and upstreams have every one of those chunks by now.
-    fn can_replace(&self, reads: &Window, needs: &Needs, lines: &Lines) -> bool {
+    pub fn can_replace(&self, reads: &Window, needs: &Needs, lines: &Lines) -> bool {
         let is_replaceable = |(chunk, asked)| {
             let waited = lines.waited(asked);
             let mut able =
@@ -373,7 +370,7 @@ impl Intake {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{lanes::Lane, talk::Offer, transfer::spare::Allowance};
+    use crate::{Action, Source, lanes::Lane, talk::Offer, transfer::spare::Allowance};
 
     fn addr(host: u8) -> Addr {
         ([10, 0, 0, host], 1).into()
