@@ -37,6 +37,8 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
+    /// How long a grant takes to come.
+    pub planner_delay: Time,
     /// Since when we have always had more to read than room to.
     backlogged: Option<Time>,
 }
@@ -64,6 +66,7 @@ impl Default for Head {
             doubted,
             only_borrows: false,
             checked: None,
+            planner_delay: Time::ZERO,
             backlogged: None,
         }
     }
@@ -166,7 +169,12 @@ impl Head {
                 channel.paid_until = channel.paid_until.max(now.saturating_sub(RETRY)) + cost;
             }
         }
-        let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS);
+        // A planner that is slow to answer lowers our rate, so the wait for it is covered at full speed.
+        let speed = self.windows().map(|window| window.speed(now)).fold(0.0, f64::max);
+        let enough = needs
+            .chunks_in(GRANT, rate)
+            .max(needs.chunks_in(self.planner_delay, speed))
+            .max(MIN_GRANT_CHUNKS);
         let is_rested =
             self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));
         let is_busy = self.windows().any(|window| !window.is_empty());

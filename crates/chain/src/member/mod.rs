@@ -263,6 +263,7 @@ impl Member {
         }
         if let Some(load) = &mut self.load {
             load.head.only_borrows = self.blame.is_some();
+            load.head.planner_delay = self.follower.delay(lines);
             self.follower.ask(load.pump(&self.traffic, lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.outlet.flush(load.is_running.then(|| load.needs.left()), lines);

@@ -56,6 +56,11 @@ impl Follower {
         self.planner.map(|(addr, _)| addr)
     }
 
+    /// How long our planner takes to answer.
+    pub fn delay(&self, lines: &Lines) -> Time {
+        self.planner.map_or(Time::ZERO, |(_, conn)| lines.delay(conn))
+    }
+
     pub fn is_alone(&self) -> bool {
         self.alone_until.is_some()
     }

@@ -90,6 +90,11 @@ impl Lines {
         self.conns.values().map(|conn| conn.liveness.round_trip()).max().unwrap_or_default()
     }
 
+    /// How long an answer on this connection takes at present.
+    pub fn delay(&self, id: ConnId) -> Time {
+        self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.delay(self.now))
+    }
+
     /// Of the agent as a whole.
     pub fn set_round_trip(&mut self, round_trip: Time) {
         self.agents = round_trip;

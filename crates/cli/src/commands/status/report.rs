@@ -174,7 +174,7 @@ impl Report<'_> {
                 }
             }
             for (addr, why) in &load.slow {
-                add(2, format!("not counted on: {why}"), self.name(*addr));
+                add(2, format!("judged: {why}"), self.name(*addr));
             }
             if let Some(what) = load
                 .progress
