@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{FALLEN, Rate, Speed};
+use super::{FALLEN, Rate, SLOW, Speed};
 use crate::{
     Addr, Time,
     timing::{PENALTY, STALL},
@@ -74,7 +74,7 @@ pub struct Traffic {
     pub round_trip: Time,
     /// It works at a sliver of its record, and no cap or disk explains that.
     pub is_trickling: bool,
-    /// It trickles, and its own queue has lately held up every message.
+    /// It has lately trickled, with its own queue holding up messages.
     pub is_jammed: bool,
 }
 
@@ -165,7 +165,8 @@ impl Meter {
         let is_excused = self.read_disk_at.is_some_and(|at| now < at + STALL)
             || self.send_cap.is_some_and(|cap| sending > cap * FALLEN);
         let is_trickling = speed < record * FALLEN && !is_excused;
-        self.jammed_at.take_if(|at| !is_trickling || *at + PENALTY < now);
+        // A lone chunk can look quick, and each return to planning costs an election. It takes a full rate.
+        self.jammed_at.take_if(|at| receiving.max(sending) > record * SLOW || *at + PENALTY < now);
         Traffic {
             speed,
             capacity: self.send_cap.map_or(capacity, |cap| cap.min(capacity)),

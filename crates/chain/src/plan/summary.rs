@@ -30,7 +30,9 @@ impl DomainPlanner {
             burst: most(|gauge| gauge.record.burst),
         };
         let has_backlog = importers().filter(|gauge| gauge.has_any_backlog).count() * 2 > importers().count();
-        let is_excused = all().any(|gauge| gauge.speed > 0 && !gauge.is_trickling);
+        // A bystander with little on record never trickles, so it counts only towards the total.
+        let mut involved = self.roster.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
+        let is_excused = involved.any(|entry| entry.gauge.speed > 0 && !entry.gauge.is_trickling);
         Gauge {
             speed: importers().map(|gauge| gauge.speed).max().unwrap_or(total),
             potential: most(|gauge| gauge.potential),

@@ -106,13 +106,13 @@ impl Lines {
         self.send(id, Message::Present { round_trip_ms });
     }
 
-    /// Whether two or more of our planners and followers are all slow to answer. The queue is then at our own end.
+    /// Whether most of our planners and followers, and at least two, are slow to answer. The queue is then at our own end.
     pub fn is_jammed(&self) -> bool {
         let is_witness =
             |conn: &&Conn| conn.twin.is_none() && matches!(conn.role, Role::Planner(_) | Role::Follower(_));
-        let mut witnesses = self.conns.values().filter(is_witness);
-        witnesses.clone().count() > 1
-            && witnesses.all(|conn| self.waited(self.now - conn.liveness.delay(self.now)) > BEAT)
+        let witnesses = || self.conns.values().filter(is_witness);
+        let late = witnesses().filter(|conn| self.waited(self.now - conn.liveness.delay(self.now)) > BEAT);
+        late.count() > (witnesses().count() / 2).max(1)
     }
 
     pub fn add(&mut self, role: Role) -> ConnId {
