@@ -117,6 +117,7 @@ LIES = [
     (judge.store_is_respected, lambda h: h.of["version"][0]["touched"].append("stray")),
     (judge.store_is_respected, lambda h: h.of["odd_request"].append({"line": "PUT /x"})),
     (judge.agents_survive, lambda h: h.of["agent_died"].append({"node": "doctored"})),
+    (judge.agents_survive, lambda h: h.of["panic"].append({"node": "doctored", "line": "doctored"})),
     (judge.scripted_cases, lambda h: h.of["expect"][0].update(got="doctored")),
 ]
 assert {check for check, _ in LIES} == set(judge.CHECKS)

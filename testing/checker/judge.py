@@ -303,7 +303,11 @@ def agents_survive(history):
         starved = (span for span in history.of["no_memory"] if span["node"] == death["node"])
         if not any(span["since"] <= death["t"] <= span["t"] for span in starved):
             yield str(death)
-    yield from map(str, history.of["panic"])
+    for panic in history.of["panic"]:
+        # Rust's runtime aborts by way of a panic if it cannot map a new thread's signal stack.
+        is_starved = any(span["node"] == panic["node"] for span in history.of["no_memory"])
+        if not (is_starved and "library/std/src/sys/pal/unix/stack_overflow.rs" in panic["line"]):
+            yield str(panic)
 
 
 def scripted_cases(history):
