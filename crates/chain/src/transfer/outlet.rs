@@ -130,8 +130,8 @@ impl Outlet {
 impl Subscriber {
     fn has_news(&self, is_loading: bool, now: Time) -> bool {
         let Some((at, told)) = self.told else { return true };
-        // A mesh has many subscribers, who each have other offers to get on with. On a fast link, theirs come a few at a time.
-        let gap = match (self.is_eager, self.feed.is_meshed) {
+        // Only a ring's own links must hear of each chunk at once. Others are many, and hear of a few at a time.
+        let gap = match (self.is_eager, self.feed.is_meshed || !self.feed.is_primary()) {
             (false, _) => BEAT,
             (true, true) => Node::TICK / 10,
             (true, false) => Time::ZERO,
