@@ -64,6 +64,30 @@ scenarios, and still had these:
 After these fixes, 20,000 seeds pass. Skewed clocks found nothing. The checker's `views` stretch finds 66 breaches in the old binary on one seed, and
 its storms now draw these faults too.
 
+## A patchwork of mirrors
+
+The checker gave half the nodes a mirror without one file, and the other half a mirror without another. Every chunk
+could be read by three nodes, and all seven loads failed. We had made the same mistake one level down: a node that fails
+on one chunk has learned about *that chunk*, and we took it for a fact about the version. The simulator's judge counted
+only wholly sound hosts as able to help, so no seed could object.
+
+Blame still stops a node from reading, but it is now only a guess about other chunks. A blamed loader that is asked twice
+to check a chunk reads it, and drops its blame if that works. A blamed lender takes one more turn. No load is given up
+until 1.5 s after the first check. Each change of reader costs a second or two, so a mirror with hundreds of scattered
+holes is slow.
+
+| other option | why not (figures are simulated) |
+| --- | --- |
+| Each node reports the files that it cannot read, and both ledgers grant around them | Not built. It would be quicker on many holes, but it changes the messages, the permits and both planners. |
+| A check drops the blame at once | Nodes read on in a source that is bad for all: 1.03 copies, where the test allows 1.0. |
+| Blamed loaders read at the first check | With one sound reader among 48, 1.81 copies, where the test allows 1.7. |
+
+In another run, pauses of the whole machine made four denied nodes secede. Each then planned for itself, found that
+nobody could help, and failed, ten seconds before a sound loader finished. A planner that hears nobody cannot know that.
+So a node or domain that has seceded goes back to the others instead of giving up, for 10 s. Going back only once was too
+little for a peer that sent garbage for 12 s. We also tried keeping a blamed node from seceding for its pauses, and in
+seed 200 it waited for ever on planners that flapped as it did.
+
 ## What the rigs still assume away
 
 - **Every node's record of a version is the same.** A mirror whose record names another folder is not drawn.

@@ -1,5 +1,7 @@
 //! Why a node has stopped reading its own storage, for itself or for others.
 
+use chainload_model::ChunkId;
+
 use crate::{
     Failure, Time,
     timing::{PENALTY, STUCK},
@@ -21,6 +23,11 @@ impl OwnBlame {
 
     pub fn failure(&self) -> &Failure {
         &self.failure
+    }
+
+    /// Whether it says nothing about this chunk. A mirror that lacks one file may well have the next.
+    pub fn spares(&self, chunk: ChunkId) -> bool {
+        matches!(self.failure, Failure::BadSource(failed, _) if failed != chunk)
     }
 
     pub fn handle_failed(&mut self, failure: &Failure, now: Time) {

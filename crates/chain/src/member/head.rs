@@ -92,6 +92,20 @@ impl Head {
         self.checked = Some(chunk);
     }
 
+    /// Reads one chunk from our own storage although it is blamed, unless it has failed on that one too.
+    pub fn check_own(&mut self, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) {
+        if !self.doubted.contains(chunk) && !needs.restoring.contains(chunk) {
+            self.granted.remove(chunk);
+            let own = self.channels.entry(Source::Storage).or_default();
+            needs.fetch(chunk, Source::Storage, &mut own.window, lines);
+        }
+    }
+
+    /// Whether our own storage has yet to answer for the checked chunk.
+    pub fn is_checking(&self) -> bool {
+        self.own_reads().0.chunks().any(|(chunk, _)| Some(chunk) == self.checked)
+    }
+
     /// Returns the tail of what we have not claimed.
     pub fn give_back(&mut self, count: usize) {
         self.returned.add_all(&self.granted.take_last(count));

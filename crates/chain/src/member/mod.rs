@@ -33,6 +33,8 @@ pub struct Member {
     seeker: Seeker,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
     blame: Option<OwnBlame>,
+    /// The last chunk that we were asked to check. A lender takes one more turn for each.
+    checked: Option<ChunkId>,
     /// We stay off duty as an importer for a while, after failing as one.
     cut_off_until: Option<Time>,
 }
@@ -51,6 +53,7 @@ impl Member {
             plan: Plan::default(),
             seeker: Seeker::default(),
             blame: None,
+            checked: None,
             cut_off_until: None,
         }
     }
@@ -127,11 +130,16 @@ impl Member {
         let Some(load) = &mut self.load else { return };
         let is_spent =
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
+        let was_checking = load.head.is_checking();
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
             self.blame_storage(failure, lines);
+        } else if was_checking && !load.head.is_checking() && outcome == Outcome::Landed {
+            // Our storage has what another's lacks, and probably more of it.
+            self.blame = None;
         }
         if outcome == Outcome::Landed {
             self.blame.iter_mut().for_each(|blame| blame.handle_landed(lines.now));
+            self.follower.appealed = None;
             self.announce(chunk, !matches!(source, Source::Peer(_)));
         }
         if is_spent {
@@ -179,7 +187,7 @@ impl Member {
     }
 
     pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message) {
+        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message, lines.now) {
             self.obey(order, lines);
         }
     }
@@ -315,8 +323,19 @@ impl Member {
                     load.head.give_back(usize::MAX);
                 }
             }
-            (Order::Check(chunk), Some(load)) if load.is_running && load.needs.wanted.contains(chunk) => {
-                load.head.check(chunk);
+            (Order::Check(chunk), Some(load)) if load.is_running => {
+                // Those with no blame have the first try, which is usually enough.
+                let is_repeated = self.checked.replace(chunk) == Some(chunk);
+                if load.needs.wanted.contains(chunk) {
+                    load.head.check(chunk);
+                    if is_repeated && self.blame.as_ref().is_some_and(|blame| blame.spares(chunk)) {
+                        load.head.check_own(chunk, &mut load.needs, lines);
+                    }
+                }
+            }
+            (Order::Check(chunk), _) if self.checked != Some(chunk) => {
+                self.checked = Some(chunk);
+                self.blame.take_if(|blame| blame.spares(chunk));
             }
             (Order::GiveUp, load) => {
                 let Some(blame) = self.blame.take().filter(|_| self.want != Want::Nothing) else { return };
@@ -349,6 +368,8 @@ impl Member {
             Some(blame) => blame.handle_failed(&failure, lines.now),
             None => {
                 lines.note(Note::Blamed(failure.clone()));
+                // Going on alone is no cure now, so past pauses must not keep us from the others.
+                self.load.iter_mut().for_each(|load| load.watchdog.forget_stops());
                 self.blame = Some(OwnBlame::new(failure, lines.now));
             }
         }
@@ -358,6 +379,7 @@ impl Member {
         let load = self.load.as_ref();
         let running = load.filter(|load| load.is_running);
         let is_blaming = self.blame.is_some() && self.want != Want::Nothing;
+        let has_no_hope = is_blaming && !running.is_some_and(|load| load.head.is_checking());
         let chunk = match (self.blame.as_ref().map(OwnBlame::failure), running) {
             (Some(&Failure::BadSource(chunk, _)), Some(load)) if !load.needs.have.contains(chunk) => {
                 Some(chunk)
@@ -379,7 +401,7 @@ impl Member {
                 Want::Manifest => self.seeker.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),
             },
-            blame: Blame { by_any: is_blaming, by_all: is_blaming, chunk },
+            blame: Blame { by_any: is_blaming, by_all: has_no_hope, chunk },
             accused: running.iter().flat_map(|l| l.intake.accused(lines.now)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.is_some(),
             trapped: ChunkSet::default(),

@@ -2,8 +2,9 @@
 //!
 //! A node whose storage refuses a version, or serves it wrong, blames only its own storage and stops
 //! reading it. Others then read its chunks, and usually that is the end of it. If nobody can supply a
-//! chunk that one node found wrong, every loader tries that one chunk, so even a single sound reader is
-//! heard. Only then are loads given up, and only on the nodes that have seen the fault for themselves.
+//! chunk that one node found wrong, every loader tries that one chunk, even if it has failed on others,
+//! so a single node that can read it is heard, and reads on. Only then are loads given up, and only on the
+//! nodes that have seen a fault for themselves.
 
 use chainload_model::ChunkId;
 
@@ -37,6 +38,8 @@ pub enum Hope {
 pub struct Inquiry {
     /// And since when.
     missing: Option<(Missing, Time)>,
+    /// When everyone was first told to try it.
+    checked: Option<Time>,
     quiet_until: Time,
 }
 
@@ -44,16 +47,19 @@ impl Inquiry {
     /// Returns an order for every node.
     pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Order> {
         let known = self.missing.filter(|&(known, _)| Some(known) == missing);
+        self.checked.take_if(|_| known.is_none());
         self.missing = known.or(missing.map(|missing| (missing, now)));
         let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
+        let asked = if missing == Missing::Manifest { Some(since) } else { self.checked };
         let order = match (missing, hope, now - since) {
             // In a mass restart, the node that can help may be a moment later than the one that needs it.
-            (_, Hope::Nobody, waited) if waited >= BEAT * 6 => Order::GiveUp,
+            (_, Hope::Nobody, _) if asked.is_some_and(|at| at + BEAT * 6 <= now) => Order::GiveUp,
             (_, _, waited) if waited >= PATIENCE => Order::GiveUp,
             // As after every mistyped digest.
             (Missing::Manifest, Hope::Lenders, waited) if waited >= STALL => Order::GiveUp,
             // A returned chunk waits for the next grant, and heads ask for one every second.
-            (Missing::Chunk(chunk), Hope::Loaders | Hope::Lenders, waited) if waited >= IDLE_BEAT => {
+            (Missing::Chunk(chunk), _, waited) if waited >= IDLE_BEAT || hope == Hope::Nobody => {
+                self.checked.get_or_insert(now);
                 Order::Check(chunk)
             }
             _ => return None,
@@ -81,10 +87,18 @@ mod tests {
     #[test]
     fn loads_are_given_up_soon_only_if_nobody_is_left_to_try() {
         let chunk = |_| Some(Missing::Chunk(7));
-        assert_eq!(first_order(chunk, Hope::Nobody), Some((1500, "GiveUp".into())));
+        assert_eq!(first_order(|_| Some(Missing::Manifest), Hope::Nobody), Some((1500, "GiveUp".into())));
+        assert_eq!(first_order(chunk, Hope::Nobody), Some((0, "Check(7)".into())));
         assert_eq!(first_order(chunk, Hope::Lenders), Some((1000, "Check(7)".into())));
         assert_eq!(first_order(chunk, Hope::Loaders), Some((1000, "Check(7)".into())));
         assert_eq!(first_order(|_| None, Hope::Nobody), None);
+    }
+
+    #[test]
+    fn a_chunk_is_given_up_soon_after_everyone_has_tried_it() {
+        let mut inquiry = Inquiry::default();
+        let mut poll = |at| inquiry.poll(Some(Missing::Chunk(7)), Hope::Nobody, ms(at));
+        assert_eq!((0..60_000).step_by(50).find(|&at| matches!(poll(at), Some(Order::GiveUp))), Some(1500));
     }
 
     #[test]

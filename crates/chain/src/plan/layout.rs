@@ -36,7 +36,10 @@ impl Layout {
         ring.is_meshed |= route.is_meshed;
         let mut permits = permits::deal(&route.permit, ring.loaders(), roster);
         let upstreams = ring.upstreams();
-        let importers = ring.loaders().into_iter().filter(|entry| !entry.standing.cut_off);
+        // With no storage to fall back on, even those who have failed as importers must keep trying.
+        let must_retry =
+            ring.loaders().iter().all(|entry| entry.standing.cut_off && entry.standing.blame.by_any);
+        let importers = ring.loaders().into_iter().filter(|entry| must_retry || !entry.standing.cut_off);
         let imports = deal_lanes(importers.collect());
 
         let mut exits = choose_exits(&ring, &upstreams);

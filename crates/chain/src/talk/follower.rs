@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
-use super::{ConnId, Gauge, Level, Lines, Message, Report, Standing, election::Election, retry_after};
+use super::{ConnId, Gauge, Level, Lines, Message, Order, Report, Standing, election::Election, retry_after};
 use crate::{
     Addr, Directory, Note, Time,
     timing::{IDLE_BEAT, PENALTY},
@@ -30,6 +30,8 @@ pub struct Follower {
     pub news: Report,
     /// An ask is open until a grant answers it.
     pub has_asked: bool,
+    /// When, since the last new chunk, we first went back to the others instead of giving up alone.
+    pub appealed: Option<Time>,
 }
 
 impl Follower {
@@ -49,6 +51,7 @@ impl Follower {
             reported: Time::ZERO,
             news: Report::default(),
             has_asked: false,
+            appealed: None,
         }
     }
 
@@ -66,11 +69,18 @@ impl Follower {
     }
 
     /// Returns the message if it is our planner's.
-    pub fn handle_message(&mut self, conn: ConnId, message: Message) -> Option<Message> {
+    pub fn handle_message(&mut self, conn: ConnId, message: Message, now: Time) -> Option<Message> {
         if let (Some(election), Message::Present { .. }) = (&mut self.election, &message) {
             election.handle_answer(conn, true);
         }
-        self.planner.filter(|&(_, line)| line == conn).map(|_| message)
+        self.planner.filter(|&(_, line)| line == conn)?;
+        // A planner that hears nobody else cannot know that nobody can help.
+        let is_given_up = self.is_alone() && matches!(message, Message::Order(Order::GiveUp));
+        if is_given_up && now < *self.appealed.get_or_insert(now) + PENALTY / 2 {
+            (self.alone_until, self.should_elect) = (None, true);
+            return None;
+        }
+        Some(message)
     }
 
     pub fn handle_closed(&mut self, conn: ConnId) {

@@ -91,8 +91,8 @@ pub enum Task {
         side: usize,
     },
     Stream(u64),
-    /// Its storage has failed it on another's errand.
-    LendingFailed(ModelId),
+    /// Its storage has failed it on another's errand, by one bad chunk or altogether.
+    LendingFailed(ModelId, Option<chainload_model::ChunkId>),
     Lent(ModelId, chainload_model::ChunkId),
 }
 
@@ -237,15 +237,19 @@ impl<'a> World<'a> {
             Task::View => self.adopt_view(host),
             Task::Connection { number, side } => self.poll_connection(number, side),
             Task::Stream(number) => self.poll_stream(number),
-            Task::LendingFailed(model) if self.hosts[host].is_running => {
+            Task::LendingFailed(model, chunk) if self.hosts[host].is_running => {
+                let failure = match chunk {
+                    Some(chunk) => Failure::BadSource(chunk, "lending".into()),
+                    None => Failure::UnknownVersion("lending".into()),
+                };
                 self.wake(host, model);
-                self.tell(host, model, Event::LendingFailed(Failure::UnknownVersion("lending".into())));
+                self.tell(host, model, Event::LendingFailed(failure));
             }
             Task::Lent(model, chunk) if self.hosts[host].is_running => {
                 self.wake(host, model);
                 self.tell(host, model, Event::Lent(chunk));
             }
-            Task::LendingFailed(_) | Task::Lent(..) => {}
+            Task::LendingFailed(..) | Task::Lent(..) => {}
         }
     }
 

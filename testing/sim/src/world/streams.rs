@@ -266,8 +266,10 @@ impl<'a> World<'a> {
         let mut outcome = match (&failure, from) {
             (None, _) => Outcome::Landed,
             (Some(failure), None) => Outcome::BadSource(failure.clone()),
-            (Some(_), Some(lender)) => {
-                self.agenda.after(fleet.storage_latency, Due::Agent(lender, Task::LendingFailed(model)));
+            (Some(failure), Some(lender)) => {
+                let task =
+                    Task::LendingFailed(model, chunk.filter(|_| matches!(failure, Failure::BadSource(..))));
+                self.agenda.after(fleet.storage_latency, Due::Agent(lender, task));
                 Outcome::Failed
             }
         };

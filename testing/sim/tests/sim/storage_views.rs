@@ -77,3 +77,35 @@ fn one_bad_chunk_fails_hundreds_of_loads_in_seconds() {
         assert!(report.failed_loads == 192 && report.storage_copies < 2.0, "{report}");
     }
 }
+
+/// No chunk is wrong in both of these.
+const PATCHES: [Fault; 2] = [Fault::BadSource(40), Fault::BadSource(50)];
+
+fn patchwork(shape: &[usize], halves: [Vec<usize>; 2]) -> Scenario {
+    let strikes = halves.into_iter().zip(PATCHES).map(|(hosts, patch)| for_good(Who::Hosts(hosts), patch));
+    strikes.fold(racks(shape), |scenario, strike| scenario.at(0.0, strike))
+}
+
+#[test]
+fn hosts_that_can_each_read_only_a_part_supply_each_other() {
+    for shape in [&[6][..], &[3, 3], &[2, 2, 2], &[1; 6]] {
+        assert_all_finish(6, 1.5, patchwork(shape, [vec![0, 1, 2], vec![3, 4, 5]]).at(0.1, LOAD_ALL));
+    }
+}
+
+#[test]
+fn an_idle_host_that_failed_on_one_chunk_still_lends_another() {
+    for shape in [&[2][..], &[1, 1]] {
+        assert_all_finish(1, 1.5, patchwork(shape, [vec![0], vec![1]]).at(0.1, load(0)));
+    }
+}
+
+#[test]
+fn a_denied_host_that_has_seceded_asks_the_others_again_before_it_fails() {
+    for shape in [&[2][..], &[1, 1]] {
+        let held = racks(shape).at(0.0, Step::Hold(Who::Host(1), 0, 1.0));
+        let denied = held.at(0.0, for_good(Who::Host(0), Fault::Denied));
+        let garbled = denied.at(1.0, for_seconds(12.0, Who::Host(1), Fault::Corrupt(1.0)));
+        assert_all_finish(1, 0.1, garbled.at(0.1, load(0)));
+    }
+}
