@@ -5,6 +5,7 @@ As a program, it judges the five promises on a record from standard input. The l
 
 import collections
 import json
+import signal
 import sys
 
 EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
@@ -165,7 +166,8 @@ def has_cause(history, load):
     code, flags, ref = ended["code"], asked["flags"], asked["ref"]
     if ref not in history.versions:
         return code == 66
-    if "stopped" in load:  # The exit code is then the command's, so any cause will do.
+    if "stopped" in load or (asked["style"] == "early" and code == -signal.SIGTERM):
+        # The exit code is then the command's, so any cause will do.
         causes = (has_cause(history, {"asked": asked, "ended": ended | {"code": code}}) for code in (1, 65, 124))
         return bool(ended["stderr"].strip()) and any(causes)
     if code == 73:
