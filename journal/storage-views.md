@@ -84,9 +84,9 @@ holes is slow.
 
 In another run, pauses of the whole machine made four denied nodes secede. Each then planned for itself, found that
 nobody could help, and failed, ten seconds before a sound loader finished. A planner that hears nobody cannot know that.
-So a node or domain that has seceded goes back to the others instead of giving up, for 10 s. Going back only once was too
-little for a peer that sent garbage for 12 s. We also tried keeping a blamed node from seceding for its pauses, and in
-seed 200 it waited for ever on planners that flapped as it did.
+So a node that has seceded goes back to the others instead of giving up, if a chunk has come in the last 30 s and it is
+not still flapping. Going back only once was too little for a peer that sent garbage for 12 s. Counting 10 s from the first
+return was too much, because each new domain planner began the count afresh: seeds 200 and 2155 waited over a minute.
 
 ## What the rigs still assume away
 

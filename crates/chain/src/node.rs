@@ -171,12 +171,16 @@ impl Node {
     }
 
     fn act(&mut self) {
-        if self.member.is_flapping(&self.lines) {
-            let followers =
-                self.domain.iter_mut().map(|domain| &mut domain.follower).chain([&mut self.member.follower]);
-            followers
-                .filter(|follower| !follower.is_alone())
-                .for_each(|follower| follower.secede(&mut self.lines));
+        let is_flapping = self.member.is_flapping(&self.lines);
+        // A node that keeps stopping would only leave the others again.
+        let may_appeal = !is_flapping && self.member.has_lately_gained(self.lines.now);
+        for follower in
+            self.domain.iter_mut().map(|domain| &mut domain.follower).chain([&mut self.member.follower])
+        {
+            follower.may_appeal = may_appeal;
+            if is_flapping && !follower.is_alone() {
+                follower.secede(&mut self.lines);
+            }
         }
         self.resign_if(Self::refuses);
         let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));

@@ -35,6 +35,8 @@ pub struct Member {
     blame: Option<OwnBlame>,
     /// The last chunk that we were asked to check. A lender takes one more turn for each.
     checked: Option<ChunkId>,
+    /// When a chunk last landed.
+    gained_at: Option<Time>,
     /// We stay off duty as an importer for a while, after failing as one.
     cut_off_until: Option<Time>,
 }
@@ -54,6 +56,7 @@ impl Member {
             seeker: Seeker::default(),
             blame: None,
             checked: None,
+            gained_at: None,
             cut_off_until: None,
         }
     }
@@ -139,7 +142,7 @@ impl Member {
         }
         if outcome == Outcome::Landed {
             self.blame.iter_mut().for_each(|blame| blame.handle_landed(lines.now));
-            self.follower.appealed = None;
+            self.gained_at = Some(lines.now);
             self.announce(chunk, !matches!(source, Source::Peer(_)));
         }
         if is_spent {
@@ -173,6 +176,11 @@ impl Member {
         self.load.iter_mut().for_each(|load| load.watchdog.handle_stop());
     }
 
+    /// Whether others have supplied us recently enough to be worth asking again.
+    pub fn has_lately_gained(&self, now: Time) -> bool {
+        self.gained_at.is_some_and(|at| now < at + PENALTY * 3 / 2)
+    }
+
     pub fn is_flapping(&self, lines: &Lines) -> bool {
         self.load.as_ref().is_some_and(|load| {
             load.is_running && !load.is_fetching() && load.watchdog.is_flapping(lines.now)
@@ -187,7 +195,7 @@ impl Member {
     }
 
     pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message, lines.now) {
+        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message) {
             self.obey(order, lines);
         }
     }

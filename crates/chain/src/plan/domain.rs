@@ -71,7 +71,7 @@ impl DomainPlanner {
     }
 
     pub fn handle_fleet(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message, lines.now) {
+        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message) {
             self.obey(order, lines);
         }
     }
@@ -216,7 +216,7 @@ impl DomainPlanner {
         if new.is_empty() {
             return;
         }
-        (self.grew, self.follower.appealed) = (lines.now, None);
+        self.grew = lines.now;
         for import in self.layout.imports.iter().filter(|_| !self.route.primaries.is_empty()) {
             let chunks = import.lane.select(&new.without(&self.roster.entries[&import.addr].have));
             if !chunks.is_empty() {

@@ -30,8 +30,8 @@ pub struct Follower {
     pub news: Report,
     /// An ask is open until a grant answers it.
     pub has_asked: bool,
-    /// When, since the last new chunk, we first went back to the others instead of giving up alone.
-    pub appealed: Option<Time>,
+    /// Whether to go back to the others, instead of giving up alone.
+    pub may_appeal: bool,
 }
 
 impl Follower {
@@ -51,7 +51,7 @@ impl Follower {
             reported: Time::ZERO,
             news: Report::default(),
             has_asked: false,
-            appealed: None,
+            may_appeal: false,
         }
     }
 
@@ -69,14 +69,14 @@ impl Follower {
     }
 
     /// Returns the message if it is our planner's.
-    pub fn handle_message(&mut self, conn: ConnId, message: Message, now: Time) -> Option<Message> {
+    pub fn handle_message(&mut self, conn: ConnId, message: Message) -> Option<Message> {
         if let (Some(election), Message::Present { .. }) = (&mut self.election, &message) {
             election.handle_answer(conn, true);
         }
         self.planner.filter(|&(_, line)| line == conn)?;
         // A planner that hears nobody else cannot know that nobody can help.
         let is_given_up = self.is_alone() && matches!(message, Message::Order(Order::GiveUp));
-        if is_given_up && now < *self.appealed.get_or_insert(now) + PENALTY / 2 {
+        if is_given_up && self.may_appeal {
             (self.alone_until, self.should_elect) = (None, true);
             return None;
         }
