@@ -90,8 +90,13 @@ impl Jury {
         let is_upstream_idle = gauge.waiting_on.is_some_and(|to| self.trickling.get(&to) == Some(&true));
         let has_failed = gauge.is_trickling && (is_upstream_idle || self.awaited.get(&addr) == Some(&true));
         let was_slow = matches!(was, Health::Slow | Health::Failed);
+        // Nobody waits on a loader for what it is still reading from storage, so its own backlog has to show that.
+        let has_collapsed = was_slow
+            && is_loading
+            && gauge.has_backlog
+            && (gauge.speed as f64) < gauge.record.link as f64 * FALLEN;
 
-        if (has_failed || was == Health::Failed)
+        if (has_failed || has_collapsed || was == Health::Failed)
             && gauge.is_trickling
             && is_under(self.potential, Health::Failed)
         {

@@ -37,6 +37,19 @@ fn a_crawling_loader_goes_back_to_its_holder() {
 }
 
 #[test]
+fn the_reads_of_a_head_that_collapses_are_not_waited_for() {
+    for sizes in [&[2][..], &[3, 3], &[2, 2, 1]] {
+        let mut scenario = racks(sizes).at(0.0, LOAD_ALL).at(1.0, for_good(Who::Host(1), Fault::Slow(0.01)));
+        scenario.fleet.storage_per_node = scenario.fleet.link;
+        scenario.fleet.storage = scenario.fleet.link * 3.0;
+        // Its reads in flight would take until 9 s or later.
+        for report in play(scenario) {
+            assert!(report.slowest(false) < 7.0, "{report}");
+        }
+    }
+}
+
+#[test]
 fn a_holder_that_is_busy_with_other_models_is_waited_for() {
     let mut scenario = held(&[16], &[1]);
     for model in 1..15 {
