@@ -90,6 +90,10 @@ impl Jury {
         let is_upstream_idle = gauge.waiting_on.is_some_and(|to| self.trickling.get(&to) == Some(&true));
         let has_failed = gauge.is_trickling && (is_upstream_idle || self.awaited.get(&addr) == Some(&true));
         let was_slow = matches!(was, Health::Slow | Health::Failed);
+        // It knows that its own link is the limit. If it went ungraded, the mate who waits for it would take the blame.
+        let is_in_the_way =
+            gauge.has_any_backlog && gauge.waiting_on.is_none() && self.awaited.contains_key(&addr);
+        let is_backlogged = gauge.has_backlog || is_in_the_way;
         // Nobody waits on a loader for what it is still reading from storage, so its own backlog has to show that.
         let has_collapsed = was_slow
             && is_loading
@@ -112,7 +116,7 @@ impl Jury {
             } else {
                 Health::Good
             }
-        } else if !gauge.has_backlog && was == Health::Good {
+        } else if !is_backlogged && was == Health::Good {
             Health::Good
         } else if is_under(self.fastest / 2.0, Health::Slow) {
             Health::Slow

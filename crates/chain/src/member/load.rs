@@ -159,11 +159,13 @@ impl Load {
         let backlogged: Vec<_> = self.intake.backlogged(lines).collect();
         // A node with no record may still have seen one upstream do far better than all of them together.
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
+        // Far below our ceiling, the limit is no longer known to be ours.
+        let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
         Gauge {
             potential: potential as u64,
             has_backlog: self.intake.is_outpaced(traffic, lines),
             has_any_backlog: !backlogged.is_empty(),
-            waiting_on: backlogged.first().filter(|_| self.ceiling.is_none()).map(|feed| feed.from),
+            waiting_on: backlogged.first().filter(|_| !is_at_ceiling).map(|feed| feed.from),
             is_trickling: own.is_trickling || (is_alone && traffic.speed < shown * FALLEN),
             ..own
         }

@@ -50,6 +50,17 @@ fn the_reads_of_a_head_that_collapses_are_not_waited_for() {
 }
 
 #[test]
+fn a_healthy_node_is_not_blamed_for_its_only_rack_mate() {
+    let mut scenario = racks(&[2, 2, 1]).at(0.0, LOAD_ALL).at(3.3, for_good(Who::Host(1), Fault::Slow(0.01)));
+    scenario.fleet.storage_per_node = scenario.fleet.link;
+    scenario.fleet.storage = scenario.fleet.link * 3.0;
+    // Through its mate, the rest would take a minute.
+    for report in play(scenario) {
+        assert!(report.slowest(false) < 8.0, "{report}");
+    }
+}
+
+#[test]
 fn a_holder_that_is_busy_with_other_models_is_waited_for() {
     let mut scenario = held(&[16], &[1]);
     for model in 1..15 {
