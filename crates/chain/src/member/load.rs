@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
-/// stops being a head by itself, and few chunks ever exist on one node alone.
+/// stops being a head by itself, and few chunks ever exist on one node alone. Early loads read on regardless,
+/// since every engine in the fleet would stop at a chunk that was granted and left unread.
 const READ_AHEAD: Time = ms(400);
 
 pub struct Load {
@@ -122,8 +123,9 @@ impl Load {
         }
         let backlog = self.intake.backlog(lines) as f64;
         let mut ask = 0;
+        let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
-        if backlog <= self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0) {
+        if backlog <= read_ahead || self.needs.first.is_some() {
             ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
             self.head.windows().flat_map(Window::chunks).for_each(|(chunk, _)| self.intake.withdraw(chunk));
         }

@@ -9,6 +9,9 @@ use crate::{Action, Source, Time, talk::Lines};
 
 /// Chains' own delays put a node up to this share of a version behind another, or this many chunks.
 const LEVEL: (u32, u32) = (64, 8);
+/// A node that is behind puts off the first files, which stops an early reader altogether. So early loads wait for
+/// one that adds no more than this share to what they have left.
+const EARLY_PATIENCE: u32 = 8;
 
 pub struct Needs {
     pub manifest: Arc<Manifest>,
@@ -37,9 +40,11 @@ impl Needs {
         self.left() == 0
     }
 
-    /// Whether a node with `left` chunks to go trails one with `other` by more than chains' own delays.
+    /// Whether a node with `left` chunks to go trails one with `other` by more than is worth waiting for.
     pub fn is_behind(&self, left: u32, other: u32) -> bool {
-        left > other.saturating_add((self.manifest.chunk_count() / LEVEL.0).max(LEVEL.1))
+        let delays = (self.manifest.chunk_count() / LEVEL.0).max(LEVEL.1);
+        let patience = if self.first.is_some() { other / EARLY_PATIENCE } else { 0 };
+        left > other.saturating_add(delays.max(patience))
     }
 
     /// How many chunks move in this time, at so many bytes a second.
