@@ -213,6 +213,7 @@ def limited(node, kind, value):
 @contextmanager
 def no_descriptors(cluster, node, rng, versions):
     """It can open nothing more, or only a few. Its own loads may fail."""
+    node.wait_until_up()  # Or the limit may stop the program from loading at all.
     held = len(os.listdir(f"/proc/{node.agent.pid}/fd"))
     with cluster.record.span("excuse", cause="outage", node=node.name):
         with limited(node, resource.RLIMIT_NOFILE, rng.choice([3, held, held + 2, held + 8])):
