@@ -509,3 +509,42 @@ A first draft of the case asked for `status` node by node before healing, which 
 In the three runs with members cut off, both requests failed after 32.1 s with "no leader", as documented, and nothing was staged in the
 10 s after etcd came back. In the one with two members killed they held on, and succeeded after 40 and 42 s: "about 30 s" is not a strict limit.
 **The checker has no case of its own for an etcd with no leader.**
+
+## What the promises assume (26a19de)
+
+A second checker listed the promises from the design and the documents, before opening this rig and without reading the
+implementation. That gave [nine new stretches](../testing/checker/README.md#one-seed). Each row below is all 18 stretches on seeds 1010-1013,
+once each, by `check BINARY --seeds 1010-1013 --apart`. **The last run is not clean.**
+
+| build | load average, on 32 cores | faults | loads | stretches that failed, of 72 |
+| --- | --- | --: | --: | --: |
+| the new handling of slow links, before it was merged | 45 to 200 | 825 | 13,341 | 17 |
+| 4a4063e | 130 to 270 | 737 | 12,986 | 16 |
+| 26a19de | 8 | 897 | 13,565 | **6** |
+
+No reader in any of them saw a wrong byte or a mix, and no lease was broken. At 26a19de, 11,032 loads were served, none was stuck, no cap
+was exceeded, all 9,310 scripted expectations held, and every planted lie was caught. These breaches remain:
+
+- **Promise 5, on a busy link** (`uneven`, seed 1010, and seed 1013 at 4a4063e). Another TCP flow fills a one-second queue on the only holder's link.
+  The holder is judged "all but stopped" within 1.5 s, and 129 reads are repeated within a rack. Links at a half, a quarter and a tenth held in all four seeds.
+  Before the rebuild, 4 of 12 such cases failed on one seed.
+- **A crawling node holds up a healthy one** (`crawl`, every seed). 13 of 80 loads took over 10 s, the median 5.4 s and the worst 22.4 s,
+  which is until the link recovered. It was 4 of 60 just before the rebuild, on a busy machine, and none of 480 at 5b8a047.
+- **A load failed on an old error** (`tempest`, seed 1013). It was asked for 2.8 s after a short file in storage had been mended.
+  It joined an early load on its node, and both failed with an error that was 5.9 s old.
+
+The earlier runs found these too. None came up at 26a19de, but a seed does not fix the timing:
+
+| breach | since |
+| --- | --- |
+| Half the nodes lacked one file and half another, and every load failed. Denied nodes failed while a sound one was still loading. | fixed by 43e072a and 3fec447 |
+| With storage hung for some nodes, loads stopped at 97 to 99% for over a minute, beside whole copies, and once on the sound node too. | not seen in seven runs of `mirrors` from 3fec447 on |
+| `--early` waited for all the weights if another file sorted after them. A state file was readable by all. | fixed |
+| An agent with no descriptors could not remove a version, and went 1 MB over its cap. | seen once; no fix was confirmed |
+| The next version beside a hung store directory took 19 to 28 s. | seen three times, on a crowded machine; not fixed |
+| Six calm stretches had repeated reads while the machine stalled for 0.4 to 17 s, and a fleet with a frozen planner read 4.1 copies. | seen only on a crowded machine |
+| Before the rebuild, one flipped bit from a peer held a load for 67 s, and 1.58 copies entered a site. | each seen once |
+
+Four failures were the new stretches' own, and were corrected between the runs. **Nobody else has reviewed these corrections.** A frozen early reader
+took a made-up signal for SIGTERM. An early reader that was stopped before it could report was not judged as stopped. The limit on descriptors could
+strike before the agent's program had loaded. And one way in which Rust aborts for want of memory was counted as a panic.
