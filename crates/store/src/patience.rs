@@ -16,6 +16,8 @@ const LEAST_MS: u64 = 2_000;
 const MOST_MS: u64 = 64_000;
 /// If nothing overtakes it either, the store is out of our reach, and another node should try.
 const ALONE_FACTOR: u32 = 6;
+/// However patient we have grown, since other nodes wait for the chunk too.
+const MOST_ALONE: Duration = Duration::from_secs(24);
 /// On a congested path a connection can lose the same packet several times, while a new one gets
 /// through. Short of an outage, TCP gets this much longer to recover.
 const LOSS_FACTOR: u32 = 4;
@@ -55,17 +57,20 @@ impl Stopwatch<'_> {
     ) -> Result<T, Duration> {
         let (began, limit) = (Instant::now(), Duration::from_millis(self.limit_ms));
         let overtaken = async {
-            sleep(limit).await;
             let mut unanswered = 0;
-            while timeout(limit / 2, probe()).await != Ok(true) {
-                unanswered += 1;
-                sleep(PROBE_GAP).await;
-            }
-            if unanswered < OUTAGE_PROBES {
+            let answered = async {
+                sleep(limit.min(MOST_ALONE / ALONE_FACTOR)).await;
+                while timeout(limit / 2, probe()).await != Ok(true) {
+                    unanswered += 1;
+                    sleep(PROBE_GAP).await;
+                }
+            };
+            let is_reachable = timeout(MOST_ALONE.min(limit * ALONE_FACTOR), answered).await.is_ok();
+            if is_reachable && unanswered < OUTAGE_PROBES {
                 sleep_until(began + limit * LOSS_FACTOR).await;
             }
         };
-        let outcome = match select(pin!(step), pin!(timeout(limit * ALONE_FACTOR, overtaken))).await {
+        let outcome = match select(pin!(step), pin!(overtaken)).await {
             Either::Left((done, _)) => Ok(done),
             Either::Right((_, step)) => timeout(SECOND_LOOK, step).await,
         };
@@ -103,5 +108,14 @@ mod tests {
         assert!(kept_for(2).await < 3.5);
         assert!(kept_for(0).await < 8.5);
         assert!(kept_for(u32::MAX).await < 12.5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_answers_nothing_does_not_keep_each_chunk_longer_than_the_last() {
+        let patience = Patience::new();
+        for _ in 0..10 {
+            let kept = patience.start().wait(pending::<()>(), pending).await.unwrap_err();
+            assert!(kept < MOST_ALONE + SECOND_LOOK * 2, "{kept:?}");
+        }
     }
 }
