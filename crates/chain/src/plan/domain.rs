@@ -5,7 +5,11 @@ use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{border::Border, layout::Layout, permits, roster::Roster};
+use super::{
+    grants::permits,
+    roster::Roster,
+    topology::{border::Border, layout::Layout},
+};
 use crate::{
     Addr, Directory, Source, Time, Want,
     talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route},

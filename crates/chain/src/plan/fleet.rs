@@ -6,11 +6,12 @@ use std::{cmp::Reverse, collections::BTreeMap, mem};
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{
-    inquiry::{Hope, Inquiry, Missing},
-    permits,
-    ring::Ring,
+    grants::{
+        inquiry::{Hope, Inquiry, Missing},
+        permits,
+    },
     roster::Roster,
-    sites,
+    topology::{ring::Ring, sites},
 };
 use crate::{
     Addr, Budget, Source, Time, Want,

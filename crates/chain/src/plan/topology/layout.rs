@@ -8,15 +8,16 @@ use std::collections::BTreeMap;
 
 use super::{
     border::Border,
-    entry::Entry,
-    permits,
     ring::{Ring, Upstreams},
-    roster::Roster,
 };
 use crate::{
     Addr,
     health::Health,
     lanes::Lane,
+    plan::{
+        grants::permits,
+        roster::{Roster, entry::Entry},
+    },
     talk::{Exit, Feed, Plan, Route},
 };
 

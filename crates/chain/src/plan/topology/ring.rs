@@ -6,8 +6,7 @@
 //! That leaves no slack, which suits equal links. Where many are slow, each node takes from several before it at
 //! once, and TCP finds the shares. Such a mesh costs equal links about a tenth, so it is used only where needed.
 
-use super::entry::Entry;
-use crate::{Addr, health::Health};
+use crate::{Addr, health::Health, plan::roster::entry::Entry};
 
 /// The healthy standbys of a place in a ring. The planner names more if it finds any slow.
 const STANDBYS: usize = 2;

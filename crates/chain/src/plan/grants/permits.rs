@@ -2,8 +2,16 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::{entry::Entry, ledger::Ledger, roster::Roster, sites::closeness};
-use crate::{Addr, health::Health, talk::Permit};
+use super::ledger::Ledger;
+use crate::{
+    Addr,
+    health::Health,
+    plan::{
+        roster::{Roster, entry::Entry},
+        topology::sites::closeness,
+    },
+    talk::Permit,
+};
 
 /// After this many failed reads in a row, even a slow node is the better reader.
 const UNABLE: u32 = 3;

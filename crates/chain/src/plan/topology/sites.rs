@@ -9,11 +9,8 @@
 
 use std::{collections::BTreeMap, mem};
 
-use super::{
-    entry::Entry,
-    ring::{Ring, Upstreams},
-};
-use crate::{Addr, health::Health};
+use super::ring::{Ring, Upstreams};
+use crate::{Addr, health::Health, plan::roster::entry::Entry};
 
 /// The upstreams of each loading domain.
 pub fn upstreams<'a>(

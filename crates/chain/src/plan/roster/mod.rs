@@ -1,13 +1,19 @@
 //! The upper end of the conversation with followers: what each holds, and how far it is counted on.
 
+pub mod entry;
+mod herald;
+mod roll_call;
+mod verdicts;
+
 use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
-use super::{entry::Entry, herald::Herald, ledger::Ledger, roll_call::RollCall};
+use self::{entry::Entry, herald::Herald, roll_call::RollCall};
 use crate::{
     Addr, Note, Source, Want,
     health::Health,
+    plan::grants::ledger::Ledger,
     talk::{ConnId, Gauge, Level, Lines, Message, Order, Report, Role, Standing},
 };
 

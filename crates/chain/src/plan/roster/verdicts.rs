@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem};
 
-use super::{entry::Entry, roster::Roster};
+use super::{Roster, entry::Entry};
 use crate::{
     Addr, Note, Time, Want,
     health::{Health, Jury},
