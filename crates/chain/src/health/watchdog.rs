@@ -21,10 +21,6 @@ impl Watchdog {
         self.stops += 1;
     }
 
-    pub fn forget_stops(&mut self) {
-        self.stops = 0;
-    }
-
     /// Whether to ask our upstreams again. An offer is made only once, and may have been garbled on its way.
     pub fn should_ask_again(&mut self, now: Time) -> bool {
         let is_due = self.asked + STUCK < now;

@@ -376,8 +376,6 @@ impl Member {
             Some(blame) => blame.handle_failed(&failure, lines.now),
             None => {
                 lines.note(Note::Blamed(failure.clone()));
-                // Going on alone is no cure now, so past pauses must not keep us from the others.
-                self.load.iter_mut().for_each(|load| load.watchdog.forget_stops());
                 self.blame = Some(OwnBlame::new(failure, lines.now));
             }
         }
