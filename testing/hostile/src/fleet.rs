@@ -235,9 +235,12 @@ impl Scene {
         assert!(fleet.is_loaded() || !self.lenders_deliver, "an honest fleet finishes");
         let is_wanted = |forgery: &Forgery| {
             let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
-            let has_gauge =
-                matches!(&forgery.message, Some(Message::Report(report)) if report.gauge.is_some());
-            let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), has_gauge)).or_insert(0);
+            let gauge = match &forgery.message {
+                Some(Message::Report(report)) => report.gauge,
+                _ => None,
+            };
+            let state = gauge.map(|gauge| (gauge.has_any_backlog, gauge.waiting_on.is_some()));
+            let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), state)).or_insert(0);
             *count += 1;
             *count <= 2
         };
