@@ -20,7 +20,7 @@ pub use health::{Health, Meter, Record, Traffic};
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};
 pub use talk::{ConnId, Level, Message};
-pub use transfer::Trouble;
+pub use transfer::{Trouble, WINDOW_SLACK};
 
 /// Where an agent listens, which is also its identity in a plan.
 pub type Addr = std::net::SocketAddr;

@@ -1,5 +1,6 @@
 //! Fetching chunks from one peer. One stream on the agent's own thread carries a slow link; as more
-//! is kept in flight, streams with threads of their own are added.
+//! is kept in flight, streams with threads of their own are added. Those that one stream could do without
+//! are left idle, since streams that share a full link overflow its queue and crowd out other sources.
 
 use std::{
     io,
@@ -8,10 +9,10 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use chainload_chain::Outcome;
+use chainload_chain::{Outcome, WINDOW_SLACK};
 use chainload_model::Digest;
 use tokio::{
     io::AsyncWriteExt,
@@ -21,7 +22,7 @@ use tokio::{
 use crate::{
     Count, Shared,
     alarm::Alarm,
-    coding::Decoder,
+    coding::{self, Decoder},
     job::Job,
     protocol::{Hello, Request, step},
     threads,
@@ -47,9 +48,29 @@ pub struct Pipe {
 
 struct Stream {
     jobs: mpsc::UnboundedSender<Job>,
-    queued_bytes: Arc<AtomicU64>,
+    queue: Arc<Queue>,
     is_bulk: bool,
     _open: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+struct Queue {
+    bytes: AtomicU64,
+    /// How much the stream has shown that it can take with no help from another.
+    room: AtomicU64,
+}
+
+impl Queue {
+    fn has_room(&self) -> bool {
+        self.bytes.load(Relaxed) < self.room.load(Relaxed)
+    }
+
+    /// `best_speed` is in bytes a second. Room for only half a window at that speed means that another stream is
+    /// always tried, in case the network limits each connection.
+    fn set_room(&self, best_speed: f64, is_waiting: bool) {
+        let room = if is_waiting { best_speed * (WINDOW_SLACK / 2).as_secs_f64() } else { 0.0 };
+        self.room.store(room as u64, Relaxed);
+    }
 }
 
 impl Pipe {
@@ -63,11 +84,20 @@ impl Pipe {
 
     pub fn fetch(&mut self, job: Job, shared: &Arc<Shared>) {
         self.streams.retain(|stream| !stream.jobs.is_closed());
-        let queued = |stream: &Stream| stream.queued_bytes.load(Relaxed);
+        let place = self.choose(threads::has_idle_core).unwrap_or_else(|| {
+            self.streams.push(self.open(!self.streams.is_empty(), shared.clone()));
+            self.streams.len() - 1
+        });
+        self.streams[place].queue.bytes.fetch_add(job.chunk.len.into(), Relaxed);
+        _ = self.streams[place].jobs.send(job);
+    }
+
+    /// The stream for the next chunk, or `None` if it should have a new one.
+    fn choose(&self, has_idle_core: fn() -> bool) -> Option<usize> {
+        let queued = |stream: &Stream| stream.queue.bytes.load(Relaxed);
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
-        let most =
-            if bulk >= USUAL_STREAMS && threads::has_idle_core() { MAX_STREAMS } else { USUAL_STREAMS };
+        let most = if bulk >= USUAL_STREAMS && has_idle_core() { MAX_STREAMS } else { USUAL_STREAMS };
         let in_use =
             self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0)).take(most);
         let full_bytes = match bulk {
@@ -76,26 +106,20 @@ impl Pipe {
             // Streams that each carry under 0.5 GB/s are held up by a lock or the link, and more would not help.
             _ => STREAM_BYTES * 2,
         };
-        let place = match in_use.min_by_key(|(_, stream)| queued(stream)) {
-            Some((place, stream)) if queued(stream) < full_bytes || bulk >= most => place,
-            least_busy => {
-                let stream = self.open(least_busy.is_some(), shared.clone());
-                self.streams.push(stream);
-                self.streams.len() - 1
-            }
-        };
-        self.streams[place].queued_bytes.fetch_add(job.chunk.len.into(), Relaxed);
-        _ = self.streams[place].jobs.send(job);
+        let least_busy = in_use.clone().min_by_key(|(_, stream)| queued(stream));
+        let chosen = in_use.clone().find(|(_, stream)| stream.queue.has_room());
+        let chosen = chosen.or(least_busy.filter(|(_, stream)| queued(stream) < full_bytes || bulk >= most));
+        chosen.map(|(place, _)| place)
     }
 
     fn open(&self, is_bulk: bool, shared: Arc<Shared>) -> Stream {
-        let (jobs, queue) = mpsc::unbounded_channel();
+        let (jobs, taken) = mpsc::unbounded_channel();
         let (_open, aborted) = oneshot::channel();
-        let queued_bytes = Arc::new(AtomicU64::new(0));
-        let (peer, version, queued) = (self.peer, self.version, queued_bytes.clone());
+        let queue = Arc::<Queue>::default();
+        let (peer, version, queued) = (self.peer, self.version, queue.clone());
         let run = move || async move {
             tokio::select! {
-                Err(error) = stream(peer, (version, is_bulk), queue, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
+                Err(error) = stream(peer, (version, is_bulk), taken, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
                 _ = aborted => {}
             }
         };
@@ -104,7 +128,7 @@ impl Pipe {
         } else {
             tokio::spawn(run());
         }
-        Stream { jobs, queued_bytes, is_bulk, _open }
+        Stream { jobs, queue, is_bulk, _open }
     }
 }
 
@@ -112,7 +136,7 @@ async fn stream(
     peer: SocketAddr,
     (version, is_bulk): (Digest, bool),
     mut jobs: mpsc::UnboundedReceiver<Job>,
-    queued_bytes: &AtomicU64,
+    queue: &Queue,
     shared: &Shared,
 ) -> io::Result<()> {
     let connection = step(shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk })).await?;
@@ -130,28 +154,66 @@ async fn stream(
             let takes_coding = shared.may_code(batch.iter().map(|job| job.chunk.len as usize).sum());
             let request = |job: &Job| Request { chunk: job.id, takes_coding, is_background }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
-            batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding)));
+            batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));
             writer.write_all(&requests).await?;
             writer.flush().await?;
         }
         Ok(())
     };
     let receive = async {
-        while let Some((mut job, takes_coding)) = tokio::time::timeout(IDLE, awaited.recv()).await? {
+        let mut best_speed = 0.0f64;
+        while let Some((mut job, takes_coding, asked_at)) = tokio::time::timeout(IDLE, awaited.recv()).await?
+        {
             decoder.expect(job.chunk.len, takes_coding);
             let received = job.receive(&mut reader, &mut decoder).await;
             shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
-            queued_bytes.fetch_sub(job.chunk.len.into(), Relaxed);
+            queue.bytes.fetch_sub(job.chunk.len.into(), Relaxed);
             if job.outcome == Outcome::Corrupt {
                 tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");
                 shared.counters.add(Count::CorruptChunks, 1);
             }
             received?;
+            if is_bulk {
+                best_speed = best_speed.max(f64::from(job.chunk.len) / asked_at.elapsed().as_secs_f64());
+                queue.set_room(best_speed, coding::is_waiting());
+            }
         }
         Ok(())
     };
     tokio::select! {
         result = ask => result,
         result = receive => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The choice among bulk streams with so many MB queued, which have each carried so many MB/s at best.
+    fn chosen(queued: &[u64], best_speed: f64, is_waiting: bool) -> Option<usize> {
+        let stream = |&megabytes: &u64| {
+            let queue = Queue { bytes: (megabytes * 1_000_000).into(), ..Queue::default() };
+            queue.set_room(best_speed * 1e6, is_waiting);
+            let (jobs, _open) = (mpsc::unbounded_channel().0, oneshot::channel().0);
+            Stream { jobs, queue: queue.into(), is_bulk: true, _open }
+        };
+        let mut pipe = Pipe::new(([127, 0, 0, 1], 1).into(), Digest::of(b""));
+        pipe.streams = queued.iter().map(stream).collect();
+        pipe.choose(|| false)
+    }
+
+    #[test]
+    fn a_quick_stream_that_waits_for_the_link_is_filled_before_the_next() {
+        assert_eq!(chosen(&[12, 0, 0], 1000.0, true), Some(0));
+        assert_eq!(chosen(&[16, 12, 0], 1000.0, true), Some(1));
+    }
+
+    #[test]
+    fn a_stream_gets_help_if_its_core_or_its_path_holds_it_back() {
+        for (best_speed, is_waiting) in [(1000.0, false), (50.0, true)] {
+            assert_eq!(chosen(&[12, 0], best_speed, is_waiting), Some(1));
+            assert_eq!(chosen(&[12, 12], best_speed, is_waiting), None);
+        }
     }
 }

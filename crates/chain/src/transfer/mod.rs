@@ -18,4 +18,4 @@ pub use needs::Needs;
 pub use outlet::Outlet;
 pub use spare::Allowance;
 pub use upstream::Trouble;
-pub use window::Window;
+pub use window::{SLACK as WINDOW_SLACK, Window};

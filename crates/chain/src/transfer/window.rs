@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
-const SLACK: Time = ms(30);
+pub const SLACK: Time = ms(30);
 /// Our own fetches add to the queues that they make up for, so that is held to this many chunks.
 const MAX_QUEUEING_CHUNKS: f64 = 5.0;
 

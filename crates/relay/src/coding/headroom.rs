@@ -36,6 +36,14 @@ pub fn is_spare(bytes: usize) -> bool {
     GAUGE.with_borrow_mut(|gauge| gauge.is_spare(bytes, Instant::now(), Clocks::read))
 }
 
+/// Whether this thread spends its time waiting for its link, and not running or queueing for a core.
+pub fn is_waiting() -> bool {
+    GAUGE.with_borrow_mut(|gauge| {
+        gauge.update(Instant::now(), Clocks::read);
+        gauge.is_waiting()
+    })
+}
+
 /// Seconds that a thread has spent.
 #[derive(Clone, Copy, Default)]
 struct Clocks {
@@ -60,6 +68,18 @@ impl Gauge {
     }
 
     fn is_spare(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
+        self.update(now, read);
+        self.bytes += bytes;
+        let Clocks { running, queueing } = self.pace;
+        (self.is_waiting() && queueing < running.max(CHANCE_QUEUEING))
+            || running > self.byte_rate * DWARFS_CODING
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.pace.running + self.pace.queueing < MAX_DEMAND
+    }
+
+    fn update(&mut self, now: Instant, read: impl FnOnce() -> Clocks) {
         let (interval, before) = (now - self.last.0, self.last.1);
         if interval >= INTERVAL {
             let weight = interval.div_duration_f64(MEMORY).min(1.0);
@@ -74,10 +94,6 @@ impl Gauge {
             blend(&mut self.byte_rate, self.bytes as f64);
             (self.last, self.bytes) = ((now, clocks), 0);
         }
-        self.bytes += bytes;
-        let Clocks { running, queueing } = self.pace;
-        (running + queueing < MAX_DEMAND && queueing < running.max(CHANCE_QUEUEING))
-            || running > self.byte_rate * DWARFS_CODING
     }
 }
 

@@ -12,6 +12,7 @@ mod headroom;
 mod sender;
 
 pub use decoder::Decoder;
+pub use headroom::is_waiting;
 pub use sender::{Buffers, Content};
 
 use crate::Shared;
