@@ -235,12 +235,9 @@ impl Scene {
         assert!(fleet.is_loaded() || !self.lenders_deliver, "an honest fleet finishes");
         let is_wanted = |forgery: &Forgery| {
             let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
-            let gauge = match &forgery.message {
-                Some(Message::Report(report)) => report.gauge,
-                _ => None,
-            };
-            let state = gauge.map(|gauge| (gauge.has_any_backlog, gauge.waiting_on.is_some()));
-            let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), state)).or_insert(0);
+            let has_gauge =
+                matches!(&forgery.message, Some(Message::Report(report)) if report.gauge.is_some());
+            let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), has_gauge)).or_insert(0);
             *count += 1;
             *count <= 2
         };
@@ -258,7 +255,17 @@ impl Scene {
     }
 
     fn forgeries(self) -> impl Iterator<Item = Forgery> {
-        self.honest_forgeries().into_iter().chain(self.blank_forgeries())
+        self.honest_forgeries().into_iter().chain(self.blank_forgeries()).chain(self.complaints())
+    }
+
+    /// These links never queue. So here are the honest gauges again, as from a node that another keeps waiting.
+    fn complaints(self) -> impl Iterator<Item = Forgery> {
+        self.honest_forgeries().into_iter().filter_map(|mut forgery| {
+            let Some(Message::Report(report)) = &mut forgery.message else { return None };
+            let gauge = report.gauge.as_mut()?;
+            (gauge.has_backlog, gauge.has_any_backlog, gauge.waiting_on) = (true, true, Some(addr(0)));
+            Some(forgery)
+        })
     }
 
     fn seeds(self) -> Vec<Vec<u8>> {
