@@ -4,7 +4,7 @@ On the rebuilt core, 400 early starts were first serving after 115.5 s, against 
 39.5 s, of which the wire needs 35.6. We traced when every chunk landed on every node, and found four separate causes.
 
 Unless said otherwise, figures are the slowest of 400 real agents under the external judge, one run each. The machine was so busy
-(load 100 to 300 on 32 cores) that starting the agents took up to 8 s. The last section is from a quiet one.
+(load 100 to 300 on 32 cores) that starting the agents took up to 8 s. One section, near the end, is from a quiet one.
 
 ## Storage was not read in order
 
@@ -63,6 +63,23 @@ about 0.15 s for 13 MB of headers.
 
 Compressing between peers would have left storage's 1.2 s, and cost a fast link time at every hop. The price of deflating once is that the digest depends on
 the library's output, so its version is pinned, and a test holds a known digest.
+
+## On a quiet machine
+
+These are at 26a19de, which lacks the two cures that were not kept. It was built without LTO and ran on 32 cores. No promise was broken.
+
+| scenario | slowest | median | limit |
+| --- | --: | --: | --: |
+| 400 early, BF16, until serving | **90.8, 87.4, 94.2** | 85.5, 85.3, 84.3 | 86 |
+| the same, with random bytes | 111.5 | 97.0 | |
+| 400 plain, BF16 | **42.3** | 38.7 | 39.5 |
+| 400 in 25 racks, random bytes | 55.7 | 54.4 | 58 |
+| 400 in 150 racks | 56.8 | 55.3 | 58 |
+| 400 with many faults | 57.8 | 54.8 | 66 |
+| 1,008 over 8 s | **33.3** | 27.7 | 32 |
+
+So three limits are still missed, each by a minority of the nodes. These runs were not traced. We suspect the squeeze, since the only runs that met
+the first and the last limit had both cures. On the busy machine, 150 racks took 65.1 s with those cures, and 60.8 s on the old core.
 
 ## What is left
 
