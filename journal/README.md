@@ -55,6 +55,8 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [local-cluster](local-cluster.md): A cluster of real processes that needs no root.
 - [independent-check](independent-check.md): What a checker written from the documents alone found.
 - [fuzzing](fuzzing.md): Fuzzing the decoders, and what lies behind them.
+- [streams-on-a-full-link](streams-on-a-full-link.md): One stream is enough for a link that it fills.
+- [serving-at-scale](serving-at-scale.md): Where 400 servers lost their seconds.
 - [real-machines](real-machines.md): Runs on up to 400 separate machines.
 - [baseline](baseline.md): The first commit that did the whole job.
 - [earlier-benchmarks](earlier-benchmarks.md): The figures of earlier commits.
