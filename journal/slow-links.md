@@ -95,7 +95,7 @@ made a slow rack of holders worse (simulated: 1.5 floors to 5.9), and was droppe
 
 ## What is left
 
-- The core has fewer rules, but it is not a third of what it was. It has about 55 named constants where it had 93, and we
+- The core has fewer rules, but it is not a third of what it was. It has 53 named constants where it had 93, and we
   aimed for 35. With sites, early readers and per-node storage faults added, `crates/chain` has grown by a tenth.
 - **Promise 5 still breaks where a queue makes a live node look dead or fallen:** in 4 of 4,500 uneven seeds (2226, 3139, 4333
   and 4481 at 17eccff), and on a real link with a competing flow and a 1 s queue.

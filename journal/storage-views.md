@@ -88,6 +88,18 @@ So a node that has seceded goes back to the others instead of giving up, if a ch
 not still flapping. Going back only once was too little for a peer that sent garbage for 12 s. Counting 10 s from the first
 return was too much, because each new domain planner began the count afresh: seeds 200 and 2155 waited over a minute.
 
+We also tried having a node forget its pauses when it blamed its storage. One that kept stopping then never left the others, and
+its load of a bad source did not fail in time (wide seed 362). Forgetting only after a recent chunk, and going back only once
+for each such chunk, both still failed that seed. So the rule is gone.
+
+## Storage that hangs for some nodes
+
+The checker found nodes at 97% for over 65 s beside whole copies, because a chunk being read from storage was never taken
+from a peer. A head now abandons its reads once all have stalled and upstreams have every one. At first it then read them
+again through a lender (uneven seed 858), so an abandoned read now counts as read. The wait for a store that answers nothing
+also doubled with each failure, to 384 s by arithmetic, while others waited for that chunk. It now stops at 24 s, which only
+a unit test has shown. The price is that a store whose smallest request takes longer cannot be read.
+
 ## What the rigs still assume away
 
 - **Every node's record of a version is the same.** A mirror whose record names another folder is not drawn.
