@@ -25,7 +25,7 @@ an extra frame before each call. Eight agents in two racks are then upgraded one
 What was over 1 had two causes, which the times and readers in storage's log told apart:
 
 - **The agent left with chunks that it was reading, or that only it held.** Now it begins no read after SIGTERM, lets those in
-  flight land, and serves on until peers stop taking them (`relay/src/departure.rs`). That added up to 1.3 s to a restart in mid-load,
+  flight land, and serves on until peers stop taking them (`relay/src/session/departure.rs`). That added up to 1.3 s to a restart in mid-load,
   and adds nothing to an idle one. Nine runs then gave 1.000 three times, and 1.005 to 1.029 otherwise.
 - **A domain's planner left.** Until its successor reports, the fleet planner takes the chunks that only that domain holds for lost,
   and grants them to another. In the four runs that we traced, every repeat was of this kind: made by the other rack, while the first reader lived.

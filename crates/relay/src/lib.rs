@@ -3,30 +3,15 @@
 //! Each version in play has a session, which feeds one [`chainload_chain::Node`] and does what it
 //! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
 
-mod alarm;
 mod background;
 mod coding;
-mod congestion;
-mod control;
-mod counters;
-mod departure;
-mod job;
-mod lending;
-mod manifests;
-mod order;
-mod pipe;
-mod protocol;
-mod restorer;
-mod server;
+mod origin;
+mod peers;
 mod session;
-mod socket_option;
-mod storage;
+mod stats;
 #[cfg(test)]
 mod tests;
 mod threads;
-mod traffic;
-mod trouble;
-mod waiters;
 
 use std::{
     collections::HashMap,
@@ -43,25 +28,23 @@ use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Refresher, View};
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener, Throttle, frame};
-pub use counters::{Count, Supplier};
 use futures::future::BoxFuture;
-pub use lending::Reply as LenderReply;
-pub use order::InOrder;
+pub use origin::lending::Reply as LenderReply;
 use parking_lot::Mutex;
-pub use protocol::Hello;
+pub use peers::protocol::Hello;
 use serde::{Deserialize, Serialize};
+pub use session::order::InOrder;
+pub use stats::counters::{Count, Supplier};
+pub use stats::trouble::{StorageFault, StorageTrouble};
 use tokio::sync::{Semaphore, oneshot, watch};
-pub use trouble::{StorageFault, StorageTrouble};
 
 use crate::{
     background::Background,
     coding::Buffers,
-    counters::Counters,
-    departure::Departure,
-    protocol::MAX_MESSAGE_BYTES,
-    session::{Handle, Input},
-    traffic::Link,
-    trouble::Troubles,
+    origin::lending,
+    peers::{protocol::MAX_MESSAGE_BYTES, server},
+    session::{Handle, departure::Departure, input::Input},
+    stats::{counters::Counters, traffic::Link, trouble::Troubles},
 };
 
 #[derive(Clone, Debug)]

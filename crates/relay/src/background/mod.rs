@@ -16,7 +16,7 @@ use chainload_wire::Connection;
 use tokio::time::{Instant, sleep_until};
 
 use self::{link_rate::LinkRate, schedule::Schedule, urgency::Urgency};
-use crate::{Count, Relay, Shared, Supplier, socket_option};
+use crate::{Count, Relay, Shared, Supplier, peers::socket_option};
 
 /// Chunks from two peers overlap now and then, and at this share both still fit the link.
 const SHARE: f64 = 0.5;

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::{HEADER_BYTES, PIECE_BYTES};
-use crate::alarm::Alarm;
+use crate::peers::alarm::Alarm;
 
 /// One connection's. A read that stalls can be tried again; any other error ends the stream.
 pub struct Decoder {

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::relay;
-use crate::{Count, Hello, Relay, Shared, protocol::Request};
+use crate::{Count, Hello, Relay, Shared, peers::protocol::Request};
 
 const CHUNK: [u8; 1000] = [7; 1000];
 

@@ -19,10 +19,9 @@ use tokio::{
 use super::{listener, relay};
 use crate::{
     Hello, Shared,
-    alarm::Alarm,
     coding::{Decoder, PIECE_BYTES},
-    job::Job,
-    protocol::Request,
+    peers::{alarm::Alarm, protocol::Request},
+    session::job::Job,
 };
 
 /// A relay that is loading a version of one chunk.

@@ -15,8 +15,7 @@ use tokio::{
 use super::{listener, relay};
 use crate::{
     Count, Shared,
-    control::MAX_BACKLOG,
-    session::{self, Input},
+    session::{self, control::MAX_BACKLOG, input::Input},
 };
 
 const MINUTE: Duration = Duration::from_secs(60);

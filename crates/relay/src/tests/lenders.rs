@@ -12,8 +12,8 @@ use tokio::{io::AsyncWriteExt, sync::mpsc, time::timeout};
 use super::{listener, relay};
 use crate::{
     Hello,
-    job::Job,
-    lending::{Lenders, Reply},
+    origin::lending::{Lenders, Reply},
+    session::job::Job,
 };
 
 const HALVES: [&[u8]; 2] = [b"Before the stall, ", b"and after it."];

@@ -8,7 +8,7 @@ use tokio::task::AbortHandle;
 
 use crate::{
     RelayError,
-    session::{Inbox, Input},
+    session::input::{Inbox, Input},
 };
 
 /// A fetch that the disk left a chunk to may fail, and a disk that hung may come back.

@@ -8,7 +8,7 @@ use tokio::io::AsyncReadExt;
 
 use crate::{
     Shared, StorageFault,
-    protocol::{Hello, step},
+    peers::protocol::{Hello, step},
 };
 
 /// A failure of `None` is worth another try.

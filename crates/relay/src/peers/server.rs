@@ -12,10 +12,13 @@ use crate::{
     Shared,
     background::Pacer,
     coding::Content,
-    congestion, lending,
-    manifests::manifest_from_storage,
-    protocol::{Hello, MAX_MESSAGE_BYTES, Request, step},
-    session::{self, Input},
+    origin::lending,
+    peers::{
+        congestion,
+        manifests::manifest_from_storage,
+        protocol::{Hello, MAX_MESSAGE_BYTES, Request, step},
+    },
+    session::{self, input::Input},
     threads,
 };
 

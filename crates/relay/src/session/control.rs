@@ -13,8 +13,8 @@ use tokio_util::io::InspectReader;
 
 use crate::{
     Count, Shared,
-    protocol::MAX_MESSAGE_BYTES,
-    session::{Inbox, Input},
+    peers::protocol::MAX_MESSAGE_BYTES,
+    session::input::{Backlog, Inbox, Input},
 };
 
 /// How long last words have to get through.
@@ -23,9 +23,6 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// look again after a pause. That allows a peer 200,000 a second, where a whole load takes thousands.
 pub const MAX_BACKLOG: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(5);
-
-/// Each queued message has a clone, so its count is the backlog.
-pub type Backlog = Arc<()>;
 
 /// Dropping it closes the connection. A peer that does not read is not heard either, so it earns no more
 /// answers, and the node hangs up on it as on any that is silent. That bounds the queue.

@@ -18,7 +18,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{Shared, StorageFault, job::Job, lending::Lenders, threads};
+use crate::{Shared, StorageFault, origin::lending::Lenders, session::job::Job, threads};
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;

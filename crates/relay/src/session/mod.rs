@@ -1,5 +1,12 @@
 //! One version's state machine, and the task that feeds it and carries out its actions.
 
+pub mod control;
+pub mod departure;
+pub mod input;
+pub mod job;
+pub mod order;
+mod waiters;
+
 use std::{
     collections::HashMap,
     net::SocketAddr,
@@ -7,51 +14,28 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use chainload_cache::{Fill, SlotError};
+use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Message, Node, Outcome, Source, Status, Stock,
-    Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
-use chainload_wire::Connection;
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
     Count, RelayError, Shared, Supplier, TransferStatus,
-    control::{Backlog, Control},
-    job::Job,
-    manifests::fetch_manifest,
-    pipe::Pipe,
-    protocol::Hello,
-    restorer::Restorer,
-    storage::Origin,
-    waiters::{Reply, Waiters},
+    origin::{restorer::Restorer, storage::Origin},
+    peers::{manifests::fetch_manifest, pipe::Pipe, protocol::Hello},
+    session::{
+        control::Control,
+        input::{Inbox, Input},
+        job::Job,
+        waiters::Waiters,
+    },
 };
 
 /// Status, budget and idle stock are refreshed five times a second.
 const CHORE_TICKS: u32 = 4;
-
-pub type Inbox = mpsc::UnboundedSender<Input>;
-
-pub enum Input {
-    Event(Event),
-    Heard {
-        conn: ConnId,
-        message: Message,
-        _backlog: Backlog,
-    },
-    Accepted(Connection),
-    Seek(ModelRef, Reply<Arc<Manifest>>),
-    Fill(ModelRef, Arc<Fill>, Reply<()>),
-    Manifest(Manifest),
-    Restored(ChunkId),
-    /// A fetch that could not have its slot yet.
-    Refetch(Source, ChunkId),
-    Fail(RelayError),
-    /// What local loads want has changed.
-    Restock,
-}
 
 /// What the rest of the agent sees of a session.
 pub struct Handle {

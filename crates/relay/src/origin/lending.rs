@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Count, Shared,
-    alarm::Alarm,
     background::Pacer,
     coding::{Content, Decoder},
-    job::Job,
-    protocol::{Hello, step},
-    session::{self, Input},
-    storage::Attempt,
+    origin::storage::Attempt,
+    peers::{
+        alarm::Alarm,
+        protocol::{Hello, step},
+    },
+    session::{self, input::Input, job::Job},
 };
 
 /// All that lending may hold at once, but for a single larger chunk: eight of the default size.

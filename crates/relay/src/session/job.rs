@@ -12,7 +12,7 @@ use tokio::io::AsyncRead;
 use crate::{
     RelayError,
     coding::Decoder,
-    session::{Inbox, Input},
+    session::input::{Inbox, Input},
 };
 
 pub struct Job {

@@ -10,7 +10,7 @@ use std::{
 use chainload_wire::Connection;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::{protocol::step, socket_option::set_low_water};
+use crate::peers::{protocol::step, socket_option::set_low_water};
 
 /// Little enough to be hashed while it is still in the CPU's cache.
 const MOST_BYTES: usize = 1 << 20;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_model::Digest;
 
-use crate::{Relay, Shared, session::Input};
+use crate::{Relay, Shared, session::input::Input};
 
 /// While it lives, its version is fetched in the order that an engine reads it.
 pub struct InOrder {

@@ -21,10 +21,12 @@ use tokio::{
 
 use crate::{
     Count, Shared,
-    alarm::Alarm,
     coding::{self, Decoder},
-    job::Job,
-    protocol::{Hello, Request, step},
+    peers::{
+        alarm::Alarm,
+        protocol::{Hello, Request, step},
+    },
+    session::job::Job,
     threads,
 };
 

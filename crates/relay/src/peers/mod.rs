@@ -1,0 +1,9 @@
+//! Chunks and manifests, to and from other agents.
+
+pub mod alarm;
+mod congestion;
+pub mod manifests;
+pub mod pipe;
+pub mod protocol;
+pub mod server;
+pub mod socket_option;
