@@ -5,6 +5,7 @@
 
 mod access;
 mod clients;
+mod command;
 mod config;
 mod doctor;
 mod early;

@@ -1,15 +1,13 @@
-//! `ls`, `pin`, `unpin` and `evict`.
+//! `ls`, `pin`, `unpin` and `evict` on this node.
 
 use std::{sync::Arc, time::Instant};
 
 use chainload_cache::{Cache, ManageError, VersionStatus};
-use chainload_client::{CachedVersion, Holder, ModelRef, Refusal, RefusalKind};
+use chainload_client::{CachedVersion, Holder, ModelRef, Refusal, RefusalKind, command::Action};
 use chainload_model::Digest;
 use tokio::sync::Mutex;
 
 use crate::{Agent, blocking};
-
-type Action = fn(&Cache, Digest) -> Result<(), ManageError>;
 
 /// With when it was begun. Those who ask meanwhile share the next, so that lists never take all the threads.
 pub type LastList = Arc<Mutex<Option<(Instant, Vec<CachedVersion>)>>>;
@@ -25,34 +23,47 @@ impl Agent {
         blocking(move || last.insert(list()).1.clone()).await
     }
 
-    pub async fn pin(&self, model: &ModelRef) -> Result<(), Refusal> {
-        self.manage(model, Cache::pin, "pinned").await
-    }
-
-    pub async fn unpin(&self, model: &ModelRef) -> Result<(), Refusal> {
-        self.manage(model, Cache::unpin, "unpinned").await
-    }
-
-    pub async fn evict(&self, model: &ModelRef) -> Result<(), Refusal> {
-        self.manage(model, Cache::evict, "evicted").await
-    }
-
-    async fn manage(&self, model: &ModelRef, action: Action, outcome: &str) -> Result<(), Refusal> {
-        let (cache, digest) = (self.cache.clone(), model.digest);
-        blocking(move || action(&cache, digest)).await.map_err(|error| {
+    pub async fn manage(&self, action: Action, model: &ModelRef) -> Result<(), Refusal> {
+        self.act(action, model).await.map_err(|error| {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
                 ManageError::DiskHangs | ManageError::StillOnDisk | ManageError::Io(_) => RefusalKind::Failed,
             };
             self.refusal(kind, model, error)
-        })?;
+        })
+    }
+
+    pub async fn act(&self, action: Action, model: &ModelRef) -> Result<(), ManageError> {
+        let (cache, digest) = (self.cache.clone(), model.digest);
+        let is_wanted = self.loads.states().iter().any(|load| load.model.digest == digest);
+        let outcome = blocking(move || match action {
+            Action::Pin => cache.pin(digest).map(|()| "pinned"),
+            Action::Unpin => cache.unpin(digest).map(|()| "unpinned"),
+            Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(|()| "found evictable"),
+            Action::Evict => {
+                check_evictable(&cache, digest, is_wanted)?;
+                cache.evict(digest).map(|()| "evicted")
+            }
+        });
+        let outcome = outcome.await?;
         tracing::info!(model = %model.short(), "{outcome} on request");
         Ok(())
     }
 }
 
-fn describe(version: VersionStatus) -> CachedVersion {
+/// A load that is still queued has nothing in the cache, but would bring the version straight back.
+fn check_evictable(cache: &Cache, digest: Digest, is_wanted: bool) -> Result<(), ManageError> {
+    match cache.list().into_iter().find(|version| version.model.digest == digest) {
+        Some(version) if version.leased => Err(ManageError::Leased(version.holders)),
+        Some(version) if version.pinned => Err(ManageError::Pinned),
+        _ if is_wanted => Err(ManageError::Loading),
+        Some(_) => Ok(()),
+        None => Err(ManageError::NotCached),
+    }
+}
+
+pub fn describe(version: VersionStatus) -> CachedVersion {
     CachedVersion {
         model: version.model,
         total_bytes: version.total_bytes,

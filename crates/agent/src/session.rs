@@ -9,6 +9,7 @@ use anyhow::Context;
 use chainload_cache::Placement;
 use chainload_client::{
     ModelRef, Progress, Refusal, RefusalKind, Tier,
+    command::Action,
     protocol::{Envelope, Offer, PROTOCOL, Reply, Request},
 };
 use futures::{SinkExt, StreamExt};
@@ -113,10 +114,16 @@ impl Session<'_> {
             Request::Doctor { model, link_speed } => {
                 return Ok(Reply::Diagnosis(agent.diagnose(model.as_ref(), link_speed).await));
             }
-            Request::Pin { model } => agent.pin(&model).await?,
-            Request::Unpin { model } => agent.unpin(&model).await?,
-            Request::Evict { model } => agent.evict(&model).await?,
-            Request::Status { targets } => return Ok(Reply::Status(agent.fleet_status(&targets).await)),
+            Request::Pin { model } => agent.manage(Action::Pin, &model).await?,
+            Request::Unpin { model } => agent.manage(Action::Unpin, &model).await?,
+            Request::Evict { model, dry_run: false } => agent.manage(Action::Evict, &model).await?,
+            Request::Evict { model, dry_run: true } => agent.manage(Action::EvictDryRun, &model).await?,
+            Request::CommandFleet { action, model, targets } => {
+                return Ok(Reply::Report(agent.command_fleet(action, &model, &targets).await));
+            }
+            Request::Status { targets, with_versions } => {
+                return Ok(Reply::Status(agent.fleet_status(&targets, with_versions).await));
+            }
             Request::Prefetch { model, tier, targets, lifetime_seconds } => {
                 return Ok(Reply::Rollout(
                     agent.start_rollout(model, tier, targets, lifetime_seconds).await?,

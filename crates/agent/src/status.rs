@@ -11,10 +11,11 @@ use std::{
 
 use chainload_cache::Priority;
 use chainload_client::{
-    Stage,
+    ModelRef, Stage,
+    command::Action,
     status::{
-        Build, FleetStatus, LoadStatus, Member, NodeStatus, Sources, StorageTrouble, Targets, TierUsage,
-        Upstream,
+        Build, FleetStatus, LoadStatus, Member, NodeStatus, Rollout, Sources, StorageTrouble, Targets,
+        TierUsage, Upstream,
     },
 };
 use chainload_registry::Peer;
@@ -31,7 +32,7 @@ use miniz_oxide::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{Agent, load::LoadState};
+use crate::{Agent, load::LoadState, manage::describe};
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,14 +46,30 @@ const MAX_SPOKESMEN: usize = 3;
 /// Larger domains are asked in parts, which bounds an answer and the connections behind it.
 const MAX_NODES_PER_SPOKESMAN: usize = 64;
 /// Each is a descriptor. A second round would queue behind the answers to the first.
-const MAX_QUESTIONS_AT_ONCE: usize = 1024;
+pub const MAX_QUESTIONS_AT_ONCE: usize = 1024;
 /// Unpacked. A node with one load takes about a kilobyte.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
-/// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
+/// What one agent may ask of another.
 #[derive(Serialize, Deserialize)]
-struct Question {
-    others: Vec<SocketAddr>,
+pub enum Question {
+    /// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
+    Status { others: Vec<SocketAddr>, with_versions: bool },
+    /// Answered with an `Outcome`, in JSON.
+    Command(Action, ModelRef),
+}
+
+impl Question {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a Vec takes any length")
+    }
+}
+
+/// Some of the fleet, as far as this agent can tell.
+pub struct Fleet {
+    pub members: Vec<Member>,
+    pub rollouts: Vec<Rollout>,
+    pub registry_error: Option<String>,
 }
 
 pub fn answer_peers(agent: &Arc<Agent>) {
@@ -60,16 +77,22 @@ pub fn answer_peers(agent: &Arc<Agent>) {
     agent.relay.answer_with(move |question| {
         let agent = answerer.clone();
         async move {
-            let others = postcard::from_bytes(&question).map_or(Vec::new(), |it: Question| it.others);
-            pack(&agent.speak_for(others).await)
+            match postcard::from_bytes(&question) {
+                Ok(Question::Status { others, with_versions }) => {
+                    pack(&agent.speak_for(others, with_versions).await)
+                }
+                Ok(Question::Command(action, model)) => {
+                    serde_json::to_vec(&agent.obey_peer(action, &model).await).expect("it is plain data")
+                }
+                Err(_) => Vec::new(),
+            }
         }
         .boxed()
     });
 }
 
 impl Agent {
-    pub async fn fleet_status(&self, targets: &Targets) -> FleetStatus {
-        let mut status = FleetStatus::default();
+    pub async fn fleet(&self, targets: &Targets) -> Fleet {
         let listing =
             timeout(REGISTRY_TIMEOUT, join(self.registry.all_members(), self.live_rollouts())).await;
         let listing = match listing {
@@ -77,9 +100,8 @@ impl Agent {
             Ok((Err(error), _) | (_, Err(error))) => Err(error.to_string()),
             Err(_) => Err("the registry does not answer".into()),
         };
-        let peers;
-        (peers, status.rollouts) = listing.unwrap_or_else(|error| {
-            status.registry_error = Some(error);
+        let registry_error = listing.as_ref().err().cloned();
+        let (peers, rollouts) = listing.unwrap_or_else(|_| {
             let view = self.registry.view().borrow().clone().unwrap_or_default();
             ([view.members, view.seats].concat(), Vec::new())
         });
@@ -88,19 +110,26 @@ impl Agent {
         let members = peers.into_iter().map(|Peer { node, domain, addr }| Member { node, domain, addr });
         let mut members: Vec<_> = [self.me.clone()].into_iter().chain(members).collect();
         members.retain(|member| targets.include(member) && seen.insert(member.addr));
+        Fleet { members, rollouts, registry_error }
+    }
+
+    pub async fn fleet_status(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
+        let Fleet { members, rollouts, registry_error } = self.fleet(targets).await;
+        let mut status = FleetStatus { rollouts, registry_error, ..FleetStatus::default() };
+        let asked: HashSet<_> = members.iter().map(|member| member.addr).collect();
         let mut domains = BTreeMap::<_, Vec<_>>::new();
         for member in &members {
             domains.entry(&member.domain).or_default().push(member.addr);
         }
         let groups = domains.values().flat_map(|addrs| addrs.chunks(MAX_NODES_PER_SPOKESMAN));
-        let questions: Vec<_> = groups.map(|group| self.ask_group(group)).collect();
+        let questions: Vec<_> = groups.map(|group| self.ask_group(group, with_versions)).collect();
         status.nodes = stream::iter(questions).buffer_unordered(MAX_QUESTIONS_AT_ONCE).concat().await;
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
 
         let answered: HashSet<_> = status.nodes.iter().map(|node| node.member.addr).collect();
         status.silent = members.into_iter().filter(|member| !answered.contains(&member.addr)).collect();
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
-        let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| seen.contains(peer)).collect();
+        let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();
         status
     }
@@ -119,6 +148,7 @@ impl Agent {
                 .map(|it| TierUsage { tier: it.tier, used_bytes: it.used_bytes, cap_bytes: it.cap_bytes })
                 .collect(),
             loads: by_version(self.loads.states(), &self.relay.transfers()),
+            versions: Vec::new(),
             received: Sources {
                 tier: self.cache.counters().restored_bytes,
                 domain: received(Supplier::Domain),
@@ -136,18 +166,17 @@ impl Agent {
         }
     }
 
-    async fn ask_group(&self, group: &[SocketAddr]) -> Vec<NodeStatus> {
-        let question =
-            |spokesman| Question { others: group.iter().copied().filter(|&it| it != spokesman).collect() };
+    async fn ask_group(&self, group: &[SocketAddr], with_versions: bool) -> Vec<NodeStatus> {
+        let others = |spokesman| group.iter().copied().filter(|&it| it != spokesman).collect();
         if group.contains(&self.me.addr) {
-            return self.speak_for(question(self.me.addr).others).await;
+            return self.speak_for(others(self.me.addr), with_versions).await;
         }
         let mut spokesmen = &group[..group.len().min(MAX_SPOKESMEN)];
         while !spokesmen.is_empty() {
             let calls = spokesmen.iter().enumerate().map(|(turn, &addr)| {
                 Box::pin(async move {
                     sleep(HEAD_START * turn as u32).await;
-                    self.ask(addr, question(addr)).await.map(|answer| (turn, answer))
+                    self.ask(addr, others(addr), with_versions).await.map(|answer| (turn, answer))
                 })
             });
             let first = select_ok(calls).map_ok(|(first, _others)| first);
@@ -160,20 +189,25 @@ impl Agent {
         Vec::new()
     }
 
-    async fn speak_for(&self, others: Vec<SocketAddr>) -> Vec<NodeStatus> {
-        let ask = async |addr| self.ask(addr, Question { others: Vec::new() }).await.ok()?.await;
+    async fn speak_for(&self, others: Vec<SocketAddr>, with_versions: bool) -> Vec<NodeStatus> {
+        let ask = async |addr| self.ask(addr, Vec::new(), with_versions).await.ok()?.await;
         let others = others.into_iter().take(MAX_NODES_PER_SPOKESMAN);
         let answers = join_all(others.map(|addr| timeout(NODE_TIMEOUT, ask(addr)))).await;
-        answers.into_iter().flatten().flatten().flatten().chain([self.node_status()]).collect()
+        let mut own = self.node_status();
+        if with_versions {
+            own.versions = self.cache.versions().into_iter().map(describe).collect();
+        }
+        answers.into_iter().flatten().flatten().flatten().chain([own]).collect()
     }
 
     /// Returns once the peer has picked up, with its answer still to come.
     async fn ask(
         &self,
         addr: SocketAddr,
-        question: Question,
+        others: Vec<SocketAddr>,
+        with_versions: bool,
     ) -> io::Result<impl Future<Output = Option<Vec<NodeStatus>>> + use<>> {
-        let question = postcard::to_stdvec(&question).expect("a Vec takes any length");
+        let question = Question::Status { others, with_versions }.encode();
         Ok(self.relay.ask(addr, question).await?.map(|answer| unpack(&answer.ok()?)))
     }
 }

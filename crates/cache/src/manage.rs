@@ -30,6 +30,13 @@ impl Cache {
         self.ledger().versions.values().map(|version| version.model.clone()).collect()
     }
 
+    /// Like [`Self::list`], but quick: it does not say who holds the leases.
+    pub fn versions(&self) -> Vec<VersionStatus> {
+        let mut ledger = self.ledger();
+        ledger.refresh();
+        ledger.versions.values().map(status).collect()
+    }
+
     /// In order of name. Finding who holds the leases takes long if the machine has many locks.
     pub fn list(&self) -> Vec<VersionStatus> {
         let mut ledger = self.ledger();

@@ -7,6 +7,7 @@ use std::{
 
 use crate::{
     CachedVersion, Error, Lease, ModelRef, Progress, ShortRef, Stage, Tier,
+    command::{Action, Report},
     connection::Connection,
     doctor::Diagnosis,
     protocol::{Offer, Reply, Request},
@@ -19,6 +20,8 @@ const MIN_RETRY: Duration = Duration::from_millis(2);
 const MAX_RETRY: Duration = Duration::from_millis(50);
 /// For everything but loads. Evicting hundreds of gigabytes takes the longest.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// An agent commands a thousand nodes at a time, and each round may take half a minute.
+const FLEET_COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -152,26 +155,39 @@ impl Client {
         }
     }
 
-    /// Keeps a cached version in memory even while nobody leases it.
-    pub fn pin(&self, model: &ModelRef) -> Result<(), Error> {
-        self.command(Request::Pin { model: model.clone() })
+    /// Pins, unpins or evicts a version on this node. One that is in use is not evicted.
+    pub fn manage(&self, action: Action, model: &ModelRef) -> Result<(), Error> {
+        let model = model.clone();
+        self.command(match action {
+            Action::Pin => Request::Pin { model },
+            Action::Unpin => Request::Unpin { model },
+            Action::Evict => Request::Evict { model, dry_run: false },
+            Action::EvictDryRun => Request::Evict { model, dry_run: true },
+        })
     }
 
-    pub fn unpin(&self, model: &ModelRef) -> Result<(), Error> {
-        self.command(Request::Unpin { model: model.clone() })
-    }
-
-    /// Drops a version from every tier, unless it is in use.
-    pub fn evict(&self, model: &ModelRef) -> Result<(), Error> {
-        self.command(Request::Evict { model: model.clone() })
+    /// The same on all the targets, through the local agent.
+    pub fn command_fleet(
+        &self,
+        action: Action,
+        model: &ModelRef,
+        targets: &Targets,
+    ) -> Result<Report, Error> {
+        let request = Request::CommandFleet { action, model: model.clone(), targets: targets.clone() };
+        match self.ask_within(FLEET_COMMAND_TIMEOUT, request)? {
+            Reply::Report(report) => Ok(report),
+            other => Err(unexpected(&other)),
+        }
     }
 
     /// Asks the targets, through the local agent, what they are doing.
     pub fn status(&self, targets: &Targets) -> Result<FleetStatus, Error> {
-        match self.ask(Request::Status { targets: targets.clone() })? {
-            Reply::Status(status) => Ok(status),
-            other => Err(unexpected(&other)),
-        }
+        self.survey(targets, false)
+    }
+
+    /// The same, with the versions that each of them holds.
+    pub fn list_fleet(&self, targets: &Targets) -> Result<FleetStatus, Error> {
+        self.survey(targets, true)
     }
 
     /// Starts a rollout, and returns at once. It replaces any of the same name, tier and targets.
@@ -235,8 +251,19 @@ impl Client {
         }
     }
 
+    fn survey(&self, targets: &Targets, with_versions: bool) -> Result<FleetStatus, Error> {
+        match self.ask(Request::Status { targets: targets.clone(), with_versions })? {
+            Reply::Status(status) => Ok(status),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     fn ask(&self, request: Request) -> Result<Reply, Error> {
-        let deadline = self.deadline.into_iter().chain([Instant::now() + ANSWER_TIMEOUT]).min();
+        self.ask_within(ANSWER_TIMEOUT, request)
+    }
+
+    fn ask_within(&self, timeout: Duration, request: Request) -> Result<Reply, Error> {
+        let deadline = self.deadline.into_iter().chain([Instant::now() + timeout]).min();
         let mut connection = Connection::open(&self.socket, deadline)?;
         connection.send(request)?;
         let silent = || Error::NoAgent { socket: self.socket.clone(), source: ErrorKind::TimedOut.into() };

@@ -11,6 +11,7 @@
 //! ```
 
 mod client;
+pub mod command;
 mod connection;
 pub mod doctor;
 mod early;

@@ -7,6 +7,7 @@ use chainload_model::{ModelRef, ShortRef, Tier};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    command::{Action, Report},
     doctor::Diagnosis,
     status::{FleetStatus, Rollout, Targets},
 };
@@ -71,10 +72,20 @@ pub enum Request {
     },
     Evict {
         model: ModelRef,
+        #[serde(default)]
+        dry_run: bool,
+    },
+    CommandFleet {
+        action: Action,
+        model: ModelRef,
+        targets: Targets,
     },
     Status {
         #[serde(default)]
         targets: Targets,
+        /// Have each node list what it holds.
+        #[serde(default)]
+        with_versions: bool,
     },
     Prefetch {
         model: ModelRef,
@@ -123,6 +134,7 @@ pub enum Reply {
     },
     Diagnosis(Diagnosis),
     Status(FleetStatus),
+    Report(Report),
     Rollout(Rollout),
     Done,
     Error(Refusal),
@@ -203,6 +215,13 @@ pub enum RefusalKind {
     Denied,
     #[serde(other)]
     Failed,
+}
+
+impl CachedVersion {
+    /// In memory or on disk, so that a reader needs no network.
+    pub fn is_whole(&self) -> bool {
+        self.ready || self.tiers.get(&Tier::Disk) >= Some(&self.total_bytes)
+    }
 }
 
 impl Refusal {

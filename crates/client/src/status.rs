@@ -6,7 +6,7 @@ use std::{net::SocketAddr, ops::AddAssign};
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
 
-use crate::{Progress, Refusal, Tier};
+use crate::{CachedVersion, Progress, Refusal, Tier};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FleetStatus {
@@ -37,6 +37,9 @@ pub struct NodeStatus {
     pub build: Build,
     pub tiers: Vec<TierUsage>,
     pub loads: Vec<LoadStatus>,
+    /// Only if they were asked for, and without their `holders`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub versions: Vec<CachedVersion>,
     /// Since the agent started.
     pub received: Sources,
     /// What those from peers and storage took on the wire. It is less where they travelled coded.

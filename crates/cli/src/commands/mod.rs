@@ -4,6 +4,7 @@ mod agent;
 mod completions;
 mod doctor;
 mod ls;
+mod manage;
 mod prefetch;
 mod publish;
 mod resolve;
@@ -14,8 +15,13 @@ mod versions;
 
 use std::path::PathBuf;
 
-use chainload_client::{Client, DEFAULT_SOCKET, Error, ModelRef, ShortRef, status::Targets};
+use chainload_client::{
+    Client, DEFAULT_SOCKET, ModelRef, ShortRef,
+    command::Action,
+    status::{Member, Targets},
+};
 use chainload_store::{Store, StoreError};
+use clap::builder::BoolishValueParser;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,16 +43,16 @@ pub enum Command {
     Status(status::Args),
     /// Check whether this node will be fast, and say what to change
     Doctor(doctor::Args),
-    /// List the versions that this node holds
+    /// List the versions that this node holds, or the fleet
     Ls(ls::Args),
     /// Keep a cached version in memory, even while nobody reads it
-    Pin(VersionOnNode),
+    Pin(manage::Args),
     /// Let a pinned version be evicted again
-    Unpin(VersionOnNode),
-    /// Drop a version from every tier of this node
+    Unpin(manage::Args),
+    /// Drop a version from every tier of this node, or of the fleet
     ///
-    /// It must be neither leased nor pinned.
-    Evict(VersionOnNode),
+    /// A copy that is leased, pinned or loading stays.
+    Evict(manage::EvictArgs),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
     #[command(name = run::watcher::SUBCOMMAND, hide = true)]
@@ -66,9 +72,9 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Doctor(args) => doctor::run(args),
             Self::Ls(args) => ls::run(args),
-            Self::Pin(it) => it.apply(Client::pin),
-            Self::Unpin(it) => it.apply(Client::unpin),
-            Self::Evict(it) => it.apply(Client::evict),
+            Self::Pin(args) => manage::run(args, Action::Pin),
+            Self::Unpin(args) => manage::run(args, Action::Unpin),
+            Self::Evict(args) => manage::evict(args),
             Self::Completions(args) => completions::run(args),
             Self::WatchEarly(args) => run::watcher::run(args),
         }
@@ -97,11 +103,35 @@ pub struct VersionOnNode {
     socket: Socket,
 }
 
-impl VersionOnNode {
-    fn apply(&self, action: fn(&Client, &ModelRef) -> Result<(), Error>) -> anyhow::Result<()> {
-        let client = self.socket.client();
-        Ok(action(&client, &client.resolve(&self.model)?)?)
+/// For commands that stay on this node unless told otherwise.
+#[derive(clap::Args)]
+struct Scope {
+    /// Every node, instead of only this one
+    #[arg(long, env = "CHAINLOAD_FLEET", value_parser = BoolishValueParser::new())]
+    fleet: bool,
+    /// The nodes of these domains or sites, joined by commas
+    #[arg(long, env = "CHAINLOAD_DOMAINS", value_name = "NAMES", value_delimiter = ',')]
+    domains: Vec<String>,
+    /// These nodes, besides any --domains
+    #[arg(long, env = "CHAINLOAD_NODES", value_name = "NAMES", value_delimiter = ',')]
+    nodes: Vec<String>,
+}
+
+impl Scope {
+    /// `None` is this node.
+    fn targets(self) -> Option<Targets> {
+        let targets = Targets { domains: self.domains, nodes: self.nodes };
+        (self.fleet || targets != Targets::default()).then_some(targets)
     }
+}
+
+/// The targets that match none of `members`, in words.
+fn absent<'a>(targets: &Targets, members: impl Iterator<Item = &'a Member> + Clone) -> Option<String> {
+    let domains = targets.domains.iter().filter(|&name| members.clone().all(|it| !it.is_within(name)));
+    let nodes = targets.nodes.iter().filter(|&name| members.clone().all(|it| it.node != *name));
+    let (domains, nodes) =
+        (domains.map(|it| format!("domain `{it}`")), nodes.map(|it| format!("node `{it}`")));
+    domains.chain(nodes).reduce(|all, next| format!("{all}, {next}"))
 }
 
 #[derive(clap::Args)]

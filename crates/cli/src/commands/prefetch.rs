@@ -5,14 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use chainload_client::{
     Client, Error, Progress, Stage, Tier,
-    status::{FleetStatus, Rollout, Targets},
+    status::{FleetStatus, Rollout},
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
-use super::{TargetFlags, VersionOnNode, status};
+use super::{TargetFlags, VersionOnNode, absent, status};
 use crate::{output, progress::Meter, units::parse_duration};
 
 #[derive(clap::Args)]
@@ -64,8 +64,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let failed = format!("{} of {} nodes could not stage it", tally.failures.len(), tally.nodes);
         return Err(Error::Refused(refusal.clone())).context(failed);
     }
-    let absent = absent(&rollout.targets, &fleet).join(", ");
-    ensure!(absent.is_empty(), "the fleet has no {absent}; check the name, or it will be staged on joining");
+    if let Some(names) = absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member)) {
+        bail!("the fleet has no {names}; check the name, or it will be staged on joining");
+    }
     Ok(())
 }
 
@@ -98,11 +99,4 @@ fn left(deadline: Option<Instant>) -> Duration {
 fn timed_out(waiting_for: String) -> anyhow::Error {
     let last = Progress { stage: Stage::Fetching, waiting_for: Some(waiting_for), ..Progress::default() };
     Error::TimedOut { last }.into()
-}
-
-fn absent(targets: &Targets, fleet: &FleetStatus) -> Vec<String> {
-    let members = || fleet.nodes.iter().map(|node| &node.member);
-    let domains = targets.domains.iter().filter(|&name| members().all(|member| !member.is_within(name)));
-    let nodes = targets.nodes.iter().filter(|&name| members().all(|member| member.node != *name));
-    domains.map(|name| format!("domain `{name}`")).chain(nodes.map(|name| format!("node `{name}`"))).collect()
 }

@@ -67,6 +67,11 @@ fn the_sockets_group_may_load_but_not_manage() -> Result<()> {
     for action in ["pin", "unpin", "evict", "prefetch"] {
         assert_fails(&as_user_in(READERS, &cluster, &[action, &model.reference])?, 77, "--admin-group");
     }
+    for action in ["pin", "unpin", "evict"] {
+        let args = [action, &model.reference, "--fleet"];
+        assert_fails(&as_user_in(READERS, &cluster, &args)?, 77, "--admin-group");
+    }
+    assert!(as_user_in(READERS, &cluster, &["ls", "--fleet"])?.status.success());
     Ok(())
 }
 

@@ -11,6 +11,7 @@ mod coding;
 mod companions;
 mod doctor;
 mod early;
+mod fleet;
 mod hanging_disk;
 mod local;
 mod monitoring;

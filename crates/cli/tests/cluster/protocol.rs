@@ -6,7 +6,8 @@ use std::{fs, path::Path};
 use chainload_wire::PROTOCOL_VERSION;
 use walkdir::WalkDir;
 
-const SOURCES: [&str; 4] = ["agent/src/status.rs", "chain/src", "model/src", "relay/src"];
+const SOURCES: [&str; 5] =
+    ["agent/src/status.rs", "client/src/command.rs", "chain/src", "model/src", "relay/src"];
 /// Serialized, but never sent to a peer in postcard.
 const NOT_SENT: [&str; 6] = ["Record", "ShortRef", "Status", "Tier", "TransferStatus", "UpstreamStatus"];
 

@@ -26,7 +26,7 @@ fn waits_for(cluster: &Cluster, model: &Model, phrase: &str) -> bool {
 }
 
 /// Agents answer on their sockets before they have joined.
-fn start_joined(spec: Spec) -> Result<Cluster> {
+pub fn start_joined(spec: Spec) -> Result<Cluster> {
     let cluster = Cluster::start(spec)?;
     let members = || json(&cluster, 0, "status").unwrap()["nodes"].as_array().unwrap().len();
     wait_until("all have joined", || members() == cluster.nodes.len())?;

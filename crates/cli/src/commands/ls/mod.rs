@@ -1,21 +1,45 @@
-use chainload_client::{CachedVersion, Tier};
+mod fleet;
+
+use anyhow::bail;
+use chainload_client::{CachedVersion, ShortRef, Tier};
 use clap::builder::BoolishValueParser;
 
-use super::Socket;
+use super::{Scope, Socket, absent};
 use crate::{output, units::size};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Only this version, and the nodes that lack it
+    #[arg(value_name = "NAME@DIGEST")]
+    model: Option<ShortRef>,
     #[command(flatten)]
     socket: Socket,
+    #[command(flatten)]
+    scope: Scope,
     /// Print JSON
     #[arg(long, env = "CHAINLOAD_JSON", value_parser = BoolishValueParser::new())]
     json: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let versions = args.socket.client().list()?;
-    if args.json {
+    let client = args.socket.client();
+    let only = args.model.map(|model| client.resolve(&model)).transpose()?;
+    let Some(targets) = args.scope.targets() else {
+        let mut versions = client.list()?;
+        versions.retain(|version| only.as_ref().is_none_or(|only| only.digest == version.model.digest));
+        return show_local(&versions, args.json);
+    };
+    let fleet = client.list_fleet(&targets)?;
+    let listing = fleet::Listing::of(&fleet, only.as_ref());
+    if args.json { output::json(&listing) } else { output::line(&listing) }?;
+    match absent(&targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
+        Some(names) => bail!("the fleet has no {names}; check the name"),
+        None => Ok(()),
+    }
+}
+
+fn show_local(versions: &[CachedVersion], json: bool) -> anyhow::Result<()> {
+    if json {
         return Ok(output::json(&versions)?);
     }
     let header = "VERSION\tSIZE\tACCEL\tRAM\tDISK\tSTATE\tLEASED BY";
@@ -28,7 +52,7 @@ fn row(version: &CachedVersion) -> String {
         [Tier::Accel, Tier::Ram, Tier::Disk].map(|tier| held(tier).map_or("-".into(), size)).join("\t");
     let state = match version.ready {
         true => "ready",
-        false if held(Tier::Disk) >= Some(version.total_bytes) => "on disk",
+        false if version.is_whole() => "on disk",
         false => "partial",
     };
     let pinned = if version.pinned { ", pinned" } else { "" };

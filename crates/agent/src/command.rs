@@ -1,0 +1,68 @@
+//! `pin`, `unpin` and `evict` on many nodes. The asked agent tells each node itself, once, and nothing is stored.
+//! Status goes through a spokesman and tries another if that one is silent, but a spokesman that was only
+//! paused would repeat a command long after the operator had moved on.
+
+use std::{net::SocketAddr, time::Duration};
+
+use chainload_cache::ManageError;
+use chainload_client::{
+    ModelRef,
+    command::{Action, Outcome, Report},
+    status::Targets,
+};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+
+use crate::{
+    Agent,
+    status::{MAX_QUESTIONS_AT_ONCE, Question},
+};
+
+/// A node that has not picked up by now is never told.
+const PICK_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The cache gives a slow disk 15 s to let go of a version.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(25);
+
+impl Agent {
+    pub async fn command_fleet(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
+        let mut fleet = self.fleet(targets).await;
+        fleet.rollouts.retain(|rollout| {
+            rollout.model.digest == model.digest && fleet.members.iter().any(|it| rollout.targets.include(it))
+        });
+        tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
+        let commands = stream::iter(fleet.members).map(|member| async move {
+            let outcome = self.tell(member.addr, action, model).await;
+            (member, outcome.unwrap_or(Outcome::NoAnswer))
+        });
+        let outcomes = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
+        Report { outcomes, rollouts: fleet.rollouts, registry_error: fleet.registry_error }
+    }
+
+    /// A peer's word is enough, since only an administrator of its node can have made it ask.
+    pub async fn obey_peer(&self, action: Action, model: &ModelRef) -> Outcome {
+        if !self.config.security.authenticates() {
+            return Outcome::Failed("an --insecure agent takes no commands from the network".into());
+        }
+        self.obey(action, model).await
+    }
+
+    async fn tell(&self, addr: SocketAddr, action: Action, model: &ModelRef) -> Option<Outcome> {
+        if addr == self.me.addr {
+            return Some(self.obey(action, model).await);
+        }
+        let call = self.relay.ask(addr, Question::Command(action, model.clone()).encode());
+        let answer = timeout(PICK_UP_TIMEOUT, call).await.ok()?.ok()?;
+        serde_json::from_slice(&timeout(OUTCOME_TIMEOUT, answer).await.ok()?.ok()?).ok()
+    }
+
+    async fn obey(&self, action: Action, model: &ModelRef) -> Outcome {
+        match self.act(action, model).await {
+            Ok(()) => Outcome::Done,
+            Err(ManageError::NotCached) => Outcome::NotCached,
+            Err(ManageError::Leased(_)) => Outcome::Leased,
+            Err(ManageError::Pinned) => Outcome::Pinned,
+            Err(ManageError::Loading) => Outcome::Loading,
+            Err(error) => Outcome::Failed(error.to_string()),
+        }
+    }
+}

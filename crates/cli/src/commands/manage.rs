@@ -1,0 +1,112 @@
+//! `pin`, `unpin` and `evict`, on this node or on many.
+
+use std::collections::BTreeMap;
+
+use anyhow::bail;
+use chainload_client::{
+    Error, ModelRef, Refusal, RefusalKind,
+    command::{Action, Outcome, Report},
+    status::Targets,
+};
+use clap::builder::BoolishValueParser;
+
+use super::{Scope, VersionOnNode, absent};
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    version: VersionOnNode,
+    #[command(flatten)]
+    scope: Scope,
+}
+
+#[derive(clap::Args)]
+pub struct EvictArgs {
+    #[command(flatten)]
+    args: Args,
+    /// Say what would happen, and change nothing
+    #[arg(long, env = "CHAINLOAD_DRY_RUN", value_parser = BoolishValueParser::new())]
+    dry_run: bool,
+}
+
+pub fn evict(EvictArgs { args, dry_run }: EvictArgs) -> anyhow::Result<()> {
+    run(args, if dry_run { Action::EvictDryRun } else { Action::Evict })
+}
+
+pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
+    let client = args.version.socket.client();
+    let model = client.resolve(&args.version.model)?;
+    let Some(targets) = args.scope.targets() else {
+        client.manage(action, &model)?;
+        if action == Action::EvictDryRun {
+            output::line(format_args!("{}: would be evicted", model.short()))?;
+        }
+        return Ok(());
+    };
+    let report = client.command_fleet(action, &model, &targets)?;
+    output::line(render(&report, action, &model))?;
+    judge(&report, action, &targets)
+}
+
+/// Nodes that obeyed are only counted.
+fn render(report: &Report, action: Action, model: &ModelRef) -> String {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (member, outcome) in &report.outcomes {
+        groups.entry(outcome).or_default().push(&*member.node);
+    }
+    let rows = groups.into_iter().map(|(outcome, mut nodes)| {
+        nodes.sort();
+        let names = if is_obeyed(outcome, action) { "-".into() } else { nodes.join(",") };
+        format!("{}\t{}\t{names}", describe(outcome, action), nodes.len())
+    });
+    let mut text = output::table("OUTCOME\tNODES\tWHICH", rows);
+    if matches!(action, Action::Evict | Action::EvictDryRun) && !report.rollouts.is_empty() {
+        text += "\nA rollout would bring it back to nodes that restart or join.";
+        text += &format!(" End it with `chainload prefetch {} --cancel`.", model.short());
+    }
+    text
+}
+
+fn describe(outcome: &Outcome, action: Action) -> &str {
+    match (outcome, action) {
+        (Outcome::Done, Action::Pin) => "pinned",
+        (Outcome::Done, Action::Unpin) => "unpinned",
+        (Outcome::Done, Action::Evict) => "evicted",
+        (Outcome::Done, Action::EvictDryRun) => "would be evicted",
+        (Outcome::NotCached, _) => "not cached",
+        (Outcome::Leased, _) => "kept: leased",
+        (Outcome::Pinned, _) => "kept: pinned",
+        (Outcome::Loading, _) => "kept: loading",
+        (Outcome::Failed(cause), _) => cause,
+        (Outcome::NoAnswer, _) => "not answering",
+    }
+}
+
+fn is_obeyed(outcome: &Outcome, action: Action) -> bool {
+    *outcome == Outcome::Done || (*outcome == Outcome::NotCached && action != Action::Pin)
+}
+
+/// Succeeds only if every node that was meant is known to have obeyed.
+fn judge(report: &Report, action: Action, targets: &Targets) -> anyhow::Result<()> {
+    if let Some(why) = &report.registry_error {
+        bail!("this may have reached only part of the fleet, so repeat it later: {why}");
+    }
+    if let Some(names) = absent(targets, report.outcomes.iter().map(|(member, _)| member)) {
+        bail!("the fleet has no {names}; check the name, or repeat this once it is back");
+    }
+    let outcomes = report.outcomes.iter().map(|(_, outcome)| outcome);
+    let failures: Vec<_> = outcomes.filter(|outcome| !is_obeyed(outcome, action)).collect();
+    let (kind, advice) = match failures.iter().max() {
+        None => return Ok(()),
+        Some(Outcome::NotCached) => (RefusalKind::NotCached, "prefetch the version there first"),
+        Some(Outcome::Leased | Outcome::Pinned | Outcome::Loading) => {
+            (RefusalKind::InUse, "repeat this once they no longer use the version")
+        }
+        Some(_) => (RefusalKind::Failed, "nothing is remembered, so repeat this once they can"),
+    };
+    let (count, nodes) = (failures.len(), report.outcomes.len());
+    let verb = if action == Action::EvictDryRun { "would" } else { "did" };
+    Err(Error::Refused(Refusal::new(kind, format!("{count} of {nodes} nodes {verb} not obey; {advice}")))
+        .into())
+}

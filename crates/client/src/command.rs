@@ -1,0 +1,38 @@
+//! Pinning, unpinning or evicting one version on many nodes. Agents pass these to each other too.
+
+use serde::{Deserialize, Serialize};
+
+use crate::status::{Member, Rollout};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Pin,
+    Unpin,
+    Evict,
+    /// Answers as `Evict` would, and changes nothing.
+    EvictDryRun,
+}
+
+/// What one node made of a command.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Done,
+    NotCached,
+    Leased,
+    Pinned,
+    Loading,
+    Failed(String),
+    /// It may or may not have acted.
+    NoAnswer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub outcomes: Vec<(Member, Outcome)>,
+    /// Those that stage this version on any of these nodes.
+    pub rollouts: Vec<Rollout>,
+    /// If the registry is unreachable, only the members that the asked agent remembers were told.
+    pub registry_error: Option<String>,
+}
