@@ -33,6 +33,7 @@ import chainload
 # The user `me`, with the password `secret`.
 HTPASSWD = "me:$2b$04$3rjGOO5lb5CIRdHynpThjeHLbNX64xybtzHUKr8bWIkf5LEAXNbeW"
 MODELPACK = "application/vnd.cncf.model.weight.v1"
+ORAS_FILE = "application/vnd.oci.image.layer.v1.tar"
 
 
 class Registry:
@@ -157,8 +158,12 @@ def test_files_inside_uncompressed_archives_are_read_in_place(registry, cluster)
 def test_what_cannot_be_served_exactly_is_refused(registry, cluster):
     url = f"oci://{registry.host}/models/llama"
     assert_fails(cluster.try_index(f"{url}@{digest(b'')}"), NO_SUCH_VERSION, "does not have", "deleted")
+    titled = {"org.opencontainers.image.title": "model"}
     for layer, phrase in [
         ((f"{MODELPACK}.tar+gzip", {}, archive(checkpoint(), "w:gz")), "is compressed"),
+        ((f"{MODELPACK}.tar+gzip", titled, archive(checkpoint(), "w:gz")), "is compressed"),
+        ((ORAS_FILE, titled, archive(checkpoint(), "w:gz")), "is compressed"),
+        ((ORAS_FILE, titled, archive(checkpoint())), "is a tar with a file's name"),
         ((f"{MODELPACK}.raw", {}, b"nameless"), "has no file name"),
         ((f"{MODELPACK}.tar", {}, archive({"../escape": b"x"})), "not a plain, distinct path"),
         ((f"{MODELPACK}.tar", {}, archive(checkpoint())[:100_000]), "cannot index the archive"),

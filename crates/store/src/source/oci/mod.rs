@@ -2,14 +2,17 @@
 
 mod archive;
 mod login;
+mod packing;
 
 use std::{collections::HashMap, fmt, str::FromStr};
 
 use aws_lc_rs::digest::{SHA256, digest};
+use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::{Response, header};
 use serde::Deserialize;
 use url::{Host, Url};
 
+use self::packing::{Packing, TELLING_BYTES};
 use super::{
     Sources, hex,
     import::{Blob, Checksum, Listing},
@@ -21,12 +24,7 @@ use crate::{Selection, StoreError, catalog::retrying};
 const MANIFEST_TYPES: &str = "application/vnd.oci.image.manifest.v1+json, \
     application/vnd.docker.distribution.manifest.v2+json, application/vnd.oci.image.index.v1+json, \
     application/vnd.docker.distribution.manifest.list.v2+json";
-/// ORAS names a file with this, whatever the layer's media type says.
-const TITLE: &str = "org.opencontainers.image.title";
-/// With this, the title is that of a folder, which the layer holds as an archive.
-const UNPACK: &str = "io.deis.oras.content.unpack";
-/// ModelPack's name for a file.
-const FILE_PATH: &str = "org.cncf.model.filepath";
+const LAYERS_IN_FLIGHT: usize = 8;
 
 /// A manifest, by tag or by digest.
 pub struct Artifact {
@@ -83,10 +81,8 @@ impl Artifact {
                 "{self} is an index; name one of its manifests: {digests}"
             )));
         }
-        let mut blobs = Vec::new();
-        for layer in layers {
-            blobs.extend(self.unpack(layer, sources, selection).await?);
-        }
+        let blobs = stream::iter(layers).map(|layer| self.unpack(layer, sources, selection));
+        let blobs = blobs.buffered(LAYERS_IN_FLIGHT).try_filter_map(async |it| Ok(it)).try_collect().await?;
         Ok(Listing { folder: format!("{}@{found}", self.repository.shown), blobs })
     }
 
@@ -98,34 +94,28 @@ impl Artifact {
 
     async fn unpack(
         &self,
-        Descriptor { media_type, digest, size, annotations }: Descriptor,
+        layer: Descriptor,
         sources: &Sources,
         selection: &Selection,
     ) -> Result<Option<Blob>, StoreError> {
-        let name = annotations.get(TITLE).or(annotations.get(FILE_PATH));
-        if name.is_some_and(|name| selection.rules_out(name)) {
+        if layer.name().is_some_and(|name| selection.rules_out(name)) {
             return Ok(None);
         }
-        let path = format!("{}@{digest}", self.repository.shown);
-        let checksum = Checksum::Sha256(digest.trim_start_matches("sha256:").to_owned());
-        let is_as_titled =
-            annotations.contains_key(TITLE) && annotations.get(UNPACK).is_none_or(|it| it != "true");
-        let refuse = |what: &str| {
-            let layer = name.unwrap_or(&digest);
-            Err(StoreError::Invalid(format!(
-                "layer {layer} of {self} {what} ({media_type}); push each file as a layer of its own, as \
-                 `oras push REF FILE...` does, or as an uncompressed tar"
-            )))
-        };
-        if !is_as_titled && (media_type.ends_with("gzip") || media_type.ends_with("zstd")) {
-            refuse("is compressed, so it cannot be read in ranges")
-        } else if !is_as_titled && media_type.ends_with(".tar") {
-            let files = archive::list(sources, &path, size, selection).await?;
-            Ok(Some(Blob { path, size, checksum, files }))
-        } else if let Some(name) = name {
-            Ok(Some(Blob::of_one_file(path, name.trim_start_matches("./").to_owned(), size, checksum)))
-        } else {
-            refuse("has no file name")
+        let (path, size) = (format!("{}@{}", self.repository.shown, layer.digest), layer.size);
+        let checksum = Checksum::Sha256(layer.digest.trim_start_matches("sha256:").to_owned());
+        let start = retrying(|| sources.read_to_vec(&path, 0, size.min(TELLING_BYTES) as u32)).await?;
+        match layer.packing(&start) {
+            Ok(Packing::File { name }) => Ok(Some(Blob::of_one_file(path, name.to_owned(), size, checksum))),
+            Ok(Packing::Tar) => {
+                let files = archive::list(sources, &path, size, selection).await?;
+                Ok(Some(Blob { path, size, checksum, files }))
+            }
+            Err(trouble) => Err(StoreError::Invalid(format!(
+                "layer {} of {self} {trouble} ({}); push each file as a layer of its own, as `oras push REF \
+                 FILE...` does, or as an uncompressed tar; a media type that ends in `.raw` keeps it as it is",
+                layer.name().unwrap_or(&layer.digest),
+                layer.media_type
+            ))),
         }
     }
 }
