@@ -31,6 +31,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [readying-pages](readying-pages.md): Pages are populated without the file's lock, and small ones are made huge.
 - [tls-cost](tls-cost.md): What mutual TLS costs.
 - [early-start](early-start.md): An engine starts on a directory of links, before its weights.
+- [ending-a-failed-start](ending-a-failed-start.md): `run --early` stays as its command's parent, to end all of it if the load fails.
 - [compile-caches](compile-caches.md): Today's compile cache serves tomorrow's version.
 
 ## The cache

@@ -38,7 +38,7 @@ acts on ENOENT for the version's own files. What it misses is native code, which
 | a helper process holds the request | If it is killed, the engine waits for ever. A Python caller needs a thread. |
 | **the agent loads whatever is leased and unfinished** | It must look at the lease ten times a second. |
 
-A helper remains, only to print the cause and send SIGTERM if the load fails. Two rules followed. A lease keeps the whole
+A helper remains, only to print the cause and send SIGTERM if the load fails ([since replaced](ending-a-failed-start.md)). Two rules followed. A lease keeps the whole
 reservation, or a restarted agent would give the unfilled part to another load. And the resumed load passes the queue, or it would wait
 behind a load that is waiting for its reader to exit.
 

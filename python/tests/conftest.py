@@ -47,9 +47,9 @@ class Agent:
         argv = [BINARY, verb, "--socket", self.socket, *args]
         return subprocess.run(argv, stdout=subprocess.PIPE, text=True, **kwargs)
 
-    def spawn(self, verb, *args, socket=None, **kwargs):
+    def spawn(self, verb, *args, socket=None, launcher=(), **kwargs):
         """A command that is killed when the test ends."""
-        argv = [BINARY, verb, "--socket", socket or self.socket, *args]
+        argv = [*launcher, BINARY, verb, "--socket", socket or self.socket, *args]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         self.children.append(subprocess.Popen(argv, text=True, **pipes | kwargs))
         return self.children[-1]

@@ -2,7 +2,6 @@
 
 import json
 import os
-import signal
 import subprocess
 import sys
 
@@ -96,7 +95,7 @@ def test_an_agent_that_returns_with_other_tiers_gives_an_error_and_not_an_endles
     held.release_all()
     with pytest.raises(chainload.Error, match="other tiers"):
         model.wait_for(FIRST)
-    assert engine.wait() == -signal.SIGTERM and "other tiers" in engine.stderr.read()
+    assert engine.wait() == 1 and "other tiers" in engine.stderr.read()
 
 
 PATIENT = f"""

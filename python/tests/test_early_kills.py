@@ -22,7 +22,6 @@ SHARDS = [f"deep/model-{n}.safetensors" for n in range(3)]
 FILES = {"config.json": b"{}"} | {name: os.urandom(300_000) for name in SHARDS}
 MESSAGES = ["load", "ready", "leased", "done", "wait"]
 CASES = [(victim, step) for victim in ["agent", "run"] for step in MESSAGES + SHARDS]
-CASES += [("watcher", step) for step in ["wait", *SHARDS]]
 
 
 def check(folder, truth, seen):
@@ -84,9 +83,9 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
             agent.kill()
             agent.start()
         else:
-            pid = proxy.pids["load" if victim == "run" else "wait"]
+            pid = proxy.pids["load"]
             os.kill(pid, signal.SIGKILL)
-            with suppress(ChildProcessError):  # The watcher is not our child.
+            with suppress(ChildProcessError):  # `has_landed` may have reaped it.
                 os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
         killed.set()
 
@@ -110,10 +109,9 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
     for shard in SHARDS:
         held.release(shard)
         wait_until(lambda shard=shard: has_landed(shard))
-        with suppress(ProcessLookupError):  # After the last shard, the watcher may have gone by itself.
-            on_step(shard)
+        on_step(shard)
     assert has_landed(SHARDS[-1])
-    assert killed.is_set() or (victim, fatal_step) == ("watcher", SHARDS[-1])
+    assert killed.is_set()
     assert engine.stdout.readline() == f"whole {folder}\n"
     assert "leased" in agent.command("evict", ref, stderr=subprocess.PIPE).stderr
     engine.stdin.close()

@@ -1,7 +1,7 @@
 //! Exit codes. They follow sysexits.h, `timeout` and the shell, so that they rarely clash with those
 //! of the command that `run` starts.
 
-use std::{io, process::ExitCode};
+use std::io;
 
 use chainload_client::{Error, RefusalKind};
 use chainload_model::BadReference;
@@ -22,12 +22,13 @@ const TIMED_OUT: u8 = 124;
 const CANNOT_START: u8 = 126;
 const NO_SUCH_COMMAND: u8 = 127;
 
-pub fn report(error: &anyhow::Error) -> ExitCode {
+/// Says what went wrong, and returns the code to exit with.
+pub fn report(error: &anyhow::Error) -> u8 {
     output::note(format_args!("error: {error}"));
     for cause in error.chain().skip(1) {
         output::note(format_args!("  cause: {cause}"));
     }
-    code(error).into()
+    code(error)
 }
 
 fn code(error: &anyhow::Error) -> u8 {

@@ -20,7 +20,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    run().map_or_else(|error| exit::report(&error), |()| ExitCode::SUCCESS)
+    run().map_or_else(|error| exit::report(&error).into(), |()| ExitCode::SUCCESS)
 }
 
 fn run() -> anyhow::Result<()> {

@@ -46,31 +46,25 @@ class Version:
 
     def wait_for(self, name: str, timeout: float | None = None) -> Path:
         """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
-        if not self.has_arrived(name):
-            self._ask("done", name, timeout, op="wait", until={"file": name})
-        if not self.has_arrived(name):
-            raise self._lost()
+        self._wait_until({"file": name}, name, timeout, lambda: self.has_arrived(name))
         return self.path / name
 
     def wait(
         self, timeout: float | None = None, on_progress: Callable[[Progress], object] | None = None
     ) -> None:
         """Waits for the whole version."""
-        if not all(map(self.has_arrived, self.names())):
-            self._ask("done", "all", timeout, on_progress, op="wait", until="whole")
-        if not all(map(self.has_arrived, self.names())):
-            raise self._lost()
+        self._wait_until(
+            "whole", "all", timeout, lambda: all(map(self.has_arrived, self.names())), on_progress
+        )
 
     def files(self, timeout: float | None = None) -> Iterator[str]:
         """Each file's name as it lands, and otherwise in order. `timeout` bounds the wait for each."""
         awaited = self.names()
         for count in range(1, len(awaited) + 1):
-            name = next(filter(self.has_arrived, awaited), None)
-            if name is None:
-                self._ask("done", "the next file", timeout, op="wait", until={"files": count})
-                name = next(filter(self.has_arrived, awaited), None)
-            if name is None:
-                raise self._lost()
+            self._wait_until(
+                {"files": count}, "the next file", timeout, lambda: any(map(self.has_arrived, awaited))
+            )
+            name = next(filter(self.has_arrived, awaited), awaited[0])
             awaited.remove(name)
             yield name
 
@@ -99,9 +93,25 @@ class Version:
                 text = file.read(min(int.from_bytes(file.read(8), "little"), self.size(name)))
         return dict(json.loads(text))
 
-    def _lost(self) -> Error:
-        cause = "the agent has restarted with other tiers, or the lease has ended"
-        return Error(f"files are missing from {self.path}: {cause}; open it again")
+    def _wait_until(
+        self,
+        until: object,
+        subject: str,
+        timeout: float | None,
+        is_there: Callable[[], bool],
+        on_progress: Callable[[Progress], object] | None = None,
+    ) -> None:
+        """The directory has the last word: a paused process may wake to a timeout, and to its files."""
+        if is_there():
+            return
+        try:
+            self._ask("done", subject, timeout, on_progress, op="wait", until=until)
+        except Error:
+            if not is_there():
+                raise
+        if not is_there():
+            cause = "the agent has restarted with other tiers, or the lease has ended"
+            raise Error(f"files are missing from {self.path}: {cause}; open it again")
 
     def _ask(
         self,

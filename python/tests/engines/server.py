@@ -23,7 +23,7 @@ QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens"
 
 
 class Server:
-    def __init__(self, agent, ref, run_flags=(), is_compiled=False):
+    def __init__(self, agent, ref, run_flags=(), is_compiled=False, launcher=()):
         with socket.create_server(("127.0.0.1", 0)) as probe:
             self.port = probe.getsockname()[1]
         # Compilers keep caches of their own there, which a new node would not have.
@@ -33,6 +33,7 @@ class Server:
         self.launched = time.monotonic()
         self.process = agent.spawn(
             *["run", ref, *run_flags, "--", *engine, *([] if is_compiled else ["--enforce-eager"])],
+            launcher=launcher,
             env=ENVIRONMENT | {"TMPDIR": self._scratch.name},
             stdout=self._log,
             stderr=self._log,
@@ -41,6 +42,16 @@ class Server:
 
     def log(self):
         return Path(self._log.name).read_text()
+
+    def processes(self):
+        """Whatever has this server's scratch folder in its environment, or its log as its output."""
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                is_ours = self._scratch.name.encode() in (process / "environ").read_bytes()
+                if is_ours or (process / "fd/2").samefile(self._log.name):
+                    found.append((process / "comm").read_text().strip())
+        return found
 
     def await_line(self, phrase):
         while phrase not in self.log():

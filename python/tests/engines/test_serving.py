@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ pytestmark = pytest.mark.timeout(1800)
 EXAMPLE = Path(__file__).parents[3] / "examples/live_swap.py"
 ROOM = {"ram_size": "700MB"}
 EARLY = ["--early"]
+CONTAINER = ["unshare", "--map-current-user", "--pid", "--kill-child", "--mount-proc"]
 
 
 @pytest.fixture(scope="module")
@@ -46,6 +48,24 @@ def test_vllm_boots_before_any_weights_and_answers_as_after_a_plain_start(cluste
     with Server(agent, ref) as plain:
         assert plain.answer()[0] == text and "Paris" in text
         assert "Chainload" not in plain.log()
+
+
+@pytest.mark.parametrize("launcher", [[], CONTAINER], ids=["plain", "process 1"])
+@pytest.mark.parametrize(("flags", "code"), [([], 65), (["--timeout=150"], 124)], ids=["fails", "times out"])
+def test_vllm_is_gone_with_its_workers_when_its_load_fails(cluster, held, today, launcher, flags, code):
+    ref, agent = cluster.publish("smollm", today), cluster.add_agent(store=held.url, **ROOM)
+    with Server(agent, ref, EARLY + flags, launcher=launcher) as server:
+        server.await_line("Loading safetensors checkpoint shards")
+        before = server.processes()
+        assert any(name.startswith("VLLM::") for name in before)
+        if code == 65:
+            shard = max(name for name in today if name.endswith(".safetensors"))
+            (cluster.store / "smollm" / shard).write_bytes(bytes(len(today[shard])))
+            held.release_all()
+        server.await_line("stopping the command")
+        failed = time.monotonic()
+        assert (server.process.wait(15), server.processes()) == (code, [])
+        print(f"{before} were gone after {time.monotonic() - failed:.1f} s")
 
 
 @pytest.mark.parametrize("engine", ["vllm", "transformers"])

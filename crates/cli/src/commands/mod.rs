@@ -55,8 +55,6 @@ pub enum Command {
     Evict(manage::EvictArgs),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
-    #[command(name = run::watcher::SUBCOMMAND, hide = true)]
-    WatchEarly(run::watcher::Args),
 }
 
 impl Command {
@@ -76,7 +74,6 @@ impl Command {
             Self::Unpin(args) => manage::run(args, Action::Unpin),
             Self::Evict(args) => manage::evict(args),
             Self::Completions(args) => completions::run(args),
-            Self::WatchEarly(args) => run::watcher::run(args),
         }
     }
 }

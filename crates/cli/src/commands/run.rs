@@ -1,8 +1,8 @@
 //! `run` takes the lease and then becomes the command, so nothing stands between the command and its
-//! streams, signals and exit code.
+//! streams, signals and exit code. Only a load that may yet fail needs a [`supervisor`].
 
 mod compile_cache;
-pub mod watcher;
+mod supervisor;
 mod words;
 
 use std::{
@@ -14,7 +14,7 @@ use std::{
 };
 
 use chainload_client::{
-    ARRIVING_VARIABLE, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Stage, Tier,
+    ARRIVING_VARIABLE, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Stage, Tier,
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
@@ -98,14 +98,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(cache.install(time_left())).env_remove(ARRIVING_VARIABLE);
+    let _inherited = leases.iter().map(bequeath).collect::<io::Result<Vec<_>>>()?;
     if args.early {
         let arriving: Vec<_> =
             models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
-        let arriving = serde_json::to_string(&arriving)?;
-        watcher::start(&arriving, time_left())?;
-        command.env(ARRIVING_VARIABLE, arriving);
+        command.env(ARRIVING_VARIABLE, serde_json::to_string(&arriving)?);
+        if !arriving.iter().all(Arriving::is_whole) {
+            return Err(supervisor::supervise(command, arriving, time_left()));
+        }
     }
-    let _inherited = leases.iter().map(bequeath).collect::<io::Result<Vec<_>>>()?;
     Err(CannotStart { program: words[0].clone(), source: command.exec() }.into())
 }
 

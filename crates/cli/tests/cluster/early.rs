@@ -3,7 +3,6 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
-    os::unix::process::ExitStatusExt,
     process::Stdio,
     time::Duration,
 };
@@ -11,7 +10,6 @@ use std::{
 use anyhow::Result;
 use chainload_client::{Client, Dtype, Error, LoadOptions, RefusalKind};
 use chainload_lab::{Cluster, Fault, Model, Shape, Spec, Tiers, wait_until};
-use rustix::process::Signal;
 
 use crate::{
     MODEL_BYTES, all_served, assert_read_once,
@@ -22,7 +20,7 @@ use crate::{
 const EARLY: [&str; 1] = ["--early"];
 
 /// A model of nothing but weights starts at once, so this needs no storage once a node has the manifest.
-fn knows(cluster: &Cluster, model: &Model) -> Result<()> {
+pub fn knows(cluster: &Cluster, model: &Model) -> Result<()> {
     let load = cluster.load(0, model)?;
     wait_until("some of it is cached", || cached(cluster, 0, model)["tiers"]["ram"].as_u64() > Some(0))?;
     drop(load);
@@ -46,15 +44,15 @@ fn a_load_that_fails_or_times_out_stops_its_command_and_says_why() -> Result<()>
     let model = cluster.publish("llama", Shape::of(4 * MODEL_BYTES))?;
     knows(&cluster, &model)?;
     let engine = ["--", "sh", "-c", "echo started; exec sleep 600"];
-    let cases = [(Fault::NoStorage, "5", "timed out"), (Fault::BadSource, "600", "publish again")];
-    for (fault, timeout, cause) in cases {
+    let cases = [(Fault::NoStorage, "5", "timed out", 124), (Fault::BadSource, "600", "publish again", 65)];
+    for (fault, timeout, cause, code) in cases {
         let outage = cluster.strike(Fault::NoStorage, &[])?;
         let mut run = command(&cluster, 0, &["run", &model.reference, "--early", "--timeout", timeout]);
         let mut run = run.args(engine).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
         assert_eq!(BufReader::new(run.stdout.take().unwrap()).lines().next().unwrap()?, "started");
         let _rot = (fault == Fault::BadSource).then(|| cluster.strike(fault, &[]).inspect(|_| drop(outage)));
         let output = run.wait_with_output()?;
-        assert_eq!(output.status.signal(), Some(Signal::TERM.as_raw()));
+        assert_eq!(output.status.code(), Some(code));
         let said = String::from_utf8(output.stderr)?;
         assert!(said.contains("stopping the command") && said.contains(cause), "{said}");
     }

@@ -24,6 +24,7 @@ mod rotation;
 mod run;
 mod shared_faults;
 mod storage_views;
+mod supervisor;
 mod tiers;
 
 use anyhow::Result;

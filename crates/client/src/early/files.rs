@@ -1,10 +1,7 @@
 use std::{collections::VecDeque, fs, io, path::Path, time::Duration};
 
 use super::Arriving;
-use crate::{
-    Error,
-    protocol::{Request, Until},
-};
+use crate::{Error, protocol::Until};
 
 /// A version's files as they land, and otherwise in order of name. It ends after an error.
 pub struct Files<'a> {
@@ -35,12 +32,6 @@ impl<'a> Files<'a> {
         let at = self.awaited.iter().position(|name| self.has_arrived(name))?;
         self.awaited.remove(at)
     }
-
-    fn wait(&mut self) -> Result<String, Error> {
-        let until = Until::Files(self.count - self.awaited.len() + 1);
-        self.version.ask(Request::Wait { model: self.version.model.clone(), until }, self.timeout)?;
-        self.take_arrived().ok_or_else(|| self.version.lost())
-    }
 }
 
 impl Iterator for Files<'_> {
@@ -48,7 +39,9 @@ impl Iterator for Files<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.awaited.front()?;
-        Some(self.take_arrived().map_or_else(|| self.wait().inspect_err(|_| self.awaited.clear()), Ok))
+        let (version, until) = (self.version, Until::Files(self.count - self.awaited.len() + 1));
+        let next = version.wait_until(until, self.timeout, |_| {}, || self.take_arrived());
+        Some(next.inspect_err(|_| self.awaited.clear()))
     }
 }
 

@@ -76,20 +76,16 @@ impl Arriving {
     /// Waits for one file, named by its path in the version, and returns where it is.
     pub fn wait_for(&self, file: &str, timeout: Option<Duration>) -> Result<PathBuf, Error> {
         let path = self.path.join(file);
-        if !path.is_file() {
-            self.ask(Request::Wait { model: self.model.clone(), until: Until::File(file.into()) }, timeout)?;
-        }
-        if path.is_file() { Ok(path) } else { Err(self.lost()) }
+        self.wait_until(Until::File(file.into()), timeout, |_| {}, || path.is_file().then(|| path.clone()))
     }
 
     /// Waits for the whole version.
     pub fn wait(&self, timeout: Option<Duration>, on_progress: impl FnMut(&Progress)) -> Result<(), Error> {
-        if Files::new(self, None)?.have_all_arrived() {
-            return Ok(());
-        }
-        let request = Request::Wait { model: self.model.clone(), until: Until::Whole };
-        Client::new(&self.socket).ask_patiently(&request, timeout, on_progress)?;
-        if Files::new(self, None)?.have_all_arrived() { Ok(()) } else { Err(self.lost()) }
+        self.wait_until(Until::Whole, timeout, on_progress, || self.is_whole().then_some(()))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        Files::new(self, None).is_ok_and(|files| files.have_all_arrived())
     }
 
     /// Each file's path in the version, as it lands. `timeout` bounds the wait for each.
@@ -115,7 +111,8 @@ impl Arriving {
     /// The JSON header of a safetensors file. It waits for the file only if the manifest lacks the header.
     pub fn header(&self, file: &str, timeout: Option<Duration>) -> Result<String, Error> {
         if !self.path.join(file).is_file() {
-            match self.ask(Request::Describe { model: self.model.clone(), file: file.into() }, timeout)? {
+            let request = Request::Describe { model: self.model.clone(), file: file.into() };
+            match Client::new(&self.socket).ask_patiently(&request, timeout, |_| {})? {
                 Reply::File { header: Some(header), .. } => return Ok(header),
                 Reply::File { header: None, .. } => {}
                 other => return Err(unexpected(&other)),
@@ -125,14 +122,26 @@ impl Arriving {
         read_header(&path).map_err(|source| Error::File { path, source })
     }
 
+    /// The directory has the last word: a process that was paused may wake to a timeout, and to its files.
+    fn wait_until<T>(
+        &self,
+        until: Until,
+        timeout: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+        mut look: impl FnMut() -> Option<T>,
+    ) -> Result<T, Error> {
+        if let Some(found) = look() {
+            return Ok(found);
+        }
+        let request = Request::Wait { model: self.model.clone(), until };
+        let answer = Client::new(&self.socket).ask_patiently(&request, timeout, on_progress);
+        look().ok_or_else(|| answer.err().unwrap_or_else(|| self.lost()))
+    }
+
     /// The agent has the files, but they are not here.
     fn lost(&self) -> Error {
         let cause = "the agent has restarted with other tiers, or the lease has ended; load it again";
         Error::File { path: self.path.clone(), source: io::Error::new(io::ErrorKind::NotFound, cause) }
-    }
-
-    fn ask(&self, request: Request, timeout: Option<Duration>) -> Result<Reply, Error> {
-        Client::new(&self.socket).ask_patiently(&request, timeout, |_| {})
     }
 }
 

@@ -1,0 +1,86 @@
+//! Everything that the command has started, whatever group or session it has moved to.
+//!
+//! The command shares our caller's process group, so a signal to the group would hit others too.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io,
+    path::Path,
+};
+
+use rustix::{
+    fs::{Mode, OFlags, openat},
+    process::{Signal, WaitId, WaitIdOptions, getpid, pidfd_send_signal, set_child_subreaper, waitid},
+};
+
+pub struct Descendants {
+    /// What a script had started before it became `run`, such as a `tee` of its log. They are not the command's.
+    older: Vec<Process>,
+}
+
+/// Numbered as /proc numbers it, which may be for an outer PID namespace.
+#[derive(Clone, Copy, PartialEq)]
+struct Process {
+    pid: u32,
+    started_ticks: u64,
+}
+
+impl Descendants {
+    /// Orphans become our children from now on, so none can slip away.
+    pub fn from_now_on() -> Self {
+        _ = set_child_subreaper(Some(getpid()));
+        Self { older: Self { older: Vec::new() }.list().unwrap_or_default() }
+    }
+
+    pub fn remain(&self) -> io::Result<bool> {
+        Ok(!self.list()?.is_empty())
+    }
+
+    pub fn signal(&self, signal: Signal) -> io::Result<()> {
+        for process in self.list()? {
+            // An open folder stays with its process, so a pid that has been reused meanwhile is left alone.
+            if let Some((folder, ..)) = inspect(process.pid).filter(|(_, found, _)| *found == process) {
+                _ = pidfd_send_signal(folder, signal);
+            }
+        }
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<Process>> {
+        if waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_err()
+        {
+            return Ok(Vec::new());
+        }
+        let us = pid_in(&fs::read_link("/proc/self")?).ok_or(io::ErrorKind::NotFound)?;
+        let mut children = HashMap::<_, Vec<_>>::new();
+        for (_, process, parent) in fs::read_dir("/proc")?.filter_map(|it| inspect(pid_in(&it.ok()?.path())?))
+        {
+            if !self.older.contains(&process) {
+                children.entry(parent).or_default().push(process);
+            }
+        }
+        let (mut found, mut next) = (children.remove(&us).unwrap_or_default(), 0);
+        while let Some(parent) = found.get(next) {
+            found.extend(children.remove(&parent.pid).unwrap_or_default());
+            next += 1;
+        }
+        Ok(found)
+    }
+}
+
+/// A process's folder, the process, and its parent's pid.
+fn inspect(pid: u32) -> Option<(File, Process, u32)> {
+    let folder = File::open(format!("/proc/{pid}")).ok()?;
+    let mut stat = Vec::new();
+    let mut file = File::from(openat(&folder, "stat", OFlags::CLOEXEC, Mode::empty()).ok()?);
+    io::copy(&mut file, &mut stat).ok()?;
+    // The name comes second, and may hold any bytes. proc_pid_stat(5) numbers the fields.
+    let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+    let field = |number: usize| after_name.split_whitespace().nth(number - 3);
+    Some((folder, Process { pid, started_ticks: field(22)?.parse().ok()? }, field(4)?.parse().ok()?))
+}
+
+fn pid_in(path: &Path) -> Option<u32> {
+    path.file_name()?.to_str()?.parse().ok()
+}

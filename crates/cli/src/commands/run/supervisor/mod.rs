@@ -1,0 +1,87 @@
+//! While weights are still arriving, `run --early` stays as its command's parent, to end it if they never come.
+//!
+//! It takes one thread, and one more for each version until that is whole.
+
+mod child;
+mod descendants;
+
+use std::{
+    process::{self, Command},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use chainload_client::Arriving;
+use rustix::process::Signal;
+
+use self::{child::Child, descendants::Descendants};
+use super::{CannotStart, detail, explain};
+use crate::{exit, progress::Meter};
+
+/// Between SIGTERM and SIGKILL.
+const GRACE: Duration = Duration::from_secs(10);
+/// A process that is stuck in a driver outlives SIGKILL, and must not keep our caller waiting.
+const AFTER_KILL: Duration = Duration::from_secs(4);
+
+/// Returns only if the command cannot be started.
+pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<Duration>) -> anyhow::Error {
+    let descendants = Descendants::from_now_on();
+    let mut child = match Child::spawn(&mut command) {
+        Ok(child) => child,
+        Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
+    };
+    let (report, failures) = mpsc::channel();
+    for version in versions {
+        let reporter = report.clone();
+        let follower = thread::Builder::new().spawn(move || {
+            if let Err(error) = follow(&version, timeout) {
+                _ = reporter.send(error);
+                Child::wake();
+            }
+        });
+        if let Err(error) = follower.context("cannot start a thread to follow the load") {
+            _ = report.send(error);
+        }
+    }
+    loop {
+        if let Ok(error) = failures.try_recv() {
+            let code = exit::report(&error.context("stopping the command, because its model cannot be had"));
+            stop(&mut child, &descendants);
+            process::exit(code.into());
+        }
+        child.exit_if_ended();
+        child.wait(None);
+    }
+}
+
+fn follow(version: &Arriving, timeout: Option<Duration>) -> anyhow::Result<()> {
+    let label = version.model().short();
+    let mut meter = Meter::in_lines(&label);
+    let waited = version.wait(timeout, |progress| {
+        meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
+    });
+    waited.map_err(|error| explain(error, &label))?;
+    meter.finish("the weights followed");
+    Ok(())
+}
+
+fn stop(child: &mut Child, descendants: &Descendants) {
+    let signal_all = |child: &Child, signal: Signal| {
+        // Without /proc, the command itself is all that can be found.
+        descendants.signal(signal).unwrap_or_else(|_| child.signal(signal.as_raw()));
+    };
+    let remain = |child: &Child| descendants.remain().unwrap_or(!child.has_ended());
+    signal_all(child, Signal::TERM);
+    let kill_at = Instant::now() + GRACE;
+    while remain(child) && Instant::now() < kill_at {
+        child.wait(Some(kill_at));
+    }
+    let leave_at = Instant::now() + AFTER_KILL;
+    while remain(child) && Instant::now() < leave_at {
+        // Again and again, for those that were being born meanwhile.
+        signal_all(child, Signal::KILL);
+        child.wait(Some(Instant::now() + AFTER_KILL / 20));
+    }
+}

@@ -1,0 +1,134 @@
+//! `run --early` as its command's parent: what passes through it, and what it ends when the load fails.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::process::ExitStatusExt,
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use chainload_lab::{Cluster, Fault, Model, Shape, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{
+    BINARY, MODEL_BYTES,
+    cli::{Background, cached},
+    early::knows,
+    spec,
+};
+
+/// A node that has a model's manifest and little else.
+fn started() -> Result<(Cluster, Model)> {
+    let cluster = Cluster::start(spec(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(MODEL_BYTES))?;
+    knows(&cluster, &model)?;
+    Ok((cluster, model))
+}
+
+/// `launcher` is a script that ends by running its arguments.
+fn early(
+    cluster: &Cluster,
+    model: &Model,
+    launcher: &str,
+    timeout: &str,
+    script: &str,
+) -> Result<Background> {
+    let mut run = Command::new("bash");
+    run.args(["-c", launcher, "launcher", BINARY, "run", &model.reference, "--early", "--timeout", timeout]);
+    Background::start(
+        run.args(["--", "bash", "-c", script]).env("CHAINLOAD_SOCKET", &cluster.nodes[0].socket),
+    )
+}
+
+const PLAINLY: &str = r#"exec "$@""#;
+
+fn is_alive(pid: &str) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+#[test]
+fn a_failed_load_ends_all_that_the_command_started_and_nothing_else() -> Result<()> {
+    let (cluster, model) = started()?;
+    let _outage = cluster.strike(Fault::NoStorage, &[])?;
+    // The command says that all is well. It leaves a deaf orphan in another session, and a polite worker.
+    let script = r#"
+        (setsid bash -c 'trap "" TERM; echo $$; exec sleep 100' &)
+        bash -c 'trap "echo worker told; exit" TERM; echo $$; sleep 100 & wait' &
+        trap 'exit 0' TERM; sleep 100 & wait"#;
+    let began = Instant::now();
+    let mut run = early(&cluster, &model, r#"sleep 100 >/dev/null & echo $!; exec "$@""#, "5", script)?;
+    let mut lines = run.lines();
+    let [bystander, one, other] = [(); 3].map(|()| lines.next().unwrap());
+    assert_eq!(run.exit_code()?, 124);
+    assert!(began.elapsed() >= Duration::from_secs(15), "SIGKILL came before its time");
+    assert!(!is_alive(&one) && !is_alive(&other) && is_alive(&bystander));
+    assert_eq!(lines.collect::<Vec<_>>(), ["worker told"]);
+    Ok(kill_process(Pid::from_raw(bystander.parse()?).unwrap(), Signal::KILL)?)
+}
+
+#[test]
+fn it_does_the_same_as_process_1() -> Result<()> {
+    let (cluster, model) = started()?;
+    let _outage = cluster.strike(Fault::NoStorage, &[])?;
+    // With the outer namespace's /proc, whose pids are not ours. The agent would look like a stranger, too.
+    let launcher = r#"exec unshare --map-current-user --pid --kill-child "$@""#;
+    let script = r#"echo $PPID; bash -c 'trap "echo worker told; exit" TERM; sleep 100 & wait' & wait"#;
+    let mut run = early(&cluster, &model, launcher, "5", script)?;
+    assert_eq!(run.exit_code()?, 124);
+    assert_eq!(run.lines().collect::<Vec<_>>(), ["1", "worker told"]);
+    Ok(())
+}
+
+#[test]
+fn streams_signals_and_the_commands_end_pass_through() -> Result<()> {
+    let (cluster, model) = started()?;
+    let _outage = cluster.strike(Fault::NoStorage, &[])?;
+    let script =
+        "trap 'echo caught' USR1; cut -d' ' -f5 /proc/$$/stat; while :; do read -t 0.1 n && exit $n; done";
+    let start = |launcher| {
+        let mut run = early(&cluster, &model, launcher, "600", script)?;
+        let mut lines = run.lines();
+        assert_eq!(lines.next(), Some(rustix::process::getpgrp().as_raw_pid().to_string()));
+        anyhow::Ok((Pid::from_child(&run.0), run, lines))
+    };
+    let (pid, mut run, mut lines) = start(r#"exec env --ignore-signal=CHLD "$@""#)?;
+    assert!(fs::read_dir(format!("/proc/{}/task", run.0.id()))?.count() <= 2);
+    kill_process(pid, Signal::USR1)?;
+    assert_eq!(lines.next().as_deref(), Some("caught"));
+    run.0.stdin.as_ref().unwrap().write_all(b"42\n")?;
+    assert_eq!(run.exit_code()?, 42);
+
+    for signal in [Signal::TERM, Signal::PIPE, Signal::KILL] {
+        let (pid, mut run, mut lines) = start(PLAINLY)?;
+        kill_process(pid, signal)?;
+        let ended = std::thread::spawn(move || lines.next());
+        wait_until("the command ends", || ended.is_finished())?;
+        assert_eq!(run.0.wait()?.signal(), Some(signal.as_raw()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pause_past_the_timeout_stops_nobody_whose_weights_came() -> Result<()> {
+    let (cluster, model) = started()?;
+    let outage = cluster.strike(Fault::NoStorage, &[])?;
+    let mut run = early(&cluster, &model, PLAINLY, "5", "echo started; read _")?;
+    assert_eq!(run.lines().next().as_deref(), Some("started"));
+    let (pid, paused) = (Pid::from_child(&run.0), Instant::now());
+    let threads =
+        |run: &Background| io::Result::Ok(fs::read_dir(format!("/proc/{}/task", run.0.id()))?.count());
+    wait_until("it follows the load", || threads(&run).unwrap() == 2)?;
+    std::thread::sleep(Duration::from_millis(500));
+    kill_process(pid, Signal::STOP)?;
+    outage.heal()?;
+    wait_until("it is whole, and the time is up", || {
+        cached(&cluster, 0, &model)["ready"] == true && paused.elapsed() > Duration::from_secs(6)
+    })?;
+    kill_process(pid, Signal::CONT)?;
+    wait_until("it has seen the weights", || threads(&run).unwrap() == 1)?;
+    run.0.stdin.as_ref().unwrap().write_all(b"\n")?;
+    assert_eq!(run.exit_code()?, 0);
+    Ok(())
+}
