@@ -41,6 +41,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [evicting-while-fetching](evicting-while-fetching.md): A load starts on credit, while its victims are still going.
 - [restoring-from-peers](restoring-from-peers.md): After a reboot, the disk may race the links.
 - [run-and-the-agent](run-and-the-agent.md): `run` becomes its command, and passes it the lease.
+- [noticing-writes](noticing-writes.md): A file is trusted only while it has been watched without a break.
 - [local-users](local-users.md): Other users, and memory that changes, are kept from readers.
 
 ## Storage and installing

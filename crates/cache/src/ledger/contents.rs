@@ -52,6 +52,12 @@ impl Contents {
         self.chunks.lock().held.contains_range(self.manifest.chunks_of_file(file))
     }
 
+    /// It is empty, or some of it is held.
+    pub fn has_begun(&self, file: usize) -> bool {
+        let chunks = self.manifest.chunks_of_file(file);
+        chunks.is_empty() || self.chunks.lock().held.range_cardinality(chunks) > 0
+    }
+
     pub fn is_complete(&self) -> bool {
         self.chunks.lock().held.len() == u64::from(self.manifest.chunk_count())
     }

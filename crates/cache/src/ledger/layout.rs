@@ -13,6 +13,8 @@ use crate::{
 
 /// On disk a version is one file, in which each of its files starts at a multiple of this.
 pub(crate) const DISK_ALIGN_BYTES: u64 = 4096;
+/// Kept after the marks, for each file in memory.
+pub(crate) const FINGERPRINT_BYTES: u64 = 8;
 /// What the kernel keeps for a file or folder in a tmpfs, even an empty one.
 const INODE_BYTES: u64 = 1024;
 /// So few are not worth counting.
@@ -44,6 +46,7 @@ impl Sizes {
             whole: Space::default(),
         };
         let chunks = u64::from(manifest.chunk_count());
+        let mark_bytes = chunks + manifest.files().len() as u64 * FINGERPRINT_BYTES;
         let inode_bytes = count_inodes(manifest).saturating_sub(FREE_INODES) * INODE_BYTES;
         let early_pages: u64 =
             manifest.files().iter().enumerate().map(|(at, it)| link_pages(at, &it.path)).sum();
@@ -55,7 +58,8 @@ impl Sizes {
             } else {
                 round(inode_bytes) + early_pages * round(1)
             };
-            sizes.bookkeeping[tier] = round(most_record_bytes(manifest, tier)) + round(chunks) + file_system;
+            sizes.bookkeeping[tier] =
+                round(most_record_bytes(manifest, tier)) + round(mark_bytes) + file_system;
             let files: u64 = (0..manifest.files().len()).map(|file| sizes.size(file, tier)).sum();
             sizes.whole[tier] = sizes.bookkeeping[tier] + files;
         }

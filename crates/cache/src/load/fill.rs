@@ -18,8 +18,8 @@ use crate::{
     load::restore::Pace, tiers::replica::Replica,
 };
 
-/// Looking at a file takes some 3 µs, so up to here the caller's thread can do it.
-const QUICK_FILES: usize = 2048;
+/// Looking at a file takes some 8 µs, so up to here the caller's thread can do it.
+const QUICK_FILES: usize = 768;
 /// Each folder on the way is looked at too.
 const QUICK_DEPTH: usize = 6;
 
@@ -86,12 +86,13 @@ impl Fill {
 
     /// The same, but does not read the `spared` chunks from disk.
     pub async fn restore_except(&self, spared: ChunkSet) -> io::Result<u64> {
-        if self.is_complete() || self.cache.ledger().entries().count() == 1 {
+        if self.is_complete() || self.held_bytes() == 0 && self.cache.ledger().entries().count() == 1 {
             return Ok(0);
         }
         let cancel = CancelOnDrop::default();
         let (cache, claim, cancelled) = (self.cache.clone(), self.claim.clone(), cancel.0.clone());
         let copied = tokio::task::spawn_blocking(move || {
+            cache.verify_untracked(&claim.0)?;
             cache.restore_except(&claim, &spared, Pace::Urgent, &cancelled)
         })
         .await??;

@@ -5,7 +5,7 @@
 //! unfinished load again: the next load fetches just those, and writes them in place once they are verified.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, BufReader, Read, Seek, SeekFrom},
     sync::Arc,
     thread,
@@ -15,7 +15,10 @@ use chainload_model::{ChunkId, ChunkSet, Digest};
 
 use crate::{
     Cache,
-    tiers::replica::{DOUBTED, Replica},
+    tiers::{
+        files::{open_for_reading, open_for_writing, own_file},
+        replica::{DOUBTED, Replica},
+    },
 };
 
 /// As many as copy between tiers.
@@ -53,7 +56,7 @@ impl Cache {
             return Ok(());
         }
         replica.open_folders()?;
-        self.finish_whole_files(replica)?;
+        self.verify_files(replica)?;
         if replica.is_complete() { replica.close_folders() } else { Ok(()) }
     }
 
@@ -61,15 +64,35 @@ impl Cache {
     pub(crate) fn open_early(&self, replica: &Replica) -> io::Result<()> {
         self.settle_doubts(replica)?;
         let _turn = replica.checking.lock();
-        self.finish_whole_files(replica)?;
+        self.verify_files(replica)?;
         replica.open_early()
     }
 
-    fn finish_whole_files(&self, replica: &Replica) -> io::Result<()> {
-        let is_unfinished = |&file: &usize| replica.holds_file(file) && !replica.is_untouched(file);
-        for file in (0..replica.layout.files.len()).filter(is_unfinished) {
-            let rotten = find_rotten(replica, &replica.manifest.chunks_of_file(file).collect())?;
-            if rotten.is_empty() { replica.finish(file)? } else { self.forget(replica, &rotten) }
+    /// Blocks. Due before a load builds on chunks that an earlier one left.
+    pub(crate) fn verify_untracked(&self, replica: &Replica) -> io::Result<()> {
+        let _turn = replica.checking.lock();
+        if replica.is_on_disk() { Ok(()) } else { self.verify_files(replica) }
+    }
+
+    /// Hashes the files that someone else may have changed, and finishes those that are whole and sound.
+    fn verify_files(&self, replica: &Replica) -> io::Result<()> {
+        for file in (0..replica.layout.files.len()).filter(|&file| replica.has_begun(file)) {
+            let is_whole = replica.holds_file(file);
+            let observe = || {
+                let is_intact = replica.tracker.is_intact(file, &replica.locate(file).0);
+                (!is_intact).then(|| replica.observe_afresh(file)).transpose()
+            };
+            let changed =
+                if is_whole { observe() } else { replica.unless_writing(file, observe).unwrap_or(Ok(None)) };
+            if let Some(observed) = changed? {
+                let held = replica.held().common(&replica.manifest.chunks_of_file(file).collect());
+                let rotten = find_rotten(replica, &held)?;
+                self.forget(replica, &rotten);
+                observed.into_iter().for_each(|observed| replica.tracker.begin(file, observed));
+            }
+            if is_whole && replica.holds_file(file) {
+                replica.finish(file)?;
+            }
         }
         Ok(())
     }
@@ -86,7 +109,7 @@ impl Cache {
             let rotten = find_rotten(replica, &doubted.common(&replica.held()))?;
             if !rotten.is_empty() || note.exists() {
                 // So that the rest is not trusted if this fails, or the agent restarts meanwhile.
-                let _ = File::create(&note);
+                let _ = open_for_writing(&note);
                 self.forget(replica, &rotten);
                 self.forget(replica, &find_rotten(replica, &replica.held().without(&doubted))?);
             }
@@ -117,10 +140,11 @@ impl Cache {
 pub(crate) fn is_sound(replica: &Replica, id: ChunkId) -> io::Result<bool> {
     let chunk = replica.manifest.chunk(id);
     // By its path, since the file that is open for peers may have been replaced.
-    let mut file = match File::open(replica.locate(chunk.file).0) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-        opened => opened?,
-    };
+    let path = replica.locate(chunk.file).0;
+    if own_file(&path).is_none() {
+        return Ok(false);
+    }
+    let mut file = open_for_reading(&path)?;
     file.seek(SeekFrom::Start(chunk.offset))?;
     let mut hasher = blake3::Hasher::new();
     let read = io::copy(&mut BufReader::with_capacity(PIECE_BYTES, file.take(chunk.len.into())), &mut hasher);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
-use chainload_model::{ChunkSet, Digest, Manifest};
+use chainload_model::{Digest, Manifest};
 use chainload_watchdog::{Unheard, Watchdog};
 
 use crate::{
@@ -28,7 +28,7 @@ impl Ledger {
         for tier in Tier::ALL {
             let Some(root) = self.tiers.root(tier) else { continue };
             let entries = fs::read_dir(root).into_iter().flatten().flatten();
-            for entry in entries.filter(|entry| entry.path().is_dir()) {
+            for entry in entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())) {
                 let Some((id, digest)) = entry.file_name().to_str().and_then(parse_name) else { continue };
                 self.next_id = self.next_id.max(id.saturating_add(1));
                 found.entry((id, digest)).or_default().push((tier, root.join(entry.file_name())));
@@ -37,8 +37,8 @@ impl Ledger {
         let (mut replicas, mut removals) = (Vec::new(), Vec::new());
         for ((id, _), dirs) in found {
             match dirs.iter().find_map(|(home, dir)| self.read_replica(id, *home, dir, &replicas)) {
-                Some((replica, held)) => {
-                    let pinned = replica.adopt(held);
+                Some((replica, marks)) => {
+                    let pinned = replica.adopt(&marks);
                     replicas.push((replica, pinned));
                 }
                 // Half made, half removed, or beyond our reading. A reader may still lease it.
@@ -61,9 +61,9 @@ impl Ledger {
         &self,
         id: u64,
         home: Tier,
-        dir: &Path,
+        dir: &TierPath,
         earlier: &[(Replica, bool)],
-    ) -> Option<(Replica, ChunkSet)> {
+    ) -> Option<(Replica, Vec<u8>)> {
         let record = Record::read(&dir.join(RECORD), home)?;
         let mut earlier = earlier.iter().map(|(replica, _)| replica);
         let mut siblings =
@@ -84,16 +84,7 @@ impl Ledger {
         let replica =
             Replica::new(Contents::new(id, &record.name, manifest.clone(), layout), false, &self.tiers);
         let marks = fs::read(dir.join(MARKS)).ok()?;
-        let held: ChunkSet =
-            (0..manifest.chunk_count()).zip(marks).filter(|&(_, mark)| mark != 0).map(|(id, _)| id).collect();
-        let is_in_place = |file: usize| {
-            held.range_cardinality(manifest.chunks_of_file(file)) == 0
-                || fs::metadata(replica.locate(file).0)
-                    .is_ok_and(|found| found.len() == manifest.files()[file].size)
-        };
-        let is_whole =
-            **replica.home() == *dir && (home == Tier::Disk || (0..manifest.files().len()).all(is_in_place));
-        is_whole.then_some((replica, held))
+        (**replica.home() == **dir).then_some((replica, marks))
     }
 }
 

@@ -80,7 +80,7 @@ async fn a_disk_that_is_too_small_full_or_gone_costs_no_load() {
     settle(&cache);
     let data = disk_file(&node, "data");
     fs::remove_file(&data).unwrap();
-    std::os::unix::fs::symlink("/dev/full", &data).unwrap();
+    fs::create_dir(&data).unwrap();
     let cache = node.reboot(cache);
     let fill = a.admit(&cache).await;
     // Otherwise the replica may be found all rotten and replaced by a sound one, before any write can fail.

@@ -12,4 +12,5 @@ mod properties;
 mod race;
 mod rig;
 mod rot;
+mod tampering;
 mod tiers;

@@ -9,13 +9,17 @@ use super::rig::*;
 use crate::{tiers::files::set_mode, *};
 
 /// Spoils a file's first chunk as bad memory would, with no trace on the file.
-fn rot(dir: &Path, model: &Model, file: usize) {
+fn rot(cache: &Cache, dir: &Path, model: &Model, file: usize) {
     let path = dir.join(&model.manifest.files()[file].path);
     let modified = fs::metadata(&path).unwrap().modified().unwrap();
     set_mode(&path, 0o644).unwrap();
     let opened = File::options().write(true).open(&path).unwrap();
     opened.write_all_at(&[!model.files[file][0]], 0).and_then(|()| opened.set_modified(modified)).unwrap();
+    drop(opened);
     set_mode(&path, 0o444).unwrap();
+    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    replica.tracker.begin(file, replica.observe_afresh(file).unwrap().unwrap());
+    replica.finish(file).unwrap();
 }
 
 #[tokio::test]
@@ -26,7 +30,7 @@ async fn one_true_report_finds_all_the_rot_before_the_next_reader_and_a_false_on
     [0, 3, 99].into_iter().for_each(|chunk| cache.doubt(model.digest(), chunk));
     assert_eq!(model.load(&cache).await.fetched_chunks, 0);
 
-    [0, 2].into_iter().for_each(|file| rot(&reader.dir, &model, file));
+    [0, 2].into_iter().for_each(|file| rot(&cache, &reader.dir, &model, file));
     let fill = model.admit(&cache).await;
     cache.doubt(model.digest(), 0);
     assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
@@ -43,7 +47,7 @@ async fn a_file_that_is_being_mended_never_shows_unverified_bytes() {
     model.manifest = Manifest::new(1 << 20, files, vec![hash]).unwrap().into();
     let cache = node.open();
     let reader = model.load(&cache).await;
-    rot(&reader.dir, &model, 0);
+    rot(&cache, &reader.dir, &model, 0);
     let fill = model.admit(&cache).await;
     cache.doubt(model.digest(), 0);
     assert!(fill.seal().await.is_err());
@@ -66,7 +70,7 @@ async fn the_scrub_keeps_to_its_period_and_its_rate_and_stops_for_a_load() {
     assert_eq!(round(Duration::from_secs(160)), Duration::from_secs(160));
     assert!(a.manifest.total_bytes() as f64 / round(Duration::from_nanos(1)).as_secs_f64() < 100.1e6);
 
-    rot(&reader.dir, &a, 3);
+    rot(&cache, &reader.dir, &a, 3);
     let loading = b.admit(&cache).await;
     assert_eq!(Scrubber::new(cache.clone(), Duration::from_secs(1)).step(), None);
     drop(loading);

@@ -159,7 +159,7 @@ async fn a_version_deleted_or_damaged_behind_the_agents_back_is_loaded_again() {
     drop(cache);
     tiers::files::set_mode(files_under(&dir)[0].parent().unwrap(), 0o755).unwrap();
     fs::remove_file(&files_under(&dir)[0]).unwrap();
-    assert_eq!(model.load(&node.open()).await.fetched_chunks, 16);
+    assert_eq!(model.load(&node.open()).await.fetched_chunks, 4);
 }
 
 #[test]

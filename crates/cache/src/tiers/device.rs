@@ -7,7 +7,7 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
     sync::{
         Arc, OnceLock,
@@ -18,17 +18,14 @@ use std::{
 use parking_lot::Mutex;
 use rustix::{fs::FallocateFlags, io::Errno};
 
-use super::{
-    files::open_for_writing,
-    mapping::{HUGE_PAGE_BYTES, Mapping},
-};
+use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 
 /// Up to here, a second copy costs less than mapping pages and zeroing them, as it stays in the CPU's cache.
 const STAGED_BYTES: u32 = 512 << 10;
 
 pub trait Device: Send + Sync {
-    /// Creates the file, or reopens it with what it holds. Reading `path` later gives what was
-    /// flushed, and unlinking it frees the memory once nobody maps it.
+    /// Creates a private file, or reopens it with what it holds. It is then given another name. Reading
+    /// that gives what was flushed, and unlinking it frees the memory once nobody maps it.
     fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>>;
 }
 
@@ -91,7 +88,8 @@ impl Region for ExposedFile {
 
 impl Device for SharedMemory {
     fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>> {
-        let file = open_for_writing(path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         // The whole size at once, or `huge=within_size` would give small pages.
         file.set_len(size)?;
         let should_collapse = (file.metadata()?.blksize() < HUGE_PAGE_BYTES as u64).into();

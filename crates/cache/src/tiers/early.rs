@@ -8,16 +8,10 @@
 //! `arrived/N` is made only once file N is verified, and until then opening it fails with ENOENT. No process
 //! holds the gate shut, so it stays shut whoever dies.
 
-use std::{
-    collections::BTreeSet,
-    fs,
-    io::{self, ErrorKind},
-    os::unix::fs::symlink,
-    path::Path,
-};
+use std::{collections::BTreeSet, fs, io, path::Path};
 
 use super::{
-    files::{make_dirs, remove_tree, set_mode, with_parents},
+    files::{make_dirs, make_link, remove_tree, set_mode},
     replica::Replica,
     root::TierPath,
 };
@@ -44,7 +38,7 @@ impl Replica {
             files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect();
         folders.iter().try_for_each(|folder| self.remove_strays(folder, &folders))?;
         for (file, entry) in files.iter().enumerate() {
-            with_parents(&top.join(&entry.path), |place| link(&to_gate(file, &entry.path), place))?;
+            make_link(&to_gate(file, &entry.path), &top.join(&entry.path))?;
             crash::point("name listed");
         }
         folders.into_iter().try_for_each(|folder| set_mode(&top.join(folder), 0o555))?;
@@ -63,11 +57,11 @@ impl Replica {
         // The channel's lock also keeps two threads from deciding about one gate at once.
         self.arrivals.send_if_modified(|arrivals| {
             let Some(arrived) = arrivals else { return false };
-            if !(self.holds_file(file) && self.is_untouched(file)) {
-                outcome = fs::remove_file(self.gate(file)).or_else(excuse(ErrorKind::NotFound));
+            if !(self.holds_file(file) && self.tracker.is_finished(file)) {
+                outcome = remove_tree(&self.gate(file));
                 return arrived.remove(&file);
             }
-            outcome = link(&to_file(&self.manifest.files()[file].path), &self.gate(file));
+            outcome = make_link(&to_file(&self.manifest.files()[file].path), &self.gate(file));
             crash::point("gate opened");
             outcome.is_ok() && arrived.insert(file)
         });
@@ -77,10 +71,7 @@ impl Replica {
     /// A reader that is root can add names, or put a file in a link's place, as `sed -i` does.
     fn remove_strays(&self, folder: &Path, folders: &BTreeSet<&Path>) -> io::Result<()> {
         let path = self.home().join(EARLY).join(folder);
-        if !path.exists() {
-            return Ok(());
-        }
-        set_mode(&path, 0o755)?;
+        make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
             let (name, place) = (folder.join(entry.file_name()), path.join(entry.file_name()));
@@ -101,12 +92,4 @@ impl Replica {
     fn gate(&self, file: usize) -> TierPath {
         self.home().join(ARRIVED).join(file.to_string())
     }
-}
-
-fn link(target: &Path, place: &Path) -> io::Result<()> {
-    symlink(target, place).or_else(excuse(ErrorKind::AlreadyExists))
-}
-
-fn excuse(kind: ErrorKind) -> impl Fn(io::Error) -> io::Result<()> {
-    move |error| if error.kind() == kind { Ok(()) } else { Err(error) }
 }

@@ -13,7 +13,11 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Tier, space::Space, tiers::files::occupied};
+use crate::{
+    Tier,
+    space::Space,
+    tiers::files::{occupied, open_for_reading},
+};
 
 /// A send from an evicted file ends within a chunk's time. One that takes longer is stuck on its peer.
 pub(crate) const LINGER_PATIENCE: Duration = Duration::from_secs(1);
@@ -75,7 +79,7 @@ impl OpenFiles {
             return Ok(file);
         }
         files.retain(|_, open| open.file.strong_count() > 0);
-        let file = Arc::new(File::open(&path)?);
+        let file = Arc::new(if tier == Tier::Disk { File::open(&path)? } else { open_for_reading(&path)? });
         // Its size too, because it may still be filling.
         let metadata = file.metadata()?;
         let bytes = metadata.len().next_multiple_of(4096).max(occupied(&metadata));

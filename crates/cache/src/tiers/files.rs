@@ -1,37 +1,90 @@
-//! Making, measuring and removing files in a tier.
+//! Making, measuring and removing files in a tier. Nothing here writes through a link, which might lead out of it.
 
 use std::{
-    fs::{self, DirBuilder, File, Permissions},
+    fs::{self, DirBuilder, File, OpenOptions, Permissions},
     io::{self, ErrorKind},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::Path,
 };
+
+use crate::tiers::root::TierPath;
 
 /// Of a file that readers may have.
 pub(crate) const FILE_MODE: u32 = 0o444;
 
 /// A new file is private, since it is about to hold bytes that nobody has verified.
-pub(crate) fn open_for_writing(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+pub(crate) fn open_for_writing(path: &TierPath) -> io::Result<File> {
+    open_unlinked(path, File::options().read(true).write(true).create(true).truncate(false).mode(0o600))
 }
 
-/// Others may look, and only the agent's user may change anything.
-pub(crate) fn make_dirs(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o755).create(path)
+/// For writing.
+pub(crate) fn open_existing(path: &TierPath) -> io::Result<File> {
+    open_unlinked(path, File::options().write(true))
+}
+
+/// A link in the file's place is removed, and one in a folder's place is an error.
+fn open_unlinked(path: &TierPath, options: &mut OpenOptions) -> io::Result<File> {
+    if path.levels().any(|level| level != &**path && level.is_symlink()) {
+        return Err(ErrorKind::NotADirectory.into());
+    }
+    if fs::symlink_metadata(path).is_ok_and(|it| it.is_symlink() || it.is_file() && it.nlink() > 1) {
+        fs::remove_file(path)?;
+    }
+    options.custom_flags(libc::O_NOFOLLOW).open(path)
+}
+
+/// A file in memory. A link in its place is not followed, and a named pipe is not waited for.
+pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
+}
+
+pub(crate) fn is_own(found: &fs::Metadata) -> bool {
+    found.uid() == rustix::process::geteuid().as_raw()
+}
+
+/// `None` unless it is a plain file that the agent's user owns.
+pub(crate) fn own_file(path: &Path) -> Option<fs::Metadata> {
+    fs::symlink_metadata(path).ok().filter(|found| found.is_file() && is_own(found))
+}
+
+/// Makes every level a real folder. Others may look, and only the agent's user may change anything.
+pub(crate) fn make_dirs(path: &TierPath) -> io::Result<()> {
+    path.levels().try_for_each(make_dir)
+}
+
+/// Makes the folders above `path`, and lets the agent write to the last.
+pub(crate) fn make_way(path: &TierPath) -> io::Result<()> {
+    path.levels().filter(|&level| level != &**path).try_for_each(make_dir)?;
+    unlock_parent(path)
+}
+
+/// Replaces whatever else is there.
+pub(crate) fn make_link(target: &Path, place: &TierPath) -> io::Result<()> {
+    if fs::read_link(place).is_ok_and(|found| found == target) {
+        return Ok(());
+    }
+    make_way(place).and_then(|()| remove_tree(place)).and_then(|()| symlink(target, place))
 }
 
 pub(crate) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
     fs::set_permissions(path, Permissions::from_mode(mode))
 }
 
-/// Makes the folders above `path` only if they turn out to be missing.
-pub(crate) fn with_parents<T>(path: &Path, create: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
-    match (create(path), path.parent()) {
-        (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => {
-            make_dirs(parent).and_then(|()| create(path))
+fn make_dir(path: &Path) -> io::Result<()> {
+    match fs::symlink_metadata(path) {
+        Ok(found) if found.is_dir() && is_own(&found) => Ok(()),
+        Ok(found) if found.is_dir() => Err(ErrorKind::PermissionDenied.into()),
+        found => {
+            unlock_parent(path)?;
+            found.map_or(Ok(()), |_| fs::remove_file(path))?;
+            DirBuilder::new().recursive(true).mode(0o755).create(path)
         }
-        (result, _) => result,
     }
+}
+
+fn unlock_parent(path: &Path) -> io::Result<()> {
+    let folder = path.parent().expect("it is in a tier");
+    if fs::metadata(folder)?.mode() & 0o700 == 0o700 { Ok(()) } else { set_mode(folder, 0o755) }
 }
 
 /// What a file really occupies.
@@ -86,7 +139,7 @@ pub(crate) fn remove_counting(path: &Path, on_freed: &impl Fn(u64)) -> io::Resul
 }
 
 /// Opens a read-only file for writing, and gives it its proper size.
-pub(crate) fn open_for_mending(path: &Path, size: u64) -> io::Result<File> {
+pub(crate) fn open_for_mending(path: &TierPath, size: u64) -> io::Result<File> {
     set_mode(path, 0o644)?;
     let file = open_for_writing(path);
     set_mode(path, FILE_MODE)?;

@@ -12,10 +12,12 @@ pub(crate) mod replica;
 pub(crate) mod root;
 mod sealing;
 pub(crate) mod stable_path;
+mod tracking;
+pub(crate) mod watcher;
 
 use std::{
     fs::{self, TryLockError},
-    io,
+    io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
@@ -27,7 +29,13 @@ use chainload_watchdog::Watchdog;
 use crate::{
     ledger::{backend::TierBackend, contents::Contents},
     space::Space,
-    tiers::{device::Device, files::occupied, replica::Replica, root::TierPath},
+    tiers::{
+        device::Device,
+        files::{occupied, open_for_writing},
+        replica::Replica,
+        root::TierPath,
+        watcher::Watcher,
+    },
 };
 
 /// The kernel's numbers for tmpfs, ramfs and hugetlbfs.
@@ -64,6 +72,7 @@ pub struct Tiers {
     pub granules: Space,
     pub accel: Arc<dyn Device>,
     pub(crate) watchdog: Arc<Watchdog>,
+    pub(crate) watcher: Arc<Watcher>,
 }
 
 impl Tiers {
@@ -73,7 +82,14 @@ impl Tiers {
         watchdog: Arc<Watchdog>,
     ) -> Result<Self, OpenError> {
         let granules = Space([rustix::param::page_size() as u64; 3]);
-        let mut tiers = Self { roots: [None, None, None], caps: Space::default(), granules, accel, watchdog };
+        let mut tiers = Self {
+            roots: [None, None, None],
+            caps: Space::default(),
+            granules,
+            accel,
+            watchdog,
+            watcher: Arc::default(),
+        };
         for (tier, config) in Tier::ALL.into_iter().zip([config.accel, config.ram, config.disk]) {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
                 continue;
@@ -175,9 +191,11 @@ pub(crate) fn open_root(dir: &Path, tier: Tier) -> Result<TierPath, TryLockError
     TierPath::open_root(dir, &format!("chainload-{tier}"))
 }
 
-pub(crate) fn probe_granule(root: &Path) -> io::Result<u64> {
+pub(crate) fn probe_granule(root: &TierPath) -> io::Result<u64> {
     let probe = root.join("probe");
-    let granule = fs::write(&probe, [1]).and_then(|()| fs::metadata(&probe)).map(|found| occupied(&found));
+    let granule = open_for_writing(&probe)
+        .and_then(|mut it| it.write_all(&[1]).and_then(|()| it.metadata()))
+        .map(|found| occupied(&found));
     let removed = fs::remove_file(&probe);
     granule.and_then(|granule| removed.map(|()| granule))
 }

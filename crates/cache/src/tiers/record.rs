@@ -3,12 +3,16 @@
 //! A record is checksummed, so a torn one is no record. On disk it is written twice over: one bad
 //! sector would otherwise cost every chunk of the version.
 
-use std::{fs, io, os::unix::fs::FileExt, path::Path, sync::LazyLock};
+use std::{fs, io, os::unix::fs::FileExt, sync::LazyLock};
 
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Tier, ledger::layout::record_copies, tiers::files::open_for_writing};
+use crate::{
+    Tier,
+    ledger::layout::record_copies,
+    tiers::{files::open_for_writing, root::TierPath},
+};
 
 /// Memory replicas from another boot are not trusted: their "memory" was a disk, and was never synced.
 pub(crate) static BOOT: LazyLock<String> =
@@ -27,21 +31,21 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    pub fn write(&self, path: &Path, home: Tier) -> io::Result<()> {
+    pub fn write(&self, path: &TierPath, home: Tier) -> io::Result<()> {
         let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("a Vec takes any length");
         bytes.extend(Digest::of(&bytes).0);
         open_for_writing(path)?.write_all_at(&bytes.repeat(record_copies(home)), 0)
     }
 
     /// Mends a damaged copy from the sound one.
-    pub fn read(path: &Path, home: Tier) -> Option<Self> {
+    pub fn read(path: &TierPath, home: Tier) -> Option<Self> {
         let bytes = fs::read(path).ok()?;
         let copy_bytes = (bytes.len() / record_copies(home)).max(1);
         let record = bytes.chunks(copy_bytes).find_map(Self::decode)?;
         if bytes.chunks(copy_bytes).any(|copy| *copy != bytes[..copy_bytes])
             && let Err(error) = record.write(path, home)
         {
-            tracing::warn!(path = %path.display(), %error, "cannot mend a damaged record");
+            tracing::warn!(?path, %error, "cannot mend a damaged record");
         }
         Some(record)
     }

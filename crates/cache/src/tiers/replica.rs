@@ -3,7 +3,8 @@
 //! It has a folder `<digest>.<id>` in each tier that it uses. The one in its home tier holds:
 //!
 //! - `record`: the manifest and the layout;
-//! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
+//! - `marks`: a byte for each chunk, set only after the chunk is verified and written, and then the
+//!   fingerprints of [`super::tracking`];
 //! - in memory, the leases and `model/`, where files in the other tier appear as links;
 //! - if a reader has started early, the links of [`super::early`];
 //! - on disk, `data`: all the files end to end.
@@ -36,13 +37,14 @@ use crate::{
     space::Space,
     tiers::{
         Tiers,
-        device::ExposedFile,
         early::Arrivals,
         extent::OpenFiles,
-        files::{make_dirs, measure_whole, open_for_mending, open_for_writing, with_parents},
+        files::{make_dirs, measure_whole, open_existing, open_for_writing, own_file},
         record::{BOOT, RECORD, Record},
         removal::Removal,
         root::TierPath,
+        sealing::SCRATCH,
+        tracking::Tracker,
     },
 };
 
@@ -71,6 +73,9 @@ pub struct Replica {
     /// Its memory's file system filled up, below the cap.
     ran_out: AtomicBool,
     pub(crate) arrivals: watch::Sender<Arrivals>,
+    pub(crate) tracker: Tracker,
+    /// The fingerprint of the model's folders, as they were last sealed.
+    pub(super) closed_folders: Mutex<Option<u64>>,
     open_files: Arc<OpenFiles>,
     links: Option<TierPath>,
     dirs: [Option<TierPath>; 3],
@@ -101,8 +106,13 @@ impl Replica {
         let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
         let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
         let folder = Folder { created: false, pinned };
+        let marks = dirs[layout.home as usize].as_ref().expect("its tier is on").join(MARKS);
+        let tracker =
+            Tracker::new(tiers.watcher.clone(), layout.files.len(), marks, manifest.chunk_count().into());
         Self {
             contents,
+            tracker,
+            closed_folders: Mutex::default(),
             copying: Mutex::default(),
             rot_met: AtomicU32::new(0),
             doubted: Mutex::default(),
@@ -176,12 +186,22 @@ impl Replica {
     }
 
     /// Takes up a folder that an earlier agent made. Returns whether it was pinned.
-    pub fn adopt(&self, held: ChunkSet) -> bool {
-        for id in held.iter() {
+    pub fn adopt(&self, marks: &[u8]) -> bool {
+        for (id, _) in (0..self.manifest.chunk_count()).zip(marks).filter(|&(_, &mark)| mark != 0) {
             self.set_held(id, true);
         }
+        if !self.is_on_disk() {
+            self.dirs.iter().flatten().for_each(|dir| _ = fs::remove_file(dir.join(SCRATCH)));
+            for file in (0..self.layout.files.len()).filter(|&file| self.has_begun(file)) {
+                let place = self.locate(file).0;
+                self.tracker.adopt(file, &place, marks);
+                if own_file(&place).is_none_or(|found| found.len() < self.manifest.files()[file].size) {
+                    self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
+                }
+            }
+        }
         if self.home().join(DOUBTED).exists() {
-            *self.doubted.lock() = held;
+            *self.doubted.lock() = self.held();
         }
         let mut folder = self.folder.lock();
         (folder.created, folder.pinned) = (true, self.home().join("pinned").exists());
@@ -204,16 +224,19 @@ impl Replica {
             return Ok(region.clone());
         }
         let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
-        let (size, (path, _)) = (self.manifest.files()[file].size, self.locate(file));
-        let region = match self.is_exposed(file) {
-            true => Arc::new(ExposedFile(open_for_mending(&path, size)?.into())),
-            false => with_parents(&path, |path| device.allocate(path, size))?,
-        };
+        let region = self.open_region(file, device)?;
         if regions.len() == KEPT_REGIONS {
             regions.pop_first();
         }
         regions.insert(file, region.clone());
         Ok(region)
+    }
+
+    /// Keeps writers from a file while `work` is done. `None` if it has some.
+    pub(crate) fn unless_writing<T>(&self, file: usize, work: impl FnOnce() -> T) -> Option<T> {
+        let regions = self.regions.lock();
+        let slots = self.chunks.lock().writing.range_cardinality(self.manifest.chunks_of_file(file));
+        (slots == 0 && !regions.contains_key(&file)).then(work)
     }
 
     /// The chunk's bytes are verified and in place.
@@ -229,19 +252,21 @@ impl Replica {
         let chunks = self.manifest.chunks_of_file(file);
         let ends_file = !self.is_on_disk()
             && self.chunks.lock().held.range_cardinality(chunks.clone()) + 1 == chunks.len() as u64;
+        if !ends_file {
+            self.set_held(id, true);
+            return Ok(());
+        }
+        drop(marks);
+        // Unmapped outside both locks.
+        let region = self.regions.lock().remove(&file);
+        drop(region);
         // Sealing hashes and finishes any file that is not finished here, such as one that was mended.
-        if ends_file && !self.is_exposed(file) {
+        if self.tracker.is_intact(file, &self.locate(file).0) {
             let _ = self.finish(file);
         }
         self.set_held(id, true);
-        drop(marks);
-        // Unmapped outside both locks.
-        let region = ends_file.then(|| self.regions.lock().remove(&file));
-        drop(region);
-        if ends_file {
-            // If this fails, the file opens once the version is whole.
-            let _ = self.update_gate(file);
-        }
+        // If this fails, the file opens once the version is whole.
+        let _ = self.update_gate(file);
         Ok(())
     }
 
@@ -260,8 +285,12 @@ impl Replica {
     /// Returns whether it was held. A mark that cannot be cleared only costs another failed check.
     pub fn forget(&self, id: ChunkId) -> bool {
         let _ = self.open_marks().and_then(|marks| marks.write_all_at(&[0], id.into()));
+        let file = self.manifest.chunk(id).file;
+        self.tracker.abandon(file);
+        // It may be of a file that is no longer in its place.
+        self.regions.lock().remove(&file);
         let was_held = self.set_held(id, false);
-        let _ = self.update_gate(self.manifest.chunk(id).file);
+        let _ = self.update_gate(file);
         was_held
     }
 
@@ -294,7 +323,7 @@ impl Replica {
     }
 
     fn open_marks(&self) -> io::Result<File> {
-        File::options().write(true).open(self.home().join(MARKS))
+        open_existing(&self.home().join(MARKS))
     }
 
     fn write_pin(&self, pinned: bool) -> io::Result<()> {

@@ -73,6 +73,12 @@ impl TierPath {
         self.root.path.iter().chain(beneath).collect()
     }
 
+    /// Each folder on the way from the root, and then the path itself.
+    pub(crate) fn levels(&self) -> impl Iterator<Item = &Path> {
+        let beneath: Vec<_> = self.ancestors().take_while(|&level| level != self.root.handle_path).collect();
+        beneath.into_iter().rev()
+    }
+
     pub(crate) fn shown_root(&self) -> &Path {
         &self.root.path
     }

@@ -1,128 +1,208 @@
-//! The model's directory as readers see it, and how a change to it is noticed.
+//! The model's directory as readers see it, and how it is put right when root has changed it.
 //!
 //! A file is private until all its chunks are verified. Then it becomes read-only, and so do its folders once
-//! the version is whole. That stops every accident but root's. So each also gets one fixed modification time,
-//! which any write replaces, and no reader is given the directory until every one of them shows it again.
+//! the version is whole. That stops every accident but root's, and [`super::tracking`] notices those.
 
 use std::{
     collections::BTreeSet,
-    fs::{self, Metadata},
-    io,
+    fs,
+    io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, symlink},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use rustix::{
-    fs::{AtFlags, CWD, RenameFlags, Timespec, Timestamps},
-    process::geteuid,
-};
+use rustix::fs::{AtFlags, CWD, RenameFlags, Timespec, Timestamps};
 
 use super::{
-    files::{FILE_MODE, make_dirs, open_for_mending, open_for_writing, remove_tree, set_mode, with_parents},
+    device::{Device, ExposedFile, Region},
+    files::{
+        FILE_MODE, is_own, make_dirs, make_link, make_way, open_for_mending, open_for_writing, own_file,
+        remove_tree, set_mode,
+    },
     replica::Replica,
     root::TierPath,
+    tracking::{Observed, fingerprint},
 };
 use crate::{Tier, ledger::links::MODEL};
 
-/// The start of 2000. Some archive formats cannot hold a time before 1980.
+/// What is finished has this modification time, which a write replaces however coarse the kernel's clock is.
+/// It is the start of 2000: some archive formats cannot hold a time before 1980.
 const STAMP: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
 const FOLDER_MODE: u32 = 0o555;
+/// A second name for a file, for the moment in which it is opened.
+pub(super) const SCRATCH: &str = "scratch";
 
 impl Replica {
-    /// Gives readers a file whose chunks are all verified.
-    pub(crate) fn finish(&self, file: usize) -> io::Result<()> {
-        let (entry, (path, _)) = (&self.manifest.files()[file], self.locate(file));
-        match fs::symlink_metadata(&path) {
-            Ok(found) if found.len() != entry.size => open_for_mending(&path, entry.size).map(drop)?,
-            Err(_) if entry.size == 0 => with_parents(&path, open_for_writing).map(drop)?,
-            found => found.map(drop)?,
+    /// Opens a file to be filled. One thread at a time.
+    pub(super) fn open_region(&self, file: usize, device: &dyn Device) -> io::Result<Arc<dyn Region>> {
+        let (size, place) = (self.manifest.files()[file].size, self.locate(file).0);
+        let found = self.reclaim(file)?;
+        if found.as_ref().is_some_and(is_exposed) {
+            self.tracker.abandon(file);
+            return Ok(Arc::new(ExposedFile(open_for_mending(&place, size)?.into())));
         }
-        if self.layout.files[file] != self.layout.home {
-            match with_parents(&self.model_dir().join(&entry.path), |link| symlink(path.shown(), link)) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                linked => linked?,
+        // Opened by a name outside the watched folders, so that our own writes go unreported.
+        let scratch = self.dir(self.layout.files[file]).join(SCRATCH);
+        remove_tree(&scratch)?;
+        let region = match found {
+            Some(_) => fs::hard_link(&place, &scratch).and_then(|()| device.allocate(&scratch, size)),
+            None => {
+                device.allocate(&scratch, size).and_then(|it| fs::hard_link(&scratch, &place).map(|()| it))
             }
+        };
+        remove_tree(&scratch)?;
+        if region.is_ok() && self.tracker.is_unopened(file) {
+            self.tracker.begin(file, self.tracker.observe(file, &place)?);
         }
-        // Last, because it says that the file is finished.
-        stamp(&path, FILE_MODE)?;
-        crate::crash::point("file made read-only");
-        Ok(())
+        region
     }
 
-    /// Whether readers may have the file open.
-    pub(crate) fn is_exposed(&self, file: usize) -> bool {
-        fs::symlink_metadata(self.locate(file).0).is_ok_and(|found| found.mode() & 0o044 != 0)
+    /// Gives a file that nobody is filling its proper shape, ready to be hashed. `None` if it has gone.
+    pub(crate) fn observe_afresh(&self, file: usize) -> io::Result<Option<Observed>> {
+        let (size, place) = (self.manifest.files()[file].size, self.locate(file).0);
+        self.tracker.abandon(file);
+        self.in_own_folders(self.layout.files[file], || make_way(&place))?;
+        // Another name for it may be outside the tier, so such a file is taken as it is or not at all.
+        if !own_file(&place).is_some_and(|found| found.len() == size && is_exposed(&found)) {
+            match self.reclaim(file)? {
+                Some(found) if is_exposed(&found) => drop(open_for_mending(&place, size)?),
+                Some(_) => set_mode(&place, 0o600).and_then(|()| open_for_writing(&place)?.set_len(size))?,
+                None if size == 0 => drop(open_for_writing(&place)?),
+                None => return Ok(None),
+            }
+        }
+        self.tracker.observe(file, &place).map(Some)
+    }
+
+    /// Gives readers a file whose chunks are all verified.
+    pub(crate) fn finish(&self, file: usize) -> io::Result<()> {
+        let place = self.locate(file).0;
+        if self.layout.files[file] != self.layout.home {
+            let link = self.model_dir().join(&self.manifest.files()[file].path);
+            self.in_own_folders(self.layout.home, || make_link(&place.shown(), &link))?;
+        }
+        if self.tracker.is_finished(file) {
+            return Ok(());
+        }
+        if fs::symlink_metadata(&place)?.nlink() == 1 {
+            stamp(&place, FILE_MODE)?;
+        }
+        crate::crash::point("file made read-only");
+        self.tracker.finish(file, &place)?;
+        // If this fails, the file opens once the version is whole.
+        let _ = self.update_gate(file);
+        Ok(())
     }
 
     /// Whether nothing has written the file since it was finished.
     pub(crate) fn is_untouched(&self, file: usize) -> bool {
-        let size = self.manifest.files()[file].size;
-        fs::symlink_metadata(self.locate(file).0)
-            .is_ok_and(|it| it.len() == size && is_stamped(&it, FILE_MODE))
+        self.tracker.is_finished(file) && self.tracker.is_intact(file, &self.locate(file).0)
     }
 
     /// Whether all of the directory is as [`Self::close_folders`] left it.
     pub(crate) fn is_sealed(&self) -> bool {
-        let is_closed =
-            |tier| self.folders(tier).iter().all(|folder| is_closed(&self.in_model(tier, folder)));
-        self.layout.tiers().all(is_closed) && (0..self.layout.files.len()).all(|file| self.is_untouched(file))
+        self.are_folders_closed() && (0..self.layout.files.len()).all(|file| self.is_untouched(file))
     }
 
-    /// Makes the folders that have changed writable, and removes from them whatever is not the version's.
+    /// If the folders have changed, makes them writable, and removes whatever is not the version's.
     pub(crate) fn open_folders(&self) -> io::Result<()> {
-        for tier in self.layout.tiers() {
-            let (folders, mut resists) = (self.folders(tier), false);
-            for folder in folders.iter().filter(|folder| !is_closed(&self.in_model(tier, folder))) {
-                let path = self.in_model(tier, folder);
-                make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
-                for entry in fs::read_dir(&path)? {
-                    let entry = entry?;
-                    let (name, found) = (folder.join(entry.file_name()), entry.metadata()?);
-                    let belongs = found.is_dir() && folders.contains(&*name)
-                        || self.is_own_file(tier, &name, found.file_type());
-                    if belongs && found.uid() == geteuid().as_raw() {
-                        continue;
-                    }
+        if self.are_folders_closed() {
+            return Ok(());
+        }
+        self.layout.tiers().try_for_each(|tier| self.in_own_folders(tier, || self.remove_strays_in(tier)))
+    }
+
+    /// Every file is finished.
+    pub(crate) fn close_folders(&self) -> io::Result<()> {
+        if !self.are_folders_closed() {
+            self.all_folders().try_for_each(|folder| stamp(&folder, FOLDER_MODE))?;
+            *self.closed_folders.lock() = self.fingerprint_folders();
+        }
+        Ok(())
+    }
+
+    fn are_folders_closed(&self) -> bool {
+        let closed = *self.closed_folders.lock();
+        closed.is_some() && closed == self.fingerprint_folders()
+    }
+
+    fn fingerprint_folders(&self) -> Option<u64> {
+        self.all_folders().map(fs::symlink_metadata).collect::<io::Result<Vec<_>>>().ok().map(fingerprint)
+    }
+
+    /// Leaves in a file's place either nothing, or a plain file of ours that has no other name.
+    fn reclaim(&self, file: usize) -> io::Result<Option<fs::Metadata>> {
+        let place = self.locate(file).0;
+        self.in_own_folders(self.layout.files[file], || {
+            make_way(&place)?;
+            match own_file(&place).filter(|found| found.nlink() == 1) {
+                None => remove_tree(&place).map(|()| None),
+                found => Ok(found),
+            }
+        })
+    }
+
+    fn remove_strays_in(&self, tier: Tier) -> io::Result<()> {
+        let folders = self.folders(tier);
+        for folder in &folders {
+            let path = self.in_model(tier, folder);
+            make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
+            for entry in fs::read_dir(&path)? {
+                let entry = entry?;
+                let (name, found) = (folder.join(entry.file_name()), entry.metadata()?);
+                let belongs =
+                    found.is_dir() && folders.contains(&*name) || self.is_in_its_place(tier, &name, &found);
+                if !(belongs && is_own(&found)) {
                     let stray = self.in_model(tier, &name);
                     tracing::warn!(?stray, "removing what a reader left in a model's directory");
-                    resists |= remove_tree(&stray).is_err();
+                    remove_tree(&stray)?;
                 }
-            }
-            if resists {
-                self.replace_folders(tier)?;
             }
         }
         Ok(())
     }
 
-    /// A folder that root has made and filled cannot be removed, or even moved. So the version's files are
-    /// linked into new folders, which take the place of the old in one step. Those go with the replica.
+    /// A folder that root has made and filled cannot be removed, or even moved. If one is in the way of `work`,
+    /// all the folders are replaced.
+    fn in_own_folders<T>(&self, tier: Tier, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        match work() {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                self.replace_folders(tier).and_then(|()| work())
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The version's files are linked into new folders, which take the place of the old in one step. Those
+    /// go with the replica, and until then lead to the new ones, since a reader may be working in them.
     fn replace_folders(&self, tier: Tier) -> io::Result<()> {
         let (model, other) =
             (self.dir(tier).join(MODEL), self.dir(tier).join(chainload_paths::unguessable()?));
         self.folders(tier).iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
-        for file in self.manifest.files() {
-            match fs::hard_link(model.join(&file.path), other.join(&file.path)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?)
-    }
-
-    /// Every file is whole and untouched.
-    pub(crate) fn close_folders(&self) -> io::Result<()> {
-        let linked = (0..self.layout.files.len()).filter(|&file| self.layout.files[file] != self.layout.home);
-        let lacks_link =
-            |&file: &usize| !self.model_dir().join(&self.manifest.files()[file].path).is_symlink();
-        linked.filter(lacks_link).try_for_each(|file| self.finish(file))?;
-        self.layout.tiers().try_for_each(|tier| {
-            self.folders(tier).iter().try_for_each(|folder| stamp(&self.in_model(tier, folder), FOLDER_MODE))
+        let is_ours = |path: &&str| {
+            let place = model.join(path);
+            make_way(&place).is_ok()
+                && fs::symlink_metadata(&place).is_ok_and(|it| is_own(&it) && !it.is_dir())
+        };
+        let kept: Vec<_> = self.manifest.files().iter().map(|file| &*file.path).filter(is_ours).collect();
+        kept.iter().try_for_each(|path| fs::hard_link(model.join(path), other.join(path)))?;
+        rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?;
+        kept.into_iter().try_for_each(|path| {
+            let (up, draft) = ("../".repeat(path.split('/').count()), other.with_extension("link"));
+            symlink(format!("{up}{MODEL}/{path}"), &draft).and_then(|()| fs::rename(draft, other.join(path)))
         })
     }
 
     fn in_model(&self, tier: Tier, path: &Path) -> TierPath {
         self.dir(tier).join(Path::new(MODEL).iter().chain(path).collect::<PathBuf>())
+    }
+
+    fn all_folders(&self) -> impl Iterator<Item = TierPath> {
+        self.layout
+            .tiers()
+            .flat_map(|tier| self.folders(tier).into_iter().map(move |it| (tier, it)))
+            .map(|(tier, folder)| self.in_model(tier, folder))
     }
 
     /// The model's folders in one tier, each before those inside it.
@@ -132,10 +212,10 @@ impl Replica {
         here.flat_map(|(file, _)| Path::new(&file.path).ancestors().skip(1)).collect()
     }
 
-    fn is_own_file(&self, tier: Tier, name: &Path, kind: fs::FileType) -> bool {
+    fn is_in_its_place(&self, tier: Tier, name: &Path, found: &fs::Metadata) -> bool {
         let Some(file) = name.to_str().and_then(|name| self.manifest.find(name)) else { return false };
         match self.layout.files[file] == tier {
-            true => kind.is_file(),
+            true => found.is_file(),
             false => {
                 fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == self.locate(file).0.shown())
             }
@@ -143,16 +223,13 @@ impl Replica {
     }
 }
 
+/// Whether readers may have the file open.
+fn is_exposed(found: &fs::Metadata) -> bool {
+    found.mode() & FILE_MODE == FILE_MODE
+}
+
 fn stamp(path: &Path, mode: u32) -> io::Result<()> {
     set_mode(path, mode)?;
     let times = Timestamps { last_access: STAMP, last_modification: STAMP };
     Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?)
-}
-
-fn is_stamped(found: &Metadata, mode: u32) -> bool {
-    (found.mtime(), found.mtime_nsec(), found.mode() & 0o7777) == (STAMP.tv_sec, 0, mode)
-}
-
-fn is_closed(folder: &Path) -> bool {
-    fs::symlink_metadata(folder).is_ok_and(|found| is_stamped(&found, FOLDER_MODE))
 }

@@ -1,0 +1,153 @@
+//! Whether a file in memory still holds what the agent verified.
+//!
+//! Root can write, replace or delete any file at any time. So a file is trusted only while it is *tracked*:
+//! watched without a break since it was empty, or since it was last hashed. Any other is hashed before a reader
+//! gets it. A finished file's fingerprint is also kept in `marks`, which lets the next agent go on tracking it.
+
+use std::{
+    fs::{self, Metadata},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+
+use crate::{
+    ledger::layout::FINGERPRINT_BYTES,
+    tiers::{
+        files::{open_existing, open_for_reading},
+        root::TierPath,
+        watcher::{Watch, Watcher, may_have_writer},
+    },
+};
+
+/// For the files of one replica, by their places in the manifest.
+pub(crate) struct Tracker {
+    watcher: Arc<Watcher>,
+    states: Mutex<Vec<State>>,
+    marks: Arc<TierPath>,
+    /// Where the fingerprints start in `marks`.
+    start: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Observed {
+    watch: Arc<Watch>,
+    inode: u64,
+}
+
+#[derive(Clone)]
+enum State {
+    Unopened,
+    Filling(Observed),
+    Finished { watch: Arc<Watch>, fingerprint: u64 },
+    Untracked,
+}
+
+impl Tracker {
+    pub fn new(watcher: Arc<Watcher>, files: usize, marks: TierPath, start: u64) -> Self {
+        Self { watcher, states: Mutex::new(vec![State::Unopened; files]), marks: marks.into(), start }
+    }
+
+    /// Due before a file's first chunk is written, or before those that it has are hashed.
+    pub fn observe(&self, file: usize, path: &Path) -> io::Result<Observed> {
+        Ok(Observed { watch: self.watch(file, path), inode: fs::symlink_metadata(path)?.ino() })
+    }
+
+    /// All the chunks that it had when it was observed are sound.
+    pub fn begin(&self, file: usize, observed: Observed) {
+        self.set(file, State::Filling(observed));
+    }
+
+    /// Any change from now on, even to its times or its links, is someone else's.
+    pub fn finish(&self, file: usize, path: &Path) -> io::Result<()> {
+        let State::Filling(Observed { watch, .. }) = self.get(file) else { return Ok(()) };
+        let fingerprint = fingerprint([&fs::symlink_metadata(path)?]);
+        // Without it, the next agent merely hashes the file.
+        _ = save(&self.marks, self.offset(file), fingerprint);
+        if watch.has_fired() {
+            save(&self.marks, self.offset(file), 0)?;
+        }
+        self.set(file, State::Finished { watch, fingerprint });
+        Ok(())
+    }
+
+    /// Takes up a file that an earlier agent wrote to. `marks` is all that that file holds.
+    pub fn adopt(&self, file: usize, path: &Path, marks: &[u8]) {
+        let saved = marks.get(self.offset(file) as usize..).and_then(<[u8]>::first_chunk);
+        match saved.map_or(0, |&bytes| u64::from_le_bytes(bytes)) {
+            0 => self.abandon(file),
+            fingerprint => self.set(file, State::Finished { watch: self.watch(file, path), fingerprint }),
+        }
+    }
+
+    pub fn abandon(&self, file: usize) {
+        if matches!(
+            std::mem::replace(&mut self.states.lock()[file], State::Untracked),
+            State::Finished { .. }
+        ) {
+            _ = save(&self.marks, self.offset(file), 0);
+        }
+    }
+
+    pub fn is_unopened(&self, file: usize) -> bool {
+        matches!(self.get(file), State::Unopened)
+    }
+
+    pub fn is_finished(&self, file: usize) -> bool {
+        matches!(self.get(file), State::Finished { .. })
+    }
+
+    /// Whether nobody else has changed the file, or still can. The agent must have closed it for writing.
+    pub fn is_intact(&self, file: usize, path: &Path) -> bool {
+        let Ok((found, opened)) = open_for_reading(path).and_then(|it| Ok((it.metadata()?, it))) else {
+            return false;
+        };
+        let (watch, is_same) = match self.get(file) {
+            State::Filling(Observed { watch, inode }) => (watch, found.ino() == inode),
+            State::Finished { watch, fingerprint: kept } => (watch, fingerprint([&found]) == kept),
+            State::Unopened | State::Untracked => return false,
+        };
+        // In this order: a writer that has gone by now has left its event.
+        is_same && found.nlink() == 1 && !may_have_writer(&opened) && {
+            self.watcher.catch_up();
+            !watch.has_fired()
+        }
+    }
+
+    fn watch(&self, file: usize, path: &Path) -> Arc<Watch> {
+        let (marks, offset) = (self.marks.clone(), self.offset(file));
+        self.watcher.watch(path, move || _ = save(&marks, offset, 0))
+    }
+
+    fn offset(&self, file: usize) -> u64 {
+        self.start + file as u64 * FINGERPRINT_BYTES
+    }
+
+    fn get(&self, file: usize) -> State {
+        self.states.lock()[file].clone()
+    }
+
+    fn set(&self, file: usize, state: State) {
+        self.states.lock()[file] = state;
+    }
+}
+
+/// Changes with anything that is done to these files or folders but a write through a mapping. Even root
+/// cannot set a change time back.
+pub(crate) fn fingerprint(all: impl IntoIterator<Item = impl std::borrow::Borrow<Metadata>>) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    for it in all {
+        let it = it.borrow();
+        for field in [it.ino() as i64, it.size() as i64, it.mtime(), it.ctime(), it.ctime_nsec()] {
+            hasher.update(&field.to_le_bytes());
+        }
+    }
+    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+fn save(marks: &TierPath, offset: u64, fingerprint: u64) -> io::Result<()> {
+    open_existing(marks)?.write_all_at(&fingerprint.to_le_bytes(), offset)
+}

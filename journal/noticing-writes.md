@@ -1,0 +1,38 @@
+# Noticing what root does to a tier
+
+## The problem
+A review of 0de7aac gave readers wrong bytes in two ways, and made the agent overwrite a file outside its tier in a third.
+A half-filled file that was deleted came back with zeros where its marked chunks had been. A write through a mapping changed
+no time on a tmpfs, so the stamp of [local-users](local-users.md) missed it. And mending opened whatever was at the file's path,
+so it followed links, and failed for good if the folder was read-only.
+
+The wrong principle was the same in the first two: *a file is sound unless it looks changed*. Unfinished files were not
+even looked at.
+
+## The rule now
+A file is trusted only while it has been watched without a break since it was empty, or was last hashed (`tiers/tracking.rs`).
+Whatever breaks the watch costs one hash of that file. That includes our own ignorance: no inotify, no descriptors, or an
+agent that was killed while filling it.
+
+| way to notice a write | verdict |
+| --- | --- |
+| Hash for each reader | Right, but 640 GB takes tens of seconds. It is what is left when inotify cannot be had. |
+| Prevent it: the immutable flag, or seals | The first needs a capability. The second works only on a `memfd`, which has no path and dies with the agent. |
+| Hold a read lease on every file | The kernel would tell us *before* a writer opens it. But it takes a descriptor a file, keeps deleted files' memory, blocks the writer for 45 s if the agent is paused, and cannot cover a file that we are filling. Not built. |
+| **inotify, a lease taken for an instant, and the change time** | Each covers what the others miss: a writer that has gone, one that is still there, and what was done while no agent ran. |
+
+The trouble with inotify is that it does not say who wrote, and we write these files ourselves. But a folder's watch reports only what
+is done through a name in that folder. So the agent opens a file by a second name, elsewhere, and unlinks that at once. Its own writes then
+go unreported, and every event is someone else's. The price is that root can do the same to a half-filled file. For a finished file
+the change time gives that away. [Security](../docs/security.md#on-the-node) lists this and the one other gap.
+
+Mending now starts by making every level of the path a real folder of ours, and the file a plain one with no other name.
+
+## What failed
+At first a resumed file was hashed whole, on a thread of its own, once its last chunk had landed. The test that kills an early start at
+every step caught that the file then opened late. Hashing what is already there *before* the load resumes is less code, hashes less,
+and stops offering peers the zeros of a deleted file. A restarted agent pays for it: its half-filled files are hashed before it fetches.
+
+## Evidence
+`tests/tampering.rs` does eleven things to a file, at three stages, in one tier and spread over two, followed by a load, a scrub or a restart,
+with and without capabilities.
