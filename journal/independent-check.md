@@ -91,7 +91,7 @@ unchanged. Noise in holes, which the old one tested by accident, now has its own
 
 ## A healthy loader beside a crawling node
 
-Random storms found this twice in about 100 seeds. [`crawl.py`](../testing/checker/crawl.py) found it on every seed. One node's link
+Random storms found this twice in about 100 seeds. [`crawl.py`](../testing/checker/cases/crawl.py) found it on every seed. One node's link
 drops to 1 Mbit/s, at which a version takes 47 s, and one healthy node asks for a version that storage delivers in 1 s.
 The README gives a bad node under a second, so 2 s is what the documents promise; the limit is 10 s, for a busy machine.
 The link recovers after 20 s, so a longer wait means that the healthy node waited for that.
@@ -242,7 +242,7 @@ At 740b4af it was 1 of 240, too few to say that this is worse. All five had etcd
 `crawl.py` now takes seniority from the council, a change by an implementer. It is as strict: in all 24 seeds, the agents
 that it picked were the fleet's and the rack's planners by the logs. It now also requires the council to match the seats.
 
-The new [`council.py`](../testing/checker/council.py) loads 26 one-node domains, with etcd up and down. Seeds 353-358 passed it:
+The new [`council.py`](../testing/checker/cases/council.py) loads 26 one-node domains, with etcd up and down. Seeds 353-358 passed it:
 
 | fault | slowest load, s | most copies read from storage |
 | --- | --: | --: |
@@ -420,7 +420,7 @@ The unchanged checker ran 24 seeds, once each and all at once: 601 and 800-810 w
 
 ### A store directory that hangs
 
-The documents now promise that it is given up after 12 s. The new [`mounts.py`](../testing/checker/mounts.py) puts FIFOs in place of one
+The documents now promise that it is given up after 12 s. The new [`mounts.py`](../testing/checker/cases/mounts.py) puts FIFOs in place of one
 node's files, and checks that the node really is stuck in one. Seeds 823-825 ran it alone and 826 with every other stretch, once each.
 **All four passed.** On d3321e3 both roles fail, with the healthy node still waiting after 120 s.
 

@@ -7,37 +7,39 @@ import shutil
 import sys
 import time
 
-import calm
-import coded
-import commands
-import contracts
-import council
-import crawl
-import drops
-import early
-import exhaustion
-import fleets
-import mirrors
-import mounts
-import neighbours
-import restore
-import rollouts
-import sites
-import tempest
-import tiers
-import uneven
-import views
-from cluster import Cluster
-from network import shell
-from record import Record
-from storm import Storm
+from cases import (
+    calm,
+    coded,
+    commands,
+    contracts,
+    council,
+    crawl,
+    drops,
+    early,
+    exhaustion,
+    fleets,
+    mirrors,
+    mounts,
+    neighbours,
+    restore,
+    rollouts,
+    sites,
+    tempest,
+    tiers,
+    uneven,
+    views,
+)
+from cases.storm import Storm
+from rig.cluster import Cluster
+from rig.network import shell
+from rig.record import Record
 
 STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
 MODULES = [crawl, rollouts, tiers, commands, fleets, council, mounts, views]
 MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest]
-DIRECTED = {module.__name__: module for module in MODULES}
+DIRECTED = {module.__name__.removeprefix("cases."): module for module in MODULES}
 STRETCHES = ["storms", *DIRECTED]
 
 
@@ -49,7 +51,7 @@ def main(binary, out, seed, seconds, stretches):
     # Copies that an unprivileged reader can reach.
     binary = shutil.copy(binary, work / "chainload")
     for program in ("reader.py", "intruder.py"):
-        shutil.copy(pathlib.Path(__file__).with_name(program), work)
+        shutil.copy(pathlib.Path(__file__).parent / "rig" / program, work)
     record = Record(out / "record.jsonl")
     record.add("trial", seed=seed, seconds=seconds, unix_time=time.time())
     cluster = Cluster(binary, work, out, record, random.Random(f"{seed} cluster"))
@@ -64,7 +66,7 @@ def main(binary, out, seed, seconds, stretches):
             cluster.models.rng = random.Random(f"{seed} {name} models")
             with record.span("stretch", name=name):
                 stretch.run(cluster, random.Random(f"{seed} {name}"))
-    drops.run(cluster, random.Random(f"{seed} drops"))  # Always, since `doctor.py` needs its record.
+    drops.run(cluster, random.Random(f"{seed} drops"))  # Always, since `lies.py` needs its record.
 
     for node in cluster.nodes + cluster.guests:
         for line in (out / f"{node.name}.log").read_text(errors="replace").splitlines():

@@ -3,10 +3,10 @@
 import signal
 import time
 
-from contracts import expect, is_served, restart
-from faults import replace
-from load import Load, await_answers, finish
-from record import wait_until
+from cases.contracts import expect, is_served, restart
+from rig.faults import replace
+from rig.load import Load, await_answers, finish
+from rig.record import wait_until
 
 SLOW_MBIT = 12  # A version takes 4 s.
 

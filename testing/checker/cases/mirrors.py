@@ -3,10 +3,10 @@
 import contextlib
 import time
 
-from contracts import expect
-from faults import wrong_view
-from load import Load, finish
-from models import NAMES
+from cases.contracts import expect
+from rig.faults import wrong_view
+from rig.load import Load, finish
+from rig.models import NAMES
 
 VIEWS = ["denied", "expired", "empty", "stale", "short", "torn", "login", "throttled", "hung"]
 

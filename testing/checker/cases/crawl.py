@@ -2,12 +2,12 @@
 
 import time
 
-import faults
-from cluster import ETCD_URL
-from contracts import expect
-from etcd import holders
-from load import Load, finish
-from record import wait_until
+from cases.contracts import expect
+from rig import faults
+from rig.cluster import ETCD_URL
+from rig.etcd import holders
+from rig.load import Load, finish
+from rig.record import wait_until
 
 CRAWL_MBIT = 1  # A version takes 47 s at this rate.
 # Storage delivers a version in 1 s, and the README gives a bad node 1 s more. Five times that, for a busy machine.

@@ -6,7 +6,7 @@ import json
 import re
 import subprocess
 
-from shaper import Shape
+from rig.shaper import Shape
 
 STORE, ETCD = "10.201.255.1", "10.201.255.2"
 LINK_MBIT = 120  # A model then takes half a second to cross a link, so faults land mid-load.

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import threading
 
-from record import wait_until
+from rig.record import wait_until
 
 NOBODY = 65534
 PYTHON = "/usr/bin/python3"  # The system's, which any user can run.

@@ -5,12 +5,12 @@ import signal
 import time
 from mmap import PAGESIZE
 
-from calm import wait_until_on_disk
-from contracts import expect, expect_at_most, is_served
-from faults import filled_pages
-from load import Load, await_answers, finish
-from models import KIB, NAMES
-from record import wait_until
+from cases.calm import wait_until_on_disk
+from cases.contracts import expect, expect_at_most, is_served
+from rig.faults import filled_pages
+from rig.load import Load, await_answers, finish
+from rig.models import KIB, NAMES
+from rig.record import wait_until
 
 SLOW_MBIT = 12
 HEADERS, CHATTER_BYTES = 1.06, 128 * KIB  # What a link carries besides chunks: packets' headers, and control.

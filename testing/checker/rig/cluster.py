@@ -9,10 +9,10 @@ import subprocess
 import threading
 import time
 
-from models import MIB, Models
-from network import ETCD, Network
-from record import wait_until
-from store import Store
+from rig.models import MIB, Models
+from rig.network import ETCD, Network
+from rig.record import wait_until
+from rig.store import Store
 
 ETCD_URL = f"http://{ETCD}:2379"
 MOST_AGENTS = 12

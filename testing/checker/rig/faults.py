@@ -11,8 +11,8 @@ import subprocess
 from contextlib import contextmanager, suppress
 from mmap import PAGESIZE
 
-from models import NAMES
-from network import ETCD, STORE
+from rig.models import NAMES
+from rig.network import ETCD, STORE
 
 VIEWS = ["denied", "empty", "stale"]
 

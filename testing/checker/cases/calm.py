@@ -3,10 +3,10 @@
 import threading
 import time
 
-from load import PATIENCE_SECONDS, Load, finish
-from lookout import watching
-from models import MIB
-from record import wait_until
+from rig.load import PATIENCE_SECONDS, Load, finish
+from rig.lookout import watching
+from rig.models import MIB
+from rig.record import wait_until
 
 
 def run(cluster, rng, label):

@@ -2,10 +2,10 @@
 
 import signal
 
-from calm import empty, wait_until_on_disk
-from load import NOBODY, Load, await_answers, finish
-from models import MIB
-from network import ETCD, STORE
+from cases.calm import empty, wait_until_on_disk
+from rig.load import NOBODY, Load, await_answers, finish
+from rig.models import MIB
+from rig.network import ETCD, STORE
 
 
 def run(cluster):

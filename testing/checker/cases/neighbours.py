@@ -9,12 +9,12 @@ import subprocess
 import threading
 import time
 
-from cluster import TIERS
-from contracts import expect, is_served, restart
-from faults import wrong_view
-from load import NOBODY, PYTHON, Load, await_answers, finish
-from models import NAMES
-from record import wait_until
+from cases.contracts import expect, is_served, restart
+from rig.cluster import TIERS
+from rig.faults import wrong_view
+from rig.load import NOBODY, PYTHON, Load, await_answers, finish
+from rig.models import NAMES
+from rig.record import wait_until
 
 INTRUDER = 60001
 SLOW_MBIT = 24

@@ -3,11 +3,11 @@
 import contextlib
 import signal
 
-from contracts import expect, expect_at_most, restart
-from etcd import SpareEtcd
-from fleets import fleet, shares_one_copy
-from load import Load, finish
-from record import wait_until
+from cases.contracts import expect, expect_at_most, restart
+from cases.fleets import fleet, shares_one_copy
+from rig.etcd import SpareEtcd
+from rig.load import Load, finish
+from rig.record import wait_until
 
 DOMAINS, PLACES = 26, 20
 # The documents want a fleet to go on sharing, but give no figure. Domains with no planner would read 12 copies or more.

@@ -7,10 +7,10 @@ import pathlib
 import shutil
 import time
 
-from contracts import expect, expect_at_most
-from fleets import own_registry
-from load import Load, await_answers, finish
-from record import wait_until
+from cases.contracts import expect, expect_at_most
+from cases.fleets import own_registry
+from rig.load import Load, await_answers, finish
+from rig.record import wait_until
 
 GIVE_UP_SECONDS, RETRY_SECONDS = 12, 30  # From docs/stores.md.
 LIBC, MNT_DETACH = ctypes.CDLL(None, use_errno=True), 2

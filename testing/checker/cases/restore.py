@@ -4,12 +4,12 @@ import contextlib
 import os
 import time
 
-import faults
-from calm import wait_until_on_disk
-from contracts import expect_at_most, is_served
-from fleets import fleet, own_registry
-from load import Load, finish
-from network import STORE
+from cases.calm import wait_until_on_disk
+from cases.contracts import expect_at_most, is_served
+from cases.fleets import fleet, own_registry
+from rig import faults
+from rig.load import Load, finish
+from rig.network import STORE
 
 SHAPE, SCALE = (0, 56, 56), 8  # Large enough for peers to join in before the disk has finished.
 CHATTER_BYTES = 256 << 10

@@ -9,7 +9,7 @@ import threading
 import time
 import urllib.parse
 
-from network import STORE
+from rig.network import STORE
 
 PIECE_BYTES = 16384
 BYTES_PER_SECOND = 6e6  # In all, so that a cold load takes a second.

@@ -1,8 +1,8 @@
 """Storage is sound, but some nodes see it wrongly. With nothing else amiss, every load must finish, theirs too."""
 
-from contracts import expect
-from faults import VIEWS, wrong_view
-from load import Load, finish
+from cases.contracts import expect
+from rig.faults import VIEWS, wrong_view
+from rig.load import Load, finish
 
 
 def run(cluster, rng):

@@ -3,9 +3,9 @@
 import contextlib
 import time
 
-from contracts import expect, expect_at_most
-from load import Load, finish
-from network import ETCD
+from cases.contracts import expect, expect_at_most
+from rig.load import Load, finish
+from rig.network import ETCD
 
 DOMAINS = {
     "zone-a": ["zone-a/rack-1", "zone-a/rack-1", "zone-a/rack-10", "zone-a/pod/rack-1", "zone-a/pod/rack-2"],

@@ -3,10 +3,10 @@
 import signal
 import time
 
-from contracts import expect, is_served, restart
-from load import Load, await_answers, finish
-from network import ETCD, STORE
-from record import wait_until
+from cases.contracts import expect, is_served, restart
+from rig.load import Load, await_answers, finish
+from rig.network import ETCD, STORE
+from rig.record import wait_until
 
 SETTLE_SECONDS = 3  # For what must not happen: three times what a load takes.
 SLOW_MBIT = 12  # A version then takes 4 s, so that there is a middle to act in.

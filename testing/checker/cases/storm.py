@@ -6,8 +6,8 @@ import random
 import threading
 import time
 
-import faults
-from load import Load, finish
+from rig import faults
+from rig.load import Load, finish
 
 STYLES = ["plain", "plain", "signal", "closer", "heir", "squatter"]
 FLAGS = [()] * 10 + [("--no-wait",), ("--timeout", "1"), ("--tier", "accel")]

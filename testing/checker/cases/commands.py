@@ -12,10 +12,10 @@ import subprocess
 import time
 import urllib.request
 
-import faults
-from contracts import expect, is_refused, is_served
-from load import NOBODY
-from record import wait_until
+from cases.contracts import expect, is_refused, is_served
+from rig import faults
+from rig.load import NOBODY
+from rig.record import wait_until
 
 
 def run(cluster, rng):

@@ -5,11 +5,11 @@ import os
 import signal
 import time
 
-from contracts import expect, is_served
-from faults import no_descriptors, no_memory
-from fleets import fleet, own_registry
-from load import Load, await_answers, finish
-from network import shell
+from cases.contracts import expect, is_served
+from cases.fleets import fleet, own_registry
+from rig.faults import no_descriptors, no_memory
+from rig.load import Load, await_answers, finish
+from rig.network import shell
 
 ROLES = ["the only holder", "a fellow loader", "an idle lender"]
 

@@ -5,9 +5,9 @@ import signal
 import subprocess
 import time
 
-from contracts import expect, expect_at_most, is_served
-from load import Load, finish
-from network import ETCD
+from cases.contracts import expect, expect_at_most, is_served
+from rig.load import Load, finish
+from rig.network import ETCD
 
 CAP_BYTES_PER_SECOND = 2_000_000
 

@@ -7,8 +7,8 @@ import re
 import subprocess
 import urllib.request
 
-from network import ETCD
-from record import wait_until
+from rig.network import ETCD
+from rig.record import wait_until
 
 
 def holders(url, kind, nodes):

@@ -6,12 +6,12 @@ import random
 import socket
 import threading
 
-from calm import wait_until_on_disk
-from cluster import blocks
-from contracts import expect_at_most, is_served
-from fleets import fleet, own_registry
-from load import Load, finish
-from network import STORE
+from cases.calm import wait_until_on_disk
+from cases.contracts import expect_at_most, is_served
+from cases.fleets import fleet, own_registry
+from rig.cluster import blocks
+from rig.load import Load, finish
+from rig.network import STORE
 
 HANDSHAKE_BYTES = 600  # Left alone, since a failed handshake would keep the damage from any decoder.
 DAMAGES = {

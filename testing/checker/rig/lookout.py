@@ -9,7 +9,7 @@ import os
 import threading
 import time
 
-from cluster import TIERS
+from rig.cluster import TIERS
 
 SAMPLE_SECONDS = 0.2  # A file that comes and goes between two samples excuses nothing.
 LANDING_SECONDS = 0.2  # For a copy that is between two nodes. Links queue for 50 ms at most.

@@ -1,10 +1,10 @@
-"""Second reads of a chunk on purpose: two that promise 5 allows, and two that it would not, for `doctor.py`."""
+"""Second reads of a chunk on purpose: two that promise 5 allows, and two that it would not, for `lies.py`."""
 
-from calm import wait_until_on_disk
-from contracts import expect, is_served
-from fleets import own_registry
-from lookout import watching
-from models import KIB
+from cases.calm import wait_until_on_disk
+from cases.contracts import expect, is_served
+from cases.fleets import own_registry
+from rig.lookout import watching
+from rig.models import KIB
 
 
 def run(cluster, rng):

@@ -6,9 +6,9 @@ import subprocess
 import threading
 import time
 
-from fleets import fleet
-from load import PYTHON, Load, finish
-from network import QUEUE_SECONDS, STORE
+from cases.fleets import fleet
+from rig.load import PYTHON, Load, finish
+from rig.network import QUEUE_SECONDS, STORE
 
 FULL_MBIT, SCALE = 60, 2  # A version takes 1.5 s on a full link, and 15 s on a tenth of one.
 STORE_BYTES_PER_SECOND = 15e6

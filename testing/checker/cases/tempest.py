@@ -2,9 +2,9 @@
 
 import contextlib
 
-import faults
-from load import Load
-from storm import FLAGS, STYLES, Storm
+from cases.storm import FLAGS, STYLES, Storm
+from rig import faults
+from rig.load import Load
 
 STORMS, STORM_SECONDS = 3, 20
 

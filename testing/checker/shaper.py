@@ -1,1 +1,0 @@
-../machines/shaper.py
