@@ -19,7 +19,7 @@ pub use event::{Action, Budget, Config, Directory, Event, Failure, Note, Outcome
 pub use health::{Health, Meter, Record, Traffic};
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};
-pub use talk::{ConnId, Level, Message};
+pub use talk::{ConnId, Level, Message, Order, Report, Standing};
 pub use transfer::{Trouble, WINDOW_SLACK};
 
 /// Where an agent listens, which is also its identity in a plan.

@@ -1,6 +1,9 @@
 //! Real state machines in the middle of a load, into whose conversations messages are forged.
 //! A forgery may stall the load, but no node may panic, spin, or fetch a chunk that does not exist.
 
+#[cfg(test)]
+mod findings;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -98,7 +101,7 @@ impl Fleet {
             fleet.now += Node::TICK;
             fleet.underway.extend((0..NODES).map(|node| (node, Event::Tick)));
             for (node, event) in std::mem::take(&mut fleet.underway) {
-                if forgeries.is_empty() {
+                if forgeries.is_empty() || cfg!(test) {
                     fleet.record(tick, node, &event);
                 }
                 fleet.deliver(node, event);

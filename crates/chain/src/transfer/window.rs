@@ -146,6 +146,16 @@ mod tests {
     }
 
     #[test]
+    fn a_first_chunk_that_took_ages_does_not_open_the_window() {
+        let (mut window, now) = (Window::default(), ms(10_000));
+        window.start(0, 1000, Time::ZERO);
+        window.end(0, true, ms(150), now);
+        window.start(1, 1000, now);
+        window.start(2, 1000, now);
+        assert!(!window.has_room(1.0, now));
+    }
+
+    #[test]
     fn a_window_fills_its_path_and_little_more_at_any_speed() {
         assert_eq!(settled(ms(10_000), ms(1)), 3);
         assert!((110..=116).contains(&settled(ms(1), ms(80))));
