@@ -64,6 +64,11 @@ def killed_before(load, step):
     return load.get("killed", NEVER)["t"] <= load[step]["t"]
 
 
+def was_stopped(load):
+    """By `run --early`, before the reader had every file or just after."""
+    return "stopped" in load or load.get("last", {}).get("is_told_to_stop", False)
+
+
 def name(load):
     asked = load["asked"]
     return f"load {asked['load']} ({asked['style']}, {asked['ref'][:18]} on {asked['node']} at t={asked['t']})"
@@ -102,7 +107,7 @@ def early_files_are_whole(history):
 
 
 def leases_hold(history):
-    for load, when, how, seen, wanted in history.views():
+    for load, when, how, seen, _ in history.views():
         if when == "last" and seen != load["first"][how]:
             yield f"{name(load)}: its files, {how}, changed or went while it held them"
     for load in history.loads:
@@ -156,9 +161,18 @@ def healthy_keep_pace(history):
 
 def errors_have_cause(history):
     for load in history.loads:
-        failed = "started" not in load or "stopped" in load
+        failed = "started" not in load or was_stopped(load)
         if "ended" in load and failed and "killed" not in load and not has_cause(history, load):
             yield f"{name(load)}: exit {load['ended']['code']} at t={load['ended']['t']}: {load['ended']['stderr']!r}"
+
+
+def whole_readers_run_on(history):
+    """Nothing stops a reader that had all its files a second before its `--timeout`."""
+    for load in history.loads:
+        asked, flags = load["asked"], load["asked"]["flags"]
+        deadline = asked["t"] + float(flags[-1]) if "--timeout" in flags else NEVER["t"]
+        if was_stopped(load) and "first" in load and load["first"]["t"] + 1 < deadline:
+            yield f"{name(load)}: got SIGTERM, though it had every file at t={load['first']['t']}"
 
 
 def has_cause(history, load):
@@ -166,13 +180,10 @@ def has_cause(history, load):
     code, flags, ref = ended["code"], asked["flags"], asked["ref"]
     if ref not in history.versions:
         return code == 66
-    if "stopped" in load or (asked["style"] == "early" and code == -signal.SIGTERM):
-        # The exit code is then the command's, so any cause will do.
-        causes = (has_cause(history, {"asked": asked, "ended": ended | {"code": code}}) for code in (1, 65, 124))
-        return bool(ended["stderr"].strip()) and any(causes)
     if code == 73:
-        caps, size = history.nodes[asked["node"]]["caps"], sum(map(history.size, set(refs(asked))))
-        return size > caps["accel"] + (0 if "accel" in flags else caps["ram"])
+        caps = history.nodes[asked["node"]]["caps"]
+        sizes = [size for ref in set(refs(asked)) for size in history.versions[ref]["sizes"].values()]
+        return not can_fit(sizes, caps["accel"], 0 if "accel" in flags else caps["ram"])
     if code == 75:
         return "--no-wait" in flags
     if code == 124:
@@ -185,6 +196,14 @@ def has_cause(history, load):
         and excuse.get("node", asked["node"]) == asked["node"]
         for excuse in history.of["excuse"]
     )
+
+
+def can_fit(sizes, accel, ram):
+    """Tries every way to share the files between two empty tiers. A file is never split."""
+    in_accel = {0}
+    for size in sizes:
+        in_accel |= {used + size for used in in_accel if used + size <= accel}
+    return sum(sizes) - max(in_accel) <= ram
 
 
 def chunk_reads(history, calm, ref):
@@ -285,9 +304,14 @@ def run_is_transparent(history):
             if load["first"]["writable"] or not load["started"]["same_dir"]:
                 yield f"{name(load)}: writable, or {{}} is not CHAINLOAD_MODEL_DIR"
         if ended and "killed" not in load:
-            if "last" in load and (ended["code"], ended["pid"]) != (asked["code"], load["started"]["pid"]):
-                yield f"{name(load)}: the command's exit code or process was not run's own"
-            if "started" not in load and not ended["stderr"].strip():
+            if "last" in load and not was_stopped(load) and ended["code"] != asked["code"]:
+                yield f"{name(load)}: the command's exit code was not run's own"
+            if started := load.get("started"):
+                # Only `run --early` may stay as the parent.
+                run = [started["pid"], *[started["parent"]] * (asked["style"] == "early")]
+                if ended["pid"] not in run or started["group"] != ended["pid"]:
+                    yield f"{name(load)}: the command's process or group was not run's own"
+            if ("started" not in load or was_stopped(load)) and not ended["stderr"].strip():
                 yield f"{name(load)}: failed without saying why"
 
 
@@ -300,15 +324,18 @@ def store_is_respected(history):
 
 
 def agents_survive(history):
-    """Only one that is refused memory may abort."""
+    """An agent may abort while it is refused memory, and may die in no other way and at no other time."""
+
+    def is_starved(event):
+        spans = (span for span in history.of["no_memory"] if span["node"] == event["node"])
+        return any(span["since"] <= event["t"] <= span["t"] for span in spans)
+
     for death in history.of["agent_died"]:
-        starved = (span for span in history.of["no_memory"] if span["node"] == death["node"])
-        if not any(span["since"] <= death["t"] <= span["t"] for span in starved):
+        if not (is_starved(death) and death["code"] == -signal.SIGABRT):
             yield str(death)
     for panic in history.of["panic"]:
         # Rust's runtime aborts by way of a panic if it cannot map a new thread's signal stack.
-        is_starved = any(span["node"] == panic["node"] for span in history.of["no_memory"])
-        if not (is_starved and "library/std/src/sys/pal/unix/stack_overflow.rs" in panic["line"]):
+        if not (is_starved(panic) and "library/std/src/sys/pal/unix/stack_overflow.rs" in panic["line"]):
             yield str(panic)
 
 
@@ -326,6 +353,7 @@ CHECKS = {
     caps_hold: "promise 3",
     loads_finish: "promise 4",
     errors_have_cause: "promise 4",
+    whole_readers_run_on: "promise 4",
     once_per_domain: "promise 5",
     healthy_keep_pace: "stragglers",
     run_is_transparent: "interface",

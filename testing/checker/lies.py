@@ -1,10 +1,12 @@
 """Shows that every check can fail: plants one lie at a time in a real record, and requires a new breach."""
 
 import json
+import signal
 import types
 
 import judge
 
+NO_SIGNAL_STACK = "panicked at library/std/src/sys/pal/unix/stack_overflow.rs"
 HELD = {"node": "doctored", "tier": "ram", "dropped": None}
 
 
@@ -77,6 +79,24 @@ def call_it_calm(history, where):
     history.of["calm"] += [span for span in history.of["staged_breach"] if span["name"] == f"a copy is still {where}"]
 
 
+def stop_for_another_cause(history):
+    """Storage was out, but the reader ended with a timeout that it never set."""
+    load = reader(history)
+    load["stopped"], load["ended"]["code"] = {}, 124
+    history.of["excuse"].append({"cause": "outage", "since": 0, "t": load["ended"]["t"]})
+
+
+def refuse_what_fits(history):
+    load = reader(history)
+    load["ended"]["code"] = 73
+    del load["started"]
+
+
+def beside_starvation(history, kind, **event):
+    history.of["no_memory"].append({"node": "doctored", "since": 1, "t": 3})
+    history.of[kind].append({"node": "doctored", **event})
+
+
 LIES = [
     (judge.right_bytes, lambda h: reader(h)["first"]["mapped"].update({"w-4.bin": "0"})),
     (judge.right_bytes, lambda h: reader(h)["last"]["opened"].update({"w-4.bin": "0"})),
@@ -94,6 +114,9 @@ LIES = [
     (judge.errors_have_cause, lambda h: refused(h)["ended"].update(code=2)),
     (judge.errors_have_cause, lambda h: reader(h).pop("started")),
     (judge.errors_have_cause, lambda h: reader(h).update(stopped={})),
+    (judge.errors_have_cause, stop_for_another_cause),
+    (judge.errors_have_cause, refuse_what_fits),
+    (judge.whole_readers_run_on, lambda h: reader(h)["last"].update(is_told_to_stop=True)),
     (judge.once_per_domain, read_again),
     (judge.once_per_domain, lambda h: excused(h).again["looks"].clear()),
     (judge.once_per_domain, lambda h: excused(h).look.update(twin=True)),
@@ -113,11 +136,16 @@ LIES = [
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(places=["/var/cache"])),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(writable=["w-4.bin"])),
     (judge.run_is_transparent, lambda h: reader(h)["ended"].update(code=99)),
+    (judge.run_is_transparent, lambda h: reader(h)["started"].update(pid=0, parent=reader(h)["ended"]["pid"])),
+    (judge.run_is_transparent, lambda h: reader(h)["started"].update(group=0)),
     (judge.run_is_transparent, lambda h: refused(h)["ended"].update(stderr="")),
     (judge.store_is_respected, lambda h: h.of["version"][0]["touched"].append("stray")),
     (judge.store_is_respected, lambda h: h.of["odd_request"].append({"line": "PUT /x"})),
     (judge.agents_survive, lambda h: h.of["agent_died"].append({"node": "doctored"})),
     (judge.agents_survive, lambda h: h.of["panic"].append({"node": "doctored", "line": "doctored"})),
+    (judge.agents_survive, lambda h: beside_starvation(h, "agent_died", t=2, code=-signal.SIGSEGV)),
+    (judge.agents_survive, lambda h: beside_starvation(h, "agent_died", t=4, code=-signal.SIGABRT)),
+    (judge.agents_survive, lambda h: beside_starvation(h, "panic", t=4, line=NO_SIGNAL_STACK)),
     (judge.scripted_cases, lambda h: h.of["expect"][0].update(got="doctored")),
 ]
 assert {check for check, _ in LIES} == set(judge.CHECKS)

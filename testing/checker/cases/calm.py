@@ -86,7 +86,7 @@ def empty(nodes):
         since, listed = node.record.now(), node.versions()
         node.record.add("listed", since=since, node=node.name, tiers={ref: listed[ref]["tiers"] for ref in listed})
         for ref in listed:
-            gone = wait_until(lambda: node.evict(ref) in (0, 66), 30)
+            gone = wait_until(lambda node=node, ref=ref: node.evict(ref) in (0, 66), 30)
             node.record.add("expect", what=f"{node.name} can evict {ref} with no reader left", wanted=True, got=gone)
 
 

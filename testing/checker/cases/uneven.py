@@ -32,7 +32,7 @@ def run(cluster, rng):
                 version = rng.choice([cluster.models.fresh, cluster.models.weights])("uneven", SCALE)
                 what = f"{case.__name__} at 1/{share} with {queue} s of queue"
 
-                def slow(node):
+                def slow(node, share=share, queue=queue):
                     cluster.record.add("uneven", node=node.name, share=share, queue=queue)
                     cluster.network.shape(node, FULL_MBIT / share, queue)
 

@@ -46,9 +46,9 @@ class Cluster:
             self.etcd = subprocess.Popen(["etcd", "--data-dir", self.work / "etcd", *urls], stdout=log, stderr=log)
 
     @contextlib.contextmanager
-    def guest(self, shape=(0, 32, 0), rack=9, **flags):
+    def guest(self, shape=(0, 32, 0), rack=9, user=0, **flags):
         """A new agent for one case. Its flags replace the usual ones, and None leaves one out."""
-        node = Node(self, rack, 20 + len(self.guests), shape, flags)
+        node = Node(self, rack, 20 + len(self.guests), shape, flags, user)
         self.guests.append(node)
         node.wait_until_up()
         yield node
@@ -77,18 +77,21 @@ class Cluster:
 
 
 class Node:
-    def __init__(self, cluster, rack, slot, shape, flags=None):
+    def __init__(self, cluster, rack, slot, shape, flags=None, user=0):
         self.cluster, self.record, self.flags = cluster, cluster.record, flags or {}
         self.name, self.rack, self.ip = f"r{rack}n{slot}", f"rack{rack}", f"10.201.{rack}.{slot + 1}"
-        self.caps = {tier: size * MIB for tier, size in zip(TIERS, shape)}
+        self.caps = {tier: int(size * MIB) for tier, size in zip(TIERS, shape)}
         self.home = cluster.work / self.name
         self.socket = self.home / "agent.sock"
-        self.agent = None
+        self.agent, self.user = None, user
         self.struck = False  # A fault has this node to itself.
         self.takes_loads = True
+        self.noticing, self.log_offset = threading.Lock(), 0
         self.peaks = dict.fromkeys(TIERS, 0)
         for tier in TIERS:
             (self.home / tier).mkdir(parents=True)
+        for folder in (self.home, *self.home.iterdir()):
+            os.chown(folder, user, user)
         cluster.network.plug(self)
         self.record.add("node", name=self.name, rack=self.rack, ip=self.ip, caps=self.caps, home=str(self.home))
         self.start()
@@ -108,7 +111,8 @@ class Node:
         flags |= self.flags | overrides
         flags = {f"--{flag.replace('_', '-')}": value for flag, value in flags.items() if value is not None}
         words = [flag if value is True else f"{flag}={value}" for flag, value in flags.items()]
-        return ["nsenter", f"--net=/run/netns/{self.name}", cluster.binary, "agent", *words]
+        identity = [f"--setuid={self.user}", f"--setgid={self.user}"] if self.user else []
+        return ["nsenter", f"--net=/run/netns/{self.name}", *identity, cluster.binary, "agent", *words]
 
     def start(self, env=None):
         with open(self.cluster.logs / f"{self.name}.log", "a", buffering=1) as log:
@@ -177,11 +181,22 @@ class Node:
         paths = (os.path.join(folder, name) for folder, _, names in os.walk(self.home / tier) for name in names)
         return sorted(path for path in paths if os.path.isfile(path) and not os.path.islink(path))
 
+    def notice_trouble(self):
+        """Records a death that nobody asked for, and any panic since the last look."""
+        with self.noticing, open(self.cluster.logs / f"{self.name}.log", "rb") as log:
+            agent = self.agent
+            if agent and agent.poll() is not None and agent is self.agent:
+                self.record.add("agent_died", node=self.name, code=agent.returncode)
+                self.agent = None
+            log.seek(self.log_offset)
+            lines = log.read().rpartition(b"\n")[0]
+            self.log_offset += len(lines)
+            for line in lines.decode(errors="replace").splitlines():
+                if "panicked" in line:
+                    self.record.add("panic", node=self.name, line=line)
+
     def inspect(self):
-        agent = self.agent
-        if agent and agent.poll() is not None and agent is self.agent:
-            self.record.add("agent_died", node=self.name, code=agent.returncode)
-            self.agent = None
+        self.notice_trouble()
         for tier in TIERS:
             # Only what is there on both of two passes was certainly there all at once.
             first, second = blocks(self.files(tier)), blocks(self.files(tier))

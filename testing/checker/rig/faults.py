@@ -228,7 +228,9 @@ def no_memory(cluster, node, rng, versions):
     with cluster.record.span("no_memory", node=node.name):
         with limited(node, resource.RLIMIT_AS, mapped + rng.choice([0, 1 << 20, 5 << 20])):
             yield
-        if node.ask("ls").returncode:
+        has_failed = node.ask("ls").returncode
+        node.notice_trouble()
+        if has_failed:
             node.stop()
             node.start()
 

@@ -95,9 +95,7 @@ class Lookout:
     def used(self, node, tier, when):
         """The bytes in a tier just before a drop, holes included."""
         files = [file for file in list(self.files.values()) if (file.node, file.tier) == (node, tier)]
-        return sum(
-            size(file) for file in files if file.seen < when < (self.dropped(file) or when) + TOGETHER_SECONDS
-        )
+        return sum(size(file) for file in files if file.seen < when < (self.dropped(file) or when) + TOGETHER_SECONDS)
 
 
 def size(file):

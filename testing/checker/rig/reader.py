@@ -65,7 +65,8 @@ def main(style, code, root, others):
     variables = ["CHAINLOAD_MODEL_DIR", *(f"CHAINLOAD_MODEL_DIR_WITH{number}" for number in range(len(others)))]
     named = [os.environ.get(variable) for variable in variables]
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    report(kind="started", pid=os.getpid(), same_dir=list(roots.values()) == named)
+    process = {"pid": os.getpid(), "parent": os.getppid(), "group": os.getpgrp()}
+    report(kind="started", same_dir=list(roots.values()) == named, **process)
     if style == "early":
         await_files(roots, code)
     if style in ("closer", "squatter"):
@@ -85,7 +86,12 @@ def main(style, code, root, others):
         signal.sigwait([signal.SIGTERM])
     else:
         sys.stdin.readline()
-    report(kind="last", mapped=by_mapping(mappings), opened=None if style == "squatter" else by_path(listing(roots)))
+    report(
+        kind="last",
+        mapped=by_mapping(mappings),
+        opened=None if style == "squatter" else by_path(listing(roots)),
+        is_told_to_stop=signal.SIGTERM in signal.sigpending(),
+    )
     os._exit(code)
 
 
