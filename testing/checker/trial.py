@@ -10,6 +10,7 @@ import time
 from cases import (
     calm,
     coded,
+    combinations,
     commands,
     contracts,
     council,
@@ -40,7 +41,7 @@ RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The 
 MODULES = [crawl, rollouts, tiers, commands, fleets, council, mounts, views]
 MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest]
 DIRECTED = {module.__name__.removeprefix("cases."): module for module in MODULES}
-STRETCHES = ["storms", *DIRECTED]
+STRETCHES = ["storms", *DIRECTED, "combinations"]
 
 
 def main(binary, out, seed, seconds, stretches):
@@ -66,12 +67,13 @@ def main(binary, out, seed, seconds, stretches):
             cluster.models.rng = random.Random(f"{seed} {name} models")
             with record.span("stretch", name=name):
                 stretch.run(cluster, random.Random(f"{seed} {name}"))
+    if seconds and "combinations" in stretches:
+        cluster.models.rng = random.Random(f"{seed} combinations models")
+        combinations.run(cluster, random.Random(f"{seed} combinations"), seconds)
     drops.run(cluster, random.Random(f"{seed} drops"))  # Always, since `lies.py` needs its record.
 
     for node in cluster.nodes + cluster.guests:
-        for line in (out / f"{node.name}.log").read_text(errors="replace").splitlines():
-            if "panicked" in line:
-                record.add("panic", node=node.name, line=line)
+        node.notice_trouble()
     with record.lock:
         os._exit(0)  # This is process 1, so the kernel ends everything else.
 

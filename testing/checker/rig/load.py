@@ -75,15 +75,24 @@ class Load:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self.process.pid, number)
 
+    def signal_all_but_the_command(self, number):
+        """`run`, while it waits for its model or watches over an early start."""
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError):
+                # By the time that it is woken, a `run` that was being stopped may have become its command.
+                is_meant = number == signal.SIGCONT or os.path.samefile(f"/proc/{pid}/exe", self.node.cluster.binary)
+                if is_meant and os.getsid(pid) == self.process.pid:
+                    os.kill(pid, number)
+
     def kill(self):
         if not self.ended:
             self.note("killed")
             self.signal(signal.SIGKILL)
 
 
-def await_answers(loads, why):
+def await_answers(loads, why, seconds=PATIENCE_SECONDS):
     """Gives the loads their deadline. Those that miss it are described and killed, so that the run can go on."""
-    wait_until(lambda: all(load.ended or load.holding for load in loads), PATIENCE_SECONDS)
+    wait_until(lambda: all(load.ended or load.holding for load in loads), seconds)
     for load in loads:
         load.note("due", why=why)
     late = [load for load in loads if not (load.ended or load.holding)]
@@ -93,8 +102,8 @@ def await_answers(loads, why):
         load.kill()
 
 
-def finish(loads, why):
-    await_answers(loads, why)
+def finish(loads, why, seconds=PATIENCE_SECONDS):
+    await_answers(loads, why, seconds)
     for load in loads:
         if load.hold is None:
             load.release()
