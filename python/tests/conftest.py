@@ -12,6 +12,17 @@ from held_store import HeldStore
 BINARY = os.environ.get("CHAINLOAD_TEST_BINARY", "chainload")
 
 
+def require(ability, is_there):
+    """The one way to skip a test, as in testing/abilities: it fails unless the ability is waived."""
+    if is_there:
+        return
+    if ability not in os.environ.get("CHAINLOAD_TEST_WITHOUT", "").split(","):
+        pytest.fail(f"this test needs {ability}; to skip such tests, add it to CHAINLOAD_TEST_WITHOUT")
+    with open(os.environ.get("CHAINLOAD_TEST_SKIPS", os.devnull), "a") as skips:
+        print(os.environ["PYTEST_CURRENT_TEST"].split()[0], f"(needs {ability})", file=skips)
+    pytest.skip(f"needs {ability}")
+
+
 class Agent:
     def __init__(self, cluster, name, domain, flags):
         self.dir = cluster.dir / name

@@ -1,7 +1,6 @@
 """The Helm chart, as far as it can be tried without a cluster."""
 
 import json
-import os
 import re
 import shlex
 import subprocess
@@ -15,7 +14,7 @@ import kubernetes_validate
 import pytest
 import yaml
 from checks import free_port, service
-from conftest import BINARY
+from conftest import BINARY, require
 
 ROOT = Path(__file__).parents[2]
 CHART = ROOT / "deploy/helm/chainload"
@@ -115,8 +114,7 @@ def test_the_example_is_a_command_that_run_accepts_and_sees_the_agents_tier(tmp_
 
 
 def test_the_tier_is_mounted_after_a_reboot_and_kept_through_a_restart(tmp_path):
-    if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
-        pytest.skip("only root can mount")
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
 
     def mount(gibibytes):
         ram = {"gibibytes": gibibytes, "hostPath": str(tmp_path / "ram")}

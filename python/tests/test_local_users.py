@@ -7,6 +7,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from conftest import require
 from test_protocol import play, ready
 
 import chainload
@@ -17,8 +18,7 @@ OTHER = 61_005
 
 @pytest.fixture
 def top():
-    if os.geteuid() != 0:
-        pytest.skip("only root can act as another user")
+    require("root", os.geteuid() == 0)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         Path(directory).chmod(0o755)
         yield Path(directory)

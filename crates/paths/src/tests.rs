@@ -14,9 +14,11 @@ fn folder(path: PathBuf, mode: u32) -> PathBuf {
 
 /// False unless this is root.
 fn give_away(path: &Path) -> bool {
-    lchown(path, Some(OTHER), None)
-        .inspect_err(|_| eprintln!("skipped: only root can give files away"))
-        .is_ok()
+    let is_root = chainload_abilities::has_root();
+    if is_root {
+        lchown(path, Some(OTHER), None).unwrap();
+    }
+    is_root
 }
 
 #[test]

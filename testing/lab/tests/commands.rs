@@ -90,7 +90,11 @@ fn every_promise_holds_under_chaos_with_coded_chunks() -> Result<()> {
 
 #[test]
 fn a_cluster_serves_the_model_it_names_and_leaves_nothing_after_ctrl_c() -> Result<()> {
-    let mut cluster = lab(&format!("cluster {SMALL}")).stdout(Stdio::piped()).spawn()?;
+    // As a script's background job, which starts with SIGINT ignored.
+    let (asked, mut job) = (lab(&format!("cluster {SMALL}")), Command::new("sh"));
+    job.args(["-c", r#"trap '' INT; exec "$@""#, "sh", LAB]).args(asked.get_args());
+    job.envs(asked.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let mut cluster = job.stdout(Stdio::piped()).spawn()?;
     let lines = BufReader::new(cluster.stdout.take().expect("it was piped")).lines().map_while(Result::ok);
     let advice: Vec<_> = lines.take_while(|line| !line.starts_with("Ctrl-C")).collect();
     let value = |name| advice.iter().find_map(|line| Some(line.split_once(name)?.1)).expect("it is printed");
@@ -98,7 +102,9 @@ fn a_cluster_serves_the_model_it_names_and_leaves_nothing_after_ctrl_c() -> Resu
     let listing = Command::new(product()).args(["run", model, "--socket", socket, "--", "ls", "{}"]).output();
 
     kill_process(Pid::from_child(&cluster), Signal::INT)?;
-    cluster.wait()?;
+    let ended = wait_until("it ends", || cluster.try_wait().is_ok_and(|status| status.is_some()));
+    cluster.kill()?;
+    ended?;
     assert!(String::from_utf8(listing?.stdout)?.contains("part-00000.bin"));
     wait_until("its files are gone", || !Path::new(socket).exists() && !Path::new(store).exists())?;
     let is_its_agent = |process: std::fs::DirEntry| {

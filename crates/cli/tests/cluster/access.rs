@@ -19,8 +19,7 @@ const READERS: u32 = 61_001;
 const STRANGERS: u32 = 61_002;
 
 fn shared_node(flags: &[&str]) -> Result<Option<(Cluster, Model)>> {
-    if !rustix::process::geteuid().is_root() {
-        eprintln!("skipped: only root can act as another user");
+    if !chainload_abilities::has_root() {
         return Ok(None);
     }
     let agent_args = flags.iter().map(ToString::to_string).collect();

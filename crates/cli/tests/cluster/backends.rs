@@ -71,14 +71,13 @@ impl Drop for DeadMount {
 
 #[test]
 fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
     let (cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
     Command::new("cp").arg("-r").arg(cluster.store_dir().join(".chainload")).arg(hung.path()).status()?;
-    let Ok(_mount) = DeadMount::over(hung.path().join(model.source.strip_prefix(cluster.store_dir())?))
-    else {
-        eprintln!("skipped: this user cannot mount FUSE");
-        return Ok(());
-    };
+    let _mount = DeadMount::over(hung.path().join(model.source.strip_prefix(cluster.store_dir())?))?;
     load_beside_hung_mounts(cluster, &model, hung.path())
 }
 

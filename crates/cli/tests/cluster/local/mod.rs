@@ -52,11 +52,7 @@ impl Host {
 
     /// `None`, so that the test is skipped, unless this is root.
     fn for_root() -> Result<Option<Self>> {
-        if !rustix::process::geteuid().is_root() {
-            eprintln!("skipped: this needs root");
-            return Ok(None);
-        }
-        Self::new().map(Some)
+        chainload_abilities::has_root().then(Self::new).transpose()
     }
 
     fn unprivileged(mut self) -> Result<Self> {
@@ -116,8 +112,7 @@ impl Host {
 
     /// An agent with this shell script run first, in a mount namespace of its own.
     fn agent_after(&self, script: &str, flags: &[&str]) -> Result<Option<Background>> {
-        if !Command::new("unshare").args(["--mount", "true"]).output()?.status.success() {
-            eprintln!("skipped: this needs the right to mount");
+        if !chainload_abilities::can_mount() {
             return Ok(None);
         }
         let mut agent = self.program(None, "unshare");

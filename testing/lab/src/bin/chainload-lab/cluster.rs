@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use chainload_lab::{Cluster, Data};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::lab_flags::{LabFlags, describe, size};
 
@@ -11,6 +12,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // Without a handler, a script's background job would go on ignoring Ctrl-C, as it inherits.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut interrupts = runtime.block_on(async { signal(SignalKind::interrupt()) })?;
+    let mut is_interrupted_within =
+        |time| runtime.block_on(async { tokio::time::timeout(time, interrupts.recv()).await.is_ok() });
+
     let mut spec = args.lab.spec(2)?;
     (spec.tiers.accel, spec.tiers.disk) = (spec.tiers.ram / 2, spec.tiers.ram * 2);
     let cluster = Cluster::start(spec)?;
@@ -46,8 +53,7 @@ Ctrl-C stops the cluster and removes its files.",
         logs = cluster.log_dir.display(),
     );
     // People kill agents to see what happens, so that is news and no error.
-    loop {
-        std::thread::sleep(Duration::from_secs(1));
+    while !is_interrupted_within(Duration::from_secs(1)) {
         for (id, node) in cluster.nodes.iter().enumerate() {
             if let Some(status) = node.exit_status() {
                 eprintln!("The agent of {} ended ({status}); restarting it.", node.name);
@@ -55,4 +61,5 @@ Ctrl-C stops the cluster and removes its files.",
             }
         }
     }
+    Ok(())
 }
