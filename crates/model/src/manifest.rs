@@ -1,10 +1,8 @@
 //! A manifest lists a version's files and the hash of each chunk. Its own hash is the version, so
 //! anyone may hand one over. It holds no name and no location: the same bytes are the same version.
 
-use std::collections::HashSet;
-
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec_with_limit};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{ChunkId, Digest, MAX_CHUNKS};
 
@@ -13,6 +11,9 @@ const MAGIC: &[u8] = b"chainload manifest 1\n";
 /// of it. A version that has none keeps the first format.
 const MAGIC_WITH_HEADERS: &[u8] = b"chainload manifest 2\n";
 const DEFLATE_LEVEL: u8 = 6;
+/// Lengths and a size take under 20 bytes for each file.
+const MAX_LISTING_BYTES: usize =
+    Manifest::MAX_HEADER_BYTES + Manifest::MAX_PATH_BYTES + 20 * Manifest::MAX_FILES;
 
 /// Always valid: paths are sorted, distinct and stay inside their directory, and every chunk has a hash.
 #[derive(Debug)]
@@ -23,16 +24,14 @@ pub struct Manifest {
     first_chunks: Vec<ChunkId>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 struct Body {
     chunk_bytes: u32,
     files: Vec<FileEntry>,
     hashes: Vec<Digest>,
     /// One for each file, or else empty.
-    #[serde(skip)]
     headers: Vec<Option<String>>,
     /// The files and headers as they were published, if there are any headers.
-    #[serde(skip)]
     deflated: Option<Vec<u8>>,
 }
 
@@ -69,10 +68,14 @@ impl Manifest {
     pub const MAX_CHUNK_BYTES: u32 = 256 << 20;
     /// Of all files together. A checkpoint of 100,000 tensors has about 13 MB.
     pub const MAX_HEADER_BYTES: usize = 32 << 20;
+    /// Each takes about 100 bytes of memory, however few it takes once deflated.
+    pub const MAX_FILES: usize = 1 << 18;
+    /// Of all files together.
+    pub const MAX_PATH_BYTES: usize = 16 << 20;
 
     /// `files` are sorted by path, and `hashes` follow them chunk by chunk.
     pub fn new(chunk_bytes: u32, files: Vec<FileEntry>, hashes: Vec<Digest>) -> Result<Self, ManifestError> {
-        let body = Body { chunk_bytes, files, hashes, headers: Vec::new(), deflated: None };
+        let body = Body { chunk_bytes, files, hashes, ..Body::default() };
         Self::validate(Digest::of(&body.encode()), body)
     }
 
@@ -91,11 +94,11 @@ impl Manifest {
             return Err(ManifestError::Tampered);
         }
         let body = match (bytes.strip_prefix(MAGIC), bytes.strip_prefix(MAGIC_WITH_HEADERS)) {
-            (Some(encoded), _) => postcard::from_bytes(encoded).ok(),
+            (Some(encoded), _) => Body::decode(encoded),
             (_, Some(encoded)) => Body::decode_with_headers(encoded),
             _ => return Err(ManifestError::Malformed("unknown format; upgrade this agent")),
         };
-        let body = body.ok_or(ManifestError::Malformed("undecodable"))?;
+        let body = body.ok_or(ManifestError::Malformed("undecodable, or too large"))?;
         // Otherwise what we pass on to peers would have another digest.
         if body.encode() != bytes {
             return Err(ManifestError::Malformed("not in canonical form"));
@@ -159,6 +162,13 @@ impl Manifest {
         if !(1..=Self::MAX_CHUNK_BYTES).contains(&body.chunk_bytes) {
             return Err(ManifestError::Malformed("the chunk size is not between 1 byte and 256 MiB"));
         }
+        let path_bytes: usize = body.files.iter().map(|file| file.path.len()).sum();
+        if body.files.len() > Self::MAX_FILES || path_bytes > Self::MAX_PATH_BYTES {
+            return Err(ManifestError::Malformed("more than 262,144 files, or 16 MiB of paths"));
+        }
+        if body.headers.iter().flatten().map(String::len).sum::<usize>() > Self::MAX_HEADER_BYTES {
+            return Err(ManifestError::Malformed("more than 32 MiB of headers"));
+        }
         check_paths(&body.files)?;
         if !body.headers.is_empty() && body.headers.len() != body.files.len() {
             return Err(ManifestError::Malformed("the headers do not match the files"));
@@ -184,30 +194,44 @@ impl Body {
             Some(deflated) => {
                 postcard::to_extend(&(self.chunk_bytes, &self.hashes, deflated), MAGIC_WITH_HEADERS.to_vec())
             }
-            None => postcard::to_extend(self, MAGIC.to_vec()),
+            None => postcard::to_extend(&(self.chunk_bytes, &self.files, &self.hashes), MAGIC.to_vec()),
         };
         encoded.expect("a Vec takes any length")
     }
 
+    fn decode(encoded: &[u8]) -> Option<Self> {
+        let (chunk_bytes, rest) = postcard::take_from_bytes(encoded).ok()?;
+        let (files, rest) = take_one_for_each_file(rest)?;
+        Some(Self { chunk_bytes, files, hashes: postcard::from_bytes(rest).ok()?, ..Self::default() })
+    }
+
     fn decode_with_headers(encoded: &[u8]) -> Option<Self> {
         let (chunk_bytes, hashes, deflated): (_, _, &[u8]) = postcard::from_bytes(encoded).ok()?;
-        let listing = decompress_to_vec_with_limit(deflated, Manifest::MAX_ENCODED_BYTES).ok()?;
-        let (files, headers) = postcard::from_bytes(&listing).ok()?;
+        let listing = decompress_to_vec_with_limit(deflated, MAX_LISTING_BYTES).ok()?;
+        let (files, rest) = take_one_for_each_file(&listing)?;
+        let (headers, _) = take_one_for_each_file(rest)?;
         Some(Self { chunk_bytes, files, hashes, headers, deflated: Some(deflated.to_vec()) })
     }
 }
 
+/// Looks at the list's length before making room for it.
+fn take_one_for_each_file<T: DeserializeOwned>(bytes: &[u8]) -> Option<(Vec<T>, &[u8])> {
+    let (count, _): (usize, _) = postcard::take_from_bytes(bytes).ok()?;
+    (count <= Manifest::MAX_FILES).then(|| postcard::take_from_bytes(bytes).ok())?
+}
+
 fn check_paths(files: &[FileEntry]) -> Result<(), ManifestError> {
     let is_plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= 255 && !part.contains('\0');
-    let (mut seen, mut previous) = (HashSet::new(), "");
+    // The previous path, on top of the earlier ones that it begins with.
+    let mut stems: Vec<&str> = Vec::new();
     for FileEntry { path, .. } in files {
-        let under_a_file = || path.match_indices('/').any(|(at, _)| seen.contains(&path[..at]));
-        if path.len() > 2048 || path.as_str() <= previous || !path.split('/').all(is_plain) || under_a_file()
-        {
-            return Err(ManifestError::Path(path.clone()));
+        let is_in_order = stems.last().is_none_or(|&previous| previous < path.as_str());
+        while stems.pop_if(|stem| !path.starts_with(*stem)).is_some() {}
+        let is_under_a_file = stems.last().is_some_and(|stem| path[stem.len()..].starts_with('/'));
+        if path.len() > 2048 || !is_in_order || !path.split('/').all(is_plain) || is_under_a_file {
+            return Err(ManifestError::Path(path.chars().take(2049).collect()));
         }
-        seen.insert(path.as_str());
-        previous = path;
+        stems.push(path);
     }
     Ok(())
 }
@@ -265,6 +289,27 @@ mod tests {
             manifest.digest().to_string(),
             "735bee1dec9883e2bc1c9f4c1092d3403bb99b0293fbf2e9111305e9811bcd5d"
         );
+    }
+
+    #[test]
+    fn a_list_that_is_too_long_is_refused_before_it_is_built() {
+        let (count, none) = (Manifest::MAX_FILES + 1, Vec::<Digest>::new());
+        let encode = |magic: &[u8], body: Vec<u8>| [magic, &body].concat();
+        let deflated = |listing: Vec<u8>| {
+            let body = postcard::to_stdvec(&(10u32, &none, compress_to_vec(&listing, 1)));
+            encode(MAGIC_WITH_HEADERS, body.unwrap())
+        };
+        let files = vec![FileEntry { path: String::new(), size: 0 }; count];
+        let long_header = [Some(" ".repeat(MAX_LISTING_BYTES))];
+        for bomb in [
+            encode(MAGIC, postcard::to_stdvec(&(10u32, &files, &none)).unwrap()),
+            deflated(postcard::to_stdvec(&(&files, &none)).unwrap()),
+            deflated(postcard::to_stdvec(&(&none, vec![None::<String>; count])).unwrap()),
+            deflated(postcard::to_stdvec(&(&files[..1], &long_header[..])).unwrap()),
+        ] {
+            let error = Manifest::decode(&bomb, Digest::of(&bomb)).unwrap_err();
+            assert!(error.to_string().contains("too large"), "{error}");
+        }
     }
 
     #[test]
