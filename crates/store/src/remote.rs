@@ -16,9 +16,9 @@ use url::Url;
 
 use crate::{Listed, StoreError, credentials::Credential, patience::Patience};
 
-/// Shorter than the least patience, so that a store that is down is not taken for a slow one.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// With TLS the store may be far away, and connecting takes a lookup and several round trips.
+/// Room for a lost packet and a deep queue, a second each. Until then, no other node takes over our reads.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// With TLS, connecting takes a lookup and several round trips.
 const TLS_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Remote {

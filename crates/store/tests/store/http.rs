@@ -203,3 +203,21 @@ async fn a_silent_read_that_nothing_overtakes_is_awaited_but_not_for_ever() {
     assert_eq!(late.unwrap(), [1]);
     assert!(!never.unwrap_err().is_permanent());
 }
+
+#[tokio::test]
+async fn a_store_that_takes_over_a_second_to_connect_to_is_not_unreachable() {
+    // While the backlog is full, the kernel drops our first packet. It is sent again after a second.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (address, listener) = (socket.local_addr().unwrap(), socket.listen(0).unwrap());
+    let _in_the_way = TcpStream::connect(address).await.unwrap();
+    let root = Server::start(&[]).await.root;
+    tokio::spawn(async move {
+        sleep(Duration::from_millis(500)).await;
+        drop(listener.accept().await);
+        serve(BufReader::new(listener.accept().await.ok()?.0), root.path().into(), Arc::default()).await;
+        root.close().ok()
+    });
+    let store = Store::open(&format!("http://{address}/models/")).unwrap();
+    assert_eq!(store.read("ten", 1, 1).await.unwrap(), [1]);
+}
