@@ -9,6 +9,7 @@ import re
 import tarfile
 import urllib.request
 from contextlib import chdir, contextmanager
+from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 import oras.client
@@ -26,6 +27,7 @@ from checks import (
     service,
     size,
 )
+from conftest import wait_until
 from server import Server
 
 import chainload
@@ -242,3 +244,28 @@ def test_tokens_expire_blobs_redirect_and_rates_are_limited_as_at_public_registr
 
         log_in(front.host, "me:wrong")
         assert_fails(cluster.try_index(f"oci://{front.host}/models/llama:v1"), DENIED, "does not accept")
+
+
+def test_a_credential_helper_is_asked_and_one_that_hangs_holds_up_nobody(registry, cluster, monkeypatch):
+    files, helper, calls = checkpoint(), registry.dir / "docker-credential-test", registry.dir / "calls"
+    registry.push_files(files)
+    (registry.dir / "users").write_text(HTPASSWD)
+    (registry.dir / "config.json").write_text(json.dumps({"credsStore": "test"}))
+    helper.write_text("""#!/bin/sh\ngrep -q 127 && echo '{"Username": "me", "Secret": "secret"}'""")
+    helper.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{registry.dir}:{os.environ['PATH']}")
+    with registry.running(auth={"htpasswd": {"realm": "models", "path": str(registry.dir / "users")}}):
+        ref, agent = cluster.index(f"oci://{registry.host}/models/llama:v1"), cluster.add_agent()
+        assert load(agent, ref) == files
+
+        helper.write_text(f"#!/bin/sh\nsleep 100 & echo $! >> {calls}; wait")
+        record = (cluster.store / ".chainload/versions" / ref).read_text()
+        for n in range(8):
+            other = cluster.publish(f"other{n}", {"config.json": b"%d" % n})
+            (cluster.store / ".chainload/versions" / other).write_text(record.replace("llama", f"other{n}"))
+            agent.spawn("run", other, "--", "true")
+        wait_until(lambda: calls.exists() and len(calls.read_text().split()) >= 8)
+        assert agent.command("ls", timeout=15).returncode == 0
+        assert load(agent, cluster.publish("sound", {"a": b"a"})) == {"a": b"a"}
+        first = Path(f"/proc/{calls.read_text().split()[0]}/cwd")
+        wait_until(lambda: not first.exists())

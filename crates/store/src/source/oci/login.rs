@@ -1,15 +1,16 @@
-//! Answers a registry's challenge with what `docker login` or `oras login` left behind.
+//! Answers a registry's challenge with a password or a token.
 
-use std::{env, fs, io, path::PathBuf};
-
-use docker_credential::{CredentialRetrievalError as Lookup, DockerCredential};
+use docker_credential::DockerCredential;
 use reqwest::{Method, header};
 use serde::Deserialize;
 use url::{Url, form_urlencoded};
 
-use super::Repository;
+use super::{
+    Repository,
+    credential::{LookupError, look_up},
+};
 use crate::{
-    StoreError, blocking,
+    StoreError,
     credentials::basic,
     source::web::{self, Login, Request, Web},
 };
@@ -86,37 +87,11 @@ impl Repository {
         StoreError::Denied { path: self.shown.clone(), cause }
     }
 
-    /// Looked up for each login, so that a new one needs no restart. It may run a credential helper.
     async fn credential(&self) -> Result<Option<DockerCredential>, StoreError> {
-        let registry = self.registry.clone();
-        let cause = match blocking(move || look_up(&registry)).await {
-            Ok(credential) => return Ok(Some(credential)),
-            Err(Lookup::ConfigNotFound | Lookup::NoCredentialConfigured) => return Ok(None),
-            Err(Lookup::HelperFailure { stdout, .. }) if stdout.contains("credentials not found") => {
-                return Ok(None);
-            }
-            Err(Lookup::HelperFailure { helper, stderr, .. }) => {
-                format!("{helper} failed: {}", stderr.trim())
-            }
-            Err(other) => other.to_string(),
-        };
-        Err(StoreError::Denied {
-            path: self.shown.clone(),
-            cause: format!("Docker's config.json is unusable: {cause}"),
+        let path = self.shown.clone();
+        look_up(&self.registry).await.map_err(|error| match error {
+            LookupError::Silent(cause) => StoreError::Unavailable { path, cause },
+            LookupError::Unusable(cause) => StoreError::Denied { path, cause },
         })
-    }
-}
-
-/// The library's own search takes a file that is absent for one that cannot be read.
-fn look_up(registry: &str) -> Result<DockerCredential, Lookup> {
-    let place = |name, below| env::var_os(name).map(|dir| PathBuf::from(dir).join(below));
-    let path = env::var_os("REGISTRY_AUTH_FILE")
-        .map(PathBuf::from)
-        .or_else(|| place("DOCKER_CONFIG", "config.json"))
-        .or_else(|| place("HOME", ".docker/config.json"));
-    match fs::read(path.ok_or(Lookup::ConfigNotFound)?) {
-        Ok(config) => docker_credential::get_credential_from_reader(&config[..], registry),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Lookup::ConfigNotFound),
-        Err(_) => Err(Lookup::ConfigReadError),
     }
 }

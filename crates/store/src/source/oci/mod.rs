@@ -1,6 +1,7 @@
 //! `oci://REGISTRY/REPO@DIGEST`: an artifact whose layers are files, or uncompressed archives of them.
 
 mod archive;
+mod credential;
 mod login;
 mod packing;
 

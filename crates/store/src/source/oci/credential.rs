@@ -1,0 +1,113 @@
+//! What `docker login` or `oras login` left behind. It is looked up for each login, so a new one needs no restart.
+
+use std::{env, fs, io, path::PathBuf, process::Stdio, sync::LazyLock, time::Duration};
+
+use docker_credential::{CredentialRetrievalError, DockerCredential};
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    process::{Child, Command},
+    sync::Semaphore,
+    time::timeout,
+};
+
+use crate::mount::Mount;
+
+/// A locked keyring or a dead metadata server never answers. A whole request gets 30 s.
+const HELPER_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_ANSWER_BYTES: u64 = 64 << 10;
+
+static HELPERS: Semaphore = Semaphore::const_new(16);
+/// A home directory may be on a mount that hangs.
+static HOME: LazyLock<Mount> = LazyLock::new(Mount::new);
+
+pub enum LookupError {
+    /// It may work next time.
+    Silent(String),
+    Unusable(String),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct HelperAnswer {
+    username: String,
+    secret: String,
+}
+
+/// Killed when dropped, with all that it has started.
+struct Helper(Child);
+
+pub async fn look_up(registry: &str) -> Result<Option<DockerCredential>, LookupError> {
+    let unusable = |cause| LookupError::Unusable(format!("Docker's config.json is unusable: {cause}"));
+    let Some(path) = config_path() else { return Ok(None) };
+    let config = match HOME.call(|_| fs::read(path)).await {
+        Ok(config) => config,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+            return Err(LookupError::Silent("reading Docker's config.json hangs".into()));
+        }
+        Err(error) => return Err(unusable(error.to_string())),
+    };
+    let mut config: Map<String, Value> =
+        serde_json::from_slice(&config).map_err(|it| unusable(it.to_string()))?;
+    // The library would run a helper on our thread, and wait for it for ever.
+    let [own, common] = ["credHelpers", "credsStore"].map(|key| config.remove(key).unwrap_or_default());
+    let [own, common] = [&own[registry], &common].map(|name| name.as_str().filter(|it| !it.is_empty()));
+    let written = Value::from(config).to_string();
+    let helper = match docker_credential::get_credential_from_reader(written.as_bytes(), registry) {
+        _ if own.is_some() => own,
+        Ok(credential) => return Ok(Some(credential)),
+        Err(CredentialRetrievalError::NoCredentialConfigured) => common,
+        Err(error) => return Err(unusable(error.to_string())),
+    };
+    let Some(program) = helper.map(|name| format!("docker-credential-{name}")) else { return Ok(None) };
+    let _turn = HELPERS.acquire().await;
+    let answer = timeout(HELPER_TIMEOUT, ask(&program, registry)).await;
+    let answer = answer.map_err(|_| LookupError::Silent(format!("{program} hangs")))?;
+    answer.map_err(|cause| LookupError::Unusable(format!("{program} failed: {cause}")))
+}
+
+fn config_path() -> Option<PathBuf> {
+    let place = |name, below| env::var_os(name).map(|dir| PathBuf::from(dir).join(below));
+    env::var_os("REGISTRY_AUTH_FILE")
+        .map(PathBuf::from)
+        .or_else(|| place("DOCKER_CONFIG", "config.json"))
+        .or_else(|| place("HOME", ".docker/config.json"))
+}
+
+async fn ask(program: &str, registry: &str) -> io::Result<Option<DockerCredential>> {
+    let mut command = Command::new(program);
+    command.arg("get").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
+    let mut helper = Helper(command.spawn()?);
+    // A helper need not read the question.
+    _ = helper.0.stdin.take().expect("it was piped").write_all(registry.as_bytes()).await;
+    let (answer, complaint) = tokio::try_join!(read(helper.0.stdout.take()), read(helper.0.stderr.take()))?;
+    if !helper.0.wait().await?.success() {
+        let has_none = answer.contains("credentials not found");
+        return if has_none { Ok(None) } else { Err(io::Error::other(complaint.trim())) };
+    }
+    // The parser's own error might quote the secret.
+    let HelperAnswer { username, secret } =
+        serde_json::from_str(&answer).map_err(|_| io::Error::other("its answer is malformed"))?;
+    Ok(Some(match &*username {
+        "<token>" => DockerCredential::IdentityToken(secret),
+        _ => DockerCredential::UsernamePassword(username, secret),
+    }))
+}
+
+async fn read(pipe: Option<impl AsyncRead + Unpin>) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    pipe.expect("it was piped").take(MAX_ANSWER_BYTES).read_to_end(&mut bytes).await?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+impl Drop for Helper {
+    fn drop(&mut self) {
+        // It has a pid only until it is reaped.
+        if let Some(group) = self.0.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
+            _ = kill_process_group(group, Signal::KILL);
+        }
+    }
+}
