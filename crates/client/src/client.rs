@@ -1,6 +1,7 @@
 use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
+    sync::{Arc, Weak},
     thread,
     time::{Duration, Instant},
 };
@@ -27,6 +28,13 @@ const FLEET_COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
 pub struct Client {
     socket: PathBuf,
     deadline: Option<Instant>,
+    wanted: Option<Weak<()>>,
+}
+
+/// Dropping it cancels its client's loads, within a quarter of a second.
+#[derive(Debug)]
+pub struct CancelOnDrop {
+    _wanted: Arc<()>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,12 +53,18 @@ pub struct LoadOptions {
 
 impl Client {
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into(), deadline: None }
+        Self { socket: socket.into(), deadline: None, wanted: None }
     }
 
     /// Stops waiting for answers at this time. A load has a timeout of its own.
     pub fn until(self, deadline: Option<Instant>) -> Self {
         Self { deadline, ..self }
+    }
+
+    /// For a load that another thread may cease to want. It then fails with [`Error::Cancelled`].
+    pub fn cancellable(self) -> (Self, CancelOnDrop) {
+        let wanted = Arc::new(());
+        (Self { wanted: Some(Arc::downgrade(&wanted)), ..self }, CancelOnDrop { _wanted: wanted })
     }
 
     /// Waits until all of `model` is verified and in memory, through any absence of the agent.
@@ -91,7 +105,7 @@ impl Client {
         self.persist(timeout, on_progress, |deadline, on_progress| {
             let mut connection = Connection::open(&self.socket, deadline)?;
             connection.send(request.clone())?;
-            outcome(&mut connection, deadline, on_progress)
+            self.outcome(&mut connection, deadline, on_progress)
         })
     }
 
@@ -105,6 +119,7 @@ impl Client {
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let (mut last, mut last_heard) = (Progress::default(), Instant::now());
         loop {
+            self.check_wanted()?;
             let attempt = attempt(deadline, &mut |progress| {
                 on_progress(&progress);
                 (last, last_heard) = (progress, Instant::now());
@@ -227,7 +242,7 @@ impl Client {
             early: options.early,
             with: with.into(),
         })?;
-        let leases: Result<_, _> = match outcome(&mut connection, deadline, on_progress)? {
+        let leases: Result<_, _> = match self.outcome(&mut connection, deadline, on_progress)? {
             Some(Reply::Ready { path, lease, with: others }) if others.len() == with.len() => {
                 let offers = [Offer { path, lease }].into_iter().chain(others);
                 offers.map(|offer| Lease::take(offer.path, offer.lease)).collect()
@@ -269,18 +284,27 @@ impl Client {
         let silent = || Error::NoAgent { socket: self.socket.clone(), source: ErrorKind::TimedOut.into() };
         connection.receive(deadline)?.ok_or_else(silent)
     }
-}
 
-/// The first reply that is not a report of progress. `None` at the deadline.
-fn outcome(
-    connection: &mut Connection,
-    deadline: Option<Instant>,
-    on_progress: &mut dyn FnMut(Progress),
-) -> Result<Option<Reply>, Error> {
-    loop {
-        match connection.receive(deadline)? {
-            Some(Reply::Progress(progress)) => on_progress(progress),
-            other => return Ok(other),
+    /// The first reply that is not a report of progress. `None` at the deadline.
+    fn outcome(
+        &self,
+        connection: &mut Connection,
+        deadline: Option<Instant>,
+        on_progress: &mut dyn FnMut(Progress),
+    ) -> Result<Option<Reply>, Error> {
+        loop {
+            match connection.receive(deadline)? {
+                Some(Reply::Progress(progress)) => on_progress(progress),
+                other => return Ok(other),
+            }
+            self.check_wanted()?;
+        }
+    }
+
+    fn check_wanted(&self) -> Result<(), Error> {
+        match &self.wanted {
+            Some(wanted) if wanted.strong_count() == 0 => Err(Error::Cancelled),
+            _ => Ok(()),
         }
     }
 }

@@ -19,6 +19,8 @@ pub enum Error {
     Socket { socket: PathBuf, source: io::Error },
     #[error("timed out while {}", doing(.last))]
     TimedOut { last: Progress },
+    #[error("the load was cancelled")]
+    Cancelled,
     #[error("cannot lock {path}; the agent's directories must be visible here, at the same paths")]
     Lease { path: PathBuf, source: io::Error },
     #[error("cannot read {path}")]

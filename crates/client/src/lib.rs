@@ -21,7 +21,7 @@ pub mod protocol;
 pub mod status;
 
 pub use chainload_model::{ModelRef, ShortRef, Tier};
-pub use client::{Client, LoadOptions};
+pub use client::{CancelOnDrop, Client, LoadOptions};
 pub use early::{ARRIVING_VARIABLE, Arriving, Files, Tensor};
 pub use error::Error;
 pub use lease::Lease;

@@ -85,9 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut cache = CompileCache::new(args.compile_cache, client.clone());
     let leases = client.load_with(&models[0], &models[1..], &options, |progress| {
         meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
-        if matches!(progress.stage, Stage::Restoring | Stage::Fetching) {
-            cache.begin();
-        }
+        cache.follow_model(progress.stage);
     });
     let leases = leases.map_err(|error| explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });

@@ -1,7 +1,7 @@
 //! Gives the command its own writable copy of a published compile cache.
 //!
 //! The engine can always compile again, so nothing here can fail a run. The cache never queues for space, and
-//! asks for it only after the model has its own.
+//! has any only while the model has its own. Otherwise the model could queue behind a load that waits for the cache's.
 
 use std::{
     env, fs, io,
@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Context;
-use chainload_client::{Client, Error, Lease, LoadOptions, ShortRef};
+use chainload_client::{CancelOnDrop, Client, Error, Lease, LoadOptions, ShortRef, Stage};
 
 use crate::{output, units};
 
@@ -35,7 +35,13 @@ pub struct Flags {
 pub struct CompileCache {
     flags: Flags,
     client: Client,
-    load: Option<Receiver<Result<Lease, Error>>>,
+    load: Option<Load>,
+}
+
+/// Dropping it cancels the load, or ends its lease.
+struct Load {
+    outcome: Receiver<Result<Lease, Error>>,
+    _wanted: CancelOnDrop,
 }
 
 impl CompileCache {
@@ -43,16 +49,23 @@ impl CompileCache {
         Self { flags, client, load: None }
     }
 
-    /// Loads it beside the model. Only the first call counts.
-    pub fn begin(&mut self) {
+    /// Loads it beside the model, and lets go if the model has to ask for space again, as after an agent's restart.
+    pub fn follow_model(&mut self, stage: Stage) {
+        match stage {
+            Stage::Restoring | Stage::Fetching => self.begin(),
+            _ => self.load = None,
+        }
+    }
+
+    fn begin(&mut self) {
         let (Some(cache), None) = (self.flags.compile_cache.clone(), &self.load) else { return };
-        let (client, (sender, load)) = (self.client.clone(), mpsc::channel());
+        let ((client, _wanted), (sender, outcome)) = (self.client.clone().cancellable(), mpsc::channel());
         let options = LoadOptions { no_wait: true, ..LoadOptions::default() };
         _ = thread::Builder::new().spawn(move || {
             let exact = client.resolve_patiently(&cache, None, |_| {});
             sender.send(exact.and_then(|cache| client.load(&cache, &options, |_| {})))
         });
-        self.load = Some(load);
+        self.load = Some(Load { outcome, _wanted });
     }
 
     /// Waits no longer than `time_left`. Returns a variable for the command, if it needs one to find the cache.
@@ -69,8 +82,8 @@ impl CompileCache {
         self.flags.compile_cache_dir.filter(|_| env::var_os(VLLM_ROOT).is_none()).map(|dir| (VLLM_ROOT, dir))
     }
 
-    fn copy(&self, load: &Receiver<Result<Lease, Error>>, time_left: Duration) -> anyhow::Result<()> {
-        let lease = load.recv_timeout(self.flags.compile_cache_wait.min(time_left)).ok();
+    fn copy(&self, load: &Load, time_left: Duration) -> anyhow::Result<()> {
+        let lease = load.outcome.recv_timeout(self.flags.compile_cache_wait.min(time_left)).ok();
         let lease = lease.context("it did not arrive in time (--compile-cache-wait)")??;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
         let place = place.context("there is no home directory; give --compile-cache-dir")?;
