@@ -1,19 +1,23 @@
 //! Whoever can open the socket may load and look. Changing what others get takes more.
 
+use std::sync::Arc;
+
 use anyhow::Context;
 use chainload_client::{Refusal, RefusalKind};
 use nix::unistd::{Gid, Group, Uid, User};
-use tokio::net::unix::UCred;
+use tokio::{net::unix::UCred, sync::Mutex};
 
 use crate::blocking;
 
 pub struct Access {
     admin_group: Option<Gid>,
+    /// One lookup at a time, since a user database that hangs keeps the thread.
+    lookup: Arc<Mutex<()>>,
 }
 
 impl Access {
     pub fn new(admin_group: Option<&str>) -> anyhow::Result<Self> {
-        Ok(Self { admin_group: admin_group.map(find_group).transpose()? })
+        Ok(Self { admin_group: admin_group.map(find_group).transpose()?, lookup: Arc::default() })
     }
 
     pub async fn require_admin(&self, client: UCred) -> Result<(), Refusal> {
@@ -22,12 +26,22 @@ impl Access {
             return Ok(());
         }
         if let Some(gid) = self.admin_group
-            && (gid.as_raw() == client.gid() || blocking(move || is_member(uid, gid)).await)
+            && (gid.as_raw() == client.gid() || self.is_member(uid, gid).await)
         {
             return Ok(());
         }
         let rule = "only root, the agent's user and its --admin-group may pin, unpin, evict or prefetch";
         Err(Refusal::new(RefusalKind::Denied, rule))
+    }
+
+    async fn is_member(&self, uid: Uid, gid: Gid) -> bool {
+        let turn = self.lookup.clone().lock_owned().await;
+        blocking(move || {
+            let _turn = turn;
+            let (user, group) = (User::from_uid(uid).ok().flatten(), Group::from_gid(gid).ok().flatten());
+            user.zip(group).is_some_and(|(user, group)| group.mem.contains(&user.name))
+        })
+        .await
     }
 }
 
@@ -37,8 +51,4 @@ pub fn find_group(group: &str) -> anyhow::Result<Gid> {
         Ok(number) => Ok(Gid::from_raw(number)),
         Err(_) => Ok(Group::from_name(group)?.with_context(|| format!("there is no group `{group}`"))?.gid),
     }
-}
-
-fn is_member(uid: Uid, gid: Gid) -> bool {
-    matches!((User::from_uid(uid), Group::from_gid(gid)), (Ok(Some(user)), Ok(Some(group))) if group.mem.contains(&user.name))
 }

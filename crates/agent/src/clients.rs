@@ -4,7 +4,6 @@
 //! its connection asks again, as it does when the agent restarts.
 
 use std::{
-    cmp::Reverse,
     collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
@@ -35,40 +34,38 @@ struct Client {
 pub type Silence = Arc<Mutex<Option<Instant>>>;
 
 impl Clients {
-    /// Waits a little if it has to make room.
+    /// It never waits for a client, since whoever could make it wait could shut the socket.
     pub async fn admit<F>(&mut self, user: u32, serve: impl FnOnce(Silence) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let limit = max_clients();
-        loop {
-            self.0.retain(|client| !client.task.is_finished());
-            if self.0.len() < limit {
-                break;
-            }
-            match self.least_deserving() {
-                Some(at) => self.0.swap_remove(at).task.abort(),
-                None => tokio::time::sleep(GRACE / 10).await,
-            }
+        self.0.retain(|client| !client.task.is_finished());
+        while self.0.len() >= limit
+            && let Some(at) = self.least_deserving()
+        {
+            let Client { task, .. } = self.0.swap_remove(at);
+            task.abort();
+            // This gives back its descriptor, and gives the other clients a turn.
+            _ = task.await;
         }
         let (came, silence) = (Instant::now(), Silence::new(Some(Instant::now()).into()));
         self.0.push(Client { user, came, task: tokio::spawn(serve(silence.clone())), silence });
     }
 
-    /// The one that has been silent the longest, or else the last to come, which loses the least.
+    /// The one that has been silent the longest, if silence is the trouble. Otherwise the last to come, which
+    /// loses the least, but for those that have only just come.
     fn least_deserving(&self) -> Option<usize> {
         let mut counts = HashMap::new();
         self.0.iter().for_each(|client| *counts.entry(client.user).or_insert(0) += 1);
-        let (greediest, _) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+        let (greediest, count) = counts.into_iter().max_by_key(|&(_, count)| count)?;
         let theirs = || self.0.iter().enumerate().filter(|(_, client)| client.user == greediest);
-        let silent = theirs().filter_map(|(at, client)| Some((at, (*client.silence.lock())?)));
-        match silent.min_by_key(|&(_, since)| since) {
-            Some((at, since)) => (since.elapsed() >= GRACE).then_some(at),
-            None => {
-                let waiting = theirs().filter(|(_, client)| client.came.elapsed() >= GRACE);
-                waiting.min_by_key(|(_, client)| Reverse(client.came)).map(|(at, _)| at)
-            }
-        }
+        let silent = || theirs().filter_map(|(at, client)| client.silence.lock().zip(Some(at)));
+        let quietest =
+            silent().min().filter(|(since, _)| since.elapsed() >= GRACE || silent().count() > count / 2);
+        let arrivals = || theirs().map(|(at, client)| (client.came, at));
+        let latest = || arrivals().filter(|(came, _)| came.elapsed() >= GRACE).max();
+        quietest.or_else(latest).or_else(|| arrivals().min()).map(|(_, at)| at)
     }
 }
 

@@ -3,25 +3,34 @@
 //! The lease keeps such a load going, and no connection or helper process does. So the weights arrive whoever
 //! is killed, and the next agent finds the load again by its lease.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use chainload_cache::{Arrivals, Fill, Placement, Priority, View};
 use chainload_client::{
     Refusal, RefusalKind,
     protocol::{Reply, Until},
 };
-use chainload_model::Manifest;
+use chainload_model::{Digest, Manifest, Tier};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use tokio::{sync::watch, time::sleep};
+use parking_lot::Mutex;
+use tokio::{sync::watch, task::AbortHandle, time::sleep};
 use tracing::{info, warn};
 
 use crate::{Agent, load::Load};
 
 /// The kernel announces no end of a lease.
 const BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
+
+/// The tasks that keep early loads going: one for each copy of a version, however many readers have come and gone.
+#[derive(Default)]
+pub struct EarlyLoads(Mutex<HashMap<(Digest, Vec<Tier>), AbortHandle>>);
 
 /// A load that shows each file as it lands. It moves only while one of its methods is awaited.
 pub struct Arrival {
@@ -67,8 +76,16 @@ impl Arrival {
 
     /// Carries on in the background, for as long as anyone leases the version.
     pub fn carry_on(self) {
-        if self.whole.peek().is_none() {
-            tokio::spawn(async move { while_leased(&self.load, self.whole.clone()).await });
+        if self.whole.peek().is_some() {
+            return;
+        }
+        let (agent, copy) = (self.load.agent.clone(), (self.load.model.digest, self.fill.tiers()));
+        let task = tokio::spawn(async move { while_leased(&self.load, self.whole.clone()).await });
+        let mut tasks = agent.early_loads.0.lock();
+        tasks.retain(|_, task| !task.is_finished());
+        // The latest reader's load takes over, since an error that is older than that reader must not end it.
+        if let Some(earlier) = tasks.insert(copy, task.abort_handle()) {
+            earlier.abort();
         }
     }
 }
@@ -88,7 +105,10 @@ pub async fn wait(load: &Arc<Load>, until: Until) -> Result<(), Refusal> {
         Until::File(path) => (Some(find(load, &manifest, &path)?), 0),
         Until::Files(count) => (None, count),
     };
-    let fill = load.admit(manifest, Placement::Memory, false).await?;
+    // A whole copy in RAM is no use to a reader that is inside the accelerator's directory.
+    let in_accel = load.agent.cache.is_awaited_in_accel(load.model.digest);
+    let placement = if in_accel { Placement::Only(Tier::Accel) } else { Placement::Memory };
+    let fill = load.admit(manifest, placement, false).await?;
     let enough = |files: &BTreeSet<_>| files.len() >= count && file.is_none_or(|file| files.contains(&file));
     Arrival::begin(load.clone(), fill).await?.until(enough).await
 }

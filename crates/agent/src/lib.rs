@@ -49,6 +49,7 @@ struct Agent {
     registry: Registry,
     access: access::Access,
     loads: load::Loads,
+    early_loads: early::EarlyLoads,
     last_list: manage::LastList,
     restore_from_peers: bool,
     slow_disk: slow_disk::SlowDisk,

@@ -33,8 +33,17 @@ pub struct Loads {
     transfers: PerVersion<()>,
 }
 
-/// Work for a version, and the names that it was asked for and done under.
-type PerVersion<T> = SharedWork<Digest, ([String; 2], Result<T, Refusal>)>;
+type PerVersion<T> = SharedWork<Digest, Attempt<T>>;
+
+/// Work that the loads of a version have shared.
+#[derive(Clone)]
+struct Attempt<T> {
+    outcome: Result<T, Refusal>,
+    /// That it was asked for under, and done under.
+    names: [String; 2],
+    /// A failure says how storage was at this time, which may be seconds before the attempt ended.
+    as_of: Instant,
+}
 
 #[derive(Clone)]
 pub struct LoadState {
@@ -61,6 +70,7 @@ enum Step {
 pub struct Load {
     pub agent: Arc<Agent>,
     id: u64,
+    asked: Instant,
     pub model: ModelRef,
     priority: Priority,
     pub is_onlooker: bool,
@@ -79,7 +89,8 @@ impl Load {
     fn new(agent: &Arc<Agent>, model: ModelRef, priority: Priority, is_onlooker: bool) -> Self {
         let id = agent.loads.next_id.fetch_add(1, Ordering::Relaxed);
         let _awaited = (priority == Priority::Reader).then(|| agent.relay.awaited(model.digest));
-        let load = Self { agent: agent.clone(), id, model, priority, is_onlooker, _awaited };
+        let load =
+            Self { agent: agent.clone(), id, asked: Instant::now(), model, priority, is_onlooker, _awaited };
         load.enter(Step::Asked);
         load
     }
@@ -134,7 +145,8 @@ impl Load {
         self.share(&self.agent.loads.manifests, fetch).await
     }
 
-    /// Storage is searched by name, so a failure under another name is no answer to this load.
+    /// Storage is searched by name, so a failure under another name is no answer to this load. Nor is one from
+    /// before the load was asked for, since storage may have been mended in between.
     async fn share<T: Clone, F>(
         &self,
         running: &PerVersion<T>,
@@ -147,11 +159,15 @@ impl Load {
         loop {
             let (agent, own, work) = (self.agent.clone(), self.model.clone(), work.clone());
             let attempt = async move {
+                let began = Instant::now();
                 let used = if is_retry { best_name(&agent, &own).await } else { own.clone() };
-                ([own.name, used.name.clone()], work(agent, used).await)
+                let names = [own.name, used.name.clone()];
+                let outcome = work(agent.clone(), used).await;
+                let trouble = agent.relay.storage_trouble().filter(|trouble| trouble.version == own.digest);
+                Attempt { outcome, names, as_of: trouble.map_or(began, |trouble| trouble.seen) }
             };
-            let (names, outcome) = running.join(self.model.digest, attempt).await;
-            if outcome.is_ok() || names.contains(&self.model.name) {
+            let Attempt { outcome, names, as_of } = running.join(self.model.digest, attempt).await;
+            if outcome.is_ok() || (names.contains(&self.model.name) && (is_retry || as_of >= self.asked)) {
                 return outcome;
             }
             is_retry = true;
@@ -236,6 +252,11 @@ impl Loads {
 }
 
 impl LoadState {
+    /// Until then, the version is only somebody's word.
+    pub fn has_manifest(&self) -> bool {
+        !matches!(self.step, Step::Asked | Step::Manifest)
+    }
+
     pub fn progress(&self, transfers: &[TransferStatus]) -> Progress {
         let transfer = transfers.iter().find(|transfer| transfer.version == self.model.digest);
         let waiting_for = transfer.and_then(|transfer| transfer.chain.waiting_for.clone());

@@ -6,17 +6,18 @@ use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_model::ShortRef;
 use tokio::time::timeout;
 
-use crate::Agent;
+use crate::{Agent, load::LoadState};
 
 /// A version that is here is not kept waiting for a store that is down.
 const PATIENCE_WITH_A_COPY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(20);
 
 impl Agent {
-    /// Among the versions that the store lists, and those that this node holds or is loading.
+    /// Among the versions that the store lists, and those that this node holds or has the manifest of.
     pub async fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Refusal> {
         let held = self.cache.models().into_iter();
-        let mut known: Vec<_> = held.chain(self.loads.states().into_iter().map(|load| load.model)).collect();
+        let real = self.loads.states().into_iter().filter(LoadState::has_manifest);
+        let mut known: Vec<_> = held.chain(real.map(|load| load.model)).collect();
         let patience =
             if known.iter().any(|model| short.matches(model)) { PATIENCE_WITH_A_COPY } else { PATIENCE };
         let trouble = match timeout(patience, self.store.candidates(short)).await {

@@ -160,6 +160,7 @@ fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
         registry,
         access,
         loads: Default::default(),
+        early_loads: Default::default(),
         last_list: Default::default(),
         restore_from_peers: config.restore_from_peers,
         slow_disk: SlowDisk::new(&config.state_dir),

@@ -77,6 +77,13 @@ impl Cache {
             .collect()
     }
 
+    /// Whether an early reader waits for a copy that lies wholly in the accelerator.
+    pub fn is_awaited_in_accel(&self, version: Digest) -> bool {
+        let is_it =
+            |it: &Entry| it.is_awaited() && it.replica.layout.satisfies(crate::Placement::Only(Tier::Accel));
+        self.ledger().versions.get(&version).is_some_and(|version| version.in_memory().any(is_it))
+    }
+
     pub fn manifest(&self, version: Digest) -> Option<Arc<Manifest>> {
         self.ledger().versions.get(&version).map(|version| version.manifest.clone())
     }

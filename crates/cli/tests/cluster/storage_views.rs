@@ -89,3 +89,20 @@ fn a_peer_with_another_secret_is_reported_as_that() -> Result<()> {
     assert!(status.contains("0 not answering, 1 refusing") && status.contains(cause), "{status}");
     Ok(())
 }
+
+#[test]
+fn a_load_does_not_fail_on_an_error_from_before_it_was_asked_for() -> Result<()> {
+    let mut cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
+    // A loader that never reaches storage puts off the failure by some seconds.
+    cluster.nodes[1].store_url = format!("http://{}", TcpListener::bind("127.0.0.1:0")?.local_addr()?);
+    cluster.start_agents(cluster.all())?;
+    let (folder, bytes) = (cluster.store_dir().join("m"), [7; 1000]);
+    fs::create_dir(&folder)?;
+    fs::write(folder.join("w.bin"), bytes)?;
+    let model = cluster.publish_folder("m", "m", 4096)?;
+    fs::write(folder.join("w.bin"), &bytes[..10])?;
+    let earlier = cluster.load_on([1, 0], &model)?;
+    until_it_says(&earlier[1], "storage fails this one")?;
+    fs::write(folder.join("w.bin"), bytes)?;
+    cluster.load(0, &model)?.served().map(drop)
+}

@@ -1,5 +1,5 @@
 //! What is wrong with this node's storage, and with its peers' set-up, for whoever has to mend it.
-//! Nothing is decided from this.
+//! Nothing is decided from this, but whether a failure is older than a load.
 
 use std::{
     collections::BTreeMap,
@@ -39,7 +39,7 @@ pub struct StorageTrouble {
     is_version_real: bool,
     /// A stale mirror gets most chunks right, so a good read shows little unless a new load made it.
     ends_with_good_read: bool,
-    seen: Instant,
+    pub seen: Instant,
     logged: Instant,
 }
 

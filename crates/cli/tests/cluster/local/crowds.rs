@@ -64,6 +64,51 @@ fn readers_of_a_version_with_many_files_and_listings_take_a_thread_each() -> Res
 }
 
 #[test]
+fn a_mistyped_digest_does_not_make_a_short_one_ambiguous() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let short = &model[..14];
+    let _typo =
+        crowd(&host, 1, |_| json!({"protocol": 1, "op": "load", "model": format!("{short}{:052}", 0)}))?;
+    assert_eq!(host.connect()?.ask("resolve", short)?["model"], model);
+    Ok(())
+}
+
+#[test]
+fn a_client_that_keeps_talking_keeps_nobody_off_a_full_socket() -> Result<()> {
+    let host = Host::new()?;
+    let (a, b, agent) =
+        (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?, host.agent(&[])?);
+    let limit = Rlimit { current: Some(256), ..getrlimit(Resource::Nofile) };
+    prlimit(Some(Pid::from_child(&agent.0)), Resource::Nofile, limit)?;
+    let (_reader, mut chatty) = (host.reader(&a)?, host.connect()?);
+    std::thread::spawn(move || while chatty.ask("leased", "").is_ok() {});
+    let mut queued = Vec::new();
+    for _ in 1..256 / 4 {
+        queued.push_mut(host.connect()?).say("load", &b)?;
+    }
+    queued[62].0.read_line(&mut String::new())?;
+    // Nor may each of those that are ahead in the backlog cost a wait.
+    let _ahead: Vec<_> = (0..400).map(|_| host.connect()).collect();
+    host.load(&a).map(drop)
+}
+
+#[test]
+fn early_loads_whose_readers_have_gone_do_not_pile_up() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish_as("a", &[("w.bin", 2_000_000)])?;
+    let _agent = host.agent(&["--max-storage-rate", "10kB"])?;
+    let mut engine = Background::start(&mut host.early(&model, &[], "echo started; read _"))?;
+    engine.lines().next();
+    for _ in 0..20 {
+        succeeds(host.early(&model, &[], "true"))?;
+    }
+    let status: Value = serde_json::from_str(&succeeds(host.command(&["status", "--json"]))?)?;
+    assert_eq!(status["nodes"][0]["loads"][0]["readers"], 1);
+    Ok(())
+}
+
+#[test]
 fn only_the_agents_user_can_lock_an_entry_of_the_registry() -> Result<()> {
     let host = Host::new()?;
     let _agent = host.agent(&["--registry-dir", "home/registry"])?;

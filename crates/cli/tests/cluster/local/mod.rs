@@ -3,6 +3,7 @@
 mod crowds;
 mod exhaustion;
 mod leases;
+mod meetings;
 mod rot;
 mod users;
 
@@ -75,10 +76,15 @@ impl Host {
 
     /// Random files `0`, `1` and so on.
     fn publish(&self, name: &str, sizes: &[usize]) -> Result<String> {
+        let files = sizes.iter().enumerate().map(|(at, &size)| (at.to_string(), size));
+        self.publish_as(name, &Vec::from_iter(files))
+    }
+
+    fn publish_as(&self, name: &str, files: &[(impl AsRef<Path>, usize)]) -> Result<String> {
         let folder = self.folder(&format!("store/{name}"), 0o755)?;
-        for (at, &size) in sizes.iter().enumerate() {
-            let bytes: Vec<_> = std::iter::repeat_with(|| fastrand::u8(..)).take(size).collect();
-            fs::write(folder.join(at.to_string()), bytes)?;
+        for (file, size) in files {
+            let bytes: Vec<_> = std::iter::repeat_with(|| fastrand::u8(..)).take(*size).collect();
+            fs::write(folder.join(file), bytes)?;
         }
         succeeds(
             self.command_as(None, &["publish", name, "--name", name, "--chunk-size", &CHUNK.to_string()]),
@@ -137,6 +143,10 @@ impl Host {
 
     fn run(&self, model: &str, script: &str) -> Command {
         self.command(&["run", model, "--", "sh", "-c", script, "{}"])
+    }
+
+    fn early(&self, model: &str, flags: &[&str], script: &str) -> Command {
+        self.command(&[&["run", model, "--early"], flags, &["--", "sh", "-c", script, "{}"]].concat())
     }
 
     /// Loads a version, compares it with the store's, and returns its directory.

@@ -58,3 +58,16 @@ fn an_idle_agent_finds_rot_in_memory_and_on_disk() -> Result<()> {
     holds(3, 3)?;
     host.load(&model).map(drop)
 }
+
+#[test]
+fn a_prefetch_that_only_waits_for_space_does_not_stop_the_scrub() -> Result<()> {
+    let host = Host::new()?;
+    let (a, b) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
+    let _agent = host.agent(&["--scrub-every", "0.1"])?;
+    let (_reader, dir) = host.reader(&a)?;
+    succeeds(host.command(&["prefetch", &b, "--detach"]))?;
+    wait_until("the prefetch waits", || host.log().contains("load queued"))?;
+    flip(&dir.join("0"), 5)?;
+    // Not by asking the agent, which might make it look.
+    wait_until("the scrub finds it", || host.log().contains("have changed"))
+}

@@ -1,0 +1,60 @@
+//! Where two features meet: each of these once worked alone, and hung or failed beside the other.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+
+fn version(host: &Host, model: &str) -> Value {
+    let listed = host.connect().and_then(|mut line| line.ask("list", "")).unwrap();
+    listed["versions"].as_array().unwrap().iter().find(|it| it["model"] == model).cloned().unwrap_or_default()
+}
+
+#[test]
+fn a_compile_cache_lets_go_when_its_model_has_to_queue_again() -> Result<()> {
+    let host = Host::new()?;
+    let [a, b, kernels] = [("a", 1_800_000), ("b", 2_700_000), ("kernels", 400_000)]
+        .map(|(name, size)| host.publish(name, &[size]).unwrap());
+    let agent = host.agent(&[])?;
+    host.load(&kernels)?;
+    drop(agent);
+    let agent = host.agent(&["--max-storage-rate", "10kB"])?;
+    let flags = ["--compile-cache", &kernels, "--compile-cache-dir", "home/kernels"];
+    let script = ["--", "diff", "-r", "home/kernels", "store/kernels"];
+    let mut first = Background::start(&mut host.command(&[&["run", &a], &flags[..], &script].concat()))?;
+    wait_until("the cache is leased", || version(&host, &kernels)["leased"] == true)?;
+    wait_until("by its client", || version(&host, &kernels)["holders"][0]["pid"] == first.0.id())?;
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    // So that the other is first with the next agent.
+    kill_process(Pid::from_child(&first.0), Signal::STOP)?;
+    drop(agent);
+    let _agent = host.agent(&[])?;
+    let mut second = Background::start(&mut host.run(&b, "true"))?;
+    wait_until("it waits for the cache's space", || host.log().contains("held by kernels@"))?;
+    kill_process(Pid::from_child(&first.0), Signal::CONT)?;
+    assert_eq!((first.exit_code()?, second.exit_code()?), (0, 0));
+    Ok(())
+}
+
+#[test]
+fn an_early_reader_in_the_accelerator_gets_its_files_from_the_next_agent() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish_as("a", &[("w.bin", 2_000_000)])?;
+    let start =
+        |more: &[&str]| host.agent(&[&["--accel-dir", "home/accel", "--accel-size", "3MB"], more].concat());
+    let agent = host.agent(&[])?;
+    host.load(&model)?;
+    drop(agent);
+    // Copying up takes no time, so the copy in RAM is kept from the agent until the reader has started.
+    fs::rename(host.path("home/ram"), host.path("home/hidden"))?;
+    let agent = start(&["--ram-size", "0", "--max-storage-rate", "10kB"])?;
+    let script =
+        "cd $0; echo started; until [ -e w.bin ]; do sleep 0.05; done; cmp w.bin $OLDPWD/store/a/w.bin";
+    let mut engine = Background::start(&mut host.early(&model, &["--tier", "accel"], script))?;
+    engine.lines().next();
+    drop(agent);
+    _ = fs::remove_dir_all(host.path("home/ram"));
+    fs::rename(host.path("home/hidden"), host.path("home/ram"))?;
+    let _agent = start(&[])?;
+    assert_eq!(engine.exit_code()?, 0);
+    Ok(())
+}
