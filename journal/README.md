@@ -38,6 +38,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 ## The cache
 
 - [tiers-and-leases](tiers-and-leases.md): One mechanism makes every move between tiers, and the kernel holds leases.
+- [fitting-a-set](fitting-a-set.md): One calculation places one version or several, and all are reserved at once.
 - [eviction-policy](eviction-policy.md): Which version to evict, and why not the least recently used.
 - [evicting-while-fetching](evicting-while-fetching.md): A load starts on credit, while its victims are still going.
 - [restoring-from-peers](restoring-from-peers.md): After a reboot, the disk may race the links.

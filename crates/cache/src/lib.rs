@@ -43,7 +43,7 @@ mod tiers;
 /// on a model.
 pub mod decisions {
     pub use crate::{
-        admission::ticket::{POLL_INTERVAL, Ticket, Verdict},
+        admission::ticket::{Admitted, POLL_INTERVAL, Ticket, Verdict},
         ledger::{
             Demotion, Ledger,
             backend::{PendingRemoval, StoredReplica, TierBackend},

@@ -5,7 +5,7 @@ use std::{fmt, io, sync::Arc};
 use chainload_model::{Manifest, ModelRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{Tier, space::Space};
+use crate::Tier;
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -67,17 +67,6 @@ pub enum AdmitError {
     WouldWait(WaitingFor),
     #[error("cannot write to its tier: {0}")]
     Io(#[from] io::Error),
-}
-
-impl AdmitError {
-    pub(crate) fn never_fit_together(requests: &[&Request], caps: Space) -> Self {
-        let sizes = || requests.iter().flat_map(|request| request.manifest.files()).map(|file| file.size);
-        Self::NeverFits {
-            needed_bytes: sizes().sum(),
-            largest_file_bytes: sizes().max().unwrap_or(0),
-            caps: requests[0].placement.tiers().into_iter().map(|tier| (tier, caps[tier])).collect(),
-        }
-    }
 }
 
 impl Request {

@@ -1,23 +1,24 @@
-//! Lets loads in. A load gets its whole reservation or none of it, so loads cannot deadlock. No I/O.
+//! Lets loads in. A load of one version or of several gets its whole reservation at once, or none of it, so
+//! loads cannot deadlock. No I/O.
 //!
 //! A load that needs no new space does not wait for its turn: a restarting server must not wait behind
 //! a load that is waiting for it. Only a [drain](crate::queue) holds it back, and not for good.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use tokio::sync::watch;
 
 use crate::{
-    AdmitError, Obstacle, Placement, Priority, Request, Tier, WaitingFor,
+    AdmitError, Obstacle, Placement, Priority, Request, WaitingFor,
+    admission::member::Member,
     ledger::{
         Demotion, Ledger,
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
-        layout::{Layout, Sizes},
-        plan::{Hold, Plan, Step},
-        version::{Claim, Entry, Purpose},
+        plan::{Hold, Plan, Spot, Step, Want},
+        version::{Claim, Purpose},
     },
-    queue::{Delay, Place, Standing},
+    queue::{Delay, MAKING_ROOM, Place, Standing},
     space::Space,
 };
 
@@ -31,53 +32,70 @@ const LETTING_GO: Duration = Duration::from_millis(200);
 /// second. Moving 640 GB first would take longer than fetching it.
 const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
 
-const MAKING_ROOM: Delay = (WaitingFor::Eviction, Standing::Moving);
-
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
 pub struct Ticket {
-    pub(super) request: Request,
-    pub(super) sizes: Sizes,
-    pub(crate) place: Place,
+    /// Each version once, the largest first, since that gains most from the accelerator.
+    members: Vec<Member>,
+    /// For each request, its place in `members`.
+    order: Vec<usize>,
+    placement: Placement,
+    priority: Priority,
+    no_wait: bool,
+    place: Place,
     has_demoted: bool,
     waits_for_disk_since: Option<Duration>,
-    doubted_since: Option<Duration>,
+    waits_for_load_since: Option<Duration>,
 }
 
 pub enum Verdict<R: StoredReplica> {
-    /// A prefetch hears on the channel when a reader needs its space.
-    Enter(Arc<Claim<R>>, Option<watch::Receiver<()>>),
+    /// One for each request.
+    Enter(Vec<Admitted<R>>),
     Wait(WaitingFor),
     /// Start this copy, and wait.
     Demote(Demotion<R>),
     Refuse(AdmitError),
 }
 
+pub struct Admitted<R: StoredReplica> {
+    pub claim: Arc<Claim<R>>,
+    /// A prefetch hears here when a reader needs its space.
+    pub preempted: Option<watch::Receiver<()>>,
+}
+
 enum Move {
-    Claim(ReplicaId),
+    /// A replica for each member.
+    Claim(Vec<ReplicaId>),
+    Refuse,
     Demote(ReplicaId),
     Evict(Vec<ReplicaId>),
 }
 
 impl Ticket {
-    pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, request: Request) -> Result<Self, AdmitError> {
-        let (sizes, caps) = (Sizes::new(&request.manifest, ledger.tiers.granules()), ledger.tiers.caps());
-        if holding(ledger, &request).is_none() && sizes.place(request.placement, caps).is_none() {
-            let tiers = request.placement.tiers();
-            return Err(AdmitError::NeverFits {
-                needed_bytes: sizes.whole(tiers[0])[tiers[0]],
-                largest_file_bytes: request.manifest.files().iter().map(|file| file.size).max().unwrap_or(0),
-                caps: tiers.into_iter().map(|tier| (tier, caps[tier])).collect(),
-            });
-        }
-        let place = ledger.queue.join(&request);
-        Ok(Self {
-            request,
-            sizes,
-            place,
+    /// # Panics
+    /// If there is no request. The first one's terms hold for all.
+    pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Self {
+        let Request { placement, priority, no_wait, .. } = requests[0];
+        let key = |request: &Request| (Reverse(request.manifest.total_bytes()), request.manifest.digest());
+        let mut distinct = Vec::from_iter(&requests);
+        distinct.sort_by_key(|request| key(request));
+        distinct.dedup_by_key(|request| key(request));
+        Self {
+            order: requests
+                .iter()
+                .map(|request| distinct.partition_point(|it| key(it) < key(request)))
+                .collect(),
+            members: distinct
+                .iter()
+                .map(|request| Member::new(request, placement, ledger.tiers.granules()))
+                .collect(),
+            placement,
+            priority,
+            no_wait,
+            place: ledger.queue.join(&requests),
             has_demoted: false,
             waits_for_disk_since: None,
-            doubted_since: None,
-        })
+            waits_for_load_since: None,
+        }
     }
 
     /// Due every [`POLL_INTERVAL`]. All of a ledger's tickets count `now` from the same moment.
@@ -89,8 +107,9 @@ impl Ticket {
     ) -> Verdict<M::Replica> {
         ledger.refresh();
         let mut demotion = None;
-        let delay = match self.check_drain(ledger, now).and_then(|()| self.attempt(ledger)) {
-            Ok(Move::Claim(id)) => return self.enter(ledger, id),
+        let delay = match self.attempt(ledger, now) {
+            Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
+            Ok(Move::Refuse) => return Verdict::Refuse(self.never_fits(ledger.tiers.caps())),
             Ok(Move::Demote(id)) => {
                 self.has_demoted = true;
                 demotion = ledger.reserve_demotion(id);
@@ -108,7 +127,7 @@ impl Ticket {
         ledger.queue.handle_delay(self.place, &delay, now);
         match delay {
             (reason, standing)
-                if self.request.no_wait && standing != Standing::Moving && !self.doubts(&reason, now) =>
+                if self.no_wait && standing != Standing::Moving && !self.may_clear_soon(&reason, now) =>
             {
                 Verdict::Refuse(AdmitError::WouldWait(reason))
             }
@@ -121,97 +140,81 @@ impl Ticket {
     }
 
     /// A load that is in the way may have been cancelled just before we came.
-    fn doubts(&mut self, reason: &WaitingFor, now: Duration) -> bool {
+    fn may_clear_soon(&mut self, reason: &WaitingFor, now: Duration) -> bool {
         let WaitingFor::Space { held_by, .. } = reason else { return false };
         held_by.iter().any(|(_, obstacle)| *obstacle == Obstacle::Loading)
-            && now < *self.doubted_since.get_or_insert(now) + LETTING_GO
+            && now < *self.waits_for_load_since.get_or_insert(now) + LETTING_GO
     }
 
-    fn enter<M: TierBackend>(&self, ledger: &mut Ledger<M>, id: ReplicaId) -> Verdict<M::Replica> {
-        let (digest, is_prefetch) =
-            (self.request.manifest.digest(), self.request.priority == Priority::Prefetch);
+    fn enter<M: TierBackend>(&self, ledger: &mut Ledger<M>, ids: &[ReplicaId]) -> Verdict<M::Replica> {
+        let is_prefetch = self.priority == Priority::Prefetch;
         let purpose = if is_prefetch { Purpose::Prefetch } else { Purpose::Reader };
-        let claim = ledger.entry_mut(id).expect("found under the same lock").claim(purpose);
-        ledger.policy.handle_use(&self.request.model());
-        Verdict::Enter(claim, is_prefetch.then(|| ledger.versions[&digest].preempt.subscribe()))
+        let admit = |&member: &usize| {
+            let claim = ledger.entry_mut(ids[member]).expect("found under the same lock").claim(purpose);
+            let model = &self.members[member].model;
+            ledger.policy.handle_use(model);
+            Admitted {
+                claim,
+                preempted: is_prefetch.then(|| ledger.versions[&model.digest].preempt.subscribe()),
+            }
+        };
+        Verdict::Enter(self.order.iter().map(admit).collect())
+    }
+
+    fn attempt<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<Move, Delay> {
+        let turn = ledger.queue.check_turn(self.place);
+        let reserved = self.members.iter().map(|it| it.reserved(ledger).map(|entry| entry.replica.id));
+        if let Some(ids) = reserved.collect::<Option<Vec<_>>>() {
+            self.check_drain(ledger, now)?;
+            // Or a preempted prefetch would come straight back.
+            if self.priority == Priority::Prefetch
+                && self.members.iter().any(|it| it.is_only_prefetched(ledger))
+            {
+                turn.clone()?;
+            }
+            return turn.ok().and_then(|()| self.promote(ledger)).unwrap_or(Ok(Move::Claim(ids)));
+        }
+        let (plan, wants) =
+            (self.plan(ledger), Vec::from_iter(self.members.iter().map(|it| it.want(ledger))));
+        if !plan.could_ever_fit(&wants, self.placement) {
+            return Ok(Move::Refuse);
+        }
+        self.members.iter().try_for_each(|member| member.check_other_load(ledger, self.priority))?;
+        turn?;
+        if !self.placement.is_disk() && is_demoting(ledger) {
+            return Err(MAKING_ROOM);
+        }
+        self.take_step(ledger, &plan, plan.admit(&wants, self.placement))
     }
 
     fn check_drain<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
-        let Some(space) = holding(ledger, &self.request).map(|entry| entry.charge) else { return Ok(()) };
-        if self.request.priority == Priority::Prefetch
-            || ledger.versions[&self.request.manifest.digest()].pinned
-        {
-            return Ok(());
-        }
+        let may_wait =
+            |it: &&Member| self.priority == Priority::Reader && !ledger.versions[&it.model.digest].pinned;
+        let space =
+            self.members.iter().filter(may_wait).filter_map(|it| it.whole(ledger)).map(|it| it.charge).sum();
         ledger.queue.check_drain(self.place, space, now)
     }
 
-    fn attempt<M: TierBackend>(&self, ledger: &mut Ledger<M>) -> Result<Move, Delay> {
-        let Request { placement, priority, .. } = self.request;
-        let turn = ledger.queue.check_turn(self.place);
-        let loading = own(ledger, &self.request).find(|entry| entry.is_loading());
-        let joinable = loading.filter(|entry| entry.replica.layout.satisfies(placement));
-        let joinable = joinable.map(|entry| entry.replica.id);
-        if let Some(entry) = holding(ledger, &self.request) {
-            let (id, may_rise) = (
-                entry.replica.id,
-                placement == Placement::Memory && entry.replica.layout.home != Tier::Accel,
-            );
-            if may_rise && loading.is_none() && turn.is_ok() && !entry.is_claimed() && !entry.is_leased() {
-                return self.promote(ledger, id);
-            }
-            return Ok(Move::Claim(joinable.filter(|_| may_rise).unwrap_or(id)));
-        }
-        if let Some(id) = joinable {
-            // Or a preempted prefetch would come straight back.
-            if priority == Priority::Prefetch
-                && !loading.is_some_and(|entry| entry.is_claimed_for(Purpose::Reader))
-            {
-                turn?;
-            }
-            return Ok(Move::Claim(id));
-        }
-        if let Some(other) = loading {
-            if priority == Priority::Reader && !other.is_claimed_for(Purpose::Reader) {
-                ledger.versions[&self.request.manifest.digest()].preempt.send_replace(());
-                return Err(MAKING_ROOM);
-            }
-            return Err((WaitingFor::OtherLoad, Standing::Aside));
-        }
-        // Those ahead may be waiting for an early reader, whose load must therefore not wait for them.
-        let awaited =
-            own(ledger, &self.request).find(|it| it.is_awaited() && it.replica.layout.satisfies(placement));
-        if let Some(awaited) = awaited {
-            return Ok(Move::Claim(awaited.replica.id));
-        }
-        turn?;
-        if !placement.is_disk() && is_demoting(ledger) {
-            return Err(MAKING_ROOM);
-        }
-        let partial = own(ledger, &self.request).find(|entry| entry.replica.layout.satisfies(placement));
-        let partial = partial.map(|entry| (entry.replica.id, entry.growth()));
-        let plan = self.plan(ledger);
-        self.take_step(ledger, &plan, plan.admit(&self.sizes, placement, partial))
-    }
-
-    /// Moves a cached version up to the accelerator if no other has to leave memory for it.
-    fn promote<M: TierBackend>(&self, ledger: &mut Ledger<M>, id: ReplicaId) -> Result<Move, Delay> {
+    /// Moves cached versions up to the accelerator, if no other has to leave memory for that.
+    fn promote<M: TierBackend>(&self, ledger: &mut Ledger<M>) -> Option<Result<Move, Delay>> {
+        let rising = || self.members.iter().filter(|member| member.may_rise(ledger));
+        rising().next()?;
         if is_demoting(ledger) {
-            return if self.has_demoted { Err(MAKING_ROOM) } else { Ok(Move::Claim(id)) };
+            return self.has_demoted.then_some(Err(MAKING_ROOM));
         }
-        let mut plan = self.plan(ledger).among(|candidate| candidate.id != id);
-        let left = plan.copy_budget_bytes.checked_sub(self.request.manifest.total_bytes());
-        plan.copy_budget_bytes = left.unwrap_or(0);
-        match left.and_then(|_| plan.promote(&self.sizes)) {
-            Some(step) => self.take_step(ledger, &plan, step),
-            None => Ok(Move::Claim(id)),
+        let mut wants = Vec::from_iter(self.members.iter().map(|member| member.want(ledger)));
+        let mut plan = self.plan(ledger).keeping(&wants);
+        plan.copy_budget_bytes =
+            plan.copy_budget_bytes.checked_sub(rising().map(|it| it.sizes.total_bytes()).sum())?;
+        for (want, member) in wants.iter_mut().zip(&self.members) {
+            *want = Want { cached: want.cached.filter(|_| !member.may_rise(ledger)), ..*want };
         }
+        plan.promote(&wants).map(|step| self.take_step(ledger, &plan, step))
     }
 
     fn plan<M: TierBackend>(&self, ledger: &Ledger<M>) -> Plan {
-        let Request { placement, priority, .. } = self.request;
-        let mut plan = ledger.plan(placement.is_disk(), priority == Priority::Reader);
-        if (placement, priority) == (Placement::Memory, Priority::Reader) {
+        let mut plan = ledger.plan(self.placement.is_disk(), self.priority == Priority::Reader);
+        if (self.placement, self.priority) == (Placement::Memory, Priority::Reader) {
             plan.copy_budget_bytes = READER_COPY_BUDGET_BYTES;
         }
         plan
@@ -223,25 +226,8 @@ impl Ticket {
         plan: &Plan,
         step: Step,
     ) -> Result<Move, Delay> {
-        let Request { name, manifest, .. } = &self.request;
-        // A plan counts on space that is still being freed. A reservation waits until it is, or takes it on credit.
-        let afford = |ledger: &Ledger<M>, layout: &Layout, growth: Space| match growth.fits_in(ledger.free())
-        {
-            true => Ok(None),
-            false => ledger.offer_credit(manifest, layout, growth).map(Some).ok_or(MAKING_ROOM),
-        };
         match step {
-            Step::Place(layout) => {
-                let credit = afford(ledger, &layout, layout.space)?;
-                Ok(Move::Claim(ledger.reserve(name, manifest, layout, credit).replica.id))
-            }
-            Step::Resume(id) => {
-                let (_, entry) = ledger.find(id).ok_or(MAKING_ROOM)?;
-                if let Some(credit) = afford(ledger, &entry.replica.layout, entry.growth())? {
-                    ledger.entry_mut(id).expect("just found").credit = Some(credit);
-                }
-                Ok(Move::Claim(id))
-            }
+            Step::Place(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
             Step::Demote(id) => Ok(Move::Demote(id)),
             Step::Evict(victims) => Ok(Move::Evict(victims)),
             Step::Preempt(victims) => {
@@ -252,15 +238,62 @@ impl Ticket {
             }
             Step::Wait { on_pins } => {
                 // A prefetch starts no drain, so its wait may be as long as a pin.
-                let is_open_ended = on_pins || self.request.priority == Priority::Prefetch;
+                let is_open_ended = on_pins || self.priority == Priority::Prefetch;
                 let standing = if is_open_ended { Standing::Aside } else { Standing::Blocked };
                 Err((self.explain(ledger, plan), standing))
             }
         }
     }
 
-    pub(super) fn explain<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &Plan) -> WaitingFor {
-        let tiers = self.request.placement.tiers();
+    /// A plan counts on space that is still being freed. So this waits until it is free, but for the part of
+    /// the largest need that can be had on credit.
+    fn reserve<M: TierBackend>(&self, ledger: &mut Ledger<M>, spots: Vec<Spot>) -> Option<Vec<ReplicaId>> {
+        let need = |spot: &'_ Spot| match spot {
+            Spot::New(layout) => Some((layout.clone(), layout.space)),
+            Spot::Cached(id) => {
+                ledger.find(*id).map(|(_, entry)| (entry.replica.layout.clone(), entry.growth()))
+            }
+        };
+        let needs = spots.iter().map(need).collect::<Option<Vec<_>>>()?;
+        let (debtor, (layout, growth)) =
+            needs.iter().enumerate().max_by_key(|(_, it)| it.1.0.iter().sum::<u64>())?;
+        let others = needs.iter().map(|&(_, growth)| growth).sum::<Space>() - *growth;
+        others.fits_in(ledger.free()).then_some(())?;
+        let free = ledger.free() - others;
+        let credit = match growth.fits_in(free) {
+            true => None,
+            false => Some(ledger.offer_credit(&self.members[debtor].manifest, layout, *growth, free)?),
+        };
+        let mut spots = Vec::from_iter(spots.into_iter().enumerate());
+        let (_, last) = spots.remove(debtor);
+        let mut take = |member: usize, spot, credit| match spot {
+            Spot::Cached(id) => ledger.regrow(id, credit),
+            Spot::New(layout) => {
+                let Member { model, manifest, .. } = &self.members[member];
+                ledger.reserve(&model.name, manifest, layout, credit).replica.id
+            }
+        };
+        let mut ids: Vec<_> = spots.into_iter().map(|(member, spot)| take(member, spot, None)).collect();
+        ids.insert(debtor, take(debtor, last, credit));
+        Some(ids)
+    }
+
+    fn never_fits(&self, caps: Space) -> AdmitError {
+        let files = self.members.iter().flat_map(|member| member.manifest.files());
+        AdmitError::NeverFits {
+            needed_bytes: self.whole_bytes(self.members.iter()),
+            largest_file_bytes: files.map(|file| file.size).max().unwrap_or(0),
+            caps: self.placement.tiers().into_iter().map(|tier| (tier, caps[tier])).collect(),
+        }
+    }
+
+    fn whole_bytes<'a>(&self, members: impl Iterator<Item = &'a Member>) -> u64 {
+        let tier = self.placement.tiers()[0];
+        members.map(|member| member.sizes.whole(tier)[tier]).sum()
+    }
+
+    fn explain<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &Plan) -> WaitingFor {
+        let tiers = self.placement.tiers();
         let in_the_way =
             plan.candidates.iter().filter(|candidate| tiers.iter().any(|&tier| candidate.space[tier] > 0));
         let held_by = in_the_way.filter_map(|candidate| {
@@ -271,22 +304,9 @@ impl Ticket {
             };
             Some((ledger.find(candidate.id)?.0.model.clone(), obstacle))
         });
-        WaitingFor::Space { needed_bytes: self.sizes.whole(tiers[0])[tiers[0]], held_by: held_by.collect() }
+        let needed_bytes = self.whole_bytes(self.members.iter().filter(|it| it.reserved(ledger).is_none()));
+        WaitingFor::Space { needed_bytes, held_by: held_by.collect() }
     }
-}
-
-pub(super) fn own<'l, M: TierBackend>(
-    ledger: &'l Ledger<M>,
-    request: &Request,
-) -> impl Iterator<Item = &'l Entry<M::Replica>> + use<'l, M> {
-    ledger.versions.get(&request.manifest.digest()).into_iter().flat_map(|version| &version.entries)
-}
-
-/// The best complete replica that would do.
-fn holding<'l, M: TierBackend>(ledger: &'l Ledger<M>, request: &Request) -> Option<&'l Entry<M::Replica>> {
-    own(ledger, request)
-        .filter(|entry| entry.replica.is_complete() && entry.replica.layout.satisfies(request.placement))
-        .min_by_key(|entry| entry.replica.layout.home)
 }
 
 fn is_demoting<M: TierBackend>(ledger: &Ledger<M>) -> bool {

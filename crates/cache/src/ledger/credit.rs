@@ -31,8 +31,14 @@ pub(crate) struct Credit {
 }
 
 impl<M: TierBackend> Ledger<M> {
-    /// The credit on which a replica could begin, if it lacks `growth` and not all of that is free.
-    pub(crate) fn offer_credit(&self, manifest: &Manifest, layout: &Layout, growth: Space) -> Option<Credit> {
+    /// The credit on which a replica could begin, if it lacks `growth` and only `free` is there for it.
+    pub(crate) fn offer_credit(
+        &self,
+        manifest: &Manifest,
+        layout: &Layout,
+        growth: Space,
+        free: Space,
+    ) -> Option<Credit> {
         let sizes = manifest
             .files()
             .iter()
@@ -43,7 +49,7 @@ impl<M: TierBackend> Ledger<M> {
             self.removals.iter().filter(|removal| removal.is_under_way()).map(PendingRemoval::space).sum();
         // What it holds already, and all that is not the bytes of its files.
         let drawn = (layout.space - growth) + (layout.space - sizes);
-        let owed = growth - self.free();
+        let owed = growth - free;
         let has_head_start = |tier: Tier| {
             owed[tier] == 0 || (layout.space - owed - drawn)[tier] > layout.space[tier] / HEAD_START_DIVISOR
         };

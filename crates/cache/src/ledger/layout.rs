@@ -1,12 +1,12 @@
 //! Which tier each file of a version goes to, and all that it will occupy there. No I/O.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
 use chainload_model::Manifest;
 
 use crate::{
     Placement,
-    Tier::{self, Accel, Disk, Ram},
+    Tier::{self, Disk, Ram},
     ledger::links::link_pages,
     space::Space,
 };
@@ -76,54 +76,32 @@ impl Sizes {
     }
 
     pub fn layout(&self, home: Tier, files: Vec<Tier>) -> Layout {
-        let mut space = Space::only(home, self.bookkeeping[home]);
-        for (file, &tier) in files.iter().enumerate() {
-            space[tier] += self.size(file, tier);
-            if tier != home {
-                // A long symbolic link takes a page.
-                space[home] += self.granules[home];
-            }
-        }
-        if let Some(&away) = files.iter().find(|&&tier| tier != home) {
-            // For its link to the leases.
-            space[away] += self.granules[away];
-        }
-        Layout { home, files, space }
+        let in_files: Space = files.iter().enumerate().map(|(file, &tier)| self.file(file, home, tier)).sum();
+        let away = files.iter().find(|&&tier| tier != home).map(|&tier| self.away(tier)).unwrap_or_default();
+        Layout { home, files, space: self.bookkeeping(home) + in_files + away }
     }
 
-    pub fn place(&self, placement: Placement, room: Space) -> Option<Layout> {
-        let all_in = |tier| self.whole(tier).fits_in(room).then(|| self.all_in(tier));
-        match placement {
-            Placement::Only(tier) => all_in(tier),
-            Placement::Memory => all_in(Accel).or_else(|| self.spread(room)).or_else(|| all_in(Ram)),
-        }
+    pub fn bookkeeping(&self, home: Tier) -> Space {
+        Space::only(home, self.bookkeeping[home])
     }
 
-    /// Largest files first, into the accelerator while they fit. The exact answer is a subset sum;
-    /// trying again with RAM first catches most of what that misses.
-    fn spread(&self, room: Space) -> Option<Layout> {
-        let count = self.manifest.files().len();
-        if room[Accel].saturating_add(room[Ram]) < self.manifest.total_bytes() {
-            return None;
-        }
-        let mut largest_first: Vec<usize> = (0..count).collect();
-        largest_first.sort_by_key(|&file| Reverse(self.manifest.files()[file].size));
-        let links = count as u64 * self.granules[Ram];
-        let ram_room = room[Ram].saturating_sub(self.bookkeeping[Ram] + links);
-        let accel_room = room[Accel].saturating_sub(self.granules[Accel]);
-        [(Accel, accel_room, Ram), (Ram, ram_room, Accel)].into_iter().find_map(
-            |(first, mut left, second)| {
-                let mut files = vec![second; count];
-                for &file in &largest_first {
-                    match self.size(file, first) {
-                        0 => files[file] = Ram,
-                        size if size <= left => (files[file], left) = (first, left - size),
-                        _ => {}
-                    }
-                }
-                Some(self.layout(Ram, files)).filter(|layout| layout.space.fits_in(room))
-            },
-        )
+    /// Away from home, a file has a link there too, and a long link takes a page.
+    pub fn file(&self, file: usize, home: Tier, tier: Tier) -> Space {
+        Space::only(tier, self.size(file, tier))
+            + Space::only(home, self.granules[home] * u64::from(tier != home))
+    }
+
+    /// For having any file in a tier other than home: a link to the leases.
+    pub fn away(&self, tier: Tier) -> Space {
+        Space::only(tier, self.granules[tier])
+    }
+
+    pub fn file_count(&self) -> usize {
+        self.manifest.files().len()
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.manifest.total_bytes()
     }
 
     fn size(&self, file: usize, tier: Tier) -> u64 {

@@ -6,6 +6,7 @@ pub(crate) mod contents;
 pub(crate) mod credit;
 pub(crate) mod layout;
 pub(crate) mod links;
+pub(crate) mod packing;
 pub(crate) mod plan;
 pub(crate) mod version;
 
@@ -164,6 +165,14 @@ impl<M: TierBackend> Ledger<M> {
         let entry = self.insert(self.tiers.place(contents, pinned), pinned);
         entry.credit = credit;
         entry
+    }
+
+    /// Charges an unfinished replica at its whole size again.
+    pub(crate) fn regrow(&mut self, id: ReplicaId, credit: Option<Credit>) -> ReplicaId {
+        let entry = self.entry_mut(id).expect("found under the same lock");
+        entry.charge = entry.replica.layout.space;
+        entry.credit = credit.or(entry.credit.take());
+        id
     }
 
     /// Reserves a copy in RAM of an accelerator replica, if the space there is free by now.

@@ -1,4 +1,4 @@
-//! Decides the next step towards room for a load. No I/O, no clock.
+//! Decides whether a set of versions fits, and the next step towards room for it. No I/O, no clock.
 //!
 //! Promise 3 is kept here, beneath every policy: a policy only orders the candidates, and nothing but a
 //! [`Hold::Free`] one is ever evicted or demoted. Nothing is evicted unless that makes the load fit.
@@ -9,6 +9,7 @@ use crate::{
     ledger::{
         contents::ReplicaId,
         layout::{Layout, Sizes},
+        packing::{pack, subsets},
     },
     space::Space,
 };
@@ -41,11 +42,24 @@ pub(crate) enum Hold {
     Kept(Obstacle),
 }
 
+/// One version of a load.
+#[derive(Clone, Copy)]
+pub(crate) struct Want<'a> {
+    pub sizes: &'a Sizes,
+    /// A replica of it that would do, with the space that it lacks if it is unfinished.
+    pub cached: Option<(ReplicaId, Space)>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Spot {
+    Cached(ReplicaId),
+    New(Layout),
+}
+
 #[derive(Debug, PartialEq)]
 pub(crate) enum Step {
-    Place(Layout),
-    /// Grow the partial replica back to its whole reservation.
-    Resume(ReplicaId),
+    /// A spot for each version. They fit together, as soon as what is being freed is free.
+    Place(Vec<Spot>),
     Demote(ReplicaId),
     Evict(Vec<ReplicaId>),
     Preempt(Vec<ReplicaId>),
@@ -56,35 +70,50 @@ pub(crate) enum Step {
 }
 
 impl Plan {
-    /// `partial` is an unfinished replica of the same version, with the space it still lacks.
-    pub fn admit(&self, sizes: &Sizes, placement: Placement, partial: Option<(ReplicaId, Space)>) -> Step {
-        if let Some((id, growth)) = partial {
-            let others = self.among(|candidate| candidate.id != id);
-            match others.make_room(|room| growth.fits_in(room)) {
-                None => return Step::Resume(id),
-                Some(Step::Wait { .. }) => {}
-                Some(step) => return step,
+    /// Whether they would fit if every other version left.
+    pub fn could_ever_fit(&self, wants: &[Want], placement: Placement) -> bool {
+        choices(wants).any(|wants| {
+            let cached = self.candidates.iter().filter(|candidate| is_wanted(&wants, candidate.id));
+            place(&wants, placement, self.caps - cached.map(|candidate| candidate.space).sum()).is_some()
+        })
+    }
+
+    /// What is cached stays where it is if the rest can be fitted around it, and is otherwise loaded anew.
+    pub fn admit(&self, wants: &[Want], placement: Placement) -> Step {
+        let mut on_pins = true;
+        for choice in choices(wants) {
+            match self.keeping(&choice).admit_around(&choice, placement) {
+                Step::Wait { on_pins: only_pins } => on_pins &= only_pins,
+                Step::Evict(victims) => {
+                    let is_worth_saving = |&&id: &&ReplicaId| {
+                        is_wanted(wants, id) || placement == Placement::Only(Accel) && id == victims[0]
+                    };
+                    let saving =
+                        victims.iter().filter(is_worth_saving).find_map(|&id| self.keeping(&choice).save(id));
+                    return saving.unwrap_or(Step::Evict(victims));
+                }
+                step => return step,
             }
         }
+        Step::Wait { on_pins }
+    }
+
+    fn admit_around(&self, wants: &[Want], placement: Placement) -> Step {
         if matches!(placement, Placement::Memory | Placement::Only(Accel))
-            && let Some(step) = self.promote(sizes)
+            && growth(wants) == Space::default()
+            && let Some(step) = self.promote(wants)
         {
             return step;
         }
-        match self.make_room(|room| sizes.place(placement, room).is_some()) {
-            None => Step::Place(sizes.place(placement, self.caps - self.used).expect("it fits")),
-            Some(Step::Evict(victims)) if placement == Placement::Only(Accel) => {
-                self.save(victims[0]).unwrap_or(Step::Evict(victims))
-            }
-            Some(step) => step,
-        }
+        self.make_room(|room| place(wants, placement, room).is_some())
+            .unwrap_or_else(|| Step::Place(place(wants, placement, self.caps - self.used).expect("it fits")))
     }
 
-    /// The way to put a whole version in the accelerator while nothing leaves memory, if there is one.
-    pub fn promote(&self, sizes: &Sizes) -> Option<Step> {
-        let fits = |freed: Space| sizes.whole(Accel).fits_in(self.caps - (self.used - freed));
-        if fits(Space::default()) {
-            return Some(Step::Place(sizes.all_in(Accel)));
+    /// The way to put all that is not cached in the accelerator while nothing leaves memory, if there is one.
+    pub fn promote(&self, wants: &[Want]) -> Option<Step> {
+        let spots = |freed: Space| place(wants, Placement::Only(Accel), self.caps - (self.used - freed));
+        if let Some(spots) = spots(Space::default()) {
+            return Some(Step::Place(spots));
         }
         let mut ram_left = (self.caps - self.used)[Ram].min(self.copy_budget_bytes);
         let mut demoted = Vec::new();
@@ -94,11 +123,11 @@ impl Plan {
                 demoted.push(*candidate);
             }
         }
-        fewest(&demoted, fits).map(|ids| Step::Demote(ids[0]))
+        fewest(&demoted, |freed| spots(freed).is_some()).map(|ids| Step::Demote(ids[0]))
     }
 
     /// `None` if it fits as things are.
-    pub fn make_room(&self, fits: impl Fn(Space) -> bool) -> Option<Step> {
+    fn make_room(&self, fits: impl Fn(Space) -> bool) -> Option<Step> {
         let fits = |freed: Space| fits(self.caps - (self.used - freed));
         if fits(Space::default()) {
             return None;
@@ -121,6 +150,15 @@ impl Plan {
         Self { candidates: self.candidates.iter().copied().filter(keep).collect(), ..*self }
     }
 
+    /// With the cached replicas of `wants` as good as pinned.
+    pub fn keeping(&self, wants: &[Want]) -> Self {
+        let mut plan = self.clone();
+        for candidate in plan.candidates.iter_mut().filter(|candidate| is_wanted(wants, candidate.id)) {
+            candidate.hold = Hold::Kept(Obstacle::Pinned);
+        }
+        plan
+    }
+
     /// Moves a victim down to RAM instead, at the cost of candidates there that are worth less.
     fn save(&self, victim: ReplicaId) -> Option<Step> {
         let at = self.candidates.iter().position(|candidate| candidate.id == victim)?;
@@ -132,6 +170,34 @@ impl Plan {
             step => step,
         }
     }
+}
+
+/// Each way to do without some of the cached replicas, beginning with none.
+fn choices<'a>(wants: &[Want<'a>]) -> impl Iterator<Item = Vec<Want<'a>>> {
+    subsets(wants.iter().filter(|want| want.cached.is_some()).count()).map(|kept| {
+        let mut kept = kept.into_iter();
+        wants
+            .iter()
+            .map(|want| Want { cached: want.cached.filter(|_| kept.next() == Some(true)), ..*want })
+            .collect()
+    })
+}
+
+fn place(wants: &[Want], placement: Placement, room: Space) -> Option<Vec<Spot>> {
+    let new: Vec<_> = wants.iter().filter(|want| want.cached.is_none()).map(|want| want.sizes).collect();
+    growth(wants).fits_in(room).then_some(())?;
+    let mut layouts = pack(&new, placement, room - growth(wants))?.into_iter();
+    let spot =
+        |want: &Want| want.cached.map(|(id, _)| Spot::Cached(id)).or_else(|| layouts.next().map(Spot::New));
+    wants.iter().map(spot).collect()
+}
+
+fn growth(wants: &[Want]) -> Space {
+    wants.iter().filter_map(|want| want.cached).map(|(_, growth)| growth).sum()
+}
+
+fn is_wanted(wants: &[Want], id: ReplicaId) -> bool {
+    wants.iter().any(|want| want.cached.is_some_and(|(cached, _)| cached == id))
 }
 
 /// The shortest run of candidates that frees enough, less any that turn out not to be needed.

@@ -18,7 +18,7 @@ use crate::{
     ledger::{
         contents::ReplicaId,
         layout::Sizes,
-        plan::Step,
+        plan::{Spot, Step, Want},
         version::{Backup, Purpose, held_by},
     },
     load::restore::Pace,
@@ -116,14 +116,16 @@ impl Cache {
                 |id| ledger.find(id).is_some_and(|(version, _)| ledger.queue.wants(version.model.digest));
             let plan = ledger.plan(true, false).among(|candidate| !is_queued(candidate.id));
             let free = ledger.free();
-            match plan.admit(&sizes, Placement::Only(Tier::Disk), partial) {
-                Step::Place(layout) if layout.space.fits_in(free) => {
-                    return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));
-                }
-                Step::Resume(id) if partial.is_some_and(|(_, growth)| growth.fits_in(free)) => {
-                    return Some(ledger.entry_mut(id)?.claim(Purpose::Backup));
-                }
-                Step::Place(_) | Step::Resume(_) => {}
+            match plan.admit(&[Want { sizes: &sizes, cached: partial }], Placement::Only(Tier::Disk)) {
+                Step::Place(mut spots) => match spots.remove(0) {
+                    Spot::New(layout) if layout.space.fits_in(free) => {
+                        return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));
+                    }
+                    Spot::Cached(id) if partial.is_some_and(|(_, growth)| growth.fits_in(free)) => {
+                        return Some(ledger.entry_mut(id)?.claim(Purpose::Backup));
+                    }
+                    Spot::New(_) | Spot::Cached(_) => {}
+                },
                 Step::Evict(victims) => {
                     for id in victims {
                         ledger.evict(id);

@@ -19,6 +19,8 @@ pub(crate) type Place = (Priority, u64);
 /// Why a load waits, and what that means for those behind it.
 pub(crate) type Delay = (WaitingFor, Standing);
 
+pub(crate) const MAKING_ROOM: Delay = (WaitingFor::Eviction, Standing::Moving);
+
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Standing {
     /// It will be in shortly.
@@ -30,7 +32,8 @@ pub(crate) enum Standing {
 }
 
 struct Waiter {
-    model: ModelRef,
+    /// Never empty.
+    models: Vec<ModelRef>,
     placement: Placement,
     standing: Standing,
     /// From when it is a reader that is first in line, and blocked.
@@ -38,11 +41,11 @@ struct Waiter {
 }
 
 impl Queue {
-    pub fn join(&mut self, request: &Request) -> Place {
+    pub fn join(&mut self, requests: &[Request]) -> Place {
         self.next_number += 1;
-        let place = (request.priority, self.next_number);
-        let (model, placement) = (request.model(), request.placement);
-        self.waiters.insert(place, Waiter { model, placement, standing: Standing::Moving, drains: None });
+        let place = (requests[0].priority, self.next_number);
+        let (models, placement) = (requests.iter().map(Request::model).collect(), requests[0].placement);
+        self.waiters.insert(place, Waiter { models, placement, standing: Standing::Moving, drains: None });
         place
     }
 
@@ -51,7 +54,7 @@ impl Queue {
     }
 
     pub fn wants(&self, version: Digest) -> bool {
-        self.waiters.values().any(|waiter| waiter.model.digest == version)
+        self.waiters.values().flat_map(|waiter| &waiter.models).any(|model| model.digest == version)
     }
 
     pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {
@@ -66,7 +69,7 @@ impl Queue {
     pub fn check_turn(&self, place: Place) -> Result<(), Delay> {
         let mut ahead = self.ahead_of(place).map(|(_, waiter)| waiter);
         let Some(first) = ahead.next() else { return Ok(()) };
-        Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.model.clone() }, first.standing))
+        Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.standing))
     }
 
     /// For a reader of a cached version that occupies `space`, and that could be evicted but for leases.
@@ -76,7 +79,10 @@ impl Queue {
         let is_in_its_way = first.placement.tiers().into_iter().any(|tier| space[tier] > 0);
         let drains = first.drains.as_mut().filter(|_| is_in_its_way);
         let Some(length) = drains.and_then(|drains| drains.handle_reader(now)) else { return Ok(()) };
-        Err((WaitingFor::Drain { seconds: length.as_secs(), first: first.model.clone() }, Standing::Blocked))
+        Err((
+            WaitingFor::Drain { seconds: length.as_secs(), first: first.models[0].clone() },
+            Standing::Blocked,
+        ))
     }
 
     fn ahead_of(&self, place: Place) -> impl Iterator<Item = (&Place, &Waiter)> {

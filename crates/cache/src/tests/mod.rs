@@ -14,3 +14,4 @@ mod rig;
 mod rot;
 mod tampering;
 mod tiers;
+mod together;

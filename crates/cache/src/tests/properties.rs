@@ -8,7 +8,8 @@ use super::rig::*;
 use crate::{
     ledger::{
         layout::Sizes,
-        plan::{Candidate, Hold, Plan, Step},
+        packing::pack,
+        plan::{Candidate, Hold, Plan, Spot, Step, Want},
     },
     space::Space,
     *,
@@ -47,17 +48,18 @@ proptest! {
         let caps = used + Space([spare.0 * PAGE, spare.1 * PAGE, 0]);
         let mut plan = Plan { caps, used, candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
         let kept = plan.candidates.iter().filter(|candidate| matches!(candidate.hold, Hold::Kept(_)));
-        let could_fit = sizes.place(placement, caps - kept.map(|candidate| candidate.space).sum()).is_some();
+        let could_fit = pack(&[&sizes], placement, caps - kept.map(|candidate| candidate.space).sum()).is_some();
         for steps in 0.. {
             prop_assert!(steps <= 30, "each candidate is preempted, demoted and evicted at most once");
-            let step = plan.admit(&sizes, placement, None);
+            let step = plan.admit(&[Want { sizes: &sizes, cached: None }], placement);
             let mut change = |id: u64, expected: Hold, space: &dyn Fn(&Candidate) -> Space| {
                 let candidate = &mut plan.candidates[id as usize];
                 assert_eq!(candidate.hold, expected);
                 *candidate = Candidate { space: space(candidate), hold: Hold::Free, demoted_bytes: None, id };
             };
             match step {
-                Step::Place(layout) => {
+                Step::Place(spots) => {
+                    let [Spot::New(layout)] = &spots[..] else { unreachable!("nothing of it is cached") };
                     prop_assert!((plan.used + layout.space).fits_in(caps) && layout.satisfies(placement));
                     break;
                 }
@@ -72,7 +74,6 @@ proptest! {
                     change(id, Hold::Free, &copy);
                     prop_assert!((plan.used + plan.candidates[id as usize].space).fits_in(caps));
                 }
-                Step::Resume(_) => unreachable!("there is no partial replica"),
             }
             plan.used = plan.candidates.iter().map(|candidate| candidate.space).sum();
         }

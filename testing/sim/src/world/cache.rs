@@ -9,7 +9,7 @@ use std::{
 
 use chainload_cache::{
     AdmitError, Priority, Request,
-    decisions::{Claim, Demotion, Ledger, POLL_INTERVAL, Ticket, Verdict},
+    decisions::{Admitted, Claim, Demotion, Ledger, POLL_INTERVAL, Ticket, Verdict},
 };
 use chainload_model::{ChunkId, ChunkSet};
 
@@ -177,22 +177,20 @@ impl World<'_> {
             {
                 // Every other model is a new version of the one before, which the policy takes into account.
                 let (name, manifest) = (format!("model-{}", model / 2), self.manifests[model].clone());
-                match Ticket::take(ledger, Request { name, manifest, placement, priority, no_wait }) {
-                    Ok(ticket) => {
-                        self.last_number += 1;
-                        process.stage = Stage::Queued(Box::new(Queued {
-                            ticket,
-                            number: self.last_number,
-                            reason: None,
-                            overdue: Time::ZERO,
-                            lacked_room: false,
-                        }));
-                    }
-                    Err(refusal) => self.refuse(host, number, &refusal),
-                }
+                let ticket =
+                    Ticket::take(ledger, vec![Request { name, manifest, placement, priority, no_wait }]);
+                self.last_number += 1;
+                process.stage = Stage::Queued(Box::new(Queued {
+                    ticket,
+                    number: self.last_number,
+                    reason: None,
+                    overdue: Time::ZERO,
+                    lacked_room: false,
+                }));
             }
             Stage::Queued(queued) => match queued.ticket.poll(ledger, now, |_, _| false) {
-                Verdict::Enter(claim, preempted) => {
+                Verdict::Enter(mut admitted) => {
+                    let Admitted { claim, preempted } = admitted.remove(0);
                     queued.ticket.leave(ledger);
                     let has_source =
                         !claim.0.is_complete() && cache.tmpfs.kernel().siblings(&claim.0).count() > 1;

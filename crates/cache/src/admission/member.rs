@@ -1,0 +1,104 @@
+//! One version of a load, and what the node already has of it.
+
+use std::sync::Arc;
+
+use chainload_model::{Manifest, ModelRef};
+
+use crate::{
+    Placement, Priority, Request, Tier, WaitingFor,
+    ledger::{
+        Ledger,
+        backend::TierBackend,
+        layout::Sizes,
+        plan::Want,
+        version::{Entry, Purpose},
+    },
+    queue::{Delay, MAKING_ROOM, Standing},
+    space::Space,
+};
+
+pub(crate) struct Member {
+    pub model: ModelRef,
+    pub manifest: Arc<Manifest>,
+    pub sizes: Sizes,
+    placement: Placement,
+}
+
+impl Member {
+    pub fn new(request: &Request, placement: Placement, granules: Space) -> Self {
+        let manifest = request.manifest.clone();
+        Self { model: request.model(), sizes: Sizes::new(&manifest, granules), manifest, placement }
+    }
+
+    pub fn want<M: TierBackend>(&self, ledger: &Ledger<M>) -> Want<'_> {
+        let cached = self.reserved(ledger).or_else(|| self.suitable(ledger).next());
+        Want { sizes: &self.sizes, cached: cached.map(|entry| (entry.replica.id, entry.growth())) }
+    }
+
+    /// The best complete replica that would do.
+    pub fn whole<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
+        self.suitable(ledger).filter(|it| it.replica.is_complete()).min_by_key(|it| it.replica.layout.home)
+    }
+
+    /// A replica that would do, and that needs no more space. An early reader's counts, since those ahead in the
+    /// queue may be waiting for that reader.
+    pub fn reserved<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
+        let loading = self.suitable(ledger).find(|entry| entry.is_loading());
+        match self.whole(ledger) {
+            // The load is its promotion.
+            Some(whole) if self.prefers_higher_than(whole.replica.layout.home) => loading.or(Some(whole)),
+            whole => whole.or(loading).or_else(|| self.suitable(ledger).find(|entry| entry.is_awaited())),
+        }
+    }
+
+    /// It is whole and idle, in a worse place than it would like.
+    pub fn may_rise<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        !self.entries(ledger).any(Entry::is_loading)
+            && self.whole(ledger).is_some_and(|it| {
+                self.prefers_higher_than(it.replica.layout.home) && !it.is_claimed() && !it.is_leased()
+            })
+    }
+
+    pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.whole(ledger).is_none()
+            && self.suitable(ledger).any(|it| it.is_loading() && !it.is_claimed_for(Purpose::Reader))
+    }
+
+    /// A version is loaded into one place at a time. A prefetch is asked to give way to a reader.
+    pub fn check_other_load<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        priority: Priority,
+    ) -> Result<(), Delay> {
+        match self
+            .entries(ledger)
+            .find(|entry| entry.is_loading())
+            .filter(|_| self.reserved(ledger).is_none())
+        {
+            None => Ok(()),
+            Some(other) if priority == Priority::Reader && !other.is_claimed_for(Purpose::Reader) => {
+                ledger.versions[&self.model.digest].preempt.send_replace(());
+                Err(MAKING_ROOM)
+            }
+            Some(_) => Err((WaitingFor::OtherLoad, Standing::Aside)),
+        }
+    }
+
+    fn prefers_higher_than(&self, home: Tier) -> bool {
+        self.placement == Placement::Memory && home != Tier::Accel
+    }
+
+    fn suitable<'l, M: TierBackend>(
+        &self,
+        ledger: &'l Ledger<M>,
+    ) -> impl Iterator<Item = &'l Entry<M::Replica>> {
+        self.entries(ledger).filter(|entry| entry.replica.layout.satisfies(self.placement))
+    }
+
+    fn entries<'l, M: TierBackend>(
+        &self,
+        ledger: &'l Ledger<M>,
+    ) -> impl Iterator<Item = &'l Entry<M::Replica>> {
+        ledger.versions.get(&self.model.digest).into_iter().flat_map(|version| &version.entries)
+    }
+}

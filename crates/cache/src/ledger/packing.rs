@@ -1,0 +1,97 @@
+//! Whether a set of versions fits in some room, and where each file goes. No I/O.
+//!
+//! This is a subset sum, so the search is bounded. It is exact for up to four versions and eleven files, and
+//! beyond that starts from the largest files first, which wastes little when there are many.
+
+use std::cmp::Reverse;
+
+use crate::{
+    Placement,
+    Tier::{Accel, Ram},
+    ledger::layout::{Layout, Sizes},
+    space::Space,
+};
+
+/// Of so many versions, every subset is tried.
+const EXHAUSTIVE_VERSIONS: usize = 4;
+/// For the search, beyond one for each file. A tree of eleven files has fewer.
+const SPARE_STEPS: usize = 1 << 13;
+
+/// A layout for each version, or `None`. Earlier versions have the first claim on the accelerator.
+pub(crate) fn pack(versions: &[&Sizes], placement: Placement, room: Space) -> Option<Vec<Layout>> {
+    if let Placement::Only(tier) = placement {
+        let fits = versions.iter().map(|sizes| sizes.whole(tier)).sum::<Space>().fits_in(room);
+        return fits.then(|| versions.iter().map(|sizes| sizes.all_in(tier)).collect());
+    }
+    if room[Accel].saturating_add(room[Ram]) < versions.iter().map(|sizes| sizes.total_bytes()).sum() {
+        return None;
+    }
+    subsets(versions.len()).find_map(|is_whole| {
+        let part =
+            |wanted| versions.iter().zip(&is_whole).filter(move |&(_, &is)| is == wanted).map(|it| *it.0);
+        let in_accel: Space = part(true).map(|sizes| sizes.whole(Accel)).sum();
+        in_accel.fits_in(room).then_some(())?;
+        let mut others = spread(&Vec::from_iter(part(false)), room - in_accel)?.into_iter();
+        let layout = |(sizes, &is): (&&Sizes, _)| if is { Some(sizes.all_in(Accel)) } else { others.next() };
+        versions.iter().zip(&is_whole).map(layout).collect()
+    })
+}
+
+/// Ways to choose among `count` things, from all to none, preferring the earlier. Of many, only the first few.
+pub(crate) fn subsets(count: usize) -> impl Iterator<Item = Vec<bool>> {
+    let is_exhaustive = count <= EXHAUSTIVE_VERSIONS;
+    let is_chosen =
+        move |way: usize, at: usize| if is_exhaustive { way >> (count - 1 - at) & 1 == 1 } else { at < way };
+    let ways = if is_exhaustive { 1 << count } else { count + 1 };
+    (0..ways).rev().map(move |way| (0..count).map(|at| is_chosen(way, at)).collect())
+}
+
+struct File {
+    version: usize,
+    index: usize,
+    in_accel: Space,
+    in_ram: Space,
+}
+
+/// With their homes in RAM. A depth-first search, which puts each file in the accelerator if it can.
+fn spread(versions: &[&Sizes], room: Space) -> Option<Vec<Layout>> {
+    let files_of = |(version, &sizes): (usize, &&Sizes)| {
+        let file = |index| File {
+            version,
+            index,
+            in_accel: sizes.file(index, Ram, Accel),
+            in_ram: sizes.file(index, Ram, Ram),
+        };
+        (0..sizes.file_count()).map(file).collect::<Vec<_>>()
+    };
+    let mut files: Vec<_> = versions.iter().enumerate().flat_map(files_of).collect();
+    files.sort_by_key(|file| Reverse(file.in_ram[Ram]));
+    // For each file placed so far: its tier, and what was used before it.
+    let mut placed = Vec::new();
+    let mut away_counts = vec![0; versions.len()];
+    let mut used: Space = versions.iter().map(|sizes| sizes.bookkeeping(Ram)).sum();
+    let (mut may_use_accel, mut steps) = (true, 0..files.len() + SPARE_STEPS);
+    used.fits_in(room).then_some(())?;
+    while let Some(file) = files.get(placed.len()) {
+        steps.next()?;
+        let first = versions[file.version].away(Accel);
+        let in_accel =
+            used + file.in_accel + if away_counts[file.version] == 0 { first } else { Space::default() };
+        // A small file's link takes as much of RAM as the file would.
+        if may_use_accel && file.in_accel[Ram] < file.in_ram[Ram] && in_accel.fits_in(room) {
+            placed.push((Accel, std::mem::replace(&mut used, in_accel)));
+            away_counts[file.version] += 1;
+        } else if (used + file.in_ram).fits_in(room) {
+            placed.push((Ram, used));
+            (used, may_use_accel) = (used + file.in_ram, true);
+        } else {
+            let last = placed.iter().rposition(|&(tier, _)| tier == Accel)?;
+            (used, may_use_accel) = (placed[last].1, false);
+            away_counts[files[last].version] -= 1;
+            placed.truncate(last);
+        }
+    }
+    let mut tiers: Vec<_> = versions.iter().map(|sizes| vec![Ram; sizes.file_count()]).collect();
+    files.iter().zip(placed).for_each(|(file, (tier, _))| tiers[file.version][file.index] = tier);
+    Some(versions.iter().zip(tiers).map(|(sizes, tiers)| sizes.layout(Ram, tiers)).collect())
+}
