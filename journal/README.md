@@ -57,6 +57,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 
 - [test-rigs](test-rigs.md): The rigs share one judge, one shaper and one name for each fault.
 - [changed-checks](changed-checks.md): A review of six checks that changed along with the code that they judge.
+- [benchmark-page](benchmark-page.md): The page of figures is written from saved runs of one commit.
 - [simulator](simulator.md): What the simulator models, what it found, and its error.
 - [local-cluster](local-cluster.md): A cluster of real processes that needs no root.
 - [independent-check](independent-check.md): What a checker written from the documents alone found.

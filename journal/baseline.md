@@ -54,7 +54,7 @@ What remains is the reads in flight: each takes 1.3 s on the slow link, and prom
 
 ## The README's plot
 
-`scripts/measure-wait` alternated 3e14654 with the baseline, in racks of eight. `docs/wait.jsonl` has every run.
+`scripts/measure-wait` alternated 3e14654 with the baseline, in racks of eight. [wait.jsonl](wait.jsonl) has every run.
 
 | nodes | 3e14654 (one copy from storage) | baseline (one for each rack) | direct, worst of three |
 | --: | --- | --- | --: |

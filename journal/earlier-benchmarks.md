@@ -1,9 +1,133 @@
 # Earlier benchmarks
 
-These were on [the benchmarks page](../docs/benchmarks.md) before [the handling of slow links was rebuilt](slow-links.md). Each figure
+[The benchmarks page](../docs/benchmarks.md) has one commit's figures. These are the pages that it replaced, newest first.
+`scripts/measure-wait` and `scripts/plot-wait` were last in the tree at 0de7aac.
+
+## As of 0de7aac
+
+Each figure is the wait of the slowest healthy server, one that no fault touched. The floor is the model's size over the tightest
+link that it must cross. Every run used new data and compared every byte. Where there were several runs, the worst is in bold.
+
+- **Scaled:** real processes, with bytes and rates divided alike, so that the seconds are those of the full-size fleet.
+  CPU and memory are not tested by that.
+- **Measured:** real processes at full speed.
+- **Simulated:** the shipped planning code on a model of a fleet.
+- **Before the rebuild:** taken before [the handling of slow links was rebuilt](slow-links.md), and not repeated since.
+
+Nothing here has run on 100 Gb/s hardware or a GPU. Engines are stand-ins unless they are named, and weights are made up to
+compress as trained ones do.
+
+### On kernel-shaped links (scaled)
+
+These come from an external judge that is not in this repository. It gives each node a network namespace, limits every link
+with `tc`, and runs nginx as storage and a real etcd. `scripts/reproduce` plays [our own scenarios](../testing/machines/README.md)
+for the headline figures in the same way. Bytes are random unless the row says otherwise.
+
+Figures are seconds, and the limit is the judge's. Old is 7e4c547, and new is f73a360, run in turn with it on 8-core machines.
+† marks one run at dc95bbd. The rows of 400 or more nodes, `ten-gigabit` and `weights` are of 26a19de on 32 cores. Later commits were not timed.
+A neighbouring build [missed `ten-gigabit`](streams-on-a-full-link.md) on three seeds, with 7.3 to 10.5 s beside a node at one percent.
+
+| scenario | phase | old | new | limit |
+| --- | --- | --- | --- | --: |
+| `larkspur-serving`: 400 in 25 racks, BF16, until serving | cold | | **90.8, 87.4, 94.2** | 86 |
+| `larkspur-weights`: the same, until the weights are whole | cold | | **42.3** | 39.5 |
+| `larkspur-packed`: 400 in 25 racks; floor 51.2 | cold | | 55.7 | 58 |
+| `larkspur-scattered`: 400 drawn from 150 racks; floor 51.2 | cold | | 56.8 | 58 |
+| `larkspur-storm`: 400 with many faults; floor 51.2 | storm | | 57.8 | 66 |
+| `thousand`: 1,008 in 63 racks; floor 25.6 | cold | | **33.3** | 32 |
+| `four-racks`: 64 nodes; floor 19.2 | together | **24.2**, 21.5, 21.8 | **21.6**, 20.7, 20.6 | 21.1 |
+| | lone-canary | 19.6, 19.6, 19.6 | 19.5, 19.5, 19.5 | 23 |
+| | trickling-in | **22.1**, 20.6, 21.3 | **21.5**, 20.5, 21.5 | 23 |
+| `stragglers`: 16 in one rack; floor 16 | five-percent | | 16.6† | 18 |
+| | frozen | | 16.5† | 18 |
+| | head-frozen | | 16.5† | 18 |
+| | crashes | | 16.5† | 19 |
+| `mixed-fleet`: 40 on uneven links; floor 12.8, or 0.64 for few chunks | half-speed | 20.6, **21.6**, 20.3 | **15.8**, 15.4, 15.8 | 14.3 |
+| | quarter-and-tenth | 20.6, 19.5, **26.5** | **16.0**, 15.8, 15.7 | 14.3 |
+| | holder-at-half-speed | 26.5, 26.9, **27.0** | 15.0, **15.1**, 14.8 | 15 |
+| | few-chunks | **1.58**, 1.56, 1.51 | 1.52, 1.43, **1.57** | 1.6 |
+| | three-at-once | 15.2, **16.4**, 15.6 | **15.1**, 14.7, 14.1 | 14.5 |
+| `plain-queues`: 24 behind deep queues; floor 16 | clean | 18.8, **19.8**, 19.4 | 17.3, **17.5**, 17.4 | 17.9 |
+| | a-third-at-quarter-speed | 23.3, **39.8**, 23.0 | 19.6, 19.3, **19.7** | 18.5 |
+| `sites`: 72 in three sites; floor 12.8 | together | 42.7, **53.3**, 51.3 | 15.4, 16.1, **17.1** | 14.3 |
+| | one-in-each-rack | 42.8, **52.4**, 38.7 | 13.8, **18.2**, 13.9 | 14.8 |
+| | a-rack-is-lost | 41.2, **49.6**, 46.3 | 16.2, **17.4**, 16.3 | 15.5 |
+| `ten-gigabit`: 8 at 1 GB/s, not scaled; floor 6 | clean | | 6.7 | 6.8 |
+| | five-percent | | 6.6 | 7.2 |
+| | half-speed | | 6.7 | 7.2 |
+| | frozen | | 6.6 | 7.2 |
+| | one-percent | | 6.7 | 7.2 |
+| `partitions`: 40 nodes; floor 9.6 | rack-cut-off | | 10.3† | 13.5 |
+| | slow-rack | | 10.5† | 13.5 |
+| | no-etcd | | 10.3† | 16 |
+| | storage-outage | | 16.6† | 22 |
+| | all-alone | | 11.0† | 13.5 |
+| `weights`: up to 44 nodes; floor 16 | bf16 | | 11.6 | 12 |
+| | from-warm-peers | | 11.4 | 11.7 |
+| | fp8 | | 14.6 | 14.7 |
+| | incompressible | | 17.1 | 17.6 |
+| | bf16-with-faults | | 12.0 | 13 |
+
+[From restart to first token](../docs/first-token.md) has the steps to serving, and a real vLLM's times.
+
+### On separate machines (scaled, 1/1000)
+
+With [testing/machines](../testing/machines/README.md), on one-core virtual machines. The floor is 51.2 s, and the bytes were random.
+[The journal](real-machines.md) has every run. The new code has run only on
+[24 machines](slow-links.md#old-against-new), and not yet on 400.
+
+| before the rebuild | commit | seconds |
+| --- | --- | --- |
+| 400 machines, no faults | 3aa02c5 | **53.0**, 52.6, 52.7 |
+| 96 machines in 24 domains, no faults | 27aa609 | **53.3**, 52.8, 52.5 |
+| the same with slow and frozen nodes; a partition; power loss | 27aa609 | 52.9; 52.7; 55.5 |
+| 400 of 2,400 agents in 150 domains, many to a machine | 3aa02c5 | 58.1, 57.8, **58.8** |
+| all 2,400, on machines short of CPU | 3aa02c5 | 85.1, **85.2**, 73.5 |
+
+### Line rate (measured, before the rebuild)
+
+Agents on one idle 32-vCPU AMD EPYC, unshaped, with random bytes, at 6923337 without link-time optimisation. 640 GB in 90 s needs
+7.1 GB/s. `cargo lab bench --unthrottled` is the nearest command here.
+
+| | seconds | GB/s | CPU-seconds a GB |
+| --- | --- | --- | --- |
+| 8 GB, two hops | 0.78, **0.90**, 0.86 | | 1.12 to 1.20 |
+| 8 GB, one hop | 0.42, **0.53**, 0.52 | 19.2, **15.1**, 15.5 | 0.95 to 1.11 |
+| 24 GB, one hop; the first run probably into untouched memory | | **3.3**, 19.2, 21.1 | 0.96 (median) |
+| 8 GB, one hop, on a mount without huge pages | 0.64, **0.93**, 0.79 | 12.5, **8.6**, 10.1 | 1.39 to 1.80 |
+| 8 GB, one hop, with TLS | 1.10, 1.08, **1.16** | 7.3, 7.4, **6.9** | 2.85 to 3.00 |
+
+At d484531, 8 GB of BF16 crossed two hops of 25 Gb/s in **2.21**, 2.15 and 2.05 s, where raw bytes need 2.56 s.
+See [line rate](line-rate.md), [readying pages](readying-pages.md) and [coding](coding.md#results).
+
+### Restarts and rollouts (scaled, before the rebuild)
+
+| | figure |
+| --- | --- |
+| A restart after a rollout, with the network cut | 0.018, **0.032**, 0.012 s |
+| [Every node rebooted](restoring-from-peers.md), from disks at a third of the link's speed | 27.5 s in each of three runs |
+| The same with `--restore-from-peers` | **7.12**, 7.09, 7.10 s |
+| A server's p99 round trip [during a prefetch](prefetch-pacing.md) | 5.9, 5.6, **6.5** ms; unpaced, 96, **99**, 85 ms |
+| That prefetch | 26.1, **27.0**, 26.1 s; unpaced, 14.5, **14.9**, 13.9 s |
+
+### Against the number of servers
+
+![The slowest server's wait against the number of servers](wait.svg)
+
+This is scaled, and from before the rebuild: `scripts/measure-wait` at 3e14654, in racks of eight. [wait.jsonl](wait.jsonl) has its runs.
+
+### True size (simulated, before the rebuild)
+
+For 640 GB on 400 nodes, `chainload-sim restart` gave 52.4 s with random bytes, 44.8 s with FP8, and 36.6 to **36.7** s with BF16.
+It charges no CPU for coding. An earlier commit took 58.3 s for 10,000 nodes in whole racks, and **73.8 s** scattered, with random bytes.
+[The simulator](simulator.md) gives its error and its limits.
+
+## Before the rebuild
+
+These were on that page before [the handling of slow links was rebuilt](slow-links.md). Each figure
 is the slowest healthy server's wait. Every run used new random bytes and compared every one, and the worst is in bold.
 
-## Against the baseline (scaled, 1/1000)
+### Against the baseline (scaled, 1/1000)
 
 `cargo lab bench --nodes 64 --racks 4`, alternating, on an idle 32-vCPU AMD EPYC machine. The floor is 5.12 s.
 
@@ -15,10 +139,10 @@ is the slowest healthy server's wait. Every run used new random bytes and compar
 | 733dfd6, in turn with those | **6.09**, 5.94, 5.86 |
 | 27aa609, in turn with d3321e3 (**5.85**, 5.85, 5.81) | 5.79, 5.84, **5.86** |
 
-The plot of waits is from `scripts/measure-wait`, at 3e14654, in racks of eight; [wait.jsonl](../docs/wait.jsonl) has its runs.
+The plot of waits is from `scripts/measure-wait`, at 3e14654, in racks of eight; [wait.jsonl](wait.jsonl) has its runs.
 The restart after a rollout, with the network cut (`cargo lab bench --mode prefetched`), took 0.018, **0.032** and 0.012 s.
 
-## On kernel-shaped links (scaled)
+### On kernel-shaped links (scaled)
 
 These come from an external judge that is not in this repository: a network namespace for each node, `tc` on every link
 and uplink, nginx as storage, and a real etcd. `scripts/reproduce` plays [our own scenarios](../testing/machines/README.md)
@@ -52,7 +176,7 @@ and one slow uplink 17.6 s.
 In the first two rows, the judge's own yardsticks took 55.4 and 55.7 s (a fixed ring that verifies nothing and survives
 nothing) and 83 and 95 s (rack-aware libtorrent). Those were not run by us.
 
-## On separate machines (scaled, 1/1000)
+### On separate machines (scaled, 1/1000)
 
 With [testing/machines](../testing/machines/README.md), on 400 one-core virtual machines unless a row says otherwise, and a three-member etcd. Node links and
 storage were limited; uplinks were only counted. The floor is 51.2 s.
@@ -80,7 +204,7 @@ storage were limited; uplinks were only counted. The floor is 51.2 s.
 
 [The journal](real-machines.md) has the rest, and what was done about the 90.6 s.
 
-## Line rate (measured)
+### Line rate (measured)
 
 8 GB through two hops, with all three agents on one 32-vCPU machine, unshaped, in tiers with huge pages;
 `cargo lab bench --unthrottled` is the nearest command here. 640 GB in 90 s needs 7.1 GB/s, which is 1.13 s.
@@ -101,7 +225,7 @@ storage were limited; uplinks were only counted. The floor is 51.2 s.
 | Intel, at load averages of 214, 95 and 44 | 49329f0 | **1.03**, 0.70, 0.52 | 7.8 to 15.3 | 0.68, 0.72, **0.79** |
 | Intel, shared with other tests in the first run | 5aca661 | **1.16**, 1.05, 0.86, 0.89 | 6.9 to 9.3 | 0.85, **1.01**, 0.83, 0.87 |
 
-## True size (simulated)
+### True size (simulated)
 
 640 GB in 1,200 files, with `chainload-sim restart`, one run each and before the rings were shuffled, in whole racks and then scattered: 52.3 and 54.3 s for 400
 nodes, 52.8 and 53.9 s for 2,400, and 58.3 and **73.8 s** for 10,000. The last two use 128 MiB chunks to save simulation time,

@@ -8,10 +8,14 @@ import sys
 import tempfile
 from pathlib import Path
 
+import checks
 import layout
 import machine
+import reproduce
+import saved
 import scenario
 import summary
+import yardsticks
 
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 
@@ -22,7 +26,7 @@ def here(args):
         os.execvp("unshare", [*NAMESPACES, sys.executable, *sys.argv])
     # Every process, link and file is now in namespaces that end with this one.
     args.results = (args.results or Path(tempfile.mkdtemp(prefix="chainload-machines-"))).resolve()
-    subprocess.run("mount -t tmpfs -o size=90% scratch /run".split(), check=True)
+    subprocess.run("mount -t tmpfs -o size=90%,huge=within_size scratch /run".split(), check=True)
     args.work, args.memory = Path("/run/work"), Path("/run/memory")
     plan = scenario.read(args)
     machine.Machine(plan, layout.on_one_machine(plan), args).play()
@@ -36,6 +40,19 @@ def join(args):
     machine.Machine(plan, layout.on_many_machines(plan, args), args).play()
 
 
+def check(args):
+    """Before a `join`, with the same flags: check this machine, and its links to two others."""
+    plan = scenario.read(args)
+    places = layout.on_many_machines(plan, args)
+    problems = [*checks.own_problems(plan, places), *checks.problems_with_others(plan, places, args.binary)]
+    sys.exit("\n".join(problems) or 0)
+
+
+def measure(args):
+    """Play the scenarios of docs/benchmarks.md, save the runs, and write that page. See scripts/reproduce."""
+    sys.exit(0 if reproduce.play(args) else 1)
+
+
 def go(args):
     """On the storage machine: start the loads of a `join --wait-for-go`, a few seconds from now."""
     (args.work / machine.GO).touch()
@@ -43,7 +60,14 @@ def go(args):
 
 def show(args):
     """Print a line for each phase, from the gathered results of one run."""
+    if args.save:
+        saved.add(summary.runs(args.results), args.commit)
     sys.exit(0 if summary.show(args.results, args.details) else 1)
+
+
+def write_page(args):
+    """Write docs/benchmarks.md again from the saved runs."""
+    saved.write_page()
 
 
 def program(name):
@@ -57,7 +81,13 @@ def scenario_flags(flag):
     flag("--scale", type=float, default=1, help="multiplies every size and rate, but not the chunks")
     flag("--set", action="append", default=[], metavar="KEY=VALUE", help="such as fleet.chunk_kib=128")
     flag("--phases", type=lambda text: text.split(","), metavar="NAMES", help="only these")
-    flag("--ring", action="store_true", help="time a plain TCP ring in place of Chainload")
+
+
+def hosts_flags(flag):
+    flag("--hosts", type=Path, required=True, help="a machine on each line: storage, etcd, and then agents")
+    flag("--me", required=True, help="this machine's line in that file")
+    flag("--etcd", type=int, default=1, metavar="N", help="how many of the machines are members of etcd")
+    flag("--capped-outside", action="store_true", help="something else limits and slows the agents' links")
 
 
 def main():
@@ -73,17 +103,26 @@ def main():
 
     flag = command("here", here, name="run", resume=False, wait_for_go=False)
     scenario_flags(flag)
+    flag("--yardstick", choices=yardsticks.KINDS, help="time this in place of Chainload")
     flag("--results", type=Path, metavar="DIR", help="default: a new temporary folder")
     flag("--details", **details)
 
+    flag = command("reproduce", measure)
+    flag("names", nargs="*", metavar="SCENARIO[:YARDSTICK]", help="default: all that the page lists")
+    flag("--binary", type=program, required=True)
+    flag("--runs", type=int, default=1, metavar="N", help="of each")
+    flag("--flags", default="", help="for `here`; such runs are not saved")
+
+    flag = command("check", check)
+    scenario_flags(flag)
+    hosts_flags(flag)
+
     flag = command("join", join)
     scenario_flags(flag)
-    flag("--hosts", type=Path, required=True, help="a machine on each line: storage, etcd, and then agents")
-    flag("--me", required=True, help="this machine's line in that file")
-    flag("--etcd", type=int, default=1, metavar="N", help="how many of the machines are members of etcd")
+    hosts_flags(flag)
+    flag("--yardstick", choices=["ring"], help="time this in place of Chainload")
     flag("--name", required=True, help="new for each run")
     flag("--results", type=Path, required=True, metavar="DIR")
-    flag("--capped-outside", action="store_true", help="something else limits and slows the agents' links")
     flag("--wait-for-go", action="store_true", help="so that you can time faults of your own")
     flag("--resume", action="store_true", help="rejoin the run after a loss of power")
     flag("--work", **work)
@@ -93,7 +132,11 @@ def main():
 
     flag = command("summary", show)
     flag("results", type=Path, nargs="+", metavar="DIR")
+    flag("--save", action="store_true", help="add the run to docs/benchmarks.md")
+    flag("--commit", help="the one that was measured; default: the last that changed the binary's sources")
     flag("--details", **details)
+
+    command("page", write_page)
 
     args = parser.parse_args()
     args.action(args)

@@ -4,6 +4,7 @@ import shutil
 import threading
 
 from layout import METRICS_PORT
+from names import METRIC_PREFIX
 from network import inside
 from process import Daemon, kill_group
 from services import get
@@ -58,4 +59,4 @@ class Agent(Daemon):
         """Nothing, if the agent is not up."""
         lines = get(f"{self.metrics_url}/metrics")[1].decode().splitlines() if self.pid else []
         rows = [line.rsplit(" ", 1) for line in lines if "_total" in line and not line.startswith("#")]
-        return {name.removeprefix("chainload_"): float(value) for name, value in rows}
+        return {name.removeprefix(METRIC_PREFIX): float(value) for name, value in rows}

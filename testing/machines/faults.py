@@ -13,16 +13,16 @@ def slow_links(names, share, network):
         network.slow(name, 1)
 
 
-def slow(fault, agents, network):
-    return slow_links([agent.node.name for agent in agents], fault.to, network)
+def slow(fault, agents, machine):
+    return slow_links([agent.node.name for agent in agents], fault.to, machine.network)
 
 
-def slow_uplink(fault, agents, network):
-    return slow_links({agent.node.domain for agent in agents}, fault.to, network)
+def slow_uplink(fault, agents, machine):
+    return slow_links({agent.node.domain for agent in agents}, fault.to, machine.network)
 
 
 @contextmanager
-def freeze(fault, agents, network):
+def freeze(fault, agents, machine):
     for agent in agents:
         agent.send(signal.SIGSTOP)
     yield
@@ -31,7 +31,7 @@ def freeze(fault, agents, network):
 
 
 @contextmanager
-def kill(fault, agents, network):
+def kill(fault, agents, machine):
     for agent in agents:
         agent.is_powered.clear()
         if fault.do == "crash":
@@ -45,7 +45,16 @@ def kill(fault, agents, network):
 
 
 @contextmanager
-def outside(fault, agents, network):
+def no_etcd(fault, agents, machine):
+    if machine.etcd:
+        machine.etcd.kill()
+    yield
+    if machine.etcd:
+        machine.etcd.start(machine.etcd.command)
+
+
+@contextmanager
+def outside(fault, agents, machine):
     """Whoever runs the machines strikes these, so their waits are reported apart."""
     yield
 
@@ -57,5 +66,6 @@ KINDS = {
     "crash": kill,
     "reboot": kill,
     "wipe": kill,
+    "no-etcd": no_etcd,
     "outside": outside,
 }

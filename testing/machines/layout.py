@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from scenario import Node
 
 STORAGE_PORT, ETCD_PORT, ETCD_PEER_PORT, METRICS_PORT = 8080, 2379, 2380, 8400
-FIRST_PORT = 7400
+CHECK_PORT, FIRST_PORT = 7399, 7400
 FIRST_SOURCE_PORT, SOURCE_PORTS = 16384, 512
 # Namespaces take their addresses from 198.18.0.0/15, which is set aside for benchmarks.
 ROOT, LOCAL_STORAGE = "198.19.255.1", "198.19.255.2"

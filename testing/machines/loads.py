@@ -3,16 +3,14 @@
 import subprocess
 import sys
 import threading
-import time
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from network import inside
 from process import kill_group
 
 PYTHON = [sys.executable, "-I", "-S"]
-READER, RING = (Path(__file__).resolve().with_name(name) for name in ("reader.py", "ring.py"))
+READER = Path(__file__).resolve().with_name("reader.py")
 
 
 @dataclass
@@ -22,14 +20,15 @@ class Loader:
     machine: object
     phase: object
     record: object
+    yardstick: object
 
     def play(self, load, agent):
         self.record.sleep_until(load.at)
         for number, model in enumerate(load.models):
             # After a loss of power, the wait still counts from the first asking.
             asked = load.at if self.machine.args.resume else self.record.now()
-            if self.machine.args.ring:
-                result = self.through_ring(agent, model)
+            if self.yardstick:
+                result = self.yardstick.load(self.child, agent, model)
             else:
                 result = self.through_agent(load, agent, model, asked)
             self.record.add(
@@ -69,25 +68,6 @@ class Loader:
         elif "--early" in load.flags:
             result["wait"] = checked - asked
         return result
-
-    def through_ring(self, agent, model):
-        places = {place.node: place for place in self.machine.layout.places}
-        ring = [places[other.node] for other in self.phase.loads]
-        me, after = agent.place, ring[(ring.index(agent.place) + 1) % len(ring)]
-        words = [
-            me.listen,
-            me.port,
-            after.address,
-            after.port,
-            len(ring),
-            self.machine.plan.models[model].size,
-        ]
-        with self.child([*inside(me.namespace), *PYTHON, RING, *map(str, words)], agent) as node:
-            node.stdout.readline()
-            connected = time.monotonic()
-            is_done = node.stdout.readline()
-            wait = time.monotonic() - connected
-        return {"outcome": "carried", "wait": wait} if is_done else {"outcome": "unfinished"}
 
     @contextmanager
     def child(self, command, agent):

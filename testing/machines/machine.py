@@ -10,11 +10,14 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import checks
 import faults
 import meters
 import models
 import record
+import yardsticks
 from agents import Agent
 from layout import Kind
 from loads import Loader
@@ -24,6 +27,7 @@ from process import Daemon
 from services import Etcd, Storage, wait_for
 
 GO = "go"
+WARM_MEMORY = Path(__file__).resolve().with_name("warm_memory.py")
 # Seconds for every machine to get ready, and for all of them to hear when a phase starts.
 PATIENCE, NOTICE = 240, 5
 
@@ -59,6 +63,10 @@ class Machine:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         os.environ.update(no_proxy="*", NO_PROXY="*")
         self.clear_up(keep_disk=self.args.resume)
+        if problems := list(checks.own_problems(self.plan, self.layout)):
+            sys.exit(f"This machine cannot play {self.plan.name}: {'; '.join(problems)}.")
+        self.busy_before = checks.busy_share()
+        warming = self.warm_memory() if self.layout.kind == Kind.FLEET else None
         for folder in (self.args.work, self.args.results):
             folder.mkdir(parents=True, exist_ok=True)
         if not self.args.resume:
@@ -73,11 +81,23 @@ class Machine:
         self.models, secret = news["models"], self.args.work / "secret"
         secret.touch(0o600)
         secret.write_text(news["secret"])
-        if not (self.plan.fleet.cold_agents or self.args.ring or self.args.resume):
+        if not (self.plan.fleet.cold_agents or self.args.yardstick or self.args.resume):
             for agent in self.agents.values():
                 agent.ensure_running()
             for agent in self.agents.values():
                 wait_for(agent.is_ready, f"{agent.node.name} is ready")
+        if warming:
+            warming.stdout.readline()
+            warming.stdin.close()
+
+    def warm_memory(self):
+        size = 0 if self.args.yardstick == "ring" else checks.tier_bytes(self.plan, self.layout)
+        (spare := self.args.work.with_name("spare")).mkdir()
+        subprocess.run(
+            ["mount", "-t", "tmpfs", "-o", "size=90%,huge=within_size", "spare", spare], check=True
+        )
+        command = [sys.executable, "-IS", WARM_MEMORY, spare, spare.parent, str(size)]
+        return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def make_models(self):
         used = {name for phase in self.plan.phases for load in phase.loads for name in load.models}
@@ -112,20 +132,21 @@ class Machine:
         gauges = [meters.AgentUsage(agent) for agent in self.agents.values()]
         gauges += [meters.Usage(self.etcd)] if self.etcd else []
         first_read = len(self.storage.requests("reads")) if self.storage else 0
+        yardstick = self.args.yardstick and yardsticks.KINDS[self.args.yardstick](self, phase)
         start = self.meetings.attend(f"{phase.name}.start", PATIENCE, self.choose_start)["start"]
         log = record.Record(self.record_path, phase.name, start)
         gauges += [meters.Traffic(self.layout, self.network)] if self.agents else []
         if self.args.resume:
             log.add("resumed", nodes=[node.name for node in self.agents])
 
-        is_over, loader = threading.Event(), Loader(self, phase, log)
+        is_over, loader = threading.Event(), Loader(self, phase, log, yardstick)
         log.sleep_until(0)
-        gauges.append(meters.Processor())
+        gauges.append(meters.Processor(self.busy_before))
         with ThreadPoolExecutor(len(loads) + len(phase.faults) + len(phase.status_at) + 1) as pool:
             chores = [pool.submit(self.strike, fault, log, is_over) for fault in phase.faults]
             chores.append(pool.submit(sample, gauges, log, is_over))
             jobs = [pool.submit(loader.play, load, agent) for load, agent in loads]
-            if self.plan.nodes[0] in self.agents and not self.args.ring:
+            if self.plan.nodes[0] in self.agents and not self.args.yardstick:
                 jobs += [pool.submit(self.time_status, moment, log) for moment in phase.status_at]
             try:
                 for job in jobs:
@@ -136,6 +157,8 @@ class Machine:
                 is_over.set()
             for chore in chores:
                 chore.result()
+        if yardstick:
+            yardstick.close()
         if self.storage:
             self.describe(phase, log, first_read)
         for gauge in gauges:
@@ -152,7 +175,7 @@ class Machine:
     def strike(self, fault, log, is_over):
         agents = [agent for node, agent in self.agents.items() if node in fault.nodes]
         if not is_over.wait(max(0, fault.at - log.now())):
-            with faults.KINDS[fault.do](fault, agents, self.network):
+            with faults.KINDS[fault.do](fault, agents, self):
                 is_over.wait(None if fault.lasts is None else max(0, fault.at + fault.lasts - log.now()))
 
     def time_status(self, moment, log):
@@ -166,13 +189,17 @@ class Machine:
         wanted = [name for load in phase.loads for name in load.models]
         log.add(
             "phase",
+            name=":".join(filter(None, [self.plan.name, self.args.yardstick])),
+            about=self.plan.about,
+            seed=self.plan.seed,
+            has_engine=any(load.engine for load in phase.loads),
             machines=self.layout.machines,
             loads=len(wanted),
             asked_bytes=sum(self.models[name]["bytes"] for name in wanted),
             model_bytes=sum(self.models[name]["bytes"] for name in set(wanted)),
-            limits={} if self.args.ring else phase.limits,
+            limits={} if self.args.yardstick else phase.limits,
             unlimited_uplink=self.plan.fleet.uplink if self.layout.kind == Kind.NODE else None,
-            storage=self.storage.count_reads(first_read),
+            storage=None if self.args.yardstick else self.storage.count_reads(first_read),
         )
 
 

@@ -1,11 +1,14 @@
 """What a phase costs on this machine: traffic, processor time, memory, and what the agents count and log."""
 
 import gzip
+import os
 import re
 from collections import Counter
 from pathlib import Path
 
+from checks import processor
 from layout import Kind
+from names import FOLLOWING, FOLLOWING_FIELDS
 
 
 class Traffic:
@@ -50,15 +53,16 @@ class Traffic:
 class Processor:
     """The whole machine's, to tell when it is the limit and not the link."""
 
-    def __init__(self):
-        self.first = self.ticks()
+    def __init__(self, busy_before):
+        self.first, self.busy_before = self.ticks(), busy_before
 
     def sample(self, record):
         pass
 
     def finish(self, record, _results):
         ticks = self.ticks() - self.first
-        record.add("machine", busy=round(1 - ticks["idle"] / max(1, ticks["all"]), 3))
+        busy, cores = round(1 - ticks["idle"] / max(1, ticks["all"]), 3), len(os.sched_getaffinity(0))
+        record.add("machine", busy=busy, busy_before=self.busy_before, cores=cores, processor=processor())
 
     @staticmethod
     def ticks():
@@ -93,9 +97,7 @@ class AgentUsage(Usage):
         agent = self.daemon
         log = agent.log.read_bytes()[self.log_offset :] if agent.log.exists() else b""
         (results / f"{record.phase}.{agent.node.name}.log.gz").write_bytes(gzip.compress(log))
-        followed = re.findall(
-            r'following a planner.* scope="?(\w+)"? planner=(\S+)', log.decode(errors="replace")
-        )
+        followed = re.findall(FOLLOWING + FOLLOWING_FIELDS, log.decode(errors="replace"))
         record.add(
             "agent",
             address=f"{agent.place.address}:{agent.place.port}",

@@ -99,6 +99,7 @@ class Phase:
 
 class Plan:
     def __init__(self, text, seed, scale):
+        self.name, self.about = text["name"], text["about"]
         self.seed, self.unit, self.rng = seed, MB * scale, random.Random(seed)
         fleet = {**text["fleet"], "racks": self.racks(text["fleet"]["racks"])}
         self.fleet = Fleet(**self.scaled(fleet, "nic", "uplink", "storage", "storage_per_node", "site_link"))
@@ -124,7 +125,9 @@ class Plan:
     def racks(self, racks):
         match racks:
             case {"count": count, "size": size, "keep": keep}:
-                kept = Counter(slot // size for slot in self.rng.sample(range(count * size), keep))
+                least = racks.get("at_least", 0)
+                slots = self.rng.sample(range(count * (size - least)), keep - count * least)
+                kept = Counter([*range(count)] * least + [slot // (size - least) for slot in slots])
                 return [kept[rack] for rack in sorted(kept)]
             case {"count": count, "size": size}:
                 return [size] * count
@@ -147,8 +150,8 @@ class Plan:
             models = self.rng.choices(names, popularity, k=repeat)
             yield Load(node, models, at + self.rng.random() * spread, engine=engine, **rest)
 
-    def fault(self, do, nodes, at, **rest):
-        nodes, lasts = self.pick(nodes), rest.pop("for", None)
+    def fault(self, do, at, nodes=None, **rest):
+        nodes, lasts = self.pick(nodes or []), rest.pop("for", None)
         if do == "slow-uplink":
             racks = {node.rack for node in nodes}
             nodes = [node for node in self.nodes if node.rack in racks]
@@ -173,14 +176,22 @@ class Plan:
 
 
 def read(args):
-    ours = Path(__file__).with_name("scenarios") / f"{args.scenario}.toml"
-    text = tomllib.loads((ours if ours.exists() else Path(args.scenario)).read_text())
+    text = parse(args.scenario)
     for setting in args.set:
         override(text, *setting.split("=", 1))
     if args.phases:
         by_name = {phase["name"]: phase for phase in text["phase"]}
         text["phase"] = [by_name[name] for name in args.phases]
     return Plan(text, args.seed, args.scale)
+
+
+def parse(name):
+    """A file that `extends` another replaces its phases, and single keys of its other tables."""
+    ours = Path(__file__).with_name("scenarios") / f"{name}.toml"
+    path = ours if ours.exists() else Path(name)
+    text = {"name": path.stem, "about": path.stem, **tomllib.loads(path.read_text())}
+    base = parse(text["extends"]) if "extends" in text else {}
+    return base | {key: base.get(key, {}) | it if isinstance(it, dict) else it for key, it in text.items()}
 
 
 def override(table, path, value):

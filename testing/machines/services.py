@@ -78,7 +78,8 @@ class Etcd(Daemon):
             "listen-client-urls": f"http://{me}:{ETCD_PORT}",
             "advertise-client-urls": f"http://{me}:{ETCD_PORT}",
         }
-        self.start(["etcd", *(f"--{flag}={value}" for flag, value in flags.items())])
+        self.command = ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
+        self.start(self.command)
         wait_for(lambda: b'"true"' in get(f"http://{me}:{ETCD_PORT}/health")[1], "etcd is healthy")
 
 

@@ -1,19 +1,42 @@
 """Joins the machines' records of one run, and judges each phase against its limits."""
 
+import math
 from collections import Counter, defaultdict
 from statistics import median
 
+import names
 import record
 
-UNITS = {"slowest": "s", "median": "s", "slowest_hit": "s", "serving": "s", "status": "s", "agent_mb": "MB"}
+SECONDS = [
+    "slowest",
+    "median",
+    "p99",
+    "floor",
+    "slowest_hit",
+    "serving",
+    "serving_median",
+    "serving_p99",
+    "status",
+]
+UNITS = {**dict.fromkeys(SECONDS, "s"), "agent_mb": "MB"}
 
 
-def show(folders, with_details):
-    """Returns whether every load got the right bytes, and every limit was kept."""
+def read_phases(folders):
     phases = defaultdict(lambda: defaultdict(list))
     for path in (path for folder in folders for path in sorted(folder.rglob("*.jsonl"))):
         for event in record.read(path):
             phases[event["phase"]][event["event"]].append({**event, "machine": path.stem})
+    return phases
+
+
+def runs(folders):
+    """What is saved of each phase."""
+    return [judge(name, events) for name, events in read_phases(folders).items()]
+
+
+def show(folders, with_details):
+    """Returns whether every load got the right bytes, and every limit was kept."""
+    phases = read_phases(folders)
     if not phases:
         print("these folders hold no records")
     verdicts = [show_phase(name, events, with_details) for name, events in phases.items()]
@@ -21,19 +44,40 @@ def show(folders, with_details):
 
 
 def show_phase(name, events, with_details):
-    if len(events["phase"]) != 1:
-        print(f"{name}: FAILED; there are {len(events['phase'])} records from storage, and there must be one")
+    run = judge(name, events)
+    verdict = "ok"
+    if run["problems"]:
+        verdict = "FAILED: " + ", ".join(run["problems"])
+    elif run["missed"]:
+        verdict = "MISSED " + ", ".join(f"{key} <= {run['limits'][key]}" for key in run["missed"])
+    if not run["name"]:
+        print(f"{name}: {verdict}")
         return False
-    [phase] = events["phase"]
-    # A load that was done again after a loss of power counts once, but a wrong byte always counts.
-    loads = {
-        tuple(load["number"]): load
-        for load in sorted(events["load"], key=lambda it: it["outcome"] == "WRONG")
-    }
-    outcomes = Counter(load["outcome"] for load in loads.values()) + Counter(
-        missing=phase["loads"] - len(loads)
-    )
-    figures = measure(phase, [load for load in loads.values() if "wait" in load], events)
+    shown = [
+        f"{key} {value:.2f} {UNITS[key]}" if key in UNITS else f"{key} {value:.4g}"
+        for key, value in run["figures"].items()
+    ]
+    loaded = ", ".join(f"{count} {outcome}" for outcome, count in run["outcomes"].items())
+    print(f"{name}: {loaded}; {', '.join(shown)}; {verdict}", flush=True)
+    if with_details:
+        for line in details(events["phase"][0], last_loads(events), events):
+            print(f"  {line}")
+    return verdict == "ok"
+
+
+def last_loads(events):
+    """A load that was done again after a loss of power counts once, but a wrong byte always counts."""
+    loads = sorted(events["load"], key=lambda it: it["outcome"] == "WRONG")
+    return list({tuple(load["number"]): load for load in loads}.values())
+
+
+def judge(name, events):
+    if len(events["phase"]) != 1:
+        problem = f"there are {len(events['phase'])} records from storage, and there must be one"
+        return {"name": None, "phase": name, "problems": [problem]}
+    [phase], loads = events["phase"], last_loads(events)
+    outcomes = Counter(load["outcome"] for load in loads) + Counter(missing=phase["loads"] - len(loads))
+    figures = measure(phase, [load for load in loads if "wait" in load], events)
 
     problems = [
         f"{count} {outcome}" for outcome, count in outcomes.items() if outcome not in ("right", "carried")
@@ -43,23 +87,26 @@ def show_phase(name, events, with_details):
     if dead := [agent["address"] for agent in events["agent"] if agent["has_died"]]:
         problems.append(f"{len(dead)} agents died, such as {dead[0]}")
     problems += [f"status exited with {status['code']}" for status in events["status"] if status["code"]]
-    missed = [
-        f"{key} <= {limit}" for key, limit in phase["limits"].items() if figures.get(key, limit + 1) > limit
-    ]
-    verdict = (
-        "FAILED: " + ", ".join(problems) if problems else "MISSED " + ", ".join(missed) if missed else "ok"
-    )
+    machines = events["machine"]
+    kinds = Counter(f"{it['cores']} core{'s' * (it['cores'] > 1)} of {it['processor']}" for it in machines)
+    return {
+        **{key: phase[key] for key in ("name", "phase", "about", "seed", "has_engine", "limits")},
+        "machines": len(phase["machines"]),
+        "hardware": ("mostly " if len(kinds) > 1 else "")
+        + max(kinds, key=kinds.get, default="unknown machines"),
+        "has_unlimited_uplinks": bool(phase["unlimited_uplink"]),
+        "busy_before": median([it["busy_before"] for it in machines] or [0]),
+        "outcomes": outcomes,
+        "figures": {key: round(value, 4) for key, value in figures.items()},
+        "missed": [key for key, limit in phase["limits"].items() if figures.get(key, limit + 1) > limit],
+        "problems": problems,
+    }
 
-    shown = [
-        f"{key} {value:.2f} {UNITS[key]}" if key in UNITS else f"{key} {value:.4g}"
-        for key, value in figures.items()
-    ]
-    loaded = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.items())
-    print(f"{name}: {loaded}; {', '.join(shown)}; {verdict}")
-    if with_details:
-        for line in details(phase, loads.values(), events):
-            print(f"  {line}")
-    return verdict == "ok"
+
+def quantile(values, share):
+    """By nearest rank, in a list that is empty if there are no values."""
+    rank = math.ceil(share * len(values))
+    return sorted(values)[rank - 1 : rank]
 
 
 def measure(phase, loads, events):
@@ -70,22 +117,27 @@ def measure(phase, loads, events):
     sites = [count for domain, count in entered.items() if "rack" not in domain]
     to_nodes = [event["to_nodes"] for event in events["traffic"] if event["to_nodes"] is not None]
     counters = sum((Counter(agent["counters"]) for agent in events["agent"]), Counter())
-    size = phase["model_bytes"]
+    size, storage = phase["model_bytes"], phase["storage"]
+    waits, serving = [load["wait"] for load in healthy], [it["serving"] for it in healthy if "serving" in it]
     figures = {
-        "slowest": [load["wait"] for load in healthy],
+        "slowest": waits,
+        "floor": [load["floor"] for load in healthy],
         "over_floor": [load["wait"] / load["floor"] for load in healthy],
-        "median": [median(load["wait"] for load in healthy)] if healthy else [],
-        "serving": [load["serving"] for load in healthy if "serving" in load],
+        "median": quantile(waits, 0.5),
+        "p99": quantile(waits, 0.99),
+        "serving": serving,
+        "serving_median": quantile(serving, 0.5),
+        "serving_p99": quantile(serving, 0.99),
         "slowest_hit": [load["wait"] for load in struck],
         "hit_over_floor": [load["wait"] / load["floor"] for load in struck],
-        "storage_copies": [phase["storage"]["bytes"] / size],
-        "rack_rereads": [phase["storage"]["reread_bytes"] / size],
+        "storage_copies": [storage["bytes"] / size] if storage else [],
+        "rack_rereads": [storage["reread_bytes"] / size] if storage else [],
         "site_copies": [count / size for count in sites],
         "received": [sum(to_nodes) / phase["asked_bytes"]] if to_nodes else [],
         "status": [status["took"] for status in events["status"]],
-        "agent_mb": [agent["memory"] / 1e6 for agent in events["agent"]],
-        "verdicts": [sum(count for name, count in counters.items() if name.startswith("verdicts_total"))],
-        "bypasses": [sum(count for name, count in counters.items() if name.startswith("bypasses_total"))],
+        "agent_mb": [agent["memory"] / 1e6 for agent in events["agent"] if agent["memory"]],
+        "verdicts": [names.total(counters, names.VERDICTS)] if counters else [],
+        "bypasses": [names.total(counters, names.BYPASSES)] if counters else [],
     }
     return {key: max(values) for key, values in figures.items() if values}
 
@@ -96,7 +148,8 @@ def details(phase, loads, events):
     yield f"loads began up to {max((load['late'] for load in loads), default=0):.2f} s late"
     busy = [machine["busy"] for machine in events["machine"]] or [0]
     yield f"a machine's processors were {median(busy):.0%} busy (most {max(busy):.0%})"
-    yield f"storage also served {phase['storage']['index_bytes'] / 1e6:.1f} MB of manifests and other indexes"
+    if phase["storage"]:
+        yield f"storage also served {phase['storage']['index_bytes'] / 1e6:.1f} MB of manifests"
     yield from uplinks(phase["unlimited_uplink"], events["traffic"])
     groups = {"agents": events["agent"]}
     for scope in ("domain", "fleet"):

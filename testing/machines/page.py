@@ -1,0 +1,102 @@
+"""The text of docs/benchmarks.md, from its opening in page.md and the saved runs."""
+
+from collections import Counter, defaultdict
+from pathlib import Path
+
+# What `scripts/reproduce` plays, in the page's order. After a colon comes a yardstick.
+ROWS = ["serving", "nightly", "fp8", "bad-night", "incompressible", "hundred-gigabit", "weights"]
+ROWS += ["packed", "packed:ring", "packed:torrent", "scattered", "scattered:ring", "scattered:torrent"]
+ROWS += ["mixed", "sites", "churn", "trickle"]
+YARDSTICKS = {"ring": "a plain TCP ring", "torrent": "libtorrent"}
+# Other work on this share of the cores makes a run's times doubtful.
+BUSY = 0.1
+
+
+def text(runs):
+    parts = [Path(__file__).with_suffix(".md").read_text()]
+    parts += section("On one machine", [run for run in runs if run["machines"] == 1], ROWS)
+    parts += section("On separate machines", [run for run in runs if run["machines"] > 1], [])
+    return "\n".join(parts)
+
+
+def section(title, runs, expected):
+    """Only the commit that was measured last."""
+    yield f"## {title}\n"
+    if not runs:
+        yield "No runs are saved.\n"
+        return
+    commit = runs[-1]["commit"]
+    runs, rows = [run for run in runs if run["commit"] == commit], defaultdict(list)
+    for run in sorted(runs, key=lambda run: [*ROWS, run["name"]].index(run["name"])):
+        rows[run["name"], run["phase"], run["machines"], run["about"]].append(run)
+    yield f"Commit {commit}, on {' or '.join(sorted({run['hardware'] for run in runs}))}.\n"
+    if any(run["has_unlimited_uplinks"] for run in runs):
+        yield "Where each node has a machine of its own, racks' uplinks are not limited.\n"
+    phases = Counter(name for name, _ in {key[:2] for key in rows})
+    labelled = [(label(row[0], phases[row[0]["name"]] > 1), row) for row in rows.values()]
+    yield from table("Until serving", "serving", [it for it in labelled if it[1][0]["has_engine"]])
+    yield from table(
+        "Until the model is whole", "slowest", [it for it in labelled if not it[1][0]["has_engine"]]
+    )
+    notes = [f"- {name}: {note}." for name, row in labelled for note in misses(row)]
+    if absent := [f"`{name}`" for name in expected if name not in phases]:
+        notes.append(f"- Not measured on this commit: {', '.join(absent)}.")
+    yield "### Misses\n"
+    yield "\n".join(notes or ["None."]) + "\n"
+
+
+def label(run, with_phase):
+    return f"`{run['name']}`" + (f", {run['phase']}" if with_phase else "")
+
+
+def table(title, figure, rows):
+    if not rows:
+        return
+    prefix = "serving_" if figure == "serving" else ""
+    lines = ["| scenario | what | slowest | median | p99 | limit | floor | copies | verdicts | |"]
+    lines.append("| --- | --- | --- |" + " --: |" * 6 + " --- |")
+    for name, runs in rows:
+        first, times = runs[0], [run["figures"].get(figure) for run in runs]
+        cells = [number(time) for time in times]
+        if len(times) > 1 and all(times):
+            cells[times.index(max(times))] = f"**{number(max(times))}**"
+        yardstick = YARDSTICKS.get(first["name"].partition(":")[2])
+        what = f"The same with {yardstick}" if yardstick else first["about"]
+        what += f"; {first['machines']} machines" * (first["machines"] > 1)
+        if status := worst(runs, "status"):
+            what += f"; `status` took {number(status)}"
+        limit = first["limits"].get(figure)
+        if "over_floor" in first["limits"]:
+            limit = first["limits"]["over_floor"] * first["figures"].get("floor", 0)
+        others = [worst(runs, f"{prefix}median"), worst(runs, f"{prefix}p99"), limit, worst(runs, "floor")]
+        counts = [worst(runs, "storage_copies"), worst(runs, "verdicts")]
+        counts = [
+            "" if count is None else f"{count:.{digits}f}"
+            for count, digits in zip(counts, (2, 0), strict=True)
+        ]
+        outcome = "**missed**" if any(run["missed"] for run in runs) else ""
+        outcome = "**failed**" if any(run["problems"] for run in runs) else outcome
+        cells = [name, what, ", ".join(it or "none" for it in cells), *map(number, others), *counts, outcome]
+        lines.append(f"| {' | '.join(cells)} |")
+    yield f"### {title}\n"
+    yield "\n".join(lines) + "\n"
+
+
+def misses(runs):
+    for key, count in Counter(key for run in runs for key in run["missed"]).items():
+        value = worst(runs, key)
+        reached = "was not measured" if value is None else f"reached {value:.4g}"
+        limit = runs[0]["limits"][key]
+        yield f"`{key}` {reached} against a limit of {limit:g}, and missed in {count} of {len(runs)} runs"
+    for run in runs:
+        yield from (f"seed {run['seed']} failed: {problem}" for problem in run["problems"])
+        if run["busy_before"] > BUSY:
+            yield f"seed {run['seed']} began on processors that were {run['busy_before']:.0%} busy"
+
+
+def worst(runs, key):
+    return max((run["figures"][key] for run in runs if key in run["figures"]), default=None)
+
+
+def number(seconds):
+    return "" if seconds is None else f"{seconds:.1f}" if seconds >= 10 else f"{seconds:.2f}"
