@@ -1,31 +1,27 @@
 //! What a store says about itself: manifests, version records and tags.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    str::FromStr,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, fmt, str::FromStr, time::SystemTime};
 
 use chainload_model::{Digest, Manifest, ModelRef, ShortRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{Backend, OWN_FOLDER, Store, StoreError, is_source, parse_path};
+use crate::{
+    Store, StoreError,
+    backend::{Backend, OWN_FOLDER, parse_path},
+    is_source,
+    retry::retrying,
+};
 
 /// About 200 bytes for each file of an OCI artifact.
 const MAX_RECORD_BYTES: usize = 4 << 20;
 const MAX_FOLDER_BYTES: usize = 4096;
 const RECORDS_IN_FLIGHT: usize = 16;
-/// Pauses of 0.1 s, doubling: about 6 s in all before a person is told.
-const RETRIES: u32 = 6;
-/// The hub counts requests in windows of five minutes.
-const MAX_RATE_LIMIT_WAIT: Duration = Duration::from_secs(600);
 
 /// Writing this is what publishes a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct VersionRecord {
     #[serde(flatten)]
     pub location: Location,
     pub files: usize,
@@ -44,11 +40,11 @@ pub struct Location {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Version {
+pub struct PublishedVersion {
     pub model: ModelRef,
     pub tags: Vec<String>,
     #[serde(flatten)]
-    pub record: Record,
+    pub record: VersionRecord,
 }
 
 /// `NAME:TAG`: a movable pointer to one version of that name.
@@ -71,10 +67,10 @@ impl Store {
         Ok(self.record(model).await?.location)
     }
 
-    async fn record(&self, model: &ModelRef) -> Result<Record, StoreError> {
+    async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
         let path = record_path(model);
         let bytes = self.read_whole(&path, MAX_RECORD_BYTES).await.map_err(unknown(model))?;
-        Record::decode(&bytes).map_err(|cause| StoreError::damaged(path, cause))
+        VersionRecord::decode(&bytes).map_err(|cause| StoreError::damaged(path, cause))
     }
 
     /// The manifest goes first, so an interruption leaves at most a manifest that no record names.
@@ -85,7 +81,7 @@ impl Store {
         location: Location,
     ) -> Result<ModelRef, StoreError> {
         let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
-        let record = Record {
+        let record = VersionRecord {
             location,
             files: manifest.files().len(),
             bytes: manifest.total_bytes(),
@@ -115,7 +111,7 @@ impl Store {
     }
 
     /// Every published version, or those of one name: by name, and newest first.
-    pub async fn versions(&self, name: Option<&str>) -> Result<Vec<Version>, StoreError> {
+    pub async fn versions(&self, name: Option<&str>) -> Result<Vec<PublishedVersion>, StoreError> {
         let wanted = |other: &str| name.is_none_or(|name| name == other);
         let tags = self.entries("tags").await?.into_iter();
         let tags = tags.filter_map(|entry| entry.replace('@', ":").parse::<Tag>().ok());
@@ -131,7 +127,7 @@ impl Store {
         let models = models.filter_map(|entry| entry.parse::<ModelRef>().ok());
         let describe = |model: ModelRef| {
             let tags = labels.remove(&model).unwrap_or_default();
-            async move { Ok(Version { record: retrying(|| self.record(&model)).await?, model, tags }) }
+            async move { Ok(PublishedVersion { record: retrying(|| self.record(&model)).await?, model, tags }) }
         };
         let versions = stream::iter(models.filter(|model| wanted(&model.name))).map(describe);
         let mut versions: Vec<_> = versions.buffered(RECORDS_IN_FLIGHT).try_collect().await?;
@@ -185,7 +181,7 @@ impl Store {
     }
 }
 
-impl Record {
+impl VersionRecord {
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let record: Self = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
         let Location { folder, elsewhere } = &record.location;
@@ -238,26 +234,6 @@ impl fmt::Display for Tag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.name, self.label)
     }
-}
-
-/// For commands that a person waits on. Agents retry by their own rules.
-pub async fn retrying<T, F>(attempt: impl Fn() -> F) -> Result<T, StoreError>
-where
-    F: Future<Output = Result<T, StoreError>>,
-{
-    for retry in 0..RETRIES {
-        match attempt().await {
-            Err(error @ StoreError::RateLimited { wait, .. }) if wait > MAX_RATE_LIMIT_WAIT => {
-                return Err(error);
-            }
-            Err(StoreError::RateLimited { wait, .. }) => tokio::time::sleep(wait).await,
-            Err(error) if !error.is_permanent() => {
-                tokio::time::sleep(Duration::from_millis(100 << retry)).await
-            }
-            outcome => return outcome,
-        }
-    }
-    attempt().await
 }
 
 fn manifest_path(digest: Digest) -> String {

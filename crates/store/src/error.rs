@@ -2,7 +2,7 @@ use std::{error::Error, fmt::Display, io, time::Duration};
 
 use chainload_model::{ModelRef, ShortRef};
 
-use crate::inside::Unfit;
+use crate::backend::inside::Unfit;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {

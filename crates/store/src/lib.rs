@@ -10,50 +10,32 @@
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
 
+mod backend;
 mod catalog;
-mod credentials;
-mod directory;
 mod error;
-mod headers;
-mod inside;
-mod mount;
-mod patience;
 mod publish;
-mod remote;
+mod retry;
 mod selection;
 mod source;
-mod upload;
 
 use std::{fmt, path::PathBuf, sync::Arc};
 
-pub use catalog::{Location, Record, Tag, Version};
+pub use catalog::{Location, PublishedVersion, Tag, VersionRecord};
 pub use error::StoreError;
-use object_store::{ObjectStore, path::Path};
+use object_store::ObjectStore;
 pub use publish::DEFAULT_CHUNK_BYTES;
 pub use selection::Selection;
 pub use source::is_source;
 
-use crate::{credentials::Credential, directory::Directory, remote::Remote, source::Sources};
-
-const OWN_FOLDER: &str = ".chainload";
+use crate::{
+    backend::{Backend, credentials::Credential, directory::Directory, parse_path, remote::Remote},
+    source::Sources,
+};
 
 #[derive(Clone)]
 pub struct Store {
     backend: Arc<Backend>,
     sources: Sources,
-}
-
-enum Backend {
-    Directory(Directory),
-    Remote(Remote),
-}
-
-/// A file that `publish` found. `stamp` changes when the file does.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Listed {
-    path: String,
-    size: u64,
-    stamp: String,
 }
 
 impl Store {
@@ -165,15 +147,6 @@ impl fmt::Display for Store {
             Backend::Remote(remote) => remote.name().fmt(f),
         }
     }
-}
-
-/// Refuses `..`, so that no record can send an agent outside the store.
-fn parse_path(path: &str) -> Result<Path, StoreError> {
-    Path::parse(path).map_err(|_| {
-        StoreError::Invalid(format!(
-            "{path:?} cannot be a path in a store: it has `.`, `..`, `//` or a control character"
-        ))
-    })
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

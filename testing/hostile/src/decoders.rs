@@ -11,7 +11,7 @@ use chainload_client::{
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
 use chainload_relay::{Hello, LenderReply};
-use chainload_store::{Location, Record, Tag, is_source};
+use chainload_store::{Location, Tag, VersionRecord, is_source};
 use chainload_wire::frame;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
@@ -113,7 +113,7 @@ fn socket_seeds() -> Vec<Vec<u8>> {
 
 fn catalog(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes);
-    let record = Record::decode(bytes).inspect(|record| {
+    let record = VersionRecord::decode(bytes).inspect(|record| {
         let Location { folder, elsewhere } = &record.location;
         assert!(stays_inside(folder), "{folder:?}");
         assert!(elsewhere.values().all(|place| is_source(place) && stays_inside(place)), "{elsewhere:?}");
@@ -124,7 +124,7 @@ fn catalog(bytes: &[u8]) -> bool {
 }
 
 fn catalog_seeds() -> Vec<Vec<u8>> {
-    let record = Record {
+    let record = VersionRecord {
         location: Location { folder: "a/b".into(), ..Location::default() },
         files: 1,
         bytes: 2,

@@ -1,6 +1,6 @@
 use std::time::{Duration, SystemTime};
 
-use chainload_store::Version;
+use chainload_store::PublishedVersion;
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -29,7 +29,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(output::line(output::table(header, versions.iter().map(row)))?)
 }
 
-fn row(Version { model, tags, record }: &Version) -> String {
+fn row(PublishedVersion { model, tags, record }: &PublishedVersion) -> String {
     let tags = if tags.is_empty() { "-".into() } else { tags.join(",") };
     let since_epoch = Duration::from_secs(record.published_unix_seconds.min(LATEST_UNIX_SECONDS));
     let published = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_epoch);

@@ -7,11 +7,11 @@ use serde::Deserialize;
 use url::Url;
 
 use super::{
-    import::{Blob, Checksum, Listing},
     is_hex, is_plain,
+    listing::{Blob, Checksum, Listing},
     web::{self, Login, Request, Web},
 };
-use crate::{StoreError, catalog::retrying};
+use crate::{StoreError, backend::credentials::read_token, retry::retrying};
 
 const DEFAULT_ENDPOINT: &str = "https://huggingface.co";
 const COMMIT_DIGITS: usize = 40;
@@ -217,7 +217,7 @@ fn token() -> Result<Option<String>, StoreError> {
         return Ok(Some(token));
     }
     if let Some(path) = variable("HF_TOKEN_PATH") {
-        return crate::credentials::read_token(path.as_ref()).map(Some);
+        return read_token(path.as_ref()).map(Some);
     }
     let place = |name, below| variable(name).map(|dir| PathBuf::from(dir).join(below));
     let path = place("HF_HOME", "token")

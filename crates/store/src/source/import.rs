@@ -4,42 +4,20 @@
 use std::collections::BTreeMap;
 
 use aws_lc_rs::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
-use chainload_model::{Digest, FileEntry};
+use chainload_model::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Sources, hex, hub::Revision, oci::Artifact};
-use crate::{Location, Selection, StoreError, blocking, catalog::retrying};
+use super::{
+    Sources, hex,
+    hub::Revision,
+    listing::{Blob, Checksum, Listing},
+    oci::artifact::Artifact,
+};
+use crate::{Selection, StoreError, blocking, retry::retrying};
 
 /// A CDN gives about 90 MB/s to a request, and one core hashes about 1.5 GB/s. Together they hold 256 MiB.
 const SPAN_BYTES: u64 = 16 << 20;
 const SPANS_IN_FLIGHT: usize = 16;
-
-/// What one commit or digest holds.
-pub struct Listing {
-    pub folder: String,
-    pub blobs: Vec<Blob>,
-}
-
-/// What a source has one checksum for: a file, or an archive of them.
-pub struct Blob {
-    pub path: String,
-    pub size: u64,
-    pub checksum: Checksum,
-    pub files: Vec<Member>,
-}
-
-pub struct Member {
-    pub name: String,
-    pub start: u64,
-    pub size: u64,
-}
-
-/// In hexadecimal.
-pub enum Checksum {
-    Sha256(String),
-    /// The SHA-1 of a Git object, which is all that the hub has for a small file.
-    Git(String),
-}
 
 impl Sources {
     pub async fn list(&self, url: &str, selection: &Selection) -> Result<Listing, StoreError> {
@@ -85,34 +63,6 @@ impl Sources {
             hashes.extend(blob.files.iter().map(|file| &file.name).zip(hasher.finish(blob)?));
         }
         Ok(hashes.into_values().flatten().collect())
-    }
-}
-
-impl Listing {
-    /// Sorted, as a manifest wants them.
-    pub fn files(&self) -> Vec<FileEntry> {
-        let members = self.blobs.iter().flat_map(|blob| &blob.files);
-        let mut files: Vec<_> =
-            members.map(|it| FileEntry { path: it.name.clone(), size: it.size }).collect();
-        files.sort_by(|a, b| a.path.cmp(&b.path));
-        files
-    }
-
-    pub fn location(&self) -> Location {
-        let places = self.blobs.iter().flat_map(|blob| {
-            blob.files.iter().map(|file| match file.start {
-                0 => (file.name.clone(), blob.path.clone()),
-                start => (file.name.clone(), format!("{}+{start}", blob.path)),
-            })
-        });
-        let elsewhere = places.filter(|(name, place)| *place != format!("{}/{name}", self.folder));
-        Location { folder: self.folder.clone(), elsewhere: elsewhere.collect() }
-    }
-}
-
-impl Blob {
-    pub fn of_one_file(path: String, name: String, size: u64, checksum: Checksum) -> Self {
-        Self { path, size, checksum, files: vec![Member { name, start: 0, size }] }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod hub;
 mod import;
+mod listing;
 mod oci;
 mod renewable;
 mod web;
@@ -14,7 +15,12 @@ use std::{sync::Arc, time::Duration};
 use reqwest::{Response, StatusCode};
 use url::Url;
 
-use self::{hub::HubFile, oci::Layer, renewable::Renewables, web::Web};
+use self::{
+    hub::HubFile,
+    oci::{layer::Layer, repository::Logins},
+    renewable::Renewables,
+    web::Web,
+};
 use crate::StoreError;
 
 const SCHEMES: [&str; 3] = ["hf://", "oci://", "oci+http://"];
@@ -32,14 +38,13 @@ pub struct Sources {
     /// Where each file's bytes are, usually a signed link to a CDN. A hub allows a few thousand lookups
     /// in five minutes, and 640 GB are 150,000 chunks.
     links: Renewables<Url>,
-    /// The `Authorization` for each OCI repository.
-    logins: Renewables<String>,
+    logins: Logins,
     /// `None` allows every source.
     allowed: Option<Arc<[String]>>,
 }
 
 /// What a path at a source leads to.
-enum Place {
+enum SourceFile {
     Hub(HubFile),
     Oci(Layer),
 }
@@ -91,7 +96,7 @@ impl Sources {
         self.read(path, offset, len, |piece| bytes.extend_from_slice(piece)).await.map(|()| bytes)
     }
 
-    async fn open(&self, place: &Place, range: &str) -> Result<Response, StoreError> {
+    async fn open(&self, place: &SourceFile, range: &str) -> Result<Response, StoreError> {
         let link = self.links.of(place.url().as_str());
         let known = link.get().await;
         if let Some(url) = &known {
@@ -104,9 +109,12 @@ impl Sources {
         place.get(self, link.renew(known, place.link(self)).await?, range).await
     }
 
-    fn place(&self, path: &str) -> Result<Place, StoreError> {
-        let place =
-            if path.starts_with("hf://") { Place::Hub(path.parse()?) } else { Place::Oci(path.parse()?) };
+    fn place(&self, path: &str) -> Result<SourceFile, StoreError> {
+        let place = if path.starts_with("hf://") {
+            SourceFile::Hub(path.parse()?)
+        } else {
+            SourceFile::Oci(path.parse()?)
+        };
         if self.allowed.as_ref().is_some_and(|allowed| !allowed.iter().any(|prefix| is_under(path, prefix))) {
             let cause = "this agent's --sources does not list it".to_owned();
             return Err(StoreError::Denied { path: path.to_owned(), cause });
@@ -115,7 +123,7 @@ impl Sources {
     }
 }
 
-impl Place {
+impl SourceFile {
     fn url(&self) -> Url {
         match self {
             Self::Hub(file) => file.url(),
@@ -133,14 +141,14 @@ impl Place {
     async fn link(&self, sources: &Sources) -> Result<Url, StoreError> {
         match self {
             Self::Hub(file) => file.link(&sources.web).await,
-            Self::Oci(layer) => layer.link(sources).await,
+            Self::Oci(layer) => layer.link(&sources.web, &sources.logins).await,
         }
     }
 
     async fn get(&self, sources: &Sources, link: Url, range: &str) -> Result<Response, StoreError> {
         match self {
             Self::Hub(file) => file.get(&sources.web, link, range).await,
-            Self::Oci(layer) => layer.get(sources, link, range).await,
+            Self::Oci(layer) => layer.get(&sources.web, &sources.logins, link, range).await,
         }
     }
 }

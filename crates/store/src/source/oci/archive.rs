@@ -7,8 +7,8 @@ use tokio::runtime::Handle;
 
 use crate::{
     Selection, StoreError, blocking,
-    catalog::retrying,
-    source::{Sources, import::Member},
+    retry::retrying,
+    source::{Sources, listing::BlobFile},
 };
 
 /// Takes in a header's extensions and any small files that follow it, in one request.
@@ -19,7 +19,7 @@ pub async fn list(
     path: &str,
     size: u64,
     selection: &Selection,
-) -> Result<Vec<Member>, StoreError> {
+) -> Result<Vec<BlobFile>, StoreError> {
     let (sources, path, selection) = (sources.clone(), path.to_owned(), selection.clone());
     blocking(move || {
         let blob = RemoteFile { sources, path: &path, size, position: 0, ahead: io::Cursor::default() };
@@ -31,7 +31,7 @@ pub async fn list(
     .await
 }
 
-fn members(blob: RemoteFile, selection: &Selection) -> io::Result<Vec<Member>> {
+fn members(blob: RemoteFile, selection: &Selection) -> io::Result<Vec<BlobFile>> {
     let (blob_size, mut members) = (blob.size, Vec::new());
     for entry in tar::Archive::new(blob).entries_with_seek()? {
         let entry = entry?;
@@ -41,7 +41,7 @@ fn members(blob: RemoteFile, selection: &Selection) -> io::Result<Vec<Member>> {
             EntryType::Directory | EntryType::XGlobalHeader => {}
             _ if !selection.takes(name) => {}
             _ if start.saturating_add(size) > blob_size => return Err(io::ErrorKind::UnexpectedEof.into()),
-            EntryType::Regular => members.push(Member { name: name.to_owned(), start, size }),
+            EntryType::Regular => members.push(BlobFile { name: name.to_owned(), start, size }),
             _ => return Err(io::Error::other(format!("{name} is not a regular file; --exclude it"))),
         }
     }

@@ -13,7 +13,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::mount::Mount;
+use crate::backend::mount::Mount;
 
 /// A locked keyring or a dead metadata server never answers. A whole request gets 30 s.
 const HELPER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -37,7 +37,7 @@ struct HelperAnswer {
 }
 
 /// Killed when dropped, with all that it has started.
-struct Helper(Child);
+struct HelperProcess(Child);
 
 pub async fn look_up(registry: &str) -> Result<Option<DockerCredential>, LookupError> {
     let unusable = |cause| LookupError::Unusable(format!("Docker's config.json is unusable: {cause}"));
@@ -80,7 +80,7 @@ fn config_path() -> Option<PathBuf> {
 async fn ask(program: &str, registry: &str) -> io::Result<Option<DockerCredential>> {
     let mut command = Command::new(program);
     command.arg("get").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
-    let mut helper = Helper(command.spawn()?);
+    let mut helper = HelperProcess(command.spawn()?);
     // A helper need not read the question.
     _ = helper.0.stdin.take().expect("it was piped").write_all(registry.as_bytes()).await;
     let (answer, complaint) = tokio::try_join!(read(helper.0.stdout.take()), read(helper.0.stderr.take()))?;
@@ -103,7 +103,7 @@ async fn read(pipe: Option<impl AsyncRead + Unpin>) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
-impl Drop for Helper {
+impl Drop for HelperProcess {
     fn drop(&mut self) {
         // It has a pid only until it is reaped.
         if let Some(group) = self.0.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {

@@ -17,7 +17,7 @@ use tokio::{
 /// A call that has been given up on no longer counts.
 const MAX_CALLS: usize = 24;
 /// As long as a remote store gets when it answers nothing at all.
-const PATIENCE: Duration = if cfg!(test) { Duration::from_millis(100) } else { Duration::from_secs(12) };
+const STALL_TIMEOUT: Duration = if cfg!(test) { Duration::from_millis(100) } else { Duration::from_secs(12) };
 
 /// Only for its pool of blocking threads, so that waiting for a mount takes none that the cache needs.
 static POOL: LazyLock<Runtime> =
@@ -25,7 +25,7 @@ static POOL: LazyLock<Runtime> =
 
 thread_local! {
     /// Starting a thread for each read would cost more than a small read does. It ends with the pool's idle thread.
-    static HELPER: RefCell<Helper> = RefCell::new(Helper::with_patience(PATIENCE));
+    static HELPER: RefCell<Helper> = RefCell::new(Helper::with_patience(STALL_TIMEOUT));
 }
 
 pub struct Mount {
@@ -67,7 +67,7 @@ async fn calls_that_never_end_time_out_and_give_up_their_places() {
     }
     let recovery = async {
         while mount.call(|_| Ok(())).await.is_err() {
-            tokio::time::sleep(PATIENCE / 10).await;
+            tokio::time::sleep(STALL_TIMEOUT / 10).await;
         }
     };
     tokio::time::timeout(Duration::from_secs(30), recovery).await.unwrap();

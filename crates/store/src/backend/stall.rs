@@ -16,7 +16,7 @@ const LEAST_MS: u64 = 2_000;
 const MOST_MS: u64 = 64_000;
 /// If nothing overtakes it either, the store is out of our reach, and another node should try.
 const ALONE_FACTOR: u32 = 6;
-/// However patient we have grown, since other nodes wait for the chunk too.
+/// However long the timeout has grown, since other nodes wait for the chunk too.
 const MOST_ALONE: Duration = Duration::from_secs(24);
 /// On a congested path a connection can lose the same packet several times, while a new one gets
 /// through. Short of an outage, TCP gets this much longer to recover.
@@ -27,28 +27,28 @@ const PROBE_GAP: Duration = Duration::from_millis(500);
 const SECOND_LOOK: Duration = Duration::from_millis(300);
 
 /// Shared by all reads of one store. It grows, so that a store that is always slow stays readable.
-pub struct Patience {
+pub struct StallTimeout {
     limit_ms: AtomicU64,
 }
 
 /// Times the silences of one read.
-pub struct Stopwatch<'a> {
-    patience: &'a Patience,
+pub struct StallTimer<'a> {
+    stall_timeout: &'a StallTimeout,
     limit_ms: u64,
     longest: Duration,
 }
 
-impl Patience {
+impl StallTimeout {
     pub fn new() -> Self {
         Self { limit_ms: AtomicU64::new(LEAST_MS) }
     }
 
-    pub fn start(&self) -> Stopwatch<'_> {
-        Stopwatch { patience: self, limit_ms: self.limit_ms.load(Relaxed), longest: Duration::ZERO }
+    pub fn start(&self) -> StallTimer<'_> {
+        StallTimer { stall_timeout: self, limit_ms: self.limit_ms.load(Relaxed), longest: Duration::ZERO }
     }
 }
 
-impl Stopwatch<'_> {
+impl StallTimer<'_> {
     /// `probe` makes a small request, and says whether the store answered. Fails with how long it waited.
     pub async fn wait<T, P: Future<Output = bool>>(
         &mut self,
@@ -77,16 +77,16 @@ impl Stopwatch<'_> {
         self.longest = self.longest.max(began.elapsed());
         outcome.map_err(|_| {
             // From this read's own limit, so that reads which stall together double it only once.
-            self.patience.limit_ms.fetch_max((self.limit_ms * 2).min(MOST_MS), Relaxed);
+            self.stall_timeout.limit_ms.fetch_max((self.limit_ms * 2).min(MOST_MS), Relaxed);
             began.elapsed()
         })
     }
 
     /// A read that succeeded eases the limit back, to no less than twice what it needed.
     pub fn finish(self) {
-        let eased = self.patience.limit_ms.load(Relaxed) * 3 / 4;
+        let eased = self.stall_timeout.limit_ms.load(Relaxed) * 3 / 4;
         let needed = 2 * self.longest.as_millis() as u64;
-        self.patience.limit_ms.store(eased.max(needed).clamp(LEAST_MS, MOST_MS), Relaxed);
+        self.stall_timeout.limit_ms.store(eased.max(needed).clamp(LEAST_MS, MOST_MS), Relaxed);
     }
 }
 
@@ -100,7 +100,7 @@ mod tests {
     async fn kept_for(unanswered: u32) -> f64 {
         let probes = Cell::new(0);
         let probe = || std::future::ready(probes.replace(probes.get() + 1) >= unanswered);
-        Patience::new().start().wait(pending::<()>(), probe).await.unwrap_err().as_secs_f64()
+        StallTimeout::new().start().wait(pending::<()>(), probe).await.unwrap_err().as_secs_f64()
     }
 
     #[tokio::test(start_paused = true)]
@@ -112,9 +112,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_store_that_answers_nothing_does_not_keep_each_chunk_longer_than_the_last() {
-        let patience = Patience::new();
+        let stall_timeout = StallTimeout::new();
         for _ in 0..10 {
-            let kept = patience.start().wait(pending::<()>(), pending).await.unwrap_err();
+            let kept = stall_timeout.start().wait(pending::<()>(), pending).await.unwrap_err();
             assert!(kept < MOST_ALONE + SECOND_LOOK * 2, "{kept:?}");
         }
     }

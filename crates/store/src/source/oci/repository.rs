@@ -1,19 +1,35 @@
-//! Answers a registry's challenge with a password or a token.
+//! A repository at a registry: its addresses, and logging in with a password or a token.
+
+use std::fmt;
 
 use docker_credential::DockerCredential;
-use reqwest::{Method, header};
+use reqwest::{Method, Response, header};
 use serde::Deserialize;
-use url::{Url, form_urlencoded};
+use url::{Host, Url, form_urlencoded};
 
-use super::{
-    Repository,
-    credential::{LookupError, look_up},
-};
+use super::credential::{LookupError, look_up};
 use crate::{
     StoreError,
-    credentials::basic,
-    source::web::{self, Login, Request, Web},
+    backend::credentials::basic,
+    source::{
+        is_hex, is_plain,
+        renewable::Renewables,
+        web::{self, Login, Request, Web},
+    },
 };
+
+/// The `Authorization` for each repository.
+pub type Logins = Renewables<String>;
+
+pub struct Repository {
+    /// As the user wrote it, with the scheme.
+    pub shown: String,
+    /// The name that `docker login` knows.
+    registry: String,
+    /// Ends with `/v2/NAME/`.
+    url: Url,
+    name: String,
+}
 
 #[derive(Deserialize)]
 struct Granted {
@@ -22,8 +38,54 @@ struct Granted {
 }
 
 impl Repository {
+    /// Logs in when the registry asks for it, which it does again whenever a token expires.
+    pub async fn send(
+        &self,
+        web: &Web,
+        logins: &Logins,
+        request: Request,
+        what: impl fmt::Display,
+    ) -> Result<Response, StoreError> {
+        let kept = logins.of(&self.shown);
+        let mut login = Login { home: self.url.origin(), value: kept.get().await };
+        let mut answer = web.send(request.clone(), &login).await?;
+        if answer.status() == 401 && answer.url().origin() == login.home {
+            let challenge = web::text(&answer, "www-authenticate").unwrap_or_default();
+            login.value = Some(kept.renew(login.value, self.log_in(web, challenge)).await?);
+            answer = web.send(request, &login).await?;
+        }
+        match answer.status().as_u16() {
+            401 | 403 if answer.url().origin() == login.home => Err(self.denied().await),
+            404 => Err(StoreError::NotAtSource(format!(
+                "{} does not have {what}: the name is wrong, or it has been deleted or replaced",
+                self.registry
+            ))),
+            _ => web::unless_refused(what, answer),
+        }
+    }
+
+    pub fn url(&self, kind: &str, reference: &str) -> Url {
+        self.url.join(&format!("{kind}/{reference}")).expect("a reference is plain")
+    }
+
+    pub fn parse(shown: &str) -> Option<Self> {
+        let (scheme, rest) = shown.split_once("://")?;
+        let (registry, name) = rest.split_once('/').filter(|(_, name)| name.split('/').all(is_plain))?;
+        let (host, login_name, name) = match registry {
+            "docker.io" if name.contains('/') => {
+                ("registry-1.docker.io", "https://index.docker.io/v1/", name.into())
+            }
+            "docker.io" => ("registry-1.docker.io", "https://index.docker.io/v1/", format!("library/{name}")),
+            _ => (registry, registry, name.to_owned()),
+        };
+        let at = |scheme| Url::parse(&format!("{scheme}://{host}/v2/{name}/")).ok();
+        let url = at("https").filter(|_| !host.contains(['@', '?', '#', '\\']))?;
+        let url = if scheme == "oci+http" || is_loopback(&url) { at("http")? } else { url };
+        Some(Self { shown: shown.to_owned(), registry: login_name.to_owned(), url, name })
+    }
+
     /// Returns the `Authorization` to try next.
-    pub(super) async fn log_in(&self, web: &Web, challenges: &str) -> Result<String, StoreError> {
+    async fn log_in(&self, web: &Web, challenges: &str) -> Result<String, StoreError> {
         let credential = self.credential().await?;
         let password = match &credential {
             Some(DockerCredential::UsernamePassword(user, password)) => Some(basic(user, password)),
@@ -71,7 +133,7 @@ impl Repository {
         Ok(format!("Bearer {token}"))
     }
 
-    pub(super) async fn denied(&self) -> StoreError {
+    async fn denied(&self) -> StoreError {
         self.credential().await.map_or_else(|error| error, |credential| self.refusal(credential.is_some()))
     }
 
@@ -94,4 +156,17 @@ impl Repository {
             LookupError::Unusable(cause) => StoreError::Denied { path, cause },
         })
     }
+}
+
+fn is_loopback(url: &Url) -> bool {
+    match url.host() {
+        Some(Host::Domain(name)) => name == "localhost",
+        Some(Host::Ipv4(ip)) => ip.is_loopback(),
+        Some(Host::Ipv6(ip)) => ip.is_loopback(),
+        None => false,
+    }
+}
+
+pub fn is_digest(text: &str) -> bool {
+    text.strip_prefix("sha256:").is_some_and(|digits| is_hex(digits, 64))
 }

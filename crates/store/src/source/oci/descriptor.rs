@@ -1,10 +1,12 @@
 //! Whether a layer is a file, or an archive of files. Its labels alone cannot say: `oras push` calls every
 //! file a tar, and other tools give an archive a file's name.
 
-use super::Descriptor;
+use std::collections::HashMap;
+
+use serde::Deserialize;
 
 /// Enough for a tar's first header.
-pub const TELLING_BYTES: u64 = 512;
+pub const SNIFF_BYTES: u64 = 512;
 
 /// ORAS names a file with this, whatever the layer's media type says.
 const TITLE: &str = "org.opencontainers.image.title";
@@ -21,6 +23,16 @@ const COMPRESSIONS: [(&str, &str, &[u8]); 4] = [
     (".bz2", "bzip2", b"BZh91AY&SY"),
 ];
 
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Descriptor {
+    pub media_type: String,
+    pub digest: String,
+    pub size: u64,
+    #[serde(default)]
+    annotations: HashMap<String, String>,
+}
+
 #[derive(Debug, PartialEq)]
 pub enum Packing<'a> {
     File { name: &'a str },
@@ -32,7 +44,7 @@ impl Descriptor {
         self.annotations.get(TITLE).or(self.annotations.get(FILE_PATH)).map(|it| it.trim_start_matches("./"))
     }
 
-    /// Or why we cannot take it. `start` is the layer's first [`TELLING_BYTES`].
+    /// Or why we cannot take it. `start` is the layer's first [`SNIFF_BYTES`].
     pub fn packing(&self, start: &[u8]) -> Result<Packing<'_>, &'static str> {
         let (kind, name) = (&self.media_type, self.name().unwrap_or_default());
         let file = self.name().map(|name| Packing::File { name }).ok_or("has no file name");

@@ -14,7 +14,8 @@ use object_store::{
 };
 use url::Url;
 
-use crate::{Listed, StoreError, credentials::Credential, patience::Patience};
+use super::{ListedFile, OWN_FOLDER, credentials::Credential, stall::StallTimeout};
+use crate::StoreError;
 
 /// Room for a lost packet and a deep queue, a second each. Until then, no other node takes over our reads.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,7 +28,7 @@ pub struct Remote {
     name: String,
     objects: Arc<dyn ObjectStore>,
     read_only: bool,
-    patience: Patience,
+    stall_timeout: StallTimeout,
 }
 
 impl Remote {
@@ -38,7 +39,7 @@ impl Remote {
         let name =
             format!("{}://{}", url.scheme(), &url[url::Position::BeforeHost..url::Position::AfterPath]);
         let objects = objects.map_err(|cause| format!("{name}: {cause}"))?;
-        Ok(Self { url, name, objects, read_only, patience: Patience::new() })
+        Ok(Self { url, name, objects, read_only, stall_timeout: StallTimeout::new() })
     }
 
     pub fn url(&self) -> &Url {
@@ -91,8 +92,8 @@ impl Remote {
         let unavailable = |cause: String| StoreError::Unavailable { path: path.to_string(), cause };
         let stalled = |waited: Duration| unavailable(format!("no byte came for {waited:.0?}"));
         let failed = |error| StoreError::from_objects(path, error);
-        let mut watch = self.patience.start();
-        let answer = watch
+        let mut timer = self.stall_timeout.start();
+        let answer = timer
             .wait(self.objects.get_opts(path, options), || self.probe())
             .await
             .map_err(stalled)?
@@ -100,7 +101,7 @@ impl Remote {
         let promised = answer.range.end.saturating_sub(answer.range.start);
         let (mut body, mut room) = (answer.into_stream(), promised.min(max_bytes as u64) as usize);
         // Reading on to the end of the body is what frees the connection for the next request.
-        while let Some(piece) = watch.wait(body.next(), || self.probe()).await.map_err(stalled)? {
+        while let Some(piece) = timer.wait(body.next(), || self.probe()).await.map_err(stalled)? {
             let piece = piece.map_err(failed)?;
             let count = piece.len().min(room);
             take(&piece[..count]);
@@ -112,13 +113,13 @@ impl Remote {
         if room > 0 {
             return Err(unavailable("the answer ended early".to_owned()));
         }
-        watch.finish();
+        timer.finish();
         Ok(promised)
     }
 
     /// Whether the store answers at all. Saying that there is no such file will do.
     async fn probe(&self) -> bool {
-        let path = Path::from_iter([crate::OWN_FOLDER, "probe"]);
+        let path = Path::from_iter([OWN_FOLDER, "probe"]);
         let answer = self.objects.get_opts(&path, GetOptions::new()).await;
         answer.err().is_none_or(|error| StoreError::from_objects(path, error).is_permanent())
     }
@@ -130,7 +131,7 @@ impl Remote {
     }
 
     /// Every file under `start`, or `start` itself if it is a file.
-    pub async fn list(&self, start: &Path) -> Result<Vec<Listed>, StoreError> {
+    pub async fn list(&self, start: &Path) -> Result<Vec<ListedFile>, StoreError> {
         use object_store::ObjectStoreExt;
         let objects = self.objects()?;
         let failed = |error| StoreError::from_objects(format!("{}/{start}", self.name), error);
@@ -138,7 +139,7 @@ impl Remote {
         if found.is_empty() && !start.is_root() {
             found.push(objects.head(start).await.map_err(failed)?);
         }
-        let listed = found.into_iter().map(|object| Listed {
+        let listed = found.into_iter().map(|object| ListedFile {
             path: object.location.into(),
             size: object.size,
             stamp: format!("{} {:?}", object.last_modified, object.e_tag),

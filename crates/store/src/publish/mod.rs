@@ -1,12 +1,17 @@
 //! Indexes a checkpoint where it lies. Nothing is written until every byte has been hashed.
 
+mod headers;
+mod upload;
+
 use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use crate::{
-    Backend, Listed, Location, OWN_FOLDER, Selection, Store, StoreError, blocking, catalog::retrying,
-    is_source, parse_path,
+    Location, Selection, Store, StoreError,
+    backend::{Backend, ListedFile, OWN_FOLDER, parse_path},
+    blocking, is_source,
+    retry::retrying,
 };
 
 /// A third of a millisecond on a 100 Gbit/s link, and a manifest of 5 MB for 640 GB.
@@ -21,7 +26,7 @@ const MAX_BYTES_IN_FLIGHT: usize = 512 << 20;
 
 /// Whole chunks of one file, read and hashed as one job.
 struct Span<'a> {
-    file: &'a Listed,
+    file: &'a ListedFile,
     offset: u64,
     len: u32,
 }
@@ -63,7 +68,7 @@ impl Store {
             }
             _ => start.as_ref(),
         };
-        let entry = |file: &Listed| FileEntry {
+        let entry = |file: &ListedFile| FileEntry {
             path: file.path[folder.len()..].trim_start_matches('/').to_owned(),
             size: file.size,
         };
@@ -106,7 +111,7 @@ impl Store {
         self.enter(name, &self.add_headers(manifest, &location).await?, location).await
     }
 
-    async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<ListedFile>, StoreError> {
         let mut files = match &*self.backend {
             Backend::Directory(directory) => directory.list(start, selection).await?,
             Backend::Remote(remote) => retrying(|| remote.list(start)).await?,
@@ -122,7 +127,7 @@ impl Store {
 
     async fn hash_files(
         &self,
-        files: &[Listed],
+        files: &[ListedFile],
         chunk_bytes: u32,
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Vec<Digest>, StoreError> {

@@ -9,8 +9,10 @@ use tokio::{fs::File, io::AsyncWriteExt};
 
 use crate::{
     Selection, Store, StoreError,
-    inside::{open_beneath, open_folder},
-    parse_path,
+    backend::{
+        inside::{open_beneath, open_folder},
+        parse_path,
+    },
 };
 
 const UPLOADS: &str = "chainload-uploads";

@@ -3,7 +3,7 @@
 use chainload_model::{Digest, Manifest};
 use futures::{StreamExt, stream};
 
-use crate::{Location, Store, StoreError, catalog::retrying};
+use crate::{Location, Store, StoreError, retry::retrying};
 
 /// A header is this many bytes that give its length, and then JSON.
 const LENGTH_BYTES: usize = 8;

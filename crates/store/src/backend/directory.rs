@@ -14,9 +14,8 @@ use std::{
 use chainload_model::Digest;
 use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
 
-use crate::{
-    Listed, OWN_FOLDER, Selection, StoreError, blocking, inside::open_inside, mount::Mount, parse_path,
-};
+use super::{ListedFile, OWN_FOLDER, inside::open_inside, mount::Mount, parse_path};
+use crate::{Selection, StoreError, blocking};
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
 const HASH_BUFFER_BYTES: usize = 256 << 10;
@@ -143,7 +142,7 @@ impl Directory {
 
     /// Every file under `start`, or `start` itself if it is a file. Follows symlinks, and does not look
     /// at what `selection` rules out.
-    pub async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<Listed>, StoreError> {
+    pub async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<ListedFile>, StoreError> {
         let (root, selection) = (self.root.clone(), selection.clone());
         let top = if start.is_root() { root.clone() } else { root.join(start.as_ref()) };
         blocking(move || {
@@ -172,7 +171,7 @@ impl Directory {
                 }
                 let meta = entry.metadata().map_err(unreadable)?;
                 let stamp = format!("{} {}.{}", meta.ino(), meta.mtime(), meta.mtime_nsec());
-                files.push(Listed { path: parse_path(path)?.into(), size: meta.len(), stamp });
+                files.push(ListedFile { path: parse_path(path)?.into(), size: meta.len(), stamp });
             }
             Ok(files)
         })

@@ -1,0 +1,37 @@
+//! The two kinds of store: a directory, and one behind a URL.
+
+pub mod credentials;
+pub mod directory;
+pub mod inside;
+pub mod mount;
+pub mod remote;
+mod stall;
+
+use object_store::path::Path;
+
+use self::{directory::Directory, remote::Remote};
+use crate::StoreError;
+
+pub const OWN_FOLDER: &str = ".chainload";
+
+pub enum Backend {
+    Directory(Directory),
+    Remote(Remote),
+}
+
+/// A file that `publish` found. `stamp` changes when the file does.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ListedFile {
+    pub path: String,
+    pub size: u64,
+    pub stamp: String,
+}
+
+/// Refuses `..`, so that no record can send an agent outside the store.
+pub fn parse_path(path: &str) -> Result<Path, StoreError> {
+    Path::parse(path).map_err(|_| {
+        StoreError::Invalid(format!(
+            "{path:?} cannot be a path in a store: it has `.`, `..`, `//` or a control character"
+        ))
+    })
+}

@@ -1,0 +1,60 @@
+//! Which files a source has, and where in its blobs they lie.
+
+use chainload_model::FileEntry;
+
+use crate::Location;
+
+/// What one commit or digest holds.
+pub struct Listing {
+    pub folder: String,
+    pub blobs: Vec<Blob>,
+}
+
+/// What a source has one checksum for: a file, or an archive of them.
+pub struct Blob {
+    pub path: String,
+    pub size: u64,
+    pub checksum: Checksum,
+    pub files: Vec<BlobFile>,
+}
+
+pub struct BlobFile {
+    pub name: String,
+    pub start: u64,
+    pub size: u64,
+}
+
+/// In hexadecimal.
+pub enum Checksum {
+    Sha256(String),
+    /// The SHA-1 of a Git object, which is all that the hub has for a small file.
+    Git(String),
+}
+
+impl Listing {
+    /// Sorted, as a manifest wants them.
+    pub fn files(&self) -> Vec<FileEntry> {
+        let members = self.blobs.iter().flat_map(|blob| &blob.files);
+        let mut files: Vec<_> =
+            members.map(|it| FileEntry { path: it.name.clone(), size: it.size }).collect();
+        files.sort_by(|a, b| a.path.cmp(&b.path));
+        files
+    }
+
+    pub fn location(&self) -> Location {
+        let places = self.blobs.iter().flat_map(|blob| {
+            blob.files.iter().map(|file| match file.start {
+                0 => (file.name.clone(), blob.path.clone()),
+                start => (file.name.clone(), format!("{}+{start}", blob.path)),
+            })
+        });
+        let elsewhere = places.filter(|(name, place)| *place != format!("{}/{name}", self.folder));
+        Location { folder: self.folder.clone(), elsewhere: elsewhere.collect() }
+    }
+}
+
+impl Blob {
+    pub fn of_one_file(path: String, name: String, size: u64, checksum: Checksum) -> Self {
+        Self { path, size, checksum, files: vec![BlobFile { name, start: 0, size }] }
+    }
+}

@@ -1,0 +1,146 @@
+//! Lists an artifact's files, for `publish`.
+
+use std::{fmt, str::FromStr};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use futures::{StreamExt, TryStreamExt, stream};
+use reqwest::header;
+use serde::Deserialize;
+
+use super::{
+    archive,
+    descriptor::{Descriptor, Packing, SNIFF_BYTES},
+    repository::{Repository, is_digest},
+};
+use crate::{
+    Selection, StoreError,
+    retry::retrying,
+    source::{
+        Sources, hex, is_plain,
+        listing::{Blob, Checksum, Listing},
+        web::{self, Request},
+    },
+};
+
+const MANIFEST_TYPES: &str = "application/vnd.oci.image.manifest.v1+json, \
+    application/vnd.docker.distribution.manifest.v2+json, application/vnd.oci.image.index.v1+json, \
+    application/vnd.docker.distribution.manifest.list.v2+json";
+const LAYERS_IN_FLIGHT: usize = 8;
+
+/// A manifest, by tag or by digest.
+pub struct Artifact {
+    repository: Repository,
+    reference: String,
+}
+
+#[derive(Deserialize)]
+struct ImageManifest {
+    #[serde(default)]
+    layers: Vec<Descriptor>,
+    #[serde(default)]
+    manifests: Vec<Descriptor>,
+}
+
+impl Artifact {
+    pub async fn list(&self, sources: &Sources, selection: &Selection) -> Result<Listing, StoreError> {
+        let bytes = retrying(|| self.manifest(sources)).await?;
+        let found = format!("sha256:{}", hex(digest(&SHA256, &bytes).as_ref()));
+        if is_digest(&self.reference) && found != self.reference {
+            return Err(StoreError::NotAtSource(format!("the registry answers for {self} with {found}")));
+        }
+        let ImageManifest { layers, manifests } = web::parse(self, &bytes)?;
+        if !manifests.is_empty() {
+            let digests = manifests.into_iter().map(|it| it.digest).collect::<Vec<_>>().join(", ");
+            return Err(StoreError::Invalid(format!(
+                "{self} is an index; name one of its manifests: {digests}"
+            )));
+        }
+        let blobs = stream::iter(layers).map(|layer| self.unpack(layer, sources, selection));
+        let blobs = blobs.buffered(LAYERS_IN_FLIGHT).try_filter_map(async |it| Ok(it)).try_collect().await?;
+        Ok(Listing { folder: format!("{}@{found}", self.repository.shown), blobs })
+    }
+
+    async fn manifest(&self, sources: &Sources) -> Result<Vec<u8>, StoreError> {
+        let header = Some((header::ACCEPT, MANIFEST_TYPES.to_owned()));
+        let request = Request { header, ..Request::get(self.repository.url("manifests", &self.reference)) };
+        web::document(self, self.repository.send(&sources.web, &sources.logins, request, self).await?).await
+    }
+
+    async fn unpack(
+        &self,
+        layer: Descriptor,
+        sources: &Sources,
+        selection: &Selection,
+    ) -> Result<Option<Blob>, StoreError> {
+        if layer.name().is_some_and(|name| selection.rules_out(name)) {
+            return Ok(None);
+        }
+        let (path, size) = (format!("{}@{}", self.repository.shown, layer.digest), layer.size);
+        let checksum = Checksum::Sha256(layer.digest.trim_start_matches("sha256:").to_owned());
+        let start = retrying(|| sources.read_to_vec(&path, 0, size.min(SNIFF_BYTES) as u32)).await?;
+        match layer.packing(&start) {
+            Ok(Packing::File { name }) => Ok(Some(Blob::of_one_file(path, name.to_owned(), size, checksum))),
+            Ok(Packing::Tar) => {
+                let files = archive::list(sources, &path, size, selection).await?;
+                Ok(Some(Blob { path, size, checksum, files }))
+            }
+            Err(trouble) => Err(StoreError::Invalid(format!(
+                "layer {} of {self} {trouble} ({}); push each file as a layer of its own, as `oras push REF \
+                 FILE...` does, or as an uncompressed tar; a media type that ends in `.raw` keeps it as it is",
+                layer.name().unwrap_or(&layer.digest),
+                layer.media_type
+            ))),
+        }
+    }
+}
+
+impl FromStr for Artifact {
+    type Err = StoreError;
+
+    fn from_str(text: &str) -> Result<Self, StoreError> {
+        let (named, digest) =
+            text.split_once('@').map_or((text, None), |(named, digest)| (named, Some(digest)));
+        let (repository, tag) =
+            named.rsplit_once(':').filter(|(_, tag)| is_plain(tag)).unwrap_or((named, "latest"));
+        match Repository::parse(repository).filter(|_| digest.is_none_or(is_digest)) {
+            Some(repository) => Ok(Self { repository, reference: digest.unwrap_or(tag).to_owned() }),
+            // It is not repeated, since it may hold a password.
+            None => Err(StoreError::Invalid(
+                "an artifact is oci://REGISTRY/REPO@sha256:DIGEST or oci://REGISTRY/REPO:TAG; \
+                 credentials come from `docker login`"
+                    .to_owned(),
+            )),
+        }
+    }
+}
+
+impl fmt::Display for Artifact {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{}{}{}",
+            self.repository.shown,
+            if is_digest(&self.reference) { '@' } else { ':' },
+            self.reference
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_or_an_explicit_scheme_goes_without_tls() {
+        let url = |text: &str| {
+            let Artifact { repository, reference } = text.parse().unwrap();
+            repository.url("manifests", &reference).to_string()
+        };
+        assert_eq!(url("oci://ghcr.io/a/b:v1"), "https://ghcr.io/v2/a/b/manifests/v1");
+        assert_eq!(url("oci://host:5000/a"), "https://host:5000/v2/a/manifests/latest");
+        assert_eq!(url("oci+http://host:5000/a"), "http://host:5000/v2/a/manifests/latest");
+        assert_eq!(url("oci://localhost:5000/a:1"), "http://localhost:5000/v2/a/manifests/1");
+        assert_eq!(url("oci://docker.io/a"), "https://registry-1.docker.io/v2/library/a/manifests/latest");
+        assert!("oci://me:password@host/a".parse::<Artifact>().is_err());
+    }
+}
