@@ -51,3 +51,10 @@ The layout at 2,400 nodes is checked on made-up data only.
 
 Three rules were removed on purpose (the tie to the process, a prefetch's yielding, and the check of who may
 manage), and the tests of each failed.
+
+## Progress is measured where the reader sees it
+
+A load held to 10 MB/s by `--max-storage-rate` showed between 4.3 and 22.2 MB/s, and said that it waited for upstream nodes, of which it had none.
+The rate was the one that sizes the chains' windows, which looks back a few chunks. The reason was the last arm of a `match`.
+The agent now divides what the version has gained in five seconds by that time: 8.4 to 10.3 MB/s on the same load, after the first second.
+That also gives a restore a rate. Chunks that land a dozen megabytes at a time on an 8 MB/s link still make it swing, from 6.4 to 9.1.

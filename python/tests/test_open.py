@@ -2,6 +2,7 @@ import gc
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -59,6 +60,53 @@ def test_a_load_reports_progress_and_outlasts_a_killed_agent(cluster):
     with chainload.open(ref, socket=agent.socket, on_progress=strike_once) as model:
         assert contents(model) == FILES
     assert killed_at[0].total_bytes == sum(map(len, FILES.values()))
+
+
+def test_progress_gives_the_true_rate_and_reason_and_an_estimate(cluster):
+    ref = cluster.publish("m", {"w": os.urandom(12_000_000)})
+    agent, seen = cluster.add_agent(max_storage_rate="2MB"), []
+    chainload.open(
+        ref, socket=agent.socket, on_progress=lambda it: seen.append((time.monotonic(), it))
+    ).close()
+    moving = [(at, it) for at, it in seen if it.held_bytes]
+    began, first = moving[0]
+    # Against what this client saw arrive, so that a busy machine makes no difference.
+    for at, it in moving[len(moving) // 2 :]:
+        assert it.bytes_per_second == pytest.approx(
+            (it.held_bytes - first.held_bytes) / (at - began), rel=0.4
+        )
+        assert "s left" in str(it)
+    reasons = {it.waiting_for for _, it in moving}
+    assert "storage, which --max-storage-rate holds back" in reasons
+    assert not any("upstream" in str(reason) for reason in reasons)
+
+
+def test_progress_says_when_storage_has_not_answered(cluster, held):
+    ref = cluster.publish("m", {"w.safetensors": bytes(1000)})
+
+    def release_once_told(progress):
+        if progress.waiting_for == "storage to answer":
+            assert progress.seconds_left is None
+            held.release_all()
+
+    chainload.open(
+        ref, socket=cluster.add_agent(store=held.url).socket, on_progress=release_once_told, timeout=30
+    )
+
+
+def test_a_tag_resolves_through_the_agent_and_errors_say_what_to_do(cluster):
+    ref, socket = cluster.publish("m", FILES), cluster.add_agent().socket
+    cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
+    assert chainload.resolve("m:prod", socket=socket) == chainload.resolve(ref[:14], socket=socket) == ref
+    with pytest.raises(chainload.UnknownVersion, match="`chainload tag` sets one"):
+        chainload.resolve("m:test", socket=socket)
+    with pytest.raises(chainload.BadRequest, match="NAME:TAG"):
+        chainload.resolve("m", socket=socket)
+    with pytest.raises(chainload.BadRequest, match=r"chainload.resolve\('m:prod'\)"):
+        chainload.open("m:prod", socket=socket)
+    with pytest.raises(chainload.TimedOut, match="start `chainload agent`"):
+        chainload.resolve("m:prod", socket=cluster.dir / "nothing", timeout=0.1)
+    assert cluster.command("--version").stdout.split() == ["chainload", chainload.__version__]
 
 
 def test_a_full_tier_refuses_or_queues_as_asked(cluster):

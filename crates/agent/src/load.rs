@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     future::ready,
     io,
     sync::{
@@ -13,14 +14,19 @@ use std::{
 };
 
 use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View};
-use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Stage};
+use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, Speedometer, Stage};
 use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{Awaited, RelayError, TransferStatus};
 use futures::{StreamExt, stream};
-use tokio::{sync::watch, time::timeout};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use crate::{Agent, shared::SharedWork};
 
+const BETWEEN_SAMPLES: Duration = Duration::from_millis(200);
 const NAME_LOOKUPS: usize = 16;
 const NAME_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -52,6 +58,7 @@ pub struct LoadState {
     /// It only waits for files of a version that some reader has already.
     pub is_onlooker: bool,
     step: Step,
+    speed: Arc<Mutex<Speedometer>>,
 }
 
 #[derive(Clone)]
@@ -74,6 +81,7 @@ pub struct Load {
     pub model: ModelRef,
     priority: Priority,
     pub is_onlooker: bool,
+    speed: Arc<Mutex<Speedometer>>,
     _awaited: Option<Awaited>,
 }
 
@@ -89,8 +97,16 @@ impl Load {
     fn new(agent: &Arc<Agent>, model: ModelRef, priority: Priority, is_onlooker: bool) -> Self {
         let id = agent.loads.next_id.fetch_add(1, Ordering::Relaxed);
         let _awaited = (priority == Priority::Reader).then(|| agent.relay.awaited(model.digest));
-        let load =
-            Self { agent: agent.clone(), id, asked: Instant::now(), model, priority, is_onlooker, _awaited };
+        let load = Self {
+            agent: agent.clone(),
+            id,
+            asked: Instant::now(),
+            model,
+            priority,
+            is_onlooker,
+            speed: Arc::default(),
+            _awaited,
+        };
         load.enter(Step::Asked);
         load
     }
@@ -223,7 +239,18 @@ impl Load {
                 Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
             }
             let fill = fill.clone();
-            self.share(&self.agent.loads.transfers, |agent, model| transfer(agent, model, fill)).await?;
+            tokio::select! {
+                moved = self.share(&self.agent.loads.transfers, |agent, model| transfer(agent, model, fill)) => moved?,
+                never = self.measure_speed() => match never {},
+            }
+        }
+    }
+
+    async fn measure_speed(&self) -> Infallible {
+        loop {
+            let held_bytes = self.progress().held_bytes;
+            self.speed.lock().record(held_bytes, Instant::now());
+            sleep(BETWEEN_SAMPLES).await;
         }
     }
 
@@ -233,6 +260,7 @@ impl Load {
             priority: self.priority,
             is_onlooker: self.is_onlooker,
             step,
+            speed: self.speed.clone(),
         };
         self.agent.loads.states.send_modify(|all| drop(all.insert(self.id, state)));
     }
@@ -260,6 +288,7 @@ impl LoadState {
     pub fn progress(&self, transfers: &[TransferStatus]) -> Progress {
         let transfer = transfers.iter().find(|transfer| transfer.version == self.model.digest);
         let waiting_for = transfer.and_then(|transfer| transfer.chain.waiting_for.clone());
+        let bytes_per_second = self.speed.lock().bytes_per_second(Instant::now());
         match (&self.step, transfer.filter(|transfer| transfer.loading)) {
             (Step::Asked | Step::Manifest, _) => Progress { waiting_for, ..Progress::default() },
             (Step::Queued { total_bytes, waiting_for }, _) => Progress {
@@ -272,10 +301,12 @@ impl LoadState {
                 stage: Stage::Fetching,
                 held_bytes: transfer.held_bytes,
                 total_bytes: transfer.total_bytes,
-                bytes_per_second: transfer.chain.rate,
+                bytes_per_second,
                 waiting_for,
             },
-            (Step::Filling(fill), None) => fill.upgrade().map(|fill| restoring(&fill)).unwrap_or_default(),
+            (Step::Filling(fill), None) => {
+                fill.upgrade().map(|fill| restoring(&fill, bytes_per_second)).unwrap_or_default()
+            }
         }
     }
 }
@@ -315,9 +346,9 @@ async fn transfer(agent: Arc<Agent>, model: ModelRef, fill: Arc<Fill>) -> Result
     Ok(())
 }
 
-fn restoring(fill: &Fill) -> Progress {
+fn restoring(fill: &Fill, bytes_per_second: u64) -> Progress {
     let (held_bytes, total_bytes) = (fill.held_bytes(), fill.manifest().total_bytes());
-    Progress { stage: Stage::Restoring, held_bytes, total_bytes, ..Progress::default() }
+    Progress { stage: Stage::Restoring, held_bytes, total_bytes, bytes_per_second, waiting_for: None }
 }
 
 fn from_relay(agent: &Agent, model: &ModelRef, error: RelayError) -> Refusal {

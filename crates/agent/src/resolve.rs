@@ -1,9 +1,10 @@
-//! Turns a short digest into the one exact version that it can mean.
+//! Turns a short digest or a tag into the one exact version that it can mean.
 
 use std::time::Duration;
 
 use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_model::ShortRef;
+use chainload_store::{StoreError, Tag};
 use tokio::time::timeout;
 
 use crate::{Agent, load::LoadState};
@@ -13,6 +14,21 @@ const PATIENCE_WITH_A_COPY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(20);
 
 impl Agent {
+    /// A tag moves, so only the store can answer.
+    pub async fn resolve_tag(&self, text: &str) -> Result<ModelRef, Refusal> {
+        let lookup = async { self.store.resolve(&text.parse::<Tag>()?).await };
+        let (kind, cause) = match timeout(PATIENCE, lookup).await {
+            Ok(Ok(model)) => return Ok(model),
+            Ok(Err(error @ StoreError::Invalid(_))) => (RefusalKind::BadRequest, error.to_string()),
+            Ok(Err(error)) if error.is_not_found() => (RefusalKind::UnknownVersion, error.to_string()),
+            Ok(Err(error)) => (RefusalKind::Failed, error.to_string()),
+            Err(_) => {
+                (RefusalKind::Failed, "the store does not answer; name an exact version instead".into())
+            }
+        };
+        Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.me.node)))
+    }
+
     /// Among the versions that the store lists, and those that this node holds or has the manifest of.
     pub async fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Refusal> {
         let held = self.cache.models().into_iter();

@@ -91,7 +91,10 @@ impl Session<'_> {
         let is_for_a_reader =
             matches!(request, Request::Load { .. } | Request::Wait { .. } | Request::Describe { .. });
         if !is_for_a_reader
-            && !matches!(request, Request::List | Request::Resolve { .. } | Request::Status { .. })
+            && !matches!(
+                request,
+                Request::List | Request::Resolve { .. } | Request::ResolveTag { .. } | Request::Status { .. }
+            )
         {
             agent.access.require_admin(self.client).await?;
         }
@@ -111,6 +114,9 @@ impl Session<'_> {
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Reply::Versions { versions: agent.list().await }),
             Request::Resolve { model } => return Ok(Reply::Resolved { model: agent.resolve(&model).await? }),
+            Request::ResolveTag { tag } => {
+                return Ok(Reply::Resolved { model: agent.resolve_tag(&tag).await? });
+            }
             Request::Doctor { model, link_speed } => {
                 return Ok(Reply::Diagnosis(agent.diagnose(model.as_ref(), link_speed).await));
             }

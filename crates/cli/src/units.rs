@@ -17,6 +17,14 @@ pub fn size(bytes: u64) -> String {
     ByteSize(bytes).display().si().to_string()
 }
 
+pub fn time_left(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s left"),
+        120..7200 => format!("{} min left", seconds / 60),
+        _ => format!("{} h left", seconds / 3600),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -18,6 +18,7 @@ mod early;
 mod error;
 mod lease;
 pub mod protocol;
+mod speedometer;
 pub mod status;
 
 pub use chainload_model::{ModelRef, ShortRef, Tier};
@@ -27,5 +28,6 @@ pub use error::Error;
 pub use lease::Lease;
 pub use protocol::{CachedVersion, Holder, Progress, Refusal, RefusalKind, Stage};
 pub use safetensors::Dtype;
+pub use speedometer::Speedometer;
 
 pub const DEFAULT_SOCKET: &str = "/run/chainload/agent.sock";

@@ -58,6 +58,10 @@ pub enum Request {
     Resolve {
         model: ShortRef,
     },
+    /// Asks which exact version `NAME:TAG` stands for now.
+    ResolveTag {
+        tag: String,
+    },
     Doctor {
         #[serde(default)]
         model: Option<ModelRef>,
@@ -152,6 +156,7 @@ pub struct Progress {
     pub held_bytes: u64,
     /// Zero until the manifest is known.
     pub total_bytes: u64,
+    /// Over the last five seconds.
     pub bytes_per_second: u64,
     pub waiting_for: Option<String>,
 }
@@ -215,6 +220,14 @@ pub enum RefusalKind {
     Denied,
     #[serde(other)]
     Failed,
+}
+
+impl Progress {
+    /// At the present rate, if it is moving.
+    pub fn seconds_left(&self) -> Option<u64> {
+        let missing_bytes = self.total_bytes.saturating_sub(self.held_bytes);
+        (self.bytes_per_second > 0).then(|| missing_bytes.div_ceil(self.bytes_per_second))
+    }
 }
 
 impl CachedVersion {

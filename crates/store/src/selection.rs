@@ -1,5 +1,10 @@
 //! Which of a checkpoint's files belong to the version.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
 use glob::Pattern;
 
 use crate::StoreError;
@@ -12,7 +17,8 @@ const LEFTOVERS: [&str; 2] = [".cache", ".git"];
 #[derive(Clone, Debug, Default)]
 pub struct Selection {
     include: Vec<Pattern>,
-    exclude: Vec<Pattern>,
+    /// Each with whether it has matched anything, for this selection or a clone of it.
+    exclude: Vec<(Pattern, Arc<AtomicBool>)>,
 }
 
 impl Selection {
@@ -24,7 +30,10 @@ impl Selection {
         };
         Ok(Self {
             include: include.iter().map(parse).collect::<Result<_, _>>()?,
-            exclude: exclude.iter().map(parse).collect::<Result<_, _>>()?,
+            exclude: exclude
+                .iter()
+                .map(|text| parse(text).map(|it| (it, Arc::default())))
+                .collect::<Result<_, _>>()?,
         })
     }
 
@@ -36,8 +45,15 @@ impl Selection {
     pub fn rules_out(&self, path: &str) -> bool {
         let is_asked_for =
             |name| self.include.iter().any(|it| it.as_str().split('/').any(|part| part == name));
-        path.split('/').any(|part| LEFTOVERS.contains(&part) && !is_asked_for(part))
-            || covers(&self.exclude, path)
+        let matching = self.exclude.iter().filter(|(pattern, _)| covers(std::slice::from_ref(pattern), path));
+        let is_excluded = matching.map(|(_, is_used)| is_used.store(true, Ordering::Relaxed)).count() > 0;
+        is_excluded || path.split('/').any(|part| LEFTOVERS.contains(&part) && !is_asked_for(part))
+    }
+
+    /// Those that have matched nothing so far. That is no error, since one list may serve many checkpoints.
+    pub fn unused_excludes(&self) -> impl Iterator<Item = &str> {
+        let unused = self.exclude.iter().filter(|(_, is_used)| !is_used.load(Ordering::Relaxed));
+        unused.map(|(pattern, _)| pattern.as_str())
     }
 
     /// An `include` that finds nothing is probably mistyped, and the version would lack its weights.

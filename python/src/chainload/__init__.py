@@ -1,6 +1,6 @@
 """Lease a verified, in-memory model from the local Chainload agent."""
 
-from ._client import DEFAULT_SOCKET, open
+from ._client import DEFAULT_SOCKET, open, resolve
 from ._errors import (
     BadManifest,
     BadRequest,
@@ -18,6 +18,8 @@ from ._model import Model
 from ._progress import Progress
 from ._version import Version, inherited
 
+__version__ = "0.1.0"
+
 __all__ = [
     "DEFAULT_SOCKET",
     "BadManifest",
@@ -34,6 +36,8 @@ __all__ = [
     "TooLarge",
     "UnknownVersion",
     "Version",
+    "__version__",
     "inherited",
     "open",
+    "resolve",
 ]

@@ -14,6 +14,9 @@ from ._progress import Progress
 MIN_RETRY_SECONDS = 0.002
 MAX_RETRY_SECONDS = 0.05
 
+NO_AGENT = "start `chainload agent`, or name its socket with socket= or CHAINLOAD_SOCKET"
+SLOW = "`chainload status` says why, and another try resumes where this one stopped"
+
 T = TypeVar("T")
 
 
@@ -48,7 +51,8 @@ def ask(
                     report(Progress(**{f.name: reply[f.name] for f in fields(Progress) if f.name in reply}))
                 return conclude(agent, reply)
         except DeadlinePassed:
-            error = TimedOut(f"{subject} was not ready after {timeout} s ({last})")
+            advice = NO_AGENT if last.stage == "connecting" else SLOW
+            error = TimedOut(f"{subject} was not ready after {timeout:g} s ({last}); {advice}")
             error.last = last
             raise error from None
         except AgentGone:

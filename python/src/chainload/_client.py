@@ -8,7 +8,7 @@ from typing import Literal
 
 from ._agent import ask
 from ._connection import Connection
-from ._errors import Error
+from ._errors import BadRequest, Error
 from ._model import Model
 from ._progress import Progress
 
@@ -40,19 +40,12 @@ def open(
     Raises:
         Error: The model cannot be had; the subclass says why.
     """
-    path = os.fspath(socket or os.environ.get("CHAINLOAD_SOCKET") or DEFAULT_SOCKET)
+    path, began = _socket_path(socket), time.monotonic()
+    if "@" not in ref:
+        advice = f"use NAME@DIGEST, as chainload.resolve({ref if ':' in ref else 'NAME:TAG'!r}) returns it"
+        raise BadRequest(f"{ref!r} names no exact version; {advice}")
     if re.fullmatch(r".+@[0-9a-fA-F]{12,63}", ref):
-        began = time.monotonic()
-        question: dict[str, object] = {"op": "resolve", "model": ref}
-        ref = ask(
-            path,
-            question,
-            "resolved",
-            lambda _, it: str(it["model"]),
-            subject=ref,
-            timeout=timeout,
-            on_progress=on_progress,
-        )
+        ref = _resolve(ref, path, timeout, on_progress)
         timeout = timeout and max(timeout - (time.monotonic() - began), 0)
     return ask(
         path,
@@ -63,6 +56,32 @@ def open(
         timeout=timeout,
         on_progress=on_progress,
     )
+
+
+def resolve(ref: str, *, socket: str | os.PathLike[str] | None = None, timeout: float | None = None) -> str:
+    """The exact `NAME@DIGEST` that `NAME:TAG` or a short digest stands for, in the agent's store.
+
+    A tag can move at any moment. So resolve it once, and give the result to every server that must agree.
+    """
+    return _resolve(ref, _socket_path(socket), timeout, None)
+
+
+def _resolve(
+    ref: str, socket: str, timeout: float | None, on_progress: Callable[[Progress], object] | None
+) -> str:
+    return ask(
+        socket,
+        {"op": "resolve", "model": ref} if "@" in ref else {"op": "resolve_tag", "tag": ref},
+        "resolved",
+        lambda _, reply: str(reply["model"]),
+        subject=ref,
+        timeout=timeout,
+        on_progress=on_progress,
+    )
+
+
+def _socket_path(given: str | os.PathLike[str] | None) -> str:
+    return os.fspath(given or os.environ.get("CHAINLOAD_SOCKET") or DEFAULT_SOCKET)
 
 
 def _take_lease(agent: Connection, ref: str, socket: str, path: Path, lock_path: Path) -> Model:

@@ -29,6 +29,13 @@ def test_leftovers_and_excluded_files_do_not_change_the_version(cluster):
     )
 
 
+def test_an_exclude_that_matches_nothing_is_reported(cluster):
+    cluster.publish("m", checkpoint(1000))
+    published = cluster.try_index("m", "--exclude", "original,*.jsno")
+    assert published.returncode == 0
+    assert "'*.jsno' left out no file" in published.stderr and "original" not in published.stderr
+
+
 def test_a_short_digest_does_wherever_it_leaves_no_doubt(cluster):
     ref, agent = cluster.publish("org/m", {"weights": b"heavy"}), cluster.add_agent()
     short, store = shorten(ref), ["--store", cluster.store]

@@ -135,6 +135,16 @@ impl Head {
         self.backlogged.is_some_and(|since| lines.waited(since) >= BEAT * 2)
     }
 
+    /// Whether a read of our own has been under way for so long that an operator should hear of it.
+    pub fn is_unanswered(&self, now: Time) -> bool {
+        self.own_failures() == 0 && self.own_reads().0.oldest().is_some_and(|(_, asked)| now > asked + STALL)
+    }
+
+    /// Whether the fleet's cap on storage reads is what keeps us from the next.
+    pub fn is_capped(&self, now: Time) -> bool {
+        self.channels.values().any(|channel| channel.paid_until > now)
+    }
+
     /// Since the last good read on our own link. Permits follow this, so it must not follow them.
     pub fn own_failures(&self) -> u32 {
         self.channels[&Source::Storage].backoff.failures()

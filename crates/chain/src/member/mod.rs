@@ -290,20 +290,27 @@ impl Member {
 
     pub fn status(&self, now: Time) -> Status {
         let load = self.load.as_ref().filter(|load| load.is_running);
+        let upstreams = load.map(|load| load.intake.status(&self.traffic, now)).unwrap_or_default();
         let waiting_for = match (self.want, load) {
             (Want::Nothing, _) => None,
+            (_, Some(load)) if load.head.is_unanswered(now) => Some("storage to answer"),
             (_, Some(load)) if load.is_fetching() && load.head.failures() == 0 => None,
             _ if self.follower.planner().is_none() => Some("a planner"),
             _ if self.blame.is_some() => Some("other nodes, because storage fails this one"),
             (_, None) => Some("the manifest"),
             (_, Some(load)) if load.head.failures() > 0 => Some("storage, which is failing"),
+            (_, Some(load)) if load.head.is_capped(now) => {
+                Some("storage, which --max-storage-rate holds back")
+            }
+            (_, Some(load)) if !load.needs.restoring.is_empty() => Some("this node's disk"),
+            _ if upstreams.is_empty() => Some("its planner to name a source"),
             _ => Some("upstream nodes to have more"),
         };
         Status {
             rate: load.map_or(0, |load| load.rate(&self.traffic, now) as u64),
             waiting_for: waiting_for.map(str::to_owned),
             domain_planner: self.follower.planner(),
-            upstreams: load.map(|load| load.intake.status(&self.traffic, now)).unwrap_or_default(),
+            upstreams,
             ..Status::default()
         }
     }

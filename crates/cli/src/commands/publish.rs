@@ -1,5 +1,6 @@
 use std::time::Instant;
 
+use chainload_client::Speedometer;
 use chainload_model::Manifest;
 use chainload_store::{DEFAULT_CHUNK_BYTES, Selection};
 use clap::builder::BoolishValueParser;
@@ -8,7 +9,7 @@ use super::StoreLocation;
 use crate::{
     output,
     progress::Meter,
-    units::{parse_size, size},
+    units::{parse_size, size, time_left},
 };
 
 #[derive(clap::Args)]
@@ -44,16 +45,29 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         args.path =
             args.store.with(async |store| store.upload(args.path.as_ref(), &args.name, &selection).await)?;
     }
-    let (mut meter, started) = (Meter::new(&args.name), Instant::now());
-    let progress = |done, total| {
-        let rate = done as f64 / started.elapsed().as_secs_f64();
-        meter.show(done, total, &format!("hashing at {}/s", size(rate as u64)));
+    let (mut meter, mut speed) = (Meter::new(&args.name), Speedometer::default());
+    let progress = |done: u64, total: u64| {
+        speed.record(done, Instant::now());
+        let detail = match speed.bytes_per_second(Instant::now()) {
+            0 => "hashing".into(),
+            rate => format!(
+                "hashing at {}/s, {}",
+                size(rate),
+                time_left(total.saturating_sub(done).div_ceil(rate))
+            ),
+        };
+        meter.show(done, total, &detail);
     };
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let model = args
         .store
         .with(async |store| store.publish(&args.path, &args.name, &selection, chunk_bytes, progress).await)?;
     meter.finish("published");
+    for pattern in selection.unused_excludes() {
+        output::note(format_args!(
+            "warning: --exclude '{pattern}' left out no file; check that it is spelled right"
+        ));
+    }
     Ok(output::line(model)?)
 }
 

@@ -14,7 +14,7 @@ use std::{
 };
 
 use chainload_client::{
-    ARRIVING_VARIABLE, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Stage, Tier,
+    ARRIVING_VARIABLE, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Tier,
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
@@ -124,9 +124,15 @@ fn explain(error: Error, label: &str) -> anyhow::Error {
 }
 
 fn detail(progress: &Progress) -> String {
-    match (&progress.waiting_for, progress.stage) {
-        (Some(what), _) => format!("waiting for {what}"),
-        (None, Stage::Fetching) => format!("{}/s", units::size(progress.bytes_per_second)),
-        (None, stage) => stage.to_string(),
-    }
+    let pace = progress.seconds_left().map(|left| {
+        format!(
+            "{} at {}/s, {}",
+            progress.stage,
+            units::size(progress.bytes_per_second),
+            units::time_left(left)
+        )
+    });
+    let wait = progress.waiting_for.as_ref().map(|what| format!("waiting for {what}"));
+    let said = pace.into_iter().chain(wait).reduce(|pace, wait| format!("{pace}; {wait}"));
+    said.unwrap_or_else(|| progress.stage.to_string())
 }

@@ -12,7 +12,10 @@ use chainload_client::{
 };
 
 use super::Tally;
-use crate::{output::table, units::size};
+use crate::{
+    output::table,
+    units::{size, time_left},
+};
 
 const MAX_ROWS: usize = 12;
 /// Nodes are listed one by one in a fleet this small, or when asked for by name or domain.
@@ -79,7 +82,9 @@ impl Report<'_> {
             let readers: u32 = loads.iter().map(|(_, load)| load.readers).sum();
             let (last, load) =
                 loads.iter().min_by_key(|(_, load)| load.progress.held_bytes).expect("not empty");
-            let slowest = format!("{} at {}%", last.member.node, Pace::of([*load]).percent());
+            let left =
+                load.progress.seconds_left().map(|left| format!(", {}", time_left(left))).unwrap_or_default();
+            let slowest = format!("{} at {}%{left}", last.member.node, Pace::of([*load]).percent());
             let planner = loads.iter().find_map(|(_, load)| load.fleet_planner);
             let planner = planner.map_or("-".into(), |addr| self.name(addr));
             format!("{}\t{readers}\t{}\t{slowest}\t{planner}", model.short(), pace.cells())

@@ -5,6 +5,8 @@ use chainload_client::{
     status::{FleetStatus, Rollout, Staging},
 };
 
+use crate::units::time_left;
+
 /// How far a rollout has come over all its targets.
 #[derive(Default)]
 pub struct Tally<'a> {
@@ -15,6 +17,8 @@ pub struct Tally<'a> {
     pub total_bytes: u64,
     staged: usize,
     silent: usize,
+    /// Of the slowest node, if all that are loading are moving.
+    seconds_left: Option<u64>,
     waiting_for: Option<String>,
 }
 
@@ -22,6 +26,7 @@ impl<'a> Tally<'a> {
     pub fn of(rollout: &Rollout, fleet: &'a FleetStatus) -> Self {
         let silent = fleet.silent.iter().filter(|member| rollout.targets.include(member)).count();
         let (mut tally, mut model_bytes) = (Self { nodes: silent, silent, ..Self::default() }, 0);
+        let mut times_left = Vec::new();
         for node in fleet.nodes.iter().filter(|node| rollout.targets.include(&node.member)) {
             tally.nodes += 1;
             let load = node.loads.iter().find(|load| load.model.digest == rollout.model.digest);
@@ -30,6 +35,7 @@ impl<'a> Tally<'a> {
                 (Some(Staging::Failed(refusal)), _) => tally.failures.push(refusal),
                 (_, Some(load)) => {
                     tally.held_bytes += load.progress.held_bytes;
+                    times_left.push(load.progress.seconds_left());
                     model_bytes = model_bytes.max(load.progress.total_bytes);
                     if let (None, Some(what)) = (&tally.waiting_for, &load.progress.waiting_for) {
                         tally.waiting_for = Some(format!("{} waits for {what}", node.member.node));
@@ -38,6 +44,7 @@ impl<'a> Tally<'a> {
                 (_, None) => {}
             }
         }
+        tally.seconds_left = times_left.into_iter().reduce(|a, b| Some(a?.max(b?))).flatten();
         tally.held_bytes += model_bytes * tally.staged as u64;
         tally.total_bytes = model_bytes * tally.nodes as u64;
         tally
@@ -56,6 +63,7 @@ impl fmt::Display for Tally<'_> {
                 write!(f, ", {count} {what}")?;
             }
         }
+        self.seconds_left.iter().try_for_each(|&left| write!(f, ", {}", time_left(left)))?;
         self.waiting_for.iter().try_for_each(|what| write!(f, "; {what}"))
     }
 }
