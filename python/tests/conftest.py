@@ -43,6 +43,7 @@ class Agent:
             "disk_size": 0,
             **flags,
         }
+        options = {flag: value for flag, value in options.items() if value is not None}
         self.argv = [BINARY, "agent", *(f"--{k.replace('_', '-')}={v}" for k, v in options.items())]
         self.children = []
         self.start()

@@ -14,13 +14,16 @@ import kubernetes_validate
 import pytest
 import yaml
 from checks import free_port, service
-from conftest import BINARY, require
+from conftest import BINARY, require, wait_until
 
 ROOT = Path(__file__).parents[2]
 CHART = ROOT / "deploy/helm/chainload"
 ALERTS = CHART / "files/alerts.yaml"
 LEAST = {"store": "s3://models", "etcd": {"endpoints": ["http://127.0.0.1:1"]}, "domainLabels": ["rack"]}
 MODEL = f"llama@{'1' * 64}"
+TRIAL = LEAST | {"etcd": {"trial": True}}
+REQUIRED = "requiredDuringSchedulingIgnoredDuringExecution"
+EITHER = [{"key": "gpu", "operator": "In", "values": [kind]} for kind in ["h100", "b200"]]
 MOST = {
     "store": "s3://models?region=eu-west-1",
     "domainLabels": ["topology.kubernetes.io/zone", "example.com/rack"],
@@ -30,7 +33,12 @@ MOST = {
     "extraArgs": ["--restore-from-peers"],
     "extraVolumes": [{"name": "models", "nfs": {"server": "nfs", "path": "/models"}}],
     "extraVolumeMounts": [{"name": "models", "mountPath": "/models"}],
-    "monitoring": {"operator": True, "labels": {"release": "prometheus"}},
+    "nodeSelector": {"pool": "gpu"},
+    "affinity": {
+        "nodeAffinity": {REQUIRED: {"nodeSelectorTerms": [{"matchExpressions": [it]} for it in EITHER]}},
+        "podAntiAffinity": {REQUIRED: [{"topologyKey": "rack"}]},
+    },
+    "monitoring": {"operator": True, "dashboard": True, "labels": {"release": "prometheus"}},
     "example": {"enabled": True, "image": "vllm", "model": MODEL, "compileCache": f"cache@{'2' * 64}"},
 }
 
@@ -46,7 +54,7 @@ def pod(workload):
 
 
 @pytest.mark.parametrize("kubernetes", ["1.32", "1.37"])
-@pytest.mark.parametrize("values", [LEAST, MOST], ids=["least", "most"])
+@pytest.mark.parametrize("values", [LEAST, MOST, TRIAL], ids=["least", "most", "trial"])
 def test_what_it_renders_fits_the_strict_schemas(values, kubernetes):
     rendered = render(values)
     for resource in rendered.values():
@@ -66,6 +74,40 @@ def test_what_it_renders_fits_the_strict_schemas(values, kubernetes):
 def test_a_value_that_has_no_default_is_asked_for(missing):
     with pytest.raises(helm.HelmError, match=f"set {missing}"):
         render({key: value for key, value in LEAST.items() if key != missing})
+
+
+def test_placement_is_the_operators_and_every_alternative_still_needs_a_domain():
+    def terms(spec):
+        return [
+            it["matchExpressions"] for it in spec["affinity"]["nodeAffinity"][REQUIRED]["nodeSelectorTerms"]
+        ]
+
+    assert terms(pod(render(LEAST)["DaemonSet"])) == [[{"key": "rack", "operator": "Exists"}]]
+    labelled, rendered = [{"key": key, "operator": "Exists"} for key in MOST["domainLabels"]], render(MOST)
+    for spec in [pod(rendered["DaemonSet"]), pod(rendered["Deployment"])]:
+        assert terms(spec) == [[it, *labelled] for it in EITHER]
+        assert spec["affinity"]["podAntiAffinity"] and spec["nodeSelector"] == {"pool": "gpu"}
+
+
+def test_the_dashboard_is_shipped_as_it_was_tested():
+    shipped = render(MOST)["ConfigMap"]["data"]["chainload.json"]
+    assert json.loads(shipped) == json.loads((CHART / "files/dashboard.json").read_text())
+
+
+def test_the_trials_etcd_starts_as_rendered_and_agents_meet_there(cluster):
+    rendered, port = render(TRIAL), free_port()
+    [agent], [etcd] = (pod(rendered[kind])["containers"] for kind in ["DaemonSet", "Deployment"])
+    name, spec = rendered["Service"]["metadata"]["name"], rendered["Service"]["spec"]
+    assert f"--etcd=http://{name}.chainload.svc:{spec['ports'][0]['port']}" in agent["args"]
+    assert spec["selector"] == rendered["Deployment"]["spec"]["template"]["metadata"]["labels"]
+    here = shlex.join(etcd["command"]).replace("=/", f"={cluster.dir}/").replace(":2380", f":{free_port()}")
+    url = f"http://127.0.0.1:{port}"
+    with service(shlex.split(here.replace("http://0.0.0.0:2379", url)), port, cluster.dir / "log"):
+        wait_until(lambda: answers(url + etcd["readinessProbe"]["httpGet"]["path"]))
+        first, _ = (cluster.add_agent(etcd=url, registry_dir=None) for _ in range(2))
+        wait_until(lambda: first.command("status").stdout.startswith("2 nodes"))
+    with pytest.raises(helm.HelmError, match="takes neither"):
+        render(LEAST | {"etcd": LEAST["etcd"] | {"trial": True}})
 
 
 def test_the_agent_starts_on_its_rendered_flags_and_has_the_metrics_that_alerts_use(cluster):
@@ -107,8 +149,10 @@ def test_the_example_is_a_command_that_run_accepts_and_sees_the_agents_tier(tmp_
     rendered = render(MOST)
     [agent], [server] = (pod(rendered[kind])["containers"] for kind in ["DaemonSet", "Deployment"])
     assert any(f"--ram-dir={mount['mountPath']}" in agent["args"] for mount in server["volumeMounts"])
-    args = [it.replace("=10m", "=0") for it in server["command"][1:] + server["args"]]
+    args = [it.replace("=600s", "=0") for it in server["command"][1:] + server["args"]]
     assert {"--early", MODEL, "{}"} < set(args) and any(it.startswith("--compile-cache=") for it in args)
+    # The kubelet must not give up on a start before `run` does.
+    assert server["startupProbe"]["failureThreshold"] * server["startupProbe"]["periodSeconds"] > 600
     ran = subprocess.run([BINARY, *args], env={"CHAINLOAD_SOCKET": tmp_path / "none"}, capture_output=True)
     assert ran.returncode == 124, ran.stderr
 

@@ -114,6 +114,7 @@ impl Load {
     /// Completes a version in memory, and makes its stable path lead there.
     pub async fn show_whole(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
         self.complete(fill).await?;
+        self.agent.metrics.completed(self.asked.elapsed());
         fill.show(View::Whole).map(drop).map_err(|error| self.tier_failed(&error))
     }
 

@@ -1,7 +1,13 @@
 //! Prometheus metrics. Apart from loads' outcomes, they are read from their owners at each scrape.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::AtomicU64,
+    time::{Duration, Instant},
+};
 
+use chainload_relay::{Count, Supplier};
+use parking_lot::Mutex;
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
@@ -18,15 +24,24 @@ use crate::Agent;
 
 type Labels = Vec<(&'static str, String)>;
 
+/// Several scrapes, so that none is missed.
+const LONGEST_WAIT_MEMORY: Duration = Duration::from_secs(300);
+
 pub struct LoadMetrics {
     outcomes: Family<[(&'static str, &'static str); 1], Counter>,
     wait_seconds: Histogram,
+    /// With when it ended. The histogram's buckets cannot tell 85 s from 160.
+    longest_wait: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl Default for LoadMetrics {
     fn default() -> Self {
         // From 10 ms for a warm load to 22 minutes.
-        Self { outcomes: Family::default(), wait_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 18)) }
+        Self {
+            outcomes: Family::default(),
+            wait_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 18)),
+            longest_wait: Mutex::default(),
+        }
     }
 }
 
@@ -34,6 +49,18 @@ impl LoadMetrics {
     pub fn served(&self, seconds: f64) {
         self.count("served");
         self.wait_seconds.observe(seconds);
+    }
+
+    /// A reader has all of its version, which under `--early` is long after it was served.
+    pub fn completed(&self, wait: Duration) {
+        if wait >= self.longest_wait() {
+            *self.longest_wait.lock() = Some((wait, Instant::now()));
+        }
+    }
+
+    fn longest_wait(&self) -> Duration {
+        let recent = self.longest_wait.lock().filter(|(_, ended)| ended.elapsed() < LONGEST_WAIT_MEMORY);
+        recent.map_or(Duration::ZERO, |(wait, _)| wait)
     }
 
     pub fn refused(&self) {
@@ -63,6 +90,14 @@ pub fn render(agent: &Agent) -> String {
         own.wait_seconds.clone(),
     );
 
+    let longest = Gauge::<f64, AtomicU64>::default();
+    longest.set(own.longest_wait().as_secs_f64());
+    scrape.0.register(
+        "longest_wait_seconds",
+        "The longest wait for a whole version that has lately ended",
+        longest,
+    );
+
     let connected = [(Vec::new(), agent.registry.is_connected().into())];
     scrape.gauge("registry_connected", "Whether the view of the fleet is kept up to date", connected);
     let failing = [(Vec::new(), status.storage_trouble.is_some().into())];
@@ -83,6 +118,12 @@ pub fn render(agent: &Agent) -> String {
     let missing =
         loads().map(|(labels, it)| (labels, it.progress.total_bytes.saturating_sub(it.progress.held_bytes)));
     scrape.gauge("load_missing_bytes", "What a load still lacks", missing);
+    let slow = status.loads.iter().flat_map(|load| {
+        let bypassed = load.upstreams.iter().filter_map(|it| Some((it.addr, it.bypassed.clone()?)));
+        bypassed.chain(load.slow.clone())
+    });
+    let slow = slow.map(|(peer, why)| (vec![("peer", peer.to_string()), ("reason", escape(&why))], 1));
+    scrape.gauge("slow_peer", "Peers that this node goes around, or judges slow", slow);
 
     let cache = agent.cache.counters();
     for (name, help, value) in [
@@ -99,7 +140,12 @@ pub fn render(agent: &Agent) -> String {
         scrape.counter(name, help, [(Vec::new(), value)]);
     }
     let mut relay = BTreeMap::<_, Vec<_>>::new();
-    for (count, value) in agent.relay.counts() {
+    // A whole load can pass between two scrapes, and `increase` sees nothing in a counter's first sample.
+    let received = [Supplier::Domain, Supplier::Fleet, Supplier::Storage].map(Count::ReceivedBytes);
+    let from_zero = received.into_iter().chain([Count::WireReceivedBytes]).map(|count| (count, 0));
+    let mut counts = BTreeMap::from_iter(from_zero);
+    counts.extend(agent.relay.counts());
+    for (count, value) in counts {
         let labels = count.label().into_iter().map(|(key, label)| (key, label.to_owned())).collect();
         relay.entry(count.describe()).or_default().push((labels, value));
     }

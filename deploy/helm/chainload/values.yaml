@@ -9,10 +9,13 @@ image:
 store: ""
 
 etcd:
-  # Required. Use an etcd of your own, and not the control plane's.
+  # Required, but for a trial. Use an etcd of your own, and not the control plane's.
   endpoints: []
   # A Secret with ca.crt, tls.crt and tls.key, for an etcd that asks for a certificate.
   tlsSecret: ""
+  # Brings up one etcd with no authentication and no lasting storage. Any pod can then start prefetches and slow loads.
+  trial: false
+  trialImage: registry.k8s.io/etcd:3.5.21-0
 
 # Required: the node labels that make up a domain, widest first, such as
 # [topology.kubernetes.io/zone, example.com/rack]. Agents run on the nodes that have them all.
@@ -66,6 +69,9 @@ priorityClass:
 # Caches and leases outlive an agent, so a restart disturbs no running server.
 maxUnavailable: 10%
 
+# Where agents and the example run, among the nodes that have the domainLabels.
+nodeSelector: {}
+affinity: {}
 tolerations:
   - { key: nvidia.com/gpu, operator: Exists }
 serviceAccountAnnotations: {}
@@ -80,6 +86,8 @@ monitoring:
   # prometheus.io annotations, and files/alerts.yaml is an ordinary rule file.
   operator: false
   labels: {}
+  # A ConfigMap with files/dashboard.json, for Grafana's sidecar. That file can also be imported by hand.
+  dashboard: false
 
 # A Deployment of vLLM that boots while its weights arrive.
 example:
@@ -91,4 +99,7 @@ example:
   compileCache: ""
   replicas: 1
   gpus: 1
+  # For the weights to arrive, and then for the engine to finish starting. The pod restarts after either.
+  loadSeconds: 600
+  engineSeconds: 600
   args: [--served-model-name=llama]

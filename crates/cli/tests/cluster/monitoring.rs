@@ -1,10 +1,8 @@
 //! Status, metrics, health and logs.
 
 use std::{
-    fs,
     io::{ErrorKind::WouldBlock, Read, Write},
     net::{SocketAddr, TcpStream},
-    process::Command,
 };
 
 use anyhow::{Context, Result};
@@ -18,6 +16,7 @@ use serde_json::Value;
 use crate::{
     BINARY, MODEL_BYTES, all_served,
     cli::{Background, command, printed},
+    prometheus::Prometheus,
     spec,
 };
 
@@ -88,29 +87,12 @@ fn a_watcher_follows_changes_and_ends_when_nobody_reads() -> Result<()> {
 
 #[test]
 fn a_real_prometheus_scrapes_what_happened() -> Result<()> {
-    let (cluster, home) = (Cluster::start(Spec::new(BINARY, &[3]))?, tempfile::tempdir()?);
+    let cluster = Cluster::start(Spec::new(BINARY, &[3]))?;
     let model = cluster.publish("llama", Shape::of(2_000_000))?;
     all_served(&cluster.load_on(cluster.all(), &model)?)?;
 
-    let targets: Vec<_> = cluster.nodes.iter().map(|node| node.metrics_addr).collect();
-    let job = serde_json::json!({"job_name": "agents", "scrape_interval": "1s", "static_configs": [{"targets": targets}]});
-    fs::write(home.path().join("config.yml"), serde_json::json!({"scrape_configs": [job]}).to_string())?;
-    // No other test uses this node's address.
-    let addr = SocketAddr::new(cluster.nodes[0].addr.ip(), 9090);
-    let mut prometheus = Command::new("prometheus");
-    prometheus.args([
-        "--config.file=config.yml",
-        "--storage.tsdb.path=data",
-        &format!("--web.listen-address={addr}"),
-    ]);
-    let _prometheus = Background::start(prometheus.current_dir(&home))
-        .context("install Prometheus (Debian: prometheus)")?;
-    let sum = |series: &str| -> Option<u64> {
-        let answer: Value =
-            serde_json::from_str(&get(addr, &format!("/api/v1/query?query=sum({series})")).ok()?.1).ok()?;
-        answer["data"]["result"][0]["value"][1].as_str()?.parse().ok()
-    };
-    wait_until("every agent has been scraped", || sum("up") == Some(3))?;
+    let prometheus = Prometheus::scraping(&cluster)?;
+    let sum = |series: &str| prometheus.value(&format!("sum({series})")).map(|sum| sum as u64);
     for (series, expected) in [
         (r#"chainload_agent_info{domain="rack-0"}"#, 3),
         (r#"chainload_loads_total{outcome="served"}"#, 3),

@@ -16,18 +16,36 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{ .Values.tiers.ram.hostPath }}/tier
 {{- end }}
 
-{{/* The nodes that have an agent. */}}
+{{- define "chainload.trialEtcd" -}}
+http://{{ .Release.Name }}-etcd.{{ .Release.Namespace }}.svc:2379
+{{- end }}
+
+{{- define "chainload.etcd" -}}
+{{- if not .Values.etcd.trial }}
+{{- join "," .Values.etcd.endpoints | required "set etcd.endpoints, or etcd.trial=true" }}
+{{- else if or .Values.etcd.endpoints .Values.etcd.tlsSecret }}
+{{- fail "etcd.trial takes neither etcd.endpoints nor etcd.tlsSecret" }}
+{{- else }}
+{{- include "chainload.trialEtcd" . }}
+{{- end }}
+{{- end }}
+
+{{/* The nodes that have an agent. Terms are alternatives, so each must ask for the domain's labels. */}}
 {{- define "chainload.placement" -}}
-affinity:
-  nodeAffinity:
-    requiredDuringSchedulingIgnoredDuringExecution:
-      nodeSelectorTerms:
-        - matchExpressions:
-            {{- range .Values.domainLabels | default (list) }}
-            - { key: {{ quote . }}, operator: Exists }
-            {{- else }}
-            {{- fail "set domainLabels to the node labels that name a rack" }}
-            {{- end }}
+{{- $labelled := list }}
+{{- range .Values.domainLabels | default (list) }}
+{{- $labelled = append $labelled (dict "key" . "operator" "Exists") }}
+{{- else }}
+{{- fail "set domainLabels to the node labels that name a rack" }}
+{{- end }}
+{{- $required := "requiredDuringSchedulingIgnoredDuringExecution" }}
+{{- $affinity := deepCopy .Values.affinity }}
+{{- $terms := dig "nodeAffinity" $required "nodeSelectorTerms" (list (dict)) $affinity }}
+{{- range $terms }}
+{{- $_ := set . "matchExpressions" (concat (.matchExpressions | default (list)) $labelled) }}
+{{- end -}}
+affinity: {{ merge $affinity (dict "nodeAffinity" (dict $required (dict "nodeSelectorTerms" $terms))) | toJson }}
+nodeSelector: {{ toJson .Values.nodeSelector }}
 tolerations: {{ toJson .Values.tolerations }}
 imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
 # A Service named chainload would otherwise inject CHAINLOAD_* variables.

@@ -67,7 +67,7 @@ spec:
             - --listen=$(NODE_IP):{{ .Values.ports.peers }}
             - --metrics-listen=$(NODE_IP):{{ .Values.ports.metrics }}
             - {{ printf "--store=%s" (required "set store to where the models are" .Values.store) | quote }}
-            - --etcd={{ join "," .Values.etcd.endpoints | required "set etcd.endpoints" }}
+            - --etcd={{ include "chainload.etcd" . }}
             {{- if $secrets.etcd }}
             - --etcd-ca=/secrets/etcd/ca.crt
             - --etcd-cert=/secrets/etcd/tls.crt

@@ -1,11 +1,13 @@
 {{- if .Values.example.enabled }}
 {{- $example := .Values.example }}
+{{- $startupSeconds := add $example.loadSeconds $example.engineSeconds }}
 {{- $ramDir := include "chainload.ramDir" . }}
 apiVersion: apps/v1
 kind: Deployment
 metadata: { name: {{ .Release.Name }}-vllm, namespace: {{ .Release.Namespace }} }
 spec:
   replicas: {{ $example.replicas }}
+  progressDeadlineSeconds: {{ add $startupSeconds 60 }}
   selector:
     matchLabels: { app.kubernetes.io/name: vllm, app.kubernetes.io/instance: {{ .Release.Name }} }
   template:
@@ -27,14 +29,22 @@ spec:
             {{- with $example.compileCache }}
             - --compile-cache={{ . }}
             {{- end }}
-            - --timeout=10m
+            - --timeout={{ int $example.loadSeconds }}s
             - --
           args: {{ concat (list "vllm" "serve" "{}") $example.args | toJson }}
           ports:
             - { name: http, containerPort: 8000 }
+          # The process starts long before its weights, and /health answers only once it has them all.
+          # Both probes ask every second: the default of ten would lose much of what an early start gains.
+          startupProbe:
+            httpGet: { path: /health, port: http }
+            periodSeconds: 1
+            failureThreshold: {{ $startupSeconds }}
           readinessProbe:
             httpGet: { path: /health, port: http }
             periodSeconds: 1
+            timeoutSeconds: 5
+            failureThreshold: 10
           resources:
             limits: { nvidia.com/gpu: {{ $example.gpus }} }
           volumeMounts:

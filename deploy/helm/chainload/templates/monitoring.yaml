@@ -19,3 +19,14 @@ metadata:
   labels: {{ toJson .Values.monitoring.labels }}
 spec: {{- .Files.Get "files/alerts.yaml" | nindent 2 }}
 {{- end }}
+{{- if .Values.monitoring.dashboard }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-dashboard
+  namespace: {{ .Release.Namespace }}
+  labels: { grafana_dashboard: "1" }
+data:
+  chainload.json: {{ .Files.Get "files/dashboard.json" | quote }}
+{{- end }}
