@@ -9,6 +9,7 @@ import os
 import platform
 import re
 import subprocess
+import tempfile
 from pathlib import Path
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
@@ -20,6 +21,15 @@ class Binary(BuildHookInterface):
             return
         binary = Path(os.environ.get("CHAINLOAD_WHEEL_BINARY") or self.build_binary()).resolve()
         build_data["shared_scripts"] = {str(binary): "chainload"}
+        repository = Path(self.root).parent
+        # Removed when the build ends.
+        self.scratch = tempfile.TemporaryDirectory()
+        notices = Path(self.scratch.name) / "notices"
+        notices.write_bytes(subprocess.check_output([repository / "scripts/licences", "--notices"]))
+        build_data["extra_metadata"] = {
+            str(repository / "LICENSE"): "LICENSE",
+            str(notices): "THIRD-PARTY-LICENSES",
+        }
         build_data["pure_python"] = False
         build_data["tag"] = f"py3-none-manylinux_2_{oldest_glibc(binary)}_{platform.machine()}"
 
