@@ -43,7 +43,7 @@ impl Member {
     /// A replica that would do, and that needs no more space. An early reader's counts, since those ahead in the
     /// queue may be waiting for that reader.
     pub fn reserved<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
-        let loading = self.suitable(ledger).find(|entry| entry.is_loading());
+        let loading = self.suitable(ledger).find(|entry| entry.is_loading() && entry.is_writable());
         match self.whole(ledger) {
             // The load is its promotion.
             Some(whole) if self.prefers_higher_than(whole.replica.layout.home) => loading.or(Some(whole)),

@@ -267,7 +267,7 @@ impl Ticket {
         let mut spots = Vec::from_iter(spots.into_iter().enumerate());
         let (_, last) = spots.remove(debtor);
         let mut take = |member: usize, spot, credit| match spot {
-            Spot::Cached(id) => ledger.regrow(id, credit),
+            Spot::Cached(id) => ledger.regrow(id, needs[member].1, credit),
             Spot::New(layout) => {
                 let Member { model, manifest, .. } = &self.members[member];
                 ledger.reserve(&model.name, manifest, layout, credit).replica.id

@@ -59,8 +59,14 @@ impl<M: TierBackend> Ledger<M> {
 
     /// Whether a chunk may be written now.
     pub(crate) fn draw(&mut self, replica: &Contents, id: ChunkId) -> bool {
-        if self.find(replica.id).is_none_or(|(_, entry)| entry.credit.is_none()) {
-            return true;
+        match self.find(replica.id) {
+            // A copy on disk was whole when it was claimed, and has rotted since. Its prefetch must ask again.
+            Some((version, entry)) if !entry.is_writable() => {
+                version.preempt.send_replace(());
+                return false;
+            }
+            Some((_, entry)) if entry.credit.is_some() => {}
+            _ => return true,
         }
         self.collect_freed();
         let (page_bytes, chunk) = (self.tiers.huge_page_bytes(), replica.manifest.chunk(id));

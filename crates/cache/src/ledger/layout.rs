@@ -54,7 +54,7 @@ impl Sizes {
             let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);
             // A disk also spends blocks on the folder, and on the list of the data file's extents.
             let file_system = if tier == Disk {
-                round(1) + round(16 * chunks + 1)
+                round(1) + round(extent_list_bytes(manifest))
             } else {
                 round(inode_bytes) + early_pages * round(1)
             };
@@ -131,6 +131,11 @@ impl Layout {
     pub fn tiers(&self) -> impl Iterator<Item = Tier> {
         Tier::ALL.into_iter().filter(|&tier| self.space[tier] > 0)
     }
+}
+
+/// What a disk may spend on listing where the data file's blocks are.
+pub(crate) fn extent_list_bytes(manifest: &Manifest) -> u64 {
+    (16 * u64::from(manifest.chunk_count()) + 1).next_multiple_of(DISK_ALIGN_BYTES)
 }
 
 /// An upper bound on a replica's record, without encoding the manifest.

@@ -167,10 +167,10 @@ impl<M: TierBackend> Ledger<M> {
         entry
     }
 
-    /// Charges an unfinished replica at its whole size again.
-    pub(crate) fn regrow(&mut self, id: ReplicaId, credit: Option<Credit>) -> ReplicaId {
+    /// Charges an unfinished replica for its [`Entry::growth`].
+    pub(crate) fn regrow(&mut self, id: ReplicaId, growth: Space, credit: Option<Credit>) -> ReplicaId {
         let entry = self.entry_mut(id).expect("found under the same lock");
-        entry.charge = entry.replica.layout.space;
+        entry.charge = entry.charge + growth;
         entry.credit = credit.or(entry.credit.take());
         id
     }

@@ -33,7 +33,8 @@ pub(crate) enum Backup {
 
 pub(crate) struct Entry<R: StoredReplica> {
     pub replica: Arc<R>,
-    /// The whole layout while it is claimed or complete; otherwise what it really occupies.
+    /// The whole layout while it may be written. Afterwards it is what the replica really occupies, which is
+    /// less if it is unfinished, or lies coded on disk.
     pub charge: Space,
     /// Set while part of the charge is not free yet.
     pub credit: Option<Credit>,
@@ -44,7 +45,7 @@ pub(crate) struct Entry<R: StoredReplica> {
     claims: [Weak<Claim<R>>; 4],
 }
 
-/// Keeps a replica, and its whole reservation, in place. Only a claim's holder writes chunks.
+/// Keeps a replica, and its reservation, in place. Only a claim's holder writes chunks.
 pub struct Claim<R: StoredReplica>(pub Arc<R>);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,7 +76,7 @@ impl<R: StoredReplica> Entry<R> {
     }
 
     pub fn claim(&mut self, purpose: Purpose) -> Arc<Claim<R>> {
-        (self.charge, self.reserved) = (self.replica.layout.space, true);
+        self.reserved = true;
         let claim = self.claims[purpose as usize].upgrade();
         let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.replica.clone())));
         self.claims[purpose as usize] = Arc::downgrade(&claim);
@@ -102,19 +103,24 @@ impl<R: StoredReplica> Entry<R> {
 
     /// A reader that started early waits for the rest. Its lease keeps the whole reservation.
     pub fn is_awaited(&self) -> bool {
-        !self.replica.is_complete() && self.growth() == Space::default() && self.is_leased()
+        !self.replica.is_complete() && self.is_writable() && self.is_leased()
     }
 
-    /// The space it lacks for a claim.
+    /// All of its layout is reserved.
+    pub fn is_writable(&self) -> bool {
+        self.charge == self.replica.layout.space
+    }
+
+    /// The space that it needs before it can be completed.
     pub fn growth(&self) -> Space {
-        self.replica.layout.space - self.charge
+        if self.replica.is_complete() { Space::default() } else { self.replica.layout.space - self.charge }
     }
 
     pub fn give_back_unused(&mut self) {
         if !self.reserved || self.is_claimed() || self.is_awaited() {
             return;
         }
-        if !self.replica.is_complete() {
+        if !self.replica.is_complete() || self.replica.is_on_disk() {
             let Some(real) = self.replica.measure() else { return };
             self.charge = Space(Tier::ALL.map(|tier| self.charge[tier].min(real[tier])));
         }

@@ -83,8 +83,12 @@ impl Cache {
         claim.0.create()?;
         let mut synced = false;
         loop {
-            let copied = self.restore(&claim, Pace::Background, &AtomicBool::new(false))?;
-            synced &= copied == 0;
+            if self.ledger().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
+                synced &= self.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
+            } else if !claim.0.is_complete() && self.reserve_disk(digest).is_none() {
+                // It was whole, has rotted, and there is no room to mend it.
+                return Ok(());
+            }
             let mut ledger = self.ledger();
             let version = &ledger.versions[&digest];
             if is_behind(version) || version.in_memory().any(Entry::is_loading) {
@@ -122,6 +126,7 @@ impl Cache {
                         return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));
                     }
                     Spot::Cached(id) if partial.is_some_and(|(_, growth)| growth.fits_in(free)) => {
+                        ledger.regrow(id, partial?.1, None);
                         return Some(ledger.entry_mut(id)?.claim(Purpose::Backup));
                     }
                     Spot::New(_) | Spot::Cached(_) => {}

@@ -11,14 +11,17 @@ use chainload_codec::synthetic::{Format, Weights};
 use chainload_model::{Digest, Manifest};
 
 use super::rig::*;
-use crate::*;
+use crate::{Placement::Only, *};
 
 fn weights(sizes: &[usize], chunk_bytes: usize) -> Model {
     let weights = Weights::new(Format::Bf16);
     let model = Model::of("a", sizes.iter().zip(0..).map(|(&size, seed)| weights.draw(size, seed)).collect());
+    Model { manifest: with_chunks_of(&model, chunk_bytes), ..model }
+}
+
+fn with_chunks_of(model: &Model, chunk_bytes: usize) -> Arc<Manifest> {
     let hashes = model.files.iter().flat_map(|file| file.chunks(chunk_bytes)).map(Digest::of).collect();
-    let manifest = Manifest::new(chunk_bytes as u32, model.manifest.files().to_vec(), hashes).unwrap();
-    Model { manifest: Arc::new(manifest), ..model }
+    Manifest::new(chunk_bytes as u32, model.manifest.files().to_vec(), hashes).unwrap().into()
 }
 
 /// A node that has loaded the model, and the file on its disk.
@@ -67,4 +70,69 @@ async fn rot_in_any_part_of_a_coding_costs_that_chunk() {
         assert_eq!(cache.counters().rotten_chunks, 1);
         settle(&cache);
     }
+}
+
+/// A disk with room for one version raw and one coded, but not for two raw, and two versions that are on it.
+async fn tonight_and_rollback() -> (Node, Cache, [Model; 2]) {
+    let models = [&[4 << 20][..], &[0, 4 << 20]].map(|sizes| weights(sizes, 256 << 10));
+    let node = Node::new([5 << 20, 0, 15 << 19]);
+    let cache = node.open();
+    for model in &models {
+        model.load(&cache).await;
+        settle(&cache);
+        node.check_ledger(&cache);
+    }
+    (node, cache, models)
+}
+
+#[tokio::test]
+async fn a_coded_copy_is_charged_for_what_it_takes_and_so_a_rollback_stays() {
+    let (node, mut cache, models) = tonight_and_rollback().await;
+    for model in models.iter().cycle().take(4) {
+        cache = node.reboot(cache);
+        assert!(cache.usage()[1].used_bytes < 6 << 20);
+        cache.admit(model.request(Only(Tier::Disk)), |_| {}).await.unwrap().seal().await.unwrap();
+        assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+        node.check_ledger(&cache);
+    }
+}
+
+/// The marks say that the first copy is whole, but none of its data reached the disk. Its room goes to a third.
+async fn after_a_power_cut() -> (Node, Cache, Model) {
+    let (node, cache, [cut, _]) = tonight_and_rollback().await;
+    let is_its_data =
+        |path: &PathBuf| path.ends_with("data") && path.to_string_lossy().contains(&cut.digest().to_string());
+    fs::write(files_under(&node.root(Tier::Disk)).into_iter().find(is_its_data).unwrap(), [0]).unwrap();
+    let cache = node.reboot(cache);
+    let mut third = Model::sized("third", &[4 << 20]);
+    third.manifest = with_chunks_of(&third, 256 << 10);
+    third.load(&cache).await;
+    settle(&cache);
+    assert_eq!(cache.list().len(), 3);
+    (node, cache, cut)
+}
+
+#[tokio::test]
+async fn a_copy_that_a_power_cut_emptied_reserves_its_room_again_before_it_is_rewritten() {
+    let (node, cache, cut) = after_a_power_cut().await;
+    assert_eq!(cut.load(&cache).await.fetched_chunks, 16);
+    settle(&cache);
+    node.check_ledger(&cache);
+    assert_eq!(cut.load(&node.reboot(cache)).await.fetched_chunks, 0);
+}
+
+#[tokio::test]
+async fn a_prefetch_whose_whole_copy_turns_out_rotten_asks_for_room_before_it_writes() {
+    let (node, cache, cut) = after_a_power_cut().await;
+    let admit =
+        || cache.admit(Request { priority: Priority::Prefetch, ..cut.request(Only(Tier::Disk)) }, |_| {});
+    let fill = admit().await.unwrap();
+    assert_eq!(cut.check_served(&cache), 0);
+    assert!(matches!(fill.slot(0), Err(SlotError::NoRoomYet)));
+    fill.preempted().await;
+    drop(fill);
+    let fill = admit().await.unwrap();
+    cut.write(&fill, fill.missing().iter());
+    fill.seal().await.unwrap();
+    node.check_ledger(&cache);
 }

@@ -33,7 +33,12 @@ use tokio::sync::watch;
 use crate::{
     Device, Extent, Region, SharedMemory, Tier, crash,
     leases::Leases,
-    ledger::{backend::StoredReplica, contents::Contents, layout::DISK_ALIGN_BYTES, links::MODEL},
+    ledger::{
+        backend::StoredReplica,
+        contents::Contents,
+        layout::{DISK_ALIGN_BYTES, extent_list_bytes},
+        links::MODEL,
+    },
     space::Space,
     tiers::{
         Tiers,
@@ -363,7 +368,9 @@ impl StoredReplica for Replica {
         if self.is_on_disk() && self.watchdog.is_hanging() {
             return None;
         }
-        self.layout.tiers().map(|tier| Some(Space::only(tier, measure_whole(self.dir(tier))?))).sum()
+        // A disk may not count its list of extents until it has written them.
+        let unseen = if self.is_on_disk() { extent_list_bytes(&self.manifest) } else { 0 };
+        self.layout.tiers().map(|tier| Some(Space::only(tier, measure_whole(self.dir(tier))? + unseen))).sum()
     }
 
     fn close(&self) {
