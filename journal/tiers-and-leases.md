@@ -134,6 +134,19 @@ disk. A history made to provoke that failed 18 of 300 runs. The check now passes
 waits for the backups to end, and evicts the rest, and it excuses nothing; 3,000 runs passed. Reading for this found a real race:
 `pin` and `unpin` failed if one of the version's replicas was being removed just then, as after a promotion.
 
+## A cap passed for want of descriptors
+The checker saw this once, at a time when its limit on descriptors could strike while an agent was still starting. Two tests of single
+steps had found nothing more. A random history of loads and restarts, under a limit that changes at each step, failed at once: 417,792 bytes
+were in the tier, and 147,456 were charged. A starting agent took "cannot open" for "not there". It passed over a tier that it could not list, and
+took a replica whose record it could not read for debris, of the size that it could see. Now a shortage of descriptors or memory stops the start.
+1,000 steps then passed. We cannot show that this is what the checker saw.
+
+## A coded copy is charged for what it takes
+A copy on disk used to keep its raw size as its charge, a third more than BF16 takes. Now it is measured once nobody is writing it. The danger is a copy
+that only looks whole, as after a power cut: it measures small, and grows when it is mended. So a claim no longer raises a charge by itself, and no
+chunk is written unless the whole raw size is reserved. Reserving only the rotten chunks would spare an eviction now and then, but needs a second
+kind of charge, and was not built. A new version still needs its raw size while it is written, since nobody knows beforehand how well it will code.
+
 ## Known gaps
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
 - The ledger measures an unfinished disk replica's folder under its lock, with no time limit, unless the disk is already known to hang.

@@ -41,7 +41,7 @@ impl Cache {
         let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let tiers = Tiers::open(config, parts.accel, watchdog.clone())?;
         let mut ledger = Ledger::new(tiers, parts.policy, first_id);
-        ledger.recover();
+        ledger.recover().map_err(OpenError::Unreadable)?;
         let digests: Vec<_> = ledger.versions.keys().copied().collect();
         let cache = Self { ledger: Arc::new(Mutex::new(ledger)), watchdog };
         digests.into_iter().for_each(|digest| cache.back_up(&mut cache.ledger(), digest));

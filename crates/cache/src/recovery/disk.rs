@@ -5,12 +5,12 @@ use std::{io, sync::Arc, time::Duration};
 
 use chainload_model::ChunkId;
 use chainload_watchdog::Unheard;
-use rustix::io::Errno;
 
 use crate::{
     Cache,
     tiers::{
         coded::{Unpacked, Unpacker, read_place},
+        files::is_shortage,
         replica::Replica,
     },
 };
@@ -96,7 +96,7 @@ impl Cache {
             };
             match self.ask_disk_through(helper, read) {
                 Some(Ok(piece)) => helper.buffer = piece,
-                Some(Err(error)) if !is_out_of_descriptors(&error) => break,
+                Some(Err(error)) if !is_shortage(&error) => break,
                 Some(Err(_)) | None => return Ok(false),
             }
             match unpacker.feed(&helper.buffer, &mut take)? {
@@ -112,9 +112,4 @@ impl Cache {
 
 pub(crate) fn hangs() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "the disk hangs")
-}
-
-/// That is not the chunk's fault.
-fn is_out_of_descriptors(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }

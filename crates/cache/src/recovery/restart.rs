@@ -13,7 +13,7 @@ use crate::{
     recovery::disk::DiskThread,
     space::Space,
     tiers::{
-        files::measure,
+        files::{measure, unless_shortage},
         open_root, probe_granule,
         record::{BOOT, RECORD, Record},
         removal::Removal,
@@ -23,11 +23,12 @@ use crate::{
 };
 
 impl Ledger {
-    pub(crate) fn recover(&mut self) {
+    /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
+    pub(crate) fn recover(&mut self) -> io::Result<()> {
         let mut found: BTreeMap<_, Vec<(Tier, TierPath)>> = BTreeMap::new();
         for tier in Tier::ALL {
             let Some(root) = self.tiers.root(tier) else { continue };
-            let entries = fs::read_dir(root).into_iter().flatten().flatten();
+            let entries = unless_shortage(fs::read_dir(root))?.into_iter().flatten().flatten();
             for entry in entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())) {
                 let Some((id, digest)) = entry.file_name().to_str().and_then(parse_name) else { continue };
                 self.next_id = self.next_id.max(id.saturating_add(1));
@@ -36,14 +37,25 @@ impl Ledger {
         }
         let (mut replicas, mut removals) = (Vec::new(), Vec::new());
         for ((id, _), dirs) in found {
-            match dirs.iter().find_map(|(home, dir)| self.read_replica(id, *home, dir, &replicas)) {
+            let read = |(home, dir): &(Tier, TierPath)| -> io::Result<_> {
+                let (record, marks) = (Record::read(&dir.join(RECORD), *home)?, fs::read(dir.join(MARKS))?);
+                Ok(self.rebuild(id, *home, dir, record, &replicas).map(|replica| (replica, marks)))
+            };
+            match dirs
+                .iter()
+                .find_map(|it| unless_shortage(read(it)).map(Option::flatten).transpose())
+                .transpose()?
+            {
                 Some((replica, marks)) => {
                     let pinned = replica.adopt(&marks);
                     replicas.push((replica, pinned));
                 }
                 // Half made, half removed, or beyond our reading. A reader may still lease it.
                 None => {
-                    let space = dirs.iter().map(|(tier, dir)| Space::only(*tier, measure(dir))).sum();
+                    let space = dirs
+                        .iter()
+                        .map(|(tier, dir)| Ok(Space::only(*tier, measure(dir)?)))
+                        .sum::<io::Result<_>>()?;
                     if dirs.iter().any(|(_, dir)| Leases(dir).are_held_elsewhere()) {
                         tracing::warn!(
                             ?dirs,
@@ -54,17 +66,22 @@ impl Ledger {
                 }
             }
         }
+        // An unfinished replica that cannot be looked into would be taken for an early reader's, and given room.
+        for (replica, _) in replicas.iter().filter(|(replica, _)| !replica.is_complete()) {
+            replica.layout.tiers().try_for_each(|tier| measure(replica.dir(tier)).map(drop))?;
+        }
         self.take_up(replicas, removals);
+        Ok(())
     }
 
-    fn read_replica(
+    fn rebuild(
         &self,
         id: u64,
         home: Tier,
         dir: &TierPath,
+        record: Record,
         earlier: &[(Replica, bool)],
-    ) -> Option<(Replica, Vec<u8>)> {
-        let record = Record::read(&dir.join(RECORD), home)?;
+    ) -> Option<Replica> {
         let mut earlier = earlier.iter().map(|(replica, _)| replica);
         let mut siblings =
             earlier.clone().filter(|other| other.manifest.digest() == record.digest).peekable();
@@ -83,8 +100,7 @@ impl Ledger {
         let layout = Sizes::new(&manifest, self.tiers.granules).layout(home, record.files);
         let replica =
             Replica::new(Contents::new(id, &record.name, manifest.clone(), layout), false, &self.tiers);
-        let marks = fs::read(dir.join(MARKS)).ok()?;
-        (**replica.home() == **dir).then_some((replica, marks))
+        (**replica.home() == **dir).then_some(replica)
     }
 }
 

@@ -44,7 +44,7 @@ async fn a_load_fills_the_space_of_each_file_as_that_is_unlinked_and_nobody_else
     for files_left in [3, 2, 1] {
         *linked.lock() = Space::only(Tier::Ram, files_left * FILE);
         assert_eq!(write_what_fits(&model, &fill), 4);
-        assert!(measure(&node.root(Tier::Ram)) + files_left * FILE <= ONE);
+        assert!(measure(&node.root(Tier::Ram)).unwrap() + files_left * FILE <= ONE);
         node.check_ledger(&cache);
     }
     drop(running);
@@ -63,7 +63,7 @@ async fn a_load_that_is_cancelled_on_credit_resumes_on_credit() {
     *linked.lock() = Space::only(Tier::Ram, FILE);
     let fill = model.admit(&cache).await;
     assert_eq!(write_what_fits(&model, &fill), 8);
-    assert!(measure(&node.root(Tier::Ram)) + FILE <= ONE);
+    assert!(measure(&node.root(Tier::Ram)).unwrap() + FILE <= ONE);
     node.check_ledger(&cache);
 }
 
@@ -73,7 +73,7 @@ fn a_removal_gives_back_each_file_that_it_has_unlinked() {
     let (folder, left) = (node.memory.path().join("folder"), std::cell::RefCell::new(Vec::new()));
     std::fs::create_dir(&folder).unwrap();
     ["a", "b"].iter().for_each(|name| std::fs::write(folder.join(name), [1; CHUNK]).unwrap());
-    remove_counting(&folder, &|bytes| left.borrow_mut().push((bytes, measure(&folder)))).unwrap();
+    remove_counting(&folder, &|bytes| left.borrow_mut().push((bytes, measure(&folder).unwrap()))).unwrap();
     assert_eq!(left.into_inner(), [(CHUNK as u64, CHUNK as u64), (CHUNK as u64, 0)]);
 }
 

@@ -1,6 +1,6 @@
 //! Space counts until it is really gone, even while the agent cannot open a folder to look.
 
-use std::{env, fs, process::Command, sync::Arc};
+use std::{env, fs, process::Command, sync::Arc, time::Duration};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -67,4 +67,42 @@ async fn an_abandoned_load_keeps_its_charge() {
         node.check_ledger(&cache);
     }
     assert!(cache.ledger().used()[Tier::Ram] < 12 * CHUNK as u64, "what it never filled is given back");
+}
+
+/// Any step may fail.
+async fn try_to_load(cache: &Cache, model: &Model, chunks: usize) -> Option<()> {
+    let admission = cache.admit(model.request(Placement::Memory), |_| {});
+    let fill = tokio::time::timeout(Duration::from_millis(40), admission).await.ok()?.ok()?;
+    for id in fill.missing().iter().take(chunks) {
+        let mut slot = fill.slot(id).ok()?;
+        slot.write(model.chunk(id)).ok()?;
+        slot.commit().ok()?;
+    }
+    fill.seal().await.ok().map(drop)
+}
+
+#[tokio::test]
+async fn no_history_of_loads_and_restarts_with_few_descriptors_passes_a_cap() {
+    if !is_isolated("no_history_of_loads_and_restarts_with_few_descriptors_passes_a_cap") {
+        return;
+    }
+    let (mut node, models) = (Node::new([ONE / 2, 2 * ONE, 2 * ONE]), ["a", "b", "c", "d"].map(Model::new));
+    node.disk = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let (mut cache, mut random) = (Some(node.open()), fastrand::Rng::with_seed(1));
+    let limit = getrlimit(Resource::Nofile);
+    for _ in 0..200 {
+        if cache.is_some() && random.u8(..8) == 0 {
+            settle(&cache.take().unwrap());
+        }
+        let open_now = fs::read_dir("/proc/self/fd").unwrap().count() as u64;
+        let most = Some([3, open_now + random.u64(..8), open_now + random.u64(..8), 1024][random.usize(..4)]);
+        setrlimit(Resource::Nofile, Rlimit { current: most, ..limit }).unwrap();
+        match &cache {
+            Some(cache) => _ = try_to_load(cache, &models[random.usize(..4)], random.usize(..32)).await,
+            None => cache = Cache::open(node.config()).ok(),
+        }
+        setrlimit(Resource::Nofile, limit).unwrap();
+        cache.iter().for_each(|cache| node.check_ledger(cache));
+    }
+    node.check_nothing_leaked(&cache.unwrap_or_else(|| node.open()));
 }

@@ -199,7 +199,7 @@ impl Node {
         let ledger = cache.ledger();
         for tier in Tier::ALL {
             let folders = fs::read_dir(self.root(tier)).into_iter().flatten().flatten();
-            let real: u64 = folders.map(|folder| measure(&folder.path())).sum();
+            let real: u64 = folders.map(|folder| measure(&folder.path()).unwrap()).sum();
             let (charged, cap) = (ledger.used()[tier], self.caps[tier as usize]);
             assert!(real <= charged && charged <= cap, "{tier}: {real} there, {charged} charged, cap {cap}");
         }

@@ -7,6 +7,8 @@ use std::{
     path::Path,
 };
 
+use rustix::io::Errno;
+
 use crate::tiers::root::TierPath;
 
 /// Of a file that readers may have.
@@ -94,28 +96,36 @@ pub(crate) fn occupied(metadata: &fs::Metadata) -> u64 {
 
 /// What a folder really occupies. `None` if any of it cannot be seen, as when descriptors have run out.
 pub(crate) fn measure_whole(path: &Path) -> Option<u64> {
-    let mut is_whole = true;
-    Some(measure_noting(path, &mut is_whole)).filter(|_| is_whole)
+    measure_unless(path, &|error| error.kind() != ErrorKind::NotFound).ok()
 }
 
-/// What can be seen of a folder. That may be too little, so it must never lower a charge.
-pub(crate) fn measure(path: &Path) -> u64 {
-    measure_noting(path, &mut true)
+/// What can ever be seen of a folder. That may be too little, so it must never lower a charge.
+pub(crate) fn measure(path: &Path) -> io::Result<u64> {
+    measure_unless(path, &is_shortage)
 }
 
-fn measure_noting(path: &Path, is_whole: &mut bool) -> u64 {
+/// The process has run out of something, which says nothing about the file.
+pub(crate) fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+/// Any other error is the file's own, and gives `None`.
+pub(crate) fn unless_shortage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if is_shortage(&error) { Err(error) } else { Ok(None) })
+}
+
+fn measure_unless(path: &Path, is_fatal: &impl Fn(&io::Error) -> bool) -> io::Result<u64> {
     let mut bytes = 0;
     let walked = fs::symlink_metadata(path).and_then(|found| {
         bytes = occupied(&found);
         if found.is_dir() {
             for entry in fs::read_dir(path)? {
-                bytes += measure_noting(&entry?.path(), is_whole);
+                bytes += measure_unless(&entry?.path(), is_fatal)?;
             }
         }
         Ok(())
     });
-    *is_whole &= walked.err().is_none_or(|error| error.kind() == ErrorKind::NotFound);
-    bytes
+    walked.err().filter(is_fatal).map_or(Ok(bytes), Err)
 }
 
 /// Removes all that it can, read-only folders included, and then reports the first error.

@@ -62,6 +62,8 @@ pub enum OpenError {
     InUse { tier: Tier, dir: PathBuf },
     #[error("cannot write to the {tier} tier in {dir}: {cause}; fix that, or choose another --{tier}-dir")]
     Unwritable { tier: Tier, dir: PathBuf, cause: io::Error },
+    #[error("cannot see what the tiers hold: {0}; raise that limit")]
+    Unreadable(io::Error),
 }
 
 /// The open tiers. Each stays locked against other agents for as long as this lives.

@@ -38,16 +38,16 @@ impl Record {
     }
 
     /// Mends a damaged copy from the sound one.
-    pub fn read(path: &TierPath, home: Tier) -> Option<Self> {
-        let bytes = fs::read(path).ok()?;
+    pub fn read(path: &TierPath, home: Tier) -> io::Result<Self> {
+        let bytes = fs::read(path)?;
         let copy_bytes = (bytes.len() / record_copies(home)).max(1);
-        let record = bytes.chunks(copy_bytes).find_map(Self::decode)?;
+        let record = bytes.chunks(copy_bytes).find_map(Self::decode).ok_or(io::ErrorKind::InvalidData)?;
         if bytes.chunks(copy_bytes).any(|copy| *copy != bytes[..copy_bytes])
             && let Err(error) = record.write(path, home)
         {
             tracing::warn!(?path, %error, "cannot mend a damaged record");
         }
-        Some(record)
+        Ok(record)
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
