@@ -96,7 +96,7 @@ impl Client {
     }
 
     /// Like a load, this outlasts any absence of the agent.
-    pub(crate) fn ask_patiently(
+    pub(crate) fn ask_retrying(
         &self,
         request: &Request,
         timeout: Option<Duration>,
@@ -153,13 +153,13 @@ impl Client {
     }
 
     /// The same, through any absence of the agent, as a load is.
-    pub fn resolve_patiently(
+    pub fn resolve_retrying(
         &self,
         short: &ShortRef,
         timeout: Option<Duration>,
         on_progress: impl FnMut(&Progress),
     ) -> Result<ModelRef, Error> {
-        resolve_by(short, |request| self.ask_patiently(&request, timeout, on_progress))
+        resolve_by(short, |request| self.ask_retrying(&request, timeout, on_progress))
     }
 
     /// Has the agent check its node, and estimate a load of `model`. `link_speed` is in bytes a second.

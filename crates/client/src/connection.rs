@@ -9,12 +9,9 @@ use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::{
-    Error,
+    AGENT_UID, Error,
     protocol::{Envelope, PROTOCOL, Reply, Request},
 };
-
-/// The variable that names a user to trust, wherever its socket is.
-pub(crate) const AGENT_UID: &str = "CHAINLOAD_AGENT_UID";
 
 /// One connection to one life of an agent. Any loss of it is [`Error::NoAgent`].
 pub(crate) struct Connection<'a> {

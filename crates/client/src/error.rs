@@ -1,6 +1,6 @@
 use std::{io, path::PathBuf};
 
-use crate::{Progress, Refusal, connection::AGENT_UID};
+use crate::{AGENT_UID, Progress, Refusal};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

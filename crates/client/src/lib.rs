@@ -10,6 +10,7 @@
 //! # Ok(()) }
 //! ```
 
+mod cached;
 mod client;
 pub mod command;
 mod connection;
@@ -17,17 +18,23 @@ pub mod doctor;
 mod early;
 mod error;
 mod lease;
+mod progress;
 pub mod protocol;
+mod refusal;
 mod speedometer;
 pub mod status;
 
+pub use cached::{CachedVersion, Holder};
 pub use chainload_model::{ModelRef, ShortRef, Tier};
 pub use client::{CancelOnDrop, Client, LoadOptions};
 pub use early::{ARRIVING_VARIABLE, Arriving, Files, Tensor};
 pub use error::Error;
 pub use lease::Lease;
-pub use protocol::{CachedVersion, Holder, Progress, Refusal, RefusalKind, Stage};
+pub use progress::{Progress, Stage};
+pub use refusal::{Refusal, RefusalKind};
 pub use safetensors::Dtype;
 pub use speedometer::Speedometer;
 
 pub const DEFAULT_SOCKET: &str = "/run/chainload/agent.sock";
+/// The variable that names a user to trust, wherever its socket is.
+const AGENT_UID: &str = "CHAINLOAD_AGENT_UID";

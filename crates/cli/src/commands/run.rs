@@ -72,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
     let models = versions.iter().map(|version| {
-        client.resolve_patiently(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
+        client.resolve_retrying(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
     let options = LoadOptions {
@@ -96,7 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(cache.install(time_left())).env_remove(ARRIVING_VARIABLE);
-    let _inherited = leases.iter().map(bequeath).collect::<io::Result<Vec<_>>>()?;
+    let _inherited = leases.iter().map(inheritable).collect::<io::Result<Vec<_>>>()?;
     if args.early {
         let arriving: Vec<_> =
             models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
@@ -109,7 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The copy stays open across exec, and its number is beyond those that shell scripts redirect.
-fn bequeath(lease: &Lease) -> io::Result<OwnedFd> {
+fn inheritable(lease: &Lease) -> io::Result<OwnedFd> {
     let copy = rustix::io::fcntl_dupfd_cloexec(lease, 100).or_else(|_| rustix::io::dup(lease))?;
     rustix::io::fcntl_setfd(&copy, rustix::io::FdFlags::empty())?;
     Ok(copy)

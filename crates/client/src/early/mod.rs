@@ -112,7 +112,7 @@ impl Arriving {
     pub fn header(&self, file: &str, timeout: Option<Duration>) -> Result<String, Error> {
         if !self.path.join(file).is_file() {
             let request = Request::Describe { model: self.model.clone(), file: file.into() };
-            match Client::new(&self.socket).ask_patiently(&request, timeout, |_| {})? {
+            match Client::new(&self.socket).ask_retrying(&request, timeout, |_| {})? {
                 Reply::File { header: Some(header), .. } => return Ok(header),
                 Reply::File { header: None, .. } => {}
                 other => return Err(unexpected(&other)),
@@ -134,7 +134,7 @@ impl Arriving {
             return Ok(found);
         }
         let request = Request::Wait { model: self.model.clone(), until };
-        let answer = Client::new(&self.socket).ask_patiently(&request, timeout, on_progress);
+        let answer = Client::new(&self.socket).ask_retrying(&request, timeout, on_progress);
         look().ok_or_else(|| answer.err().unwrap_or_else(|| self.lost()))
     }
 

@@ -35,11 +35,11 @@ pub struct Flags {
 pub struct CompileCache {
     flags: Flags,
     client: Client,
-    load: Option<Load>,
+    load: Option<Pending>,
 }
 
 /// Dropping it cancels the load, or ends its lease.
-struct Load {
+struct Pending {
     outcome: Receiver<Result<Lease, Error>>,
     _wanted: CancelOnDrop,
 }
@@ -62,10 +62,10 @@ impl CompileCache {
         let ((client, _wanted), (sender, outcome)) = (self.client.clone().cancellable(), mpsc::channel());
         let options = LoadOptions { no_wait: true, ..LoadOptions::default() };
         _ = thread::Builder::new().spawn(move || {
-            let exact = client.resolve_patiently(&cache, None, |_| {});
+            let exact = client.resolve_retrying(&cache, None, |_| {});
             sender.send(exact.and_then(|cache| client.load(&cache, &options, |_| {})))
         });
-        self.load = Some(Load { outcome, _wanted });
+        self.load = Some(Pending { outcome, _wanted });
     }
 
     /// Waits no longer than `time_left`. Returns a variable for the command, if it needs one to find the cache.
@@ -82,7 +82,7 @@ impl CompileCache {
         self.flags.compile_cache_dir.filter(|_| env::var_os(VLLM_ROOT).is_none()).map(|dir| (VLLM_ROOT, dir))
     }
 
-    fn copy(&self, load: &Load, time_left: Duration) -> anyhow::Result<()> {
+    fn copy(&self, load: &Pending, time_left: Duration) -> anyhow::Result<()> {
         let lease = load.outcome.recv_timeout(self.flags.compile_cache_wait.min(time_left)).ok();
         let lease = lease.context("it did not arrive in time (--compile-cache-wait)")??;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);

@@ -1,0 +1,40 @@
+//! What `ls` says of a version.
+
+use std::{collections::BTreeMap, fmt};
+
+use chainload_model::{ModelRef, Tier};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CachedVersion {
+    pub model: ModelRef,
+    pub total_bytes: u64,
+    /// How much of the version each tier holds.
+    pub tiers: BTreeMap<Tier, u64>,
+    /// Whole, verified and in memory.
+    pub ready: bool,
+    pub pinned: bool,
+    /// Can be true with no `holders`: the agent cannot name one in another pid namespace.
+    pub leased: bool,
+    pub holders: Vec<Holder>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub pid: u32,
+    pub command: String,
+}
+
+impl CachedVersion {
+    /// In memory or on disk, so that a reader needs no network.
+    pub fn is_whole(&self) -> bool {
+        self.ready || self.tiers.get(&Tier::Disk) >= Some(&self.total_bytes)
+    }
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let program = self.command.split_whitespace().next().unwrap_or_default();
+        write!(f, "pid {} ({})", self.pid, program.rsplit('/').next().unwrap_or_default())
+    }
+}

@@ -1,0 +1,38 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Why the agent said no. The message names the model and the node, and says what to do.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    pub kind: RefusalKind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalKind {
+    BadRequest,
+    UnknownVersion,
+    BadManifest,
+    /// The files in storage no longer match what was published.
+    BadSource,
+    /// It can never fit this node's tiers.
+    TooLarge,
+    /// It does not fit now, and the client would not wait.
+    NoRoom,
+    NotCached,
+    NoSuchFile,
+    /// Leased, pinned or loading.
+    InUse,
+    Denied,
+    #[serde(other)]
+    Failed,
+}
+
+impl Refusal {
+    pub fn new(kind: RefusalKind, message: impl fmt::Display) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+}
