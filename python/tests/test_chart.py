@@ -131,7 +131,7 @@ def test_the_agent_starts_on_its_rendered_flags_and_has_the_metrics_that_alerts_
         scraped = answers(f"http://127.0.0.1:{port}/metrics")
     # Those that appear at their first event are known by the source that registers them.
     source = (ROOT / "crates/relay/src/stats/counters.rs").read_text() + (
-        ROOT / "crates/agent/src/metrics.rs"
+        ROOT / "crates/agent/src/monitoring/metrics.rs"
     ).read_text()
     for name in re.findall(r"chainload_(\w+)", ALERTS.read_text()):
         assert f"\nchainload_{name}" in scraped or f'"{name.removesuffix("_total")}",' in source, name

@@ -4,64 +4,35 @@
 //! to the registry. After a crash, waiting clients simply ask again.
 
 mod access;
-mod clients;
-mod command;
+mod agent;
 mod config;
 mod doctor;
-mod early;
-mod fairness;
-mod http;
-mod load;
+mod fleet;
+mod loads;
 mod manage;
-mod metrics;
+mod monitoring;
 mod ports;
-mod reader;
 mod reload;
+mod report;
 mod resolve;
 mod rollout;
-mod session;
-mod shared;
-mod slow_disk;
 mod socket;
 mod start;
-mod status;
 mod upkeep;
 
-use std::fmt::Display;
+use std::{fmt::Display, time::Duration};
 
-use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
-use chainload_registry::Registry;
-use chainload_relay::Relay;
 pub use chainload_relay::RelayConfig;
-use chainload_store::Store;
-use chainload_wire::Dialer;
 pub use config::Config;
 pub use start::run;
 
-struct Agent {
-    me: Member,
-    config: Config,
-    store: Store,
-    dialer: Dialer,
-    cache: Cache,
-    relay: Relay,
-    registry: Registry,
-    access: access::Access,
-    loads: load::Loads,
-    early_loads: early::EarlyLoads,
-    last_list: manage::LastList,
-    restore_from_peers: bool,
-    slow_disk: slow_disk::SlowDisk,
-    rollouts: rollout::Rollouts,
-    metrics: metrics::LoadMetrics,
-}
+/// Out of descriptors, accepting again at once would spin.
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
-impl Agent {
-    /// Names the node and the version, which the causes beneath do not know.
-    fn refusal(&self, kind: RefusalKind, model: &ModelRef, cause: impl Display) -> Refusal {
-        Refusal::new(kind, format_args!("{} on {}: {cause}", model.short(), self.me.node))
-    }
+/// Names the node and the version, which the causes beneath do not know.
+fn refusal(me: &Member, kind: RefusalKind, model: &ModelRef, cause: impl Display) -> Refusal {
+    Refusal::new(kind, format_args!("{} on {}: {cause}", model.short(), me.node))
 }
 
 /// Keeps work that may touch a disk off the agent's one thread.

@@ -3,16 +3,30 @@
 use std::{sync::Arc, time::Instant};
 
 use chainload_cache::{Cache, ManageError, VersionStatus};
-use chainload_client::{CachedVersion, Holder, ModelRef, Refusal, RefusalKind, command::Action};
+use chainload_client::{
+    CachedVersion, Holder, ModelRef, Refusal, RefusalKind, command::Action, status::Member,
+};
 use chainload_model::Digest;
 use tokio::sync::Mutex;
 
-use crate::{Agent, blocking};
+use crate::{blocking, loads::LoadTable, refusal};
+
+#[derive(Clone)]
+pub struct Manager {
+    me: Member,
+    cache: Cache,
+    loads: LoadTable,
+    last_list: Arc<Mutex<Option<TimedList>>>,
+}
 
 /// With when it was begun. Those who ask meanwhile share the next, so that lists never take all the threads.
-pub type LastList = Arc<Mutex<Option<(Instant, Vec<CachedVersion>)>>>;
+type TimedList = (Instant, Vec<CachedVersion>);
 
-impl Agent {
+impl Manager {
+    pub fn new(me: Member, cache: Cache, loads: LoadTable) -> Self {
+        Self { me, cache, loads, last_list: Arc::default() }
+    }
+
     pub async fn list(&self) -> Vec<CachedVersion> {
         let (cache, asked) = (self.cache.clone(), Instant::now());
         let mut last = self.last_list.clone().lock_owned().await;
@@ -30,7 +44,7 @@ impl Agent {
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
                 ManageError::DiskHangs | ManageError::StillOnDisk | ManageError::Io(_) => RefusalKind::Failed,
             };
-            self.refusal(kind, model, error)
+            refusal(&self.me, kind, model, error)
         })
     }
 

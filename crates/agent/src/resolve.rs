@@ -2,22 +2,30 @@
 
 use std::time::Duration;
 
+use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_model::ShortRef;
-use chainload_store::{StoreError, Tag};
+use chainload_store::{Store, StoreError, Tag};
 use tokio::time::timeout;
 
-use crate::{Agent, load::LoadState};
+use crate::loads::{LoadState, LoadTable};
 
 /// A version that is here is not kept waiting for a store that is down.
-const PATIENCE_WITH_A_COPY: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(20);
+const STORE_TIMEOUT_WITH_A_COPY: Duration = Duration::from_secs(1);
+const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 
-impl Agent {
+pub struct Resolver {
+    pub node: String,
+    pub store: Store,
+    pub cache: Cache,
+    pub loads: LoadTable,
+}
+
+impl Resolver {
     /// A tag moves, so only the store can answer.
     pub async fn resolve_tag(&self, text: &str) -> Result<ModelRef, Refusal> {
         let lookup = async { self.store.resolve(&text.parse::<Tag>()?).await };
-        let (kind, cause) = match timeout(PATIENCE, lookup).await {
+        let (kind, cause) = match timeout(STORE_TIMEOUT, lookup).await {
             Ok(Ok(model)) => return Ok(model),
             Ok(Err(error @ StoreError::Invalid(_))) => (RefusalKind::BadRequest, error.to_string()),
             Ok(Err(error)) if error.is_not_found() => (RefusalKind::UnknownVersion, error.to_string()),
@@ -26,7 +34,7 @@ impl Agent {
                 (RefusalKind::Failed, "the store does not answer; name an exact version instead".into())
             }
         };
-        Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.me.node)))
+        Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.node)))
     }
 
     /// Among the versions that the store lists, and those that this node holds or has the manifest of.
@@ -34,9 +42,12 @@ impl Agent {
         let held = self.cache.models().into_iter();
         let real = self.loads.states().into_iter().filter(LoadState::has_manifest);
         let mut known: Vec<_> = held.chain(real.map(|load| load.model)).collect();
-        let patience =
-            if known.iter().any(|model| short.matches(model)) { PATIENCE_WITH_A_COPY } else { PATIENCE };
-        let trouble = match timeout(patience, self.store.candidates(short)).await {
+        let limit = if known.iter().any(|model| short.matches(model)) {
+            STORE_TIMEOUT_WITH_A_COPY
+        } else {
+            STORE_TIMEOUT
+        };
+        let trouble = match timeout(limit, self.store.candidates(short)).await {
             Ok(Ok(published)) => {
                 known.extend(published);
                 None
@@ -45,10 +56,10 @@ impl Agent {
             Err(_) => Some("it does not answer".to_owned()),
         };
         let refuse =
-            |kind, cause: String| Refusal::new(kind, format_args!("{short} on {}: {cause}", self.me.node));
+            |kind, cause: String| Refusal::new(kind, format_args!("{short} on {}: {cause}", self.node));
         match (short.choose(known), trouble) {
             (Ok(Some(model)), _) => Ok(model),
-            (Err(doubt), _) => Err(refuse(RefusalKind::BadRequest, doubt.to_string())),
+            (Err(ambiguity), _) => Err(refuse(RefusalKind::BadRequest, ambiguity.to_string())),
             (Ok(None), None) => Err(refuse(
                 RefusalKind::UnknownVersion,
                 "no version begins so; `chainload versions` lists what is published".to_owned(),

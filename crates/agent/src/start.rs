@@ -1,37 +1,20 @@
 //! An agent's start and end. Nothing here waits for the network.
 
-use std::{
-    io,
-    net::SocketAddr,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use chainload_cache::{Cache, Readers};
 use chainload_client::status::Member;
-use chainload_registry::{Backend, Peer, Registry, RegistryConfig};
-use chainload_relay::Relay;
-use chainload_store::Store;
-use chainload_wire::{Dialer, Listener};
 use rustix::{
     fs::Mode,
     io::fcntl_dupfd_cloexec,
-    process::{Resource, Rlimit, getegid, getrlimit, setrlimit, umask},
+    process::{Resource, Rlimit, getrlimit, setrlimit, umask},
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::{
-    Agent, Config,
-    access::{Access, find_group},
-    http,
-    ports::is_taken_by_another_user,
-    reload, rollout,
-    slow_disk::SlowDisk,
-    socket::Socket,
-    status, upkeep,
+    Config, agent::Agent, fleet, loads::early, monitoring::http, ports::is_taken_by_another_user, reload,
+    socket::Socket, upkeep,
 };
 
 /// A thousand agents on one test machine share 32,768 process ids.
@@ -72,7 +55,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         config.listen
     );
     let socket = Socket::claim(&config.socket)?;
-    let agent = assemble(&config)?;
+    let agent = Arc::new(Agent::assemble(&config)?);
     agent.relay.refresh_view_with(agent.registry.refresher());
     if let Some(addr) = config.metrics_listen {
         match http::bind(addr) {
@@ -88,15 +71,15 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         }
     }
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
-    crate::early::resume(&agent);
-    status::answer_peers(&agent);
-    upkeep::start(&agent, config.scrub_period);
+    early::resume(&agent.loader);
+    fleet::answer_peers(&agent.relay, agent.surveyor.clone(), agent.commander.clone());
+    upkeep::start(agent.cache.clone(), agent.relay.clone(), agent.loader.table.clone(), config.scrub_period);
     let Member { node, domain, addr } = &agent.me;
     info!(%node, %domain, %addr, socket = %config.socket.display(), "serving");
 
     tokio::select! {
         () = Socket::serve(&agent, listener) => {}
-        () = rollout::follow(&agent) => {}
+        () = agent.rollouts.follow() => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
@@ -110,65 +93,6 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn assemble(config: &Config) -> anyhow::Result<Arc<Agent>> {
-    let access = Access::new(config.admin_group.as_deref())?;
-    let mut store = Store::open(&config.store)?;
-    if let Some(prefixes) = &config.sources {
-        store = store.with_only_sources(prefixes);
-    }
-    let cache = Cache::open(config.tiers.clone())?;
-    cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
-    let listener = match Listener::bind(config.listen, config.security.clone()) {
-        Err(error) if is_taken_by_another_user(config.listen, &error) => {
-            warn!(addr = %config.listen, "another user has taken --listen; using another port, which firewalls may block");
-            Listener::bind(SocketAddr::new(config.listen.ip(), 0), config.security.clone())
-        }
-        bound => bound,
-    };
-    let listener = listener.with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
-    let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
-    let dialer = Dialer::new(config.security.clone(), source);
-    let (node, domain) = (config.node.clone(), config.domain.clone());
-    let addr = config.advertised(listener.local_addr())?;
-
-    if let Backend::Directory(dir) = &config.registry {
-        make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;
-    }
-    let state_dir = make_own_dir(&config.state_dir).inspect_err(|error| {
-        warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
-    });
-    let registry = Registry::start(RegistryConfig {
-        me: Peer { node: node.clone(), domain: domain.clone(), addr },
-        backend: config.registry.clone(),
-        state_dir: state_dir.ok(),
-    })?;
-    Ok(Arc::new(Agent {
-        me: Member { node, domain, addr },
-        relay: Relay::start(
-            addr,
-            config.relay.clone(),
-            listener,
-            dialer.clone(),
-            cache.clone(),
-            store.clone(),
-            registry.view(),
-        ),
-        config: config.clone(),
-        store,
-        dialer,
-        cache,
-        registry,
-        access,
-        loads: Default::default(),
-        early_loads: Default::default(),
-        last_list: Default::default(),
-        restore_from_peers: config.restore_from_peers,
-        slow_disk: SlowDisk::new(&config.state_dir),
-        rollouts: Default::default(),
-        metrics: Default::default(),
-    }))
-}
-
 async fn serve_metrics_once_free(agent: Arc<Agent>, addr: SocketAddr) {
     loop {
         match http::bind(addr) {
@@ -176,21 +100,4 @@ async fn serve_metrics_once_free(agent: Arc<Agent>, addr: SocketAddr) {
             Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
         }
     }
-}
-
-/// Whoever may load may read the tiers, and nobody else.
-fn readers(config: &Config) -> anyhow::Result<Readers> {
-    let group = config.socket_group.as_deref().map(find_group).transpose()?;
-    Ok(match config.socket_mode {
-        mode if mode & 0o002 != 0 => Readers::Everybody,
-        mode if mode & 0o020 != 0 => Readers::Group(group.map_or(getegid().as_raw(), |gid| gid.as_raw())),
-        _ => Readers::Nobody,
-    })
-}
-
-/// Anyone else who could write there could point our writes at any file.
-fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
-    let dir = chainload_paths::make_dirs(dir)?;
-    ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
-    Ok(dir)
 }

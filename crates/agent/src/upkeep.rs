@@ -1,12 +1,12 @@
 //! What the cache needs done while nobody is asking for anything.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, time::Duration};
 
-use chainload_cache::Scrubber;
-use chainload_relay::Count;
+use chainload_cache::{Cache, Scrubber};
+use chainload_relay::{Count, Relay};
 use tokio::time::sleep;
 
-use crate::{Agent, blocking};
+use crate::{blocking, loads::LoadTable};
 
 const TICK: Duration = Duration::from_secs(1);
 /// With no chunk moved for this long, the node counts as idle.
@@ -14,26 +14,25 @@ const QUIET: Duration = Duration::from_secs(1);
 /// While there is nothing to scrub. Each look takes a thread for a moment.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(60);
 
-pub fn start(agent: &Arc<Agent>, scrub_period: Duration) {
-    let cache = agent.cache.clone();
+pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duration) {
+    if !scrub_period.is_zero() {
+        tokio::spawn(scrub(cache.clone(), scrub_period, move || bytes_moved(&relay, &loads)));
+    }
     tokio::spawn(async move {
         loop {
             sleep(TICK).await;
             cache.tidy();
         }
     });
-    if !scrub_period.is_zero() {
-        tokio::spawn(scrub(agent.clone(), scrub_period));
-    }
 }
 
 /// Only while no bytes are moving. A load that waits, for space or for storage, may do so for a day.
-async fn scrub(agent: Arc<Agent>, period: Duration) {
-    let (mut scrubber, mut pause) = (Scrubber::new(agent.cache.clone(), period), None);
-    let mut moved = bytes_moved(&agent);
+async fn scrub(cache: Cache, period: Duration, bytes_moved: impl Fn() -> u64) {
+    let (mut scrubber, mut pause) = (Scrubber::new(cache, period), None);
+    let mut moved = bytes_moved();
     loop {
         sleep(pause.take().unwrap_or(period.clamp(TICK, BETWEEN_LOOKS))).await;
-        while mem::replace(&mut moved, bytes_moved(&agent)) != moved {
+        while mem::replace(&mut moved, bytes_moved()) != moved {
             sleep(QUIET).await;
         }
         (pause, scrubber) = blocking(move || (scrubber.step(), scrubber)).await;
@@ -41,9 +40,8 @@ async fn scrub(agent: Arc<Agent>, period: Duration) {
 }
 
 /// Changes whenever a chunk comes, goes or is restored.
-fn bytes_moved(agent: &Agent) -> u64 {
-    let relayed =
-        [Count::WireReceivedBytes, Count::SentBytes, Count::LentBytes].map(|it| agent.relay.count(it));
-    let held = agent.loads.states().into_iter().map(|load| load.progress(&[]).held_bytes);
+fn bytes_moved(relay: &Relay, loads: &LoadTable) -> u64 {
+    let relayed = [Count::WireReceivedBytes, Count::SentBytes, Count::LentBytes].map(|it| relay.count(it));
+    let held = loads.states().into_iter().map(|load| load.progress(&[]).held_bytes);
     held.chain(relayed).sum()
 }

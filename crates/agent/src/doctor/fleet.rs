@@ -6,8 +6,7 @@ use chainload_wire::WireError;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::PATIENCE;
-use crate::Agent;
+use super::{CHECK_TIMEOUT, Doctor};
 
 /// From its own domain, and as many again from others.
 const PEERS_TRIED: usize = 16;
@@ -18,7 +17,7 @@ pub struct Report {
     pub nodes: u64,
 }
 
-pub async fn examine(agent: &Agent) -> Report {
+pub async fn examine(doctor: &Doctor) -> Report {
     let check = "etcd";
     let lost = |cause: String| {
         Finding::fail(
@@ -27,8 +26,8 @@ pub async fn examine(agent: &Agent) -> Report {
             "check --etcd and its credentials; meanwhile only remembered peers are used",
         )
     };
-    let (finding, members) = match timeout(PATIENCE, agent.registry.all_members()).await {
-        _ if matches!(agent.config.registry, Backend::Alone) => {
+    let (finding, members) = match timeout(CHECK_TIMEOUT, doctor.registry.all_members()).await {
+        _ if matches!(doctor.config.registry, Backend::Alone) => {
             (Finding::warn(check, "this agent works alone", "give --etcd, to share loads with a fleet"), None)
         }
         Ok(Ok(members)) => {
@@ -38,23 +37,23 @@ pub async fn examine(agent: &Agent) -> Report {
         Err(_) => (lost("it does not answer".to_owned()), None),
     };
     let mut peers = members.unwrap_or_else(|| {
-        let view = agent.registry.view().borrow().clone().unwrap_or_default();
+        let view = doctor.registry.view().borrow().clone().unwrap_or_default();
         [view.members, view.seats].concat()
     });
     peers.sort_by_key(|peer| peer.addr);
     peers.dedup_by_key(|peer| peer.addr);
-    peers.retain(|peer| peer.addr != agent.me.addr);
+    peers.retain(|peer| peer.addr != doctor.me.addr);
     fastrand::shuffle(&mut peers);
 
-    let (near, far): (Vec<_>, Vec<_>) = peers.iter().partition(|peer| peer.domain == agent.me.domain);
+    let (near, far): (Vec<_>, Vec<_>) = peers.iter().partition(|peer| peer.domain == doctor.me.domain);
     let tried = near.iter().take(PEERS_TRIED).chain(far.iter().take(PEERS_TRIED));
     let calls = join_all(tried.map(|&peer| async move {
-        let call = timeout(PATIENCE / 2, agent.dialer.dial(peer.addr)).await;
+        let call = timeout(CHECK_TIMEOUT / 2, doctor.dialer.dial(peer.addr)).await;
         (peer, call.unwrap_or_else(|late| Err(WireError::Io(late.into()))).err())
     }));
     let mut findings = vec![finding];
     findings.extend(judge_peers(&calls.await));
-    findings.push(secret(agent));
+    findings.push(secret(doctor));
     Report { findings, nodes: peers.len() as u64 + 1 }
 }
 
@@ -79,8 +78,8 @@ fn judge_peers(calls: &[(&Peer, Option<WireError>)]) -> Option<Finding> {
     Some(judge("peers", found, advice))
 }
 
-fn secret(agent: &Agent) -> Finding {
-    let security = &agent.config.security;
+fn secret(doctor: &Doctor) -> Finding {
+    let security = &doctor.config.security;
     match security.secret_count() {
         0 if security.authenticates() => Finding::ok("secret", "none, but peers need a certificate"),
         0 => Finding::warn("secret", "none, so anyone can read the cached models", "give --secret-file"),

@@ -10,19 +10,34 @@ mod storage;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use chainload_cache::Cache;
 use chainload_client::{
     ModelRef,
     doctor::{Diagnosis, Finding},
+    status::Member,
 };
+use chainload_registry::Registry;
+use chainload_store::Store;
+use chainload_wire::Dialer;
 use tokio::{sync::oneshot, time::timeout};
 
 use self::{estimate::Speeds, probe::Machine};
-use crate::Agent;
+use crate::{Config, manage::Manager};
 
 /// For each thing that may hang: a disk, storage, etcd or a peer.
-const PATIENCE: Duration = Duration::from_secs(8);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
 
-impl Agent {
+pub struct Doctor {
+    pub me: Member,
+    pub config: Config,
+    pub store: Store,
+    pub dialer: Dialer,
+    pub cache: Cache,
+    pub registry: Registry,
+    pub manager: Manager,
+}
+
+impl Doctor {
     /// `link_speed` is in bytes a second, for a link that does not tell its own.
     pub async fn diagnose(&self, model: Option<&ModelRef>, link_speed: Option<u64>) -> Diagnosis {
         let (tiers, addr) = (self.config.tiers.clone(), self.config.listen.ip());
@@ -60,7 +75,8 @@ impl Agent {
                 readers,
                 races_peers,
             };
-            let held = self.list().await.into_iter().find(|version| version.model.digest == model.digest);
+            let held =
+                self.manager.list().await.into_iter().find(|version| version.model.digest == model.digest);
             let finding;
             (finding, estimate) = estimate::judge(model, manifest.total_bytes(), held, &used, &speeds);
             findings.push(finding);
@@ -73,7 +89,7 @@ impl Agent {
 async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
     let (done, outcome) = oneshot::channel();
     std::thread::Builder::new().name("doctor".into()).spawn(move || _ = done.send(work())).ok()?;
-    timeout(PATIENCE, outcome).await.ok()?.ok()
+    timeout(CHECK_TIMEOUT, outcome).await.ok()?.ok()
 }
 
 fn size(bytes: u64) -> String {

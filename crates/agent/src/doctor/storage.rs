@@ -11,8 +11,7 @@ use chainload_store::StoreError;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
-use super::{PATIENCE, size};
-use crate::Agent;
+use super::{CHECK_TIMEOUT, Doctor, size};
 
 const MAX_SAMPLE_BYTES: u32 = 256 << 20;
 const MAX_SAMPLE_TIME: Duration = Duration::from_secs(2);
@@ -27,14 +26,14 @@ pub struct Report {
     pub speed: Option<u64>,
 }
 
-pub async fn examine(agent: &Agent, model: Option<&ModelRef>) -> Report {
-    let mut manifest = model.and_then(|model| agent.cache.manifest(model.digest));
+pub async fn examine(doctor: &Doctor, model: Option<&ModelRef>) -> Report {
+    let mut manifest = model.and_then(|model| doctor.cache.manifest(model.digest));
     let trial = async {
-        let Some(model) = model else { return reach(agent).await.map(|()| None) };
-        let manifest = manifest.insert(agent.store.manifest(model).await?.into());
-        sample(agent, model, manifest).await
+        let Some(model) = model else { return reach(doctor).await.map(|()| None) };
+        let manifest = manifest.insert(doctor.store.manifest(model).await?.into());
+        sample(doctor, model, manifest).await
     };
-    let store = &agent.store;
+    let store = &doctor.store;
     let fail = |cause: String| {
         Finding::fail(
             "storage",
@@ -42,7 +41,7 @@ pub async fn examine(agent: &Agent, model: Option<&ModelRef>) -> Report {
             "until that is mended, this node loads only from its peers",
         )
     };
-    let (finding, speed) = match timeout(PATIENCE + MAX_SAMPLE_TIME, trial).await {
+    let (finding, speed) = match timeout(CHECK_TIMEOUT + MAX_SAMPLE_TIME, trial).await {
         Ok(Ok(None)) => (Finding::ok("storage", format!("{store} answers")), None),
         Ok(Ok(Some(speed))) => (
             Finding::ok("storage", format!("this node reads that version at {}/s", size(speed))),
@@ -59,19 +58,19 @@ pub async fn examine(agent: &Agent, model: Option<&ModelRef>) -> Report {
 }
 
 /// A store that says that it lacks a version has been reached, and has let us in.
-async fn reach(agent: &Agent) -> Result<(), StoreError> {
-    match agent.store.locate(&ModelRef { name: "doctor".to_owned(), digest: Digest::of(b"") }).await {
+async fn reach(doctor: &Doctor) -> Result<(), StoreError> {
+    match doctor.store.locate(&ModelRef { name: "doctor".to_owned(), digest: Digest::of(b"") }).await {
         Ok(_) | Err(StoreError::UnknownVersion(_)) => Ok(()),
         Err(error) => Err(error),
     }
 }
 
-async fn sample(agent: &Agent, model: &ModelRef, manifest: &Manifest) -> Result<Option<u64>, StoreError> {
-    let location = &agent.store.locate(model).await?;
+async fn sample(doctor: &Doctor, model: &ModelRef, manifest: &Manifest) -> Result<Option<u64>, StoreError> {
+    let location = &doctor.store.locate(model).await?;
     let read = |id| async move {
         let chunk = manifest.chunk(id);
         let path = location.path_of(&manifest.files()[chunk.file].path);
-        if Digest::of(&agent.store.read(&path, chunk.offset, chunk.len).await?) != chunk.hash {
+        if Digest::of(&doctor.store.read(&path, chunk.offset, chunk.len).await?) != chunk.hash {
             return Err(StoreError::Invalid(format!("{path} has changed since it was published")));
         }
         Ok(u64::from(chunk.len))

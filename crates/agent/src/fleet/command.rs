@@ -1,5 +1,5 @@
 //! `pin`, `unpin` and `evict` on many nodes. The asked agent tells each node itself, once, and nothing is stored.
-//! Status goes through a spokesman and tries another if that one is silent, but a spokesman that was only
+//! Status goes through a delegate and tries another if that one is silent, but a delegate that was only
 //! paused would repeat a command long after the operator had moved on.
 
 use std::{net::SocketAddr, time::Duration};
@@ -8,24 +8,37 @@ use chainload_cache::ManageError;
 use chainload_client::{
     ModelRef,
     command::{Action, Outcome, Report},
-    status::Targets,
+    status::{Member, Targets},
 };
+use chainload_registry::Registry;
+use chainload_relay::Relay;
+use chainload_wire::Security;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
-use crate::{
-    Agent,
-    status::{MAX_QUESTIONS_AT_ONCE, Question},
+use super::{
+    members::Fleet,
+    question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
+use crate::manage::Manager;
 
 /// A node that has not picked up by now is never told.
 const PICK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The cache gives a slow disk 15 s to let go of a version.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(25);
 
-impl Agent {
-    pub async fn command_fleet(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
-        let mut fleet = self.fleet(targets).await;
+#[derive(Clone)]
+pub struct Commander {
+    pub me: Member,
+    pub security: Security,
+    pub registry: Registry,
+    pub relay: Relay,
+    pub manager: Manager,
+}
+
+impl Commander {
+    pub async fn command(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
+        let mut fleet = Fleet::find(&self.me, &self.registry, targets).await;
         fleet.rollouts.retain(|rollout| {
             rollout.model.digest == model.digest && fleet.members.iter().any(|it| rollout.targets.include(it))
         });
@@ -39,8 +52,8 @@ impl Agent {
     }
 
     /// A peer's word is enough, since only an administrator of its node can have made it ask.
-    pub async fn obey_peer(&self, action: Action, model: &ModelRef) -> Outcome {
-        if !self.config.security.authenticates() {
+    pub(super) async fn obey_peer(&self, action: Action, model: &ModelRef) -> Outcome {
+        if !self.security.authenticates() {
             return Outcome::Failed("an --insecure agent takes no commands from the network".into());
         }
         self.obey(action, model).await
@@ -56,7 +69,7 @@ impl Agent {
     }
 
     async fn obey(&self, action: Action, model: &ModelRef) -> Outcome {
-        match self.act(action, model).await {
+        match self.manager.act(action, model).await {
             Ok(()) => Outcome::Done,
             Err(ManageError::NotCached) => Outcome::NotCached,
             Err(ManageError::Leased(_)) => Outcome::Leased,

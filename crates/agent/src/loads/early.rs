@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, task::AbortHandle, time::sleep};
 use tracing::{info, warn};
 
-use crate::{Agent, load::Load};
+use super::{Load, Loader};
 
 /// The kernel announces no end of a lease.
 const BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ const BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
 pub struct EarlyLoads(Mutex<HashMap<(Digest, Vec<Tier>), AbortHandle>>);
 
 /// A load that shows each file as it lands. It moves only while one of its methods is awaited.
-pub struct Arrival {
+pub struct EarlyLoad {
     load: Arc<Load>,
     fill: Arc<Fill>,
     /// `None` if the version was whole from the start.
@@ -41,18 +41,18 @@ pub struct Arrival {
     whole: Shared<BoxFuture<'static, Result<(), Refusal>>>,
 }
 
-impl Arrival {
+impl EarlyLoad {
     pub async fn begin(load: Arc<Load>, fill: Arc<Fill>) -> Result<Self, Refusal> {
         let files = match fill.is_complete() {
             true => None,
-            false if load.is_onlooker => Some(fill.follow_early().await),
+            false if load.is_follower => Some(fill.follow_early().await),
             false => Some(fill.open_early().await),
         };
         let files = files.transpose().map_err(|error| load.tier_failed(&error))?;
         let whole = {
             let (load, fill) = (load.clone(), fill.clone());
             async move {
-                let _in_order = load.agent.relay.in_order(load.model.digest);
+                let _in_order = load.loader.relay.in_order(load.model.digest);
                 load.show_whole(&fill).await
             }
         };
@@ -75,13 +75,13 @@ impl Arrival {
     }
 
     /// Carries on in the background, for as long as anyone leases the version.
-    pub fn carry_on(self) {
+    pub fn carry_on(self, early_loads: &EarlyLoads) {
         if self.whole.peek().is_some() {
             return;
         }
-        let (agent, copy) = (self.load.agent.clone(), (self.load.model.digest, self.fill.tiers()));
+        let copy = (self.load.model.digest, self.fill.tiers());
         let task = tokio::spawn(async move { while_leased(&self.load, self.whole.clone()).await });
-        let mut tasks = agent.early_loads.0.lock();
+        let mut tasks = early_loads.0.lock();
         tasks.retain(|_, task| !task.is_finished());
         // The latest reader's load takes over, since an error that is older than that reader must not end it.
         if let Some(earlier) = tasks.insert(copy, task.abort_handle()) {
@@ -91,9 +91,9 @@ impl Arrival {
 }
 
 /// Takes up the early loads that an earlier agent left.
-pub fn resume(agent: &Arc<Agent>) {
-    for model in agent.cache.leased_early() {
-        let load = Arc::new(Load::begin(agent, model, Priority::Reader));
+pub fn resume(loader: &Arc<Loader>) {
+    for model in loader.cache.leased_early() {
+        let load = Arc::new(Load::begin(loader, model, Priority::Reader));
         tokio::spawn(async move { while_leased(&load, wait(&load, Until::Whole)).await });
     }
 }
@@ -106,11 +106,11 @@ pub async fn wait(load: &Arc<Load>, until: Until) -> Result<(), Refusal> {
         Until::Files(count) => (None, count),
     };
     // A whole copy in RAM is no use to a reader that is inside the accelerator's directory.
-    let in_accel = load.agent.cache.is_awaited_in_accel(load.model.digest);
+    let in_accel = load.loader.cache.is_awaited_in_accel(load.model.digest);
     let placement = if in_accel { Placement::Only(Tier::Accel) } else { Placement::Memory };
     let fill = load.admit(manifest, placement, false).await?;
     let enough = |files: &BTreeSet<_>| files.len() >= count && file.is_none_or(|file| files.contains(&file));
-    Arrival::begin(load.clone(), fill).await?.until(enough).await
+    EarlyLoad::begin(load.clone(), fill).await?.until(enough).await
 }
 
 pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
@@ -122,7 +122,7 @@ pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
 async fn while_leased(load: &Load, whole: impl Future<Output = Result<(), Refusal>>) {
     let model = &load.model;
     let abandoned = async {
-        while load.agent.cache.is_leased(model.digest) {
+        while load.loader.cache.is_leased(model.digest) {
             sleep(BETWEEN_LEASE_CHECKS).await;
         }
     };
@@ -137,6 +137,6 @@ async fn while_leased(load: &Load, whole: impl Future<Output = Result<(), Refusa
 
 fn find(load: &Load, manifest: &Manifest, path: &str) -> Result<usize, Refusal> {
     let missing =
-        || load.agent.refusal(RefusalKind::NoSuchFile, &load.model, format_args!("it has no file {path:?}"));
+        || load.loader.refusal(RefusalKind::NoSuchFile, &load.model, format_args!("it has no file {path:?}"));
     manifest.find(path).ok_or_else(missing)
 }

@@ -6,7 +6,10 @@ use chainload_cache::{Fill, Offer, Placement, Priority};
 use chainload_client::{ModelRef, Progress, Refusal, protocol};
 use futures::future::try_join_all;
 
-use crate::{Agent, early::Arrival, load::Load};
+use super::{
+    Load, Loader,
+    early::{EarlyLoad, EarlyLoads},
+};
 
 pub struct Reader {
     /// Never empty.
@@ -14,33 +17,35 @@ pub struct Reader {
 }
 
 /// Until the client has its lock, only this keeps the version in place.
-pub struct Grant {
+pub struct Offered {
     pub fill: Arc<Fill>,
     offer: Offer,
 }
 
 impl Reader {
-    pub fn begin(agent: &Arc<Agent>, model: ModelRef, with: Vec<ModelRef>) -> Self {
-        let begin = |model| Arc::new(Load::begin(agent, model, Priority::Reader));
+    pub fn begin(loader: &Arc<Loader>, model: ModelRef, with: Vec<ModelRef>) -> Self {
+        let begin = |model| Arc::new(Load::begin(loader, model, Priority::Reader));
         Self { loads: [model].into_iter().chain(with).map(begin).collect() }
     }
 
+    /// With `early`, the weights need not have arrived, and are left to that to finish.
     pub async fn serve(
         &self,
         placement: Placement,
         no_wait: bool,
-        early: bool,
-    ) -> Result<Vec<Grant>, Refusal> {
+        early: Option<&EarlyLoads>,
+    ) -> Result<Vec<Offered>, Refusal> {
         let manifests = try_join_all(self.loads.iter().map(|load| load.manifest())).await?;
         let loads = Vec::from_iter(self.loads.iter().map(Arc::as_ref));
         let fills = Load::admit_together(&loads, manifests, placement, no_wait).await?;
-        let grants =
-            try_join_all(self.loads.iter().zip(fills).map(|(load, fill)| grant(load, fill, early))).await;
-        if grants.is_err() {
+        let offered =
+            try_join_all(self.loads.iter().zip(fills).map(|(load, fill)| make_offer(load, fill, early)))
+                .await;
+        if offered.is_err() {
             // Whoever hears this may try a smaller version at once.
-            self.loads[0].agent.cache.given_back().await;
+            self.loads[0].loader.cache.given_back().await;
         }
-        grants
+        offered
     }
 
     /// All the versions' bytes, and the stage of the one that has come furthest.
@@ -55,24 +60,30 @@ impl Reader {
     }
 }
 
-impl Grant {
+impl Offered {
     pub fn offer(&self) -> protocol::Offer {
         protocol::Offer { path: self.fill.stable_path(), lease: self.offer.path.clone() }
     }
 }
 
-async fn grant(load: &Arc<Load>, fill: Arc<Fill>, early: bool) -> Result<Grant, Refusal> {
+async fn make_offer(
+    load: &Arc<Load>,
+    fill: Arc<Fill>,
+    early: Option<&EarlyLoads>,
+) -> Result<Offered, Refusal> {
     let mut arrival = None;
-    if early {
+    if early.is_some() {
         let files = fill.manifest().files().iter().enumerate();
         let needed = files.filter(|(_, entry)| !entry.is_weights()).map(|(file, _)| file).collect();
-        let arrival = arrival.insert(Arrival::begin(load.clone(), fill.clone()).await?);
+        let arrival = arrival.insert(EarlyLoad::begin(load.clone(), fill.clone()).await?);
         arrival.until(|arrived| arrived.is_superset(&needed)).await?;
     } else {
         load.show_whole(&fill).await?;
     }
     // With no await since the stable path was set, so that it cannot move on without inheriting this lease.
     let offer = fill.offer_lease().map_err(|error| load.tier_failed(&error))?;
-    arrival.into_iter().for_each(Arrival::carry_on);
-    Ok(Grant { fill, offer })
+    if let Some((arrival, early_loads)) = arrival.zip(early) {
+        arrival.carry_on(early_loads);
+    }
+    Ok(Offered { fill, offer })
 }

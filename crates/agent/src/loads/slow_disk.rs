@@ -5,6 +5,7 @@
 use std::{
     fs,
     io::Write,
+    net::SocketAddr,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{
@@ -16,9 +17,11 @@ use std::{
 };
 
 use chainload_cache::Fill;
-use tokio::time::{Instant, sleep};
-
-use crate::Agent;
+use chainload_registry::View;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 /// Over less time than this, a rate says more about buffers than about a disk or a link.
 const SAMPLE: Duration = Duration::from_secs(1);
@@ -29,10 +32,12 @@ pub struct SlowDisk {
     /// The most bytes a second that a whole fetch has brought.
     link_rate: Arc<AtomicU64>,
     advice: OnceLock<String>,
+    me: SocketAddr,
+    view: watch::Receiver<Option<View>>,
 }
 
 impl SlowDisk {
-    pub fn new(state_dir: &Path) -> Self {
+    pub fn new(state_dir: &Path, me: SocketAddr, view: watch::Receiver<Option<View>>) -> Self {
         let (file, link_rate) = (state_dir.join("link-rate"), Arc::<AtomicU64>::default());
         let (path, rate) = (file.clone(), link_rate.clone());
         detached(move || {
@@ -40,7 +45,7 @@ impl SlowDisk {
             let remembered = fs::read_to_string(path).ok().and_then(|text| text.parse().ok());
             rate.fetch_max(remembered.unwrap_or(0), Relaxed);
         });
-        Self { file, link_rate, advice: OnceLock::new() }
+        Self { file, link_rate, advice: OnceLock::new(), me, view }
     }
 
     pub fn handle_fetch(&self, bytes: u64, took: Duration) {
@@ -55,30 +60,28 @@ impl SlowDisk {
     pub fn advice(&self) -> Option<String> {
         self.advice.get().cloned()
     }
-}
 
-impl Agent {
     /// Runs beside a restore, and never ends.
-    pub async fn watch_disk_rate(&self, fill: &Fill) -> std::convert::Infallible {
+    pub async fn watch(&self, fill: &Fill) -> std::convert::Infallible {
         let (began, bytes_before) = (Instant::now(), fill.held_bytes());
         loop {
             sleep(SAMPLE).await;
             let disk_rate = rate_of(fill.held_bytes().saturating_sub(bytes_before), began.elapsed());
-            let link_rate = self.slow_disk.link_rate.load(Relaxed);
+            let link_rate = self.link_rate.load(Relaxed);
             if disk_rate < link_rate && !fill.on_disk().is_empty() && self.has_peers() {
                 let advice = "its disk restores more slowly than its link; give it --restore-from-peers";
                 let [disk_mb_s, link_mb_s] =
                     [disk_rate, link_rate].map(|rate| (rate / 100_000) as f64 / 10.0);
                 tracing::warn!(disk_mb_s, link_mb_s, "this node would load sooner: {advice}");
-                self.slow_disk.advice.get_or_init(|| advice.into());
+                self.advice.get_or_init(|| advice.into());
                 return std::future::pending().await;
             }
         }
     }
 
     fn has_peers(&self) -> bool {
-        let view = self.registry.view().borrow().clone().unwrap_or_default();
-        view.members.iter().chain(&view.seats).any(|peer| peer.addr != self.me.addr)
+        let view = self.view.borrow().clone().unwrap_or_default();
+        view.members.iter().chain(&view.seats).any(|peer| peer.addr != self.me)
     }
 }
 
@@ -107,11 +110,12 @@ mod tests {
     fn the_remembered_rate_is_private_whether_it_is_new_or_found() {
         let dir = tempfile::tempdir().unwrap();
         let file = dir.path().join("link-rate");
-        SlowDisk::new(dir.path()).handle_fetch(1, SAMPLE);
+        let start = || SlowDisk::new(dir.path(), ([127, 0, 0, 1], 1).into(), watch::channel(None).1);
+        start().handle_fetch(1, SAMPLE);
         await_private(&file);
 
         fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
-        SlowDisk::new(dir.path());
+        start();
         await_private(&file);
     }
 }

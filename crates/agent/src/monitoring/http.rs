@@ -11,7 +11,8 @@ use tokio::{
     time::{sleep, sleep_until, timeout},
 };
 
-use crate::{Agent, metrics, socket::ACCEPT_RETRY};
+use super::metrics;
+use crate::{ACCEPT_RETRY, agent::Agent};
 
 /// Nobody is authenticated here, so connections are few, small and brief.
 const MAX_CONNECTIONS: usize = 128;

@@ -1,86 +1,23 @@
-//! Prometheus metrics. Apart from loads' outcomes, they are read from their owners at each scrape.
+//! Prometheus metrics. They are read from their owners at each scrape.
 
-use std::{
-    collections::BTreeMap,
-    sync::atomic::AtomicU64,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, sync::atomic::AtomicU64};
 
 use chainload_relay::{Count, Supplier};
-use parking_lot::Mutex;
 use prometheus_client::{
     encoding::text::encode,
-    metrics::{
-        counter::Counter,
-        family::Family,
-        gauge::Gauge,
-        histogram::{Histogram, exponential_buckets},
-        info::Info,
-    },
+    metrics::{counter::Counter, family::Family, gauge::Gauge, info::Info},
     registry::Registry,
 };
 
-use crate::Agent;
+use crate::agent::Agent;
 
 type Labels = Vec<(&'static str, String)>;
 
-/// Several scrapes, so that none is missed.
-const LONGEST_WAIT_MEMORY: Duration = Duration::from_secs(300);
-
-pub struct LoadMetrics {
-    outcomes: Family<[(&'static str, &'static str); 1], Counter>,
-    wait_seconds: Histogram,
-    /// With when it ended. The histogram's buckets cannot tell 85 s from 160.
-    longest_wait: Mutex<Option<(Duration, Instant)>>,
-}
-
-impl Default for LoadMetrics {
-    fn default() -> Self {
-        // From 10 ms for a warm load to 22 minutes.
-        Self {
-            outcomes: Family::default(),
-            wait_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 18)),
-            longest_wait: Mutex::default(),
-        }
-    }
-}
-
-impl LoadMetrics {
-    pub fn served(&self, seconds: f64) {
-        self.count("served");
-        self.wait_seconds.observe(seconds);
-    }
-
-    /// A reader has all of its version, which under `--early` is long after it was served.
-    pub fn completed(&self, wait: Duration) {
-        if wait >= self.longest_wait() {
-            *self.longest_wait.lock() = Some((wait, Instant::now()));
-        }
-    }
-
-    fn longest_wait(&self) -> Duration {
-        let recent = self.longest_wait.lock().filter(|(_, ended)| ended.elapsed() < LONGEST_WAIT_MEMORY);
-        recent.map_or(Duration::ZERO, |(wait, _)| wait)
-    }
-
-    pub fn refused(&self) {
-        self.count("refused");
-    }
-
-    pub fn withdrawn(&self) {
-        self.count("withdrawn");
-    }
-
-    fn count(&self, outcome: &'static str) {
-        self.outcomes.get_or_create(&[("outcome", outcome)]).inc();
-    }
-}
-
 pub fn render(agent: &Agent) -> String {
     let mut scrape = Scrape(Registry::with_prefix("chainload"));
-    let (status, own) = (agent.node_status(), &agent.metrics);
-    let identity =
-        [("node", &*agent.me.node), ("domain", &agent.me.domain), ("version", env!("CARGO_PKG_VERSION"))];
+    let (status, own) = (agent.reporter.status(), &agent.loader.metrics);
+    let me = &status.member;
+    let identity = [("node", &*me.node), ("domain", &me.domain), ("version", env!("CARGO_PKG_VERSION"))];
     let identity: Labels = identity.map(|(key, value)| (key, escape(value))).into();
     scrape.0.register("agent", "Who this agent is", Info::new(identity));
     scrape.0.register("loads", "Readers' loads, by how they ended", own.outcomes.clone());

@@ -21,9 +21,9 @@ const DESCRIPTORS_PER_CLIENT: u64 = 4;
 const GRACE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Clients(Vec<Client>);
+pub struct Clients(Vec<Connected>);
 
-struct Client {
+struct Connected {
     user: u32,
     came: Instant,
     silence: Silence,
@@ -44,13 +44,13 @@ impl Clients {
         while self.0.len() >= limit
             && let Some(at) = self.least_deserving()
         {
-            let Client { task, .. } = self.0.swap_remove(at);
+            let Connected { task, .. } = self.0.swap_remove(at);
             task.abort();
             // This gives back its descriptor, and gives the other clients a turn.
             _ = task.await;
         }
         let (came, silence) = (Instant::now(), Silence::new(Some(Instant::now()).into()));
-        self.0.push(Client { user, came, task: tokio::spawn(serve(silence.clone())), silence });
+        self.0.push(Connected { user, came, task: tokio::spawn(serve(silence.clone())), silence });
     }
 
     /// The one that has been silent the longest, if silence is the trouble. Otherwise the last to come, which

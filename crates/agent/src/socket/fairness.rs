@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::clients::max_clients;
+use super::clients::max_clients;
 
 /// For one load. Each takes a descriptor until the client has its locks.
 pub const MAX_VERSIONS: usize = 32;

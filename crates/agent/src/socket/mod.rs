@@ -1,5 +1,9 @@
 //! The Unix socket. A lock beside it, not the socket's file, says whether an agent is alive.
 
+mod clients;
+mod fairness;
+mod session;
+
 use std::{
     fs::{self, File, Permissions, TryLockError},
     os::{
@@ -11,17 +15,15 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
 use rustix::{fs::OFlags, process::geteuid};
 use tokio::net::{UnixListener, UnixSocket};
 
-use crate::{Agent, access::find_group, clients::Clients, fairness::Users, session};
+use self::{clients::Clients, fairness::Users};
+use crate::{ACCEPT_RETRY, access::find_group, agent::Agent};
 
-/// Out of descriptors, accepting again at once would spin.
-pub const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const BACKLOG: u32 = 4096;
 
 /// The sole right to a socket's path. Dropping it removes the socket.

@@ -23,13 +23,14 @@ use tokio::{
 use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
 use tracing::{info, warn};
 
-use crate::{
-    Agent,
+use super::{
     clients::Silence,
-    early,
     fairness::{MAX_VERSIONS, Share},
-    load::Load,
-    reader::{Grant, Reader},
+};
+use crate::{
+    agent::Agent,
+    loads::{Load, Offered, Reader, early},
+    refusal,
 };
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
@@ -41,7 +42,7 @@ type Requests<'a> = FramedRead<ReadHalf<'a>, LinesCodec>;
 type Replies<'a> = FramedWrite<WriteHalf<'a>, LinesCodec>;
 
 struct Session<'a> {
-    agent: &'a Arc<Agent>,
+    agent: &'a Agent,
     client: UCred,
     share: &'a Share,
     silence: Silence,
@@ -50,7 +51,7 @@ struct Session<'a> {
 }
 
 pub async fn serve(
-    agent: &Arc<Agent>,
+    agent: &Agent,
     mut stream: UnixStream,
     client: UCred,
     share: &Share,
@@ -103,39 +104,43 @@ impl Session<'_> {
                 self.load(model, with, tier, no_wait, early).await?
             }
             Request::Wait { model, until } => {
-                let load = Arc::new(Load::look_on(agent, model));
+                let load = Arc::new(Load::follow(&agent.loader, model));
                 self.attend(early::wait(&load, until), || load.progress()).await.context("it hung up")??;
             }
             Request::Describe { model, file } => {
-                let load = Load::look_on(agent, model);
+                let load = Load::follow(&agent.loader, model);
                 let described = self.attend(early::describe(&load, &file), || load.progress()).await;
                 return Ok(described.context("it hung up")??);
             }
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
-            Request::List => return Ok(Reply::Versions { versions: agent.list().await }),
-            Request::Resolve { model } => return Ok(Reply::Resolved { model: agent.resolve(&model).await? }),
+            Request::List => return Ok(Reply::Versions { versions: agent.manager.list().await }),
+            Request::Resolve { model } => {
+                return Ok(Reply::Resolved { model: agent.resolver.resolve(&model).await? });
+            }
             Request::ResolveTag { tag } => {
-                return Ok(Reply::Resolved { model: agent.resolve_tag(&tag).await? });
+                return Ok(Reply::Resolved { model: agent.resolver.resolve_tag(&tag).await? });
             }
             Request::Doctor { model, link_speed } => {
-                return Ok(Reply::Diagnosis(agent.diagnose(model.as_ref(), link_speed).await));
+                return Ok(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await));
             }
-            Request::Pin { model } => agent.manage(Action::Pin, &model).await?,
-            Request::Unpin { model } => agent.manage(Action::Unpin, &model).await?,
-            Request::Evict { model, dry_run: false } => agent.manage(Action::Evict, &model).await?,
-            Request::Evict { model, dry_run: true } => agent.manage(Action::EvictDryRun, &model).await?,
+            Request::Pin { model } => agent.manager.manage(Action::Pin, &model).await?,
+            Request::Unpin { model } => agent.manager.manage(Action::Unpin, &model).await?,
+            Request::Evict { model, dry_run: false } => agent.manager.manage(Action::Evict, &model).await?,
+            Request::Evict { model, dry_run: true } => {
+                agent.manager.manage(Action::EvictDryRun, &model).await?
+            }
             Request::CommandFleet { action, model, targets } => {
-                return Ok(Reply::Report(agent.command_fleet(action, &model, &targets).await));
+                return Ok(Reply::Report(agent.commander.command(action, &model, &targets).await));
             }
             Request::Status { targets, with_versions } => {
-                return Ok(Reply::Status(agent.fleet_status(&targets, with_versions).await));
+                return Ok(Reply::Status(agent.surveyor.survey(&targets, with_versions).await));
             }
             Request::Prefetch { model, tier, targets, lifetime_seconds } => {
                 return Ok(Reply::Rollout(
-                    agent.start_rollout(model, tier, targets, lifetime_seconds).await?,
+                    agent.rollouts.start(model, tier, targets, lifetime_seconds).await?,
                 ));
             }
-            Request::CancelPrefetch { model } => agent.cancel_rollouts(&model).await?,
+            Request::CancelPrefetch { model } => agent.rollouts.cancel(&model).await?,
         }
         Ok(Reply::Done)
     }
@@ -175,26 +180,30 @@ impl Session<'_> {
         let waiting =
             || Progress { waiting_for: Some("this user's other loads".into()), ..Progress::default() };
         let _drawn = self.attend(self.share.draw(with.len()), waiting).await.context("it hung up")?;
-        let reader = Reader::begin(agent, model.clone(), with);
-        let outcome = self.attend(reader.serve(placement, no_wait, early), || reader.progress()).await;
+        let reader = Reader::begin(&agent.loader, model.clone(), with);
+        let outcome = self
+            .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
+                reader.progress()
+            })
+            .await;
         drop(reader);
         let seconds = asked.elapsed().as_secs_f64();
-        let grants = match outcome {
+        let offered = match outcome {
             Some(Ok(ready)) => ready,
             Some(Err(refusal)) => {
                 warn!(model = %name, kind = ?refusal.kind, seconds, cause = %refusal, "load refused");
-                agent.metrics.refused();
+                agent.loader.metrics.refused();
                 return Err(refusal.into());
             }
             None => {
                 info!(model = %name, seconds, "load withdrawn");
-                agent.metrics.withdrawn();
+                agent.loader.metrics.withdrawn();
                 anyhow::bail!("it withdrew its load");
             }
         };
-        agent.metrics.served(seconds);
-        let Offer { path, lease } = grants[0].offer();
-        let with = grants[1..].iter().map(Grant::offer).collect();
+        agent.loader.metrics.served(seconds);
+        let Offer { path, lease } = offered[0].offer();
+        let with = offered[1..].iter().map(Offered::offer).collect();
         send(&mut self.replies, &Reply::Ready { path, lease, with }).await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
@@ -203,12 +212,15 @@ impl Session<'_> {
         };
         // A process in another pid namespace appears as 0, and has only its lock.
         if let Some(pid) = self.client.pid().filter(|&pid| whole_process && pid > 0)
-            && let Err(error) =
-                grants.iter().try_for_each(|grant| grant.fill.tie_to_process(pid.unsigned_abs()))
+            && let Err(error) = offered.iter().try_for_each(|it| it.fill.tie_to_process(pid.unsigned_abs()))
         {
-            return Err(agent
-                .refusal(RefusalKind::Failed, &model, format_args!("cannot record its lease: {error}"))
-                .into());
+            return Err(refusal(
+                &agent.me,
+                RefusalKind::Failed,
+                &model,
+                format_args!("cannot record its lease: {error}"),
+            )
+            .into());
         }
         Ok(())
     }

@@ -54,7 +54,7 @@ fn status_shows_the_chains_mid_load_and_accounts_for_every_byte() -> Result<()> 
 }
 
 #[test]
-fn status_gets_past_a_frozen_spokesman_and_a_dead_etcd() -> Result<()> {
+fn status_gets_past_a_frozen_delegate_and_a_dead_etcd() -> Result<()> {
     let cluster = Cluster::without_agents(Spec { registry: Registry::Etcd, ..Spec::new(BINARY, &[2, 3]) })?;
     for node in cluster.all() {
         cluster.start_agents([node])?;

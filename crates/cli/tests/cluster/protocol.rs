@@ -7,7 +7,7 @@ use chainload_wire::PROTOCOL_VERSION;
 use walkdir::WalkDir;
 
 const SOURCES: [&str; 5] =
-    ["agent/src/status.rs", "client/src/command.rs", "chain/src", "model/src", "relay/src"];
+    ["agent/src/fleet", "client/src/command.rs", "chain/src", "model/src", "relay/src"];
 /// Serialized, but never sent to a peer in postcard.
 const NOT_SENT: [&str; 6] = ["Record", "ShortRef", "Status", "Tier", "TransferStatus", "UpstreamStatus"];
 

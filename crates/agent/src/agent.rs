@@ -1,0 +1,176 @@
+//! An agent's parts, and how they are joined. Each is given only what it needs, and none knows the whole.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use chainload_cache::{Cache, Readers};
+use chainload_client::status::Member;
+use chainload_registry::{Backend, Peer, Registry, RegistryConfig};
+use chainload_relay::Relay;
+use chainload_store::Store;
+use chainload_wire::{Dialer, Listener};
+use rustix::process::getegid;
+use tracing::warn;
+
+use crate::{
+    Config,
+    access::{Access, find_group},
+    doctor::Doctor,
+    fleet::{Commander, Surveyor},
+    loads::{Loader, SlowDisk, early::EarlyLoads},
+    manage::Manager,
+    ports::is_taken_by_another_user,
+    report::Reporter,
+    resolve::Resolver,
+    rollout::Rollouts,
+};
+
+/// For the socket and the metrics, which hand each request to one of these.
+pub struct Agent {
+    pub me: Member,
+    pub cache: Cache,
+    pub relay: Relay,
+    pub registry: Registry,
+    pub access: Access,
+    pub loader: Arc<Loader>,
+    pub early_loads: EarlyLoads,
+    pub rollouts: Arc<Rollouts>,
+    pub resolver: Resolver,
+    pub manager: Manager,
+    pub reporter: Reporter,
+    pub surveyor: Surveyor,
+    pub commander: Commander,
+    pub doctor: Doctor,
+}
+
+impl Agent {
+    pub fn assemble(config: &Config) -> anyhow::Result<Self> {
+        let access = Access::new(config.admin_group.as_deref())?;
+        let mut store = Store::open(&config.store)?;
+        if let Some(prefixes) = &config.sources {
+            store = store.with_only_sources(prefixes);
+        }
+        let cache = Cache::open(config.tiers.clone())?;
+        cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
+        let listener = match Listener::bind(config.listen, config.security.clone()) {
+            Err(error) if is_taken_by_another_user(config.listen, &error) => {
+                warn!(addr = %config.listen, "another user has taken --listen; using another port, which firewalls may block");
+                Listener::bind(SocketAddr::new(config.listen.ip(), 0), config.security.clone())
+            }
+            bound => bound,
+        };
+        let listener = listener.with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
+        let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
+        let dialer = Dialer::new(config.security.clone(), source);
+        let (node, domain) = (config.node.clone(), config.domain.clone());
+        let addr = config.advertised(listener.local_addr())?;
+
+        if let Backend::Directory(dir) = &config.registry {
+            make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;
+        }
+        let state_dir = make_own_dir(&config.state_dir).inspect_err(|error| {
+            warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
+        });
+        let registry = Registry::start(RegistryConfig {
+            me: Peer { node: node.clone(), domain: domain.clone(), addr },
+            backend: config.registry.clone(),
+            state_dir: state_dir.ok(),
+        })?;
+        let (me, security) = (Member { node, domain, addr }, &config.security);
+        let relay = Relay::start(
+            addr,
+            config.relay.clone(),
+            listener,
+            dialer.clone(),
+            cache.clone(),
+            store.clone(),
+            registry.view(),
+        );
+
+        let slow_disk = SlowDisk::new(&config.state_dir, addr, registry.view());
+        let loader = Arc::new(Loader::new(
+            me.clone(),
+            cache.clone(),
+            relay.clone(),
+            store.clone(),
+            slow_disk,
+            config.restore_from_peers,
+        ));
+        let rollouts = Arc::new(Rollouts::new(me.clone(), registry.clone(), loader.clone()));
+        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone());
+        let resolver = Resolver {
+            node: me.node.clone(),
+            store: store.clone(),
+            cache: cache.clone(),
+            loads: loader.table.clone(),
+        };
+        let reporter = Reporter {
+            me: me.clone(),
+            security: security.clone(),
+            cache: cache.clone(),
+            relay: relay.clone(),
+            loader: loader.clone(),
+            rollouts: rollouts.clone(),
+        };
+        let surveyor = Surveyor {
+            me: me.clone(),
+            registry: registry.clone(),
+            relay: relay.clone(),
+            reporter: reporter.clone(),
+        };
+        let commander = Commander {
+            me: me.clone(),
+            security: security.clone(),
+            registry: registry.clone(),
+            relay: relay.clone(),
+            manager: manager.clone(),
+        };
+        let doctor = Doctor {
+            me: me.clone(),
+            config: config.clone(),
+            store,
+            dialer,
+            cache: cache.clone(),
+            registry: registry.clone(),
+            manager: manager.clone(),
+        };
+        let early_loads = EarlyLoads::default();
+        Ok(Self {
+            me,
+            cache,
+            relay,
+            registry,
+            access,
+            loader,
+            early_loads,
+            rollouts,
+            resolver,
+            manager,
+            reporter,
+            surveyor,
+            commander,
+            doctor,
+        })
+    }
+}
+
+/// Whoever may load may read the tiers, and nobody else.
+fn readers(config: &Config) -> anyhow::Result<Readers> {
+    let group = config.socket_group.as_deref().map(find_group).transpose()?;
+    Ok(match config.socket_mode {
+        mode if mode & 0o002 != 0 => Readers::Everybody,
+        mode if mode & 0o020 != 0 => Readers::Group(group.map_or(getegid().as_raw(), |gid| gid.as_raw())),
+        _ => Readers::Nobody,
+    })
+}
+
+/// Anyone else who could write there could point our writes at any file.
+fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
+    let dir = chainload_paths::make_dirs(dir)?;
+    ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
+    Ok(dir)
+}

@@ -1,0 +1,30 @@
+//! What one agent asks of many others, on an operator's behalf.
+
+mod command;
+mod members;
+mod question;
+mod status;
+
+use chainload_relay::Relay;
+use futures::FutureExt;
+
+use self::question::Question;
+pub use self::{command::Commander, status::Surveyor};
+
+pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
+    relay.answer_with(move |question| {
+        let (surveyor, commander) = (surveyor.clone(), commander.clone());
+        async move {
+            match postcard::from_bytes(&question) {
+                Ok(Question::Status { others, with_versions }) => {
+                    surveyor.answer_peer(others, with_versions).await
+                }
+                Ok(Question::Command(action, model)) => {
+                    serde_json::to_vec(&commander.obey_peer(action, &model).await).expect("it is plain data")
+                }
+                Err(_) => Vec::new(),
+            }
+        }
+        .boxed()
+    });
+}

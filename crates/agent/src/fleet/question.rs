@@ -1,0 +1,22 @@
+use std::net::SocketAddr;
+
+use chainload_client::{ModelRef, command::Action};
+use serde::{Deserialize, Serialize};
+
+/// Each is a descriptor. A second round would queue behind the answers to the first.
+pub const MAX_QUESTIONS_AT_ONCE: usize = 1024;
+
+/// What one agent may ask of another.
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    /// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
+    Status { others: Vec<SocketAddr>, with_versions: bool },
+    /// Answered with an `Outcome`, in JSON.
+    Command(Action, ModelRef),
+}
+
+impl Question {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a Vec takes any length")
+    }
+}

@@ -1,0 +1,173 @@
+//! What the loads of one version do once between them: getting its manifest, and getting its chunks.
+
+use std::{
+    collections::BTreeSet,
+    fmt::Display,
+    future::ready,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use chainload_cache::{Cache, Fill};
+use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
+use chainload_model::{ChunkSet, Digest, Manifest};
+use chainload_relay::{Relay, RelayError};
+use chainload_store::Store;
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+
+use super::{metrics::LoadMetrics, shared::SharedWork, slow_disk::SlowDisk, table::LoadTable};
+use crate::refusal;
+
+const NAME_LOOKUPS: usize = 16;
+const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Loader {
+    pub table: LoadTable,
+    pub metrics: LoadMetrics,
+    pub slow_disk: SlowDisk,
+    pub(super) cache: Cache,
+    pub(super) relay: Relay,
+    me: Member,
+    store: Store,
+    restore_from_peers: bool,
+    manifests: PerVersion<Arc<Manifest>>,
+    transfers: PerVersion<()>,
+}
+
+type PerVersion<T> = SharedWork<Digest, SharedAttempt<T>>;
+
+/// Work that the loads of a version have shared.
+#[derive(Clone)]
+struct SharedAttempt<T> {
+    outcome: Result<T, Refusal>,
+    /// That it was asked for under, and done under.
+    names: [String; 2],
+    /// A failure says how storage was at this time, which may be seconds before the attempt ended.
+    as_of: Instant,
+}
+
+impl Loader {
+    pub fn new(
+        me: Member,
+        cache: Cache,
+        relay: Relay,
+        store: Store,
+        slow_disk: SlowDisk,
+        restore_from_peers: bool,
+    ) -> Self {
+        let (table, metrics, manifests, transfers) = Default::default();
+        Self { table, metrics, slow_disk, cache, relay, me, store, restore_from_peers, manifests, transfers }
+    }
+
+    pub(super) async fn manifest(
+        self: &Arc<Self>,
+        model: &ModelRef,
+        asked: Instant,
+    ) -> Result<Arc<Manifest>, Refusal> {
+        let fetch = |loader: Arc<Self>, model| async move {
+            loader.relay.manifest(&model).await.map_err(|error| loader.relay_failed(&model, error))
+        };
+        self.share(&self.manifests, model, asked, fetch).await
+    }
+
+    /// The transfer that this joins may be into another tier, and leave `fill` as it was.
+    pub(super) async fn fill(
+        self: &Arc<Self>,
+        model: &ModelRef,
+        asked: Instant,
+        fill: Arc<Fill>,
+    ) -> Result<(), Refusal> {
+        self.share(&self.transfers, model, asked, |loader, model| loader.transfer(model, fill)).await
+    }
+
+    /// Storage is searched by name, so a failure under another name is no answer to a load. Nor is one from
+    /// before the load was asked for, since storage may have been mended in between.
+    async fn share<T: Clone, F>(
+        self: &Arc<Self>,
+        running: &PerVersion<T>,
+        model: &ModelRef,
+        asked: Instant,
+        work: impl FnOnce(Arc<Self>, ModelRef) -> F + Clone + Send + 'static,
+    ) -> Result<T, Refusal>
+    where
+        F: Future<Output = Result<T, Refusal>> + Send + 'static,
+    {
+        let mut is_retry = false;
+        loop {
+            let (loader, own, work) = (self.clone(), model.clone(), work.clone());
+            let attempt = async move {
+                let began = Instant::now();
+                let used = if is_retry { loader.best_name(&own).await } else { own.clone() };
+                let names = [own.name, used.name.clone()];
+                let outcome = work(loader.clone(), used).await;
+                let trouble = loader.relay.storage_trouble().filter(|trouble| trouble.version == own.digest);
+                SharedAttempt { outcome, names, as_of: trouble.map_or(began, |trouble| trouble.seen) }
+            };
+            let SharedAttempt { outcome, names, as_of } = running.join(model.digest, attempt).await;
+            if outcome.is_ok() || (names.contains(&model.name) && (is_retry || as_of >= asked)) {
+                return outcome;
+            }
+            is_retry = true;
+        }
+    }
+
+    /// `own` if it is published, or else any name that is and that the version is wanted under. Otherwise a crowd of
+    /// wrong names could keep the right one from its turn.
+    async fn best_name(&self, own: &ModelRef) -> ModelRef {
+        let wanted = self.table.states().into_iter().map(|load| load.model);
+        let others: BTreeSet<_> = wanted.filter(|model| model.digest == own.digest && model != own).collect();
+        if others.is_empty() {
+            return own.clone();
+        }
+        let published = |model| async move { self.store.locate(&model).await.ok().map(|_| model) };
+        let lookups =
+            stream::iter([own.clone()].into_iter().chain(others)).map(published).buffered(NAME_LOOKUPS);
+        let first = timeout(NAME_LOOKUP_TIMEOUT, lookups.filter_map(ready).boxed().next()).await;
+        first.ok().flatten().unwrap_or_else(|| own.clone())
+    }
+
+    async fn transfer(self: Arc<Self>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
+        // The relay reads these beside its fetches.
+        let raced = if self.restore_from_peers { fill.on_disk() } else { ChunkSet::default() };
+        let beside_disk = !raced.is_empty();
+        let restored_bytes = tokio::select! {
+            restored = fill.restore_except(raced) => restored.map_err(|error| self.tier_failed(&model, &error))?,
+            never = self.slow_disk.watch(&fill), if !self.restore_from_peers => match never {},
+        };
+        if fill.is_complete() {
+            return Ok(());
+        }
+        let missing_chunks = fill.missing().len();
+        tracing::info!(model = %model.short(), restored_bytes, missing_chunks, beside_disk, "fetching");
+        let (began, bytes_before) = (Instant::now(), fill.held_bytes());
+        self.relay.fill(&model, fill.clone()).await.map_err(|error| self.relay_failed(&model, error))?;
+        if !beside_disk {
+            self.slow_disk.handle_fetch(fill.held_bytes().saturating_sub(bytes_before), began.elapsed());
+        }
+        Ok(())
+    }
+
+    fn relay_failed(&self, model: &ModelRef, error: RelayError) -> Refusal {
+        let kind = match error {
+            RelayError::UnknownVersion(_) => RefusalKind::UnknownVersion,
+            RelayError::BadManifest(_) => RefusalKind::BadManifest,
+            RelayError::BadSource(cause) => {
+                let advice = "mend that in storage, or publish again and load the new version";
+                return self.refusal(RefusalKind::BadSource, model, format_args!("{cause}; {advice}"));
+            }
+            RelayError::Cache(_) => RefusalKind::Failed,
+        };
+        self.refusal(kind, model, error)
+    }
+
+    pub(super) fn tier_failed(&self, model: &ModelRef, error: &io::Error) -> Refusal {
+        let advice = "check that the tier's directory is writable, and has room for its cap";
+        self.refusal(RefusalKind::Failed, model, format_args!("cannot write to its tier: {error}; {advice}"))
+    }
+
+    pub(super) fn refusal(&self, kind: RefusalKind, model: &ModelRef, cause: impl Display) -> Refusal {
+        refusal(&self.me, kind, model, cause)
+    }
+}

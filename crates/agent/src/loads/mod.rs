@@ -1,0 +1,18 @@
+//! Bringing versions into this node's tiers, for readers and for rollouts.
+//!
+//! A [`Load`] is one wish for a version. The loads of one version share their work through the [`Loader`].
+
+pub mod early;
+mod load;
+mod loader;
+mod metrics;
+mod reader;
+mod shared;
+mod slow_disk;
+mod table;
+
+pub use load::Load;
+pub use loader::Loader;
+pub use reader::{Offered, Reader};
+pub use slow_disk::SlowDisk;
+pub use table::{LoadState, LoadTable};

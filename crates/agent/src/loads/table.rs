@@ -1,0 +1,105 @@
+//! Every load on this node, and how far it has come.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Instant,
+};
+
+use chainload_cache::{Fill, Priority};
+use chainload_client::{ModelRef, Progress, Speedometer, Stage};
+use chainload_relay::TransferStatus;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// By the number that each load drew when it began.
+#[derive(Clone, Default)]
+pub struct LoadTable(watch::Sender<BTreeMap<u64, LoadState>>);
+
+#[derive(Clone)]
+pub struct LoadState {
+    pub model: ModelRef,
+    pub priority: Priority,
+    /// It only waits for files of a version that some reader has already.
+    pub is_follower: bool,
+    pub(super) step: Step,
+    pub(super) speed: Arc<Mutex<Speedometer>>,
+}
+
+#[derive(Clone)]
+pub(super) enum Step {
+    /// Nothing says yet that it needs the network.
+    Asked,
+    Manifest,
+    Queued {
+        total_bytes: u64,
+        waiting_for: String,
+    },
+    Filling(Weak<Fill>),
+}
+
+impl LoadTable {
+    /// Oldest first.
+    pub fn states(&self) -> Vec<LoadState> {
+        self.0.borrow().values().cloned().collect()
+    }
+
+    pub(super) fn watch(&self) -> watch::Receiver<BTreeMap<u64, LoadState>> {
+        self.0.subscribe()
+    }
+
+    pub(super) fn state(&self, id: u64) -> LoadState {
+        self.0.borrow()[&id].clone()
+    }
+
+    pub(super) fn add(&self, state: LoadState) -> u64 {
+        let id = self.0.borrow().last_key_value().map_or(0, |(last, _)| last + 1);
+        self.0.send_modify(|all| drop(all.insert(id, state)));
+        id
+    }
+
+    pub(super) fn enter(&self, id: u64, step: Step) {
+        self.0.send_modify(|all| all.get_mut(&id).expect("a load is listed until it is dropped").step = step);
+    }
+
+    pub(super) fn remove(&self, id: u64) {
+        self.0.send_modify(|all| drop(all.remove(&id)));
+    }
+}
+
+impl LoadState {
+    /// Until then, the version is only somebody's word.
+    pub fn has_manifest(&self) -> bool {
+        !matches!(self.step, Step::Asked | Step::Manifest)
+    }
+
+    pub fn progress(&self, transfers: &[TransferStatus]) -> Progress {
+        let transfer = transfers.iter().find(|transfer| transfer.version == self.model.digest);
+        let waiting_for = transfer.and_then(|transfer| transfer.chain.waiting_for.clone());
+        let bytes_per_second = self.speed.lock().bytes_per_second(Instant::now());
+        match (&self.step, transfer.filter(|transfer| transfer.loading)) {
+            (Step::Asked | Step::Manifest, _) => Progress { waiting_for, ..Progress::default() },
+            (Step::Queued { total_bytes, waiting_for }, _) => Progress {
+                stage: Stage::Queued,
+                total_bytes: *total_bytes,
+                waiting_for: Some(waiting_for.clone()),
+                ..Progress::default()
+            },
+            (Step::Filling(_), Some(transfer)) => Progress {
+                stage: Stage::Fetching,
+                held_bytes: transfer.held_bytes,
+                total_bytes: transfer.total_bytes,
+                bytes_per_second,
+                waiting_for,
+            },
+            (Step::Filling(fill), None) => {
+                fill.upgrade().map(|fill| restoring(&fill, bytes_per_second)).unwrap_or_default()
+            }
+        }
+    }
+}
+
+fn restoring(fill: &Fill, bytes_per_second: u64) -> Progress {
+    let (held_bytes, total_bytes) = (fill.held_bytes(), fill.manifest().total_bytes());
+    Progress { stage: Stage::Restoring, held_bytes, total_bytes, bytes_per_second, waiting_for: None }
+}

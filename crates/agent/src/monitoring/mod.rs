@@ -1,0 +1,4 @@
+//! What Prometheus and health probes ask for.
+
+pub mod http;
+mod metrics;

@@ -1,0 +1,103 @@
+//! What this node says of itself, to `status` and to Prometheus.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use chainload_cache::{Cache, Priority};
+use chainload_client::{
+    Stage,
+    status::{Build, LoadStatus, Member, NodeStatus, Sources, StorageTrouble, TierUsage, Upstream},
+};
+use chainload_relay::{Count, Relay, Supplier, TransferStatus};
+use chainload_wire::Security;
+
+use crate::{
+    loads::{LoadState, Loader},
+    manage::describe,
+    rollout::Rollouts,
+};
+
+#[derive(Clone)]
+pub struct Reporter {
+    pub me: Member,
+    pub security: Security,
+    pub cache: Cache,
+    pub relay: Relay,
+    pub loader: Arc<Loader>,
+    pub rollouts: Arc<Rollouts>,
+}
+
+impl Reporter {
+    pub fn status(&self) -> NodeStatus {
+        let received = |supplier| self.relay.count(Count::ReceivedBytes(supplier));
+        let tiers = self.cache.usage().into_iter();
+        NodeStatus {
+            member: self.me.clone(),
+            build: Build {
+                version: env!("CARGO_PKG_VERSION").to_owned(),
+                protocol: chainload_wire::PROTOCOL_VERSION,
+                secrets: self.security.secret_count(),
+            },
+            tiers: tiers
+                .map(|it| TierUsage { tier: it.tier, used_bytes: it.used_bytes, cap_bytes: it.cap_bytes })
+                .collect(),
+            loads: by_version(self.loader.table.states(), &self.relay.transfers()),
+            versions: Vec::new(),
+            received: Sources {
+                tier: self.cache.counters().restored_bytes,
+                domain: received(Supplier::Domain),
+                fleet: received(Supplier::Fleet),
+                storage: received(Supplier::Storage),
+            },
+            wire_bytes: self.relay.count(Count::WireReceivedBytes),
+            staging: self.rollouts.staging(),
+            storage_trouble: self
+                .relay
+                .storage_trouble()
+                .map(|it| StorageTrouble { fault: it.fault.name().into(), cause: it.cause }),
+            refusals: self.relay.refusals(),
+            advice: self.loader.slow_disk.advice(),
+        }
+    }
+
+    pub fn status_with_versions(&self) -> NodeStatus {
+        NodeStatus { versions: self.cache.versions().into_iter().map(describe).collect(), ..self.status() }
+    }
+}
+
+/// Loads of one version appear as one, with the progress of the furthest.
+fn by_version(states: Vec<LoadState>, transfers: &[TransferStatus]) -> Vec<LoadStatus> {
+    let mut loads = BTreeMap::new();
+    for state in states {
+        let (progress, digest) = (state.progress(transfers), state.model.digest);
+        let load = loads.entry(digest).or_insert_with(|| {
+            let transfer = transfers.iter().find(|transfer| transfer.version == digest);
+            let upstreams =
+                transfer.iter().flat_map(|transfer| &transfer.chain.upstreams).map(|it| Upstream {
+                    addr: it.addr,
+                    standby: it.standby,
+                    bytes_per_second: it.rate,
+                    bypassed: it.bypassed.clone(),
+                });
+            LoadStatus {
+                model: state.model.clone(),
+                readers: 0,
+                progress: progress.clone(),
+                received: transfer.map_or_else(Sources::default, |transfer| Sources {
+                    tier: 0,
+                    domain: transfer.bytes_from_domain,
+                    fleet: transfer.bytes_from_fleet,
+                    storage: transfer.bytes_from_storage,
+                }),
+                upstreams: upstreams.collect(),
+                slow: transfer.map(|transfer| transfer.chain.slow.clone()).unwrap_or_default(),
+                domain_planner: transfer.and_then(|transfer| transfer.chain.domain_planner),
+                fleet_planner: transfer.and_then(|transfer| transfer.chain.fleet_planner),
+            }
+        });
+        load.readers += u32::from(state.priority == Priority::Reader && !state.is_follower);
+        if matches!(progress.stage, Stage::Restoring | Stage::Fetching) {
+            load.progress = progress;
+        }
+    }
+    loads.into_values().collect()
+}
