@@ -22,6 +22,8 @@ pub const MANIFEST: Target =
     Target { name: "manifest", seeds: || vec![sample::manifest().encode()], run: manifest };
 pub const FRAMES: Target = Target { name: "frames", seeds: frame_seeds, run: frames };
 pub const SOCKET: Target = Target { name: "socket", seeds: socket_seeds, run: socket };
+/// What a peer answers to `status`, once inflated.
+pub const STATUS: Target = Target { name: "status", seeds: status_seeds, run: one_line::<Vec<NodeStatus>> };
 pub const CATALOG: Target = Target { name: "catalog", seeds: catalog_seeds, run: catalog };
 pub const PEERS: Target = Target { name: "peers", seeds: peers_seeds, run: peers };
 
@@ -44,10 +46,7 @@ fn stays_inside(path: &str) -> bool {
 }
 
 fn frames(bytes: &[u8]) -> bool {
-    one_frame::<Message>(bytes)
-        | one_frame::<Hello>(bytes)
-        | one_frame::<LenderReply>(bytes)
-        | one_frame::<Vec<NodeStatus>>(bytes)
+    one_frame::<Message>(bytes) | one_frame::<Hello>(bytes) | one_frame::<LenderReply>(bytes)
 }
 
 /// What was decoded must encode to something that decodes to the same.
@@ -75,7 +74,6 @@ fn frame_seeds() -> Vec<Vec<u8>> {
     seeds.extend(blanks::<Hello>().iter().map(framed));
     seeds.push(framed(&Hello::LendManifest(crate::sample::lent_model())));
     seeds.extend(blanks::<LenderReply>().iter().map(framed));
-    seeds.extend(blanks::<Vec<NodeStatus>>().iter().map(framed));
     seeds
 }
 
@@ -109,6 +107,11 @@ fn socket_seeds() -> Vec<Vec<u8>> {
         json!(Reply::Status(Default::default())),
     ];
     lines.map(|line| line.to_string().into_bytes()).into()
+}
+
+fn status_seeds() -> Vec<Vec<u8>> {
+    let seeds = blanks::<NodeStatus>().into_iter().map(|node| json!([node]).to_string().into_bytes());
+    seeds.collect()
 }
 
 fn catalog(bytes: &[u8]) -> bool {
@@ -158,13 +161,17 @@ pub fn first_frames<T: DeserializeOwned>(seeds: &[Vec<u8>]) -> Vec<T> {
 }
 
 #[test]
+fn a_status_has_seeds() {
+    assert!(!status_seeds().is_empty());
+}
+
+#[test]
 fn the_frame_seeds_have_every_variant() {
     use crate::sorts::assert_every_variant;
     let seeds = frame_seeds();
     assert_every_variant::<Message>(first_frames(&seeds));
     assert_every_variant::<Hello>(first_frames(&seeds));
     assert_every_variant::<LenderReply>(first_frames(&seeds));
-    assert!(first_frames::<Vec<NodeStatus>>(&seeds).iter().any(|nodes| !nodes.is_empty()));
 }
 
 #[test]

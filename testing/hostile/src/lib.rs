@@ -26,11 +26,12 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     codec::CODEC,
     decoders::MANIFEST,
     decoders::FRAMES,
     decoders::SOCKET,
+    decoders::STATUS,
     decoders::CATALOG,
     decoders::PEERS,
     sockets::HANDSHAKE,
