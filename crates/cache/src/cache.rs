@@ -18,7 +18,7 @@ use crate::{
     tiers::{Tiers, replica::Replica},
 };
 
-const GIVE_BACK_PATIENCE: Duration = Duration::from_secs(2);
+const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(2);
 
 // The ledger's types, for real files.
 pub(crate) type Ledger = ledger::Ledger<Tiers>;
@@ -56,7 +56,7 @@ impl Cache {
                 || ledger.removals.iter().any(PendingRemoval::is_imminent)
         };
         let began = Instant::now();
-        while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_PATIENCE {
+        while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_TIMEOUT {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

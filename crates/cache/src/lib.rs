@@ -43,7 +43,7 @@ mod tiers;
 /// on a model.
 pub mod decisions {
     pub use crate::{
-        admission::ticket::{Admitted, POLL_INTERVAL, Ticket, Verdict},
+        admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
         ledger::{
             Demotion, Ledger,
             backend::{PendingRemoval, StoredReplica, TierBackend},

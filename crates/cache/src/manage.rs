@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.
-const EVICT_PATIENCE: Duration = Duration::from_secs(15);
+const EVICT_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Cache {
     /// Whether any version is leased.
@@ -85,7 +85,7 @@ impl Cache {
         loop {
             match ledger.evict_version(digest) {
                 Ok(true) => break,
-                Ok(false) if began.elapsed() > EVICT_PATIENCE => return Err(ManageError::StillOnDisk),
+                Ok(false) if began.elapsed() > EVICT_TIMEOUT => return Err(ManageError::StillOnDisk),
                 Ok(false) => MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL)),
                 Err(Obstacle::Pinned) => return Err(ManageError::Pinned),
                 Err(Obstacle::Loading) => return Err(ManageError::Loading),
@@ -99,7 +99,7 @@ impl Cache {
         let is_worth_waiting_for = |removal: &Removal| {
             removal.is_under_way() && !(removal.space()[Tier::Disk] > 0 && self.watchdog.is_hanging())
         };
-        while ledger.removals.iter().any(is_worth_waiting_for) && began.elapsed() < EVICT_PATIENCE {
+        while ledger.removals.iter().any(is_worth_waiting_for) && began.elapsed() < EVICT_TIMEOUT {
             MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL));
             ledger.refresh();
         }

@@ -8,7 +8,7 @@ use crate::{
     Cache, Config, Device, OpenError, SharedMemory,
     cache::Ledger,
     policy::{Policy, ReuseGap},
-    recovery::restart::rehearse,
+    recovery::restart::probe_disk,
     tiers::Tiers,
 };
 
@@ -33,7 +33,7 @@ impl Cache {
     pub fn open_with(mut config: Config, parts: Parts) -> Result<Self, OpenError> {
         let watchdog = Arc::default();
         if let Some(disk) =
-            config.disk.take_if(|disk| disk.cap_bytes > 0 && rehearse(&disk.dir, &watchdog).is_err())
+            config.disk.take_if(|disk| disk.cap_bytes > 0 && probe_disk(&disk.dir, &watchdog).is_err())
         {
             tracing::warn!(dir = %disk.dir.display(), "the disk tier hangs, and is off until the agent restarts");
         }

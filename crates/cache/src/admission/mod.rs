@@ -1,4 +1,4 @@
 //! Who gets space, and when. No I/O, so the simulator runs this very code.
 
-pub(crate) mod member;
+pub(crate) mod item;
 pub(crate) mod ticket;

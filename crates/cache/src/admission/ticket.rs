@@ -10,24 +10,24 @@ use tokio::sync::watch;
 
 use crate::{
     AdmitError, Obstacle, Placement, Priority, Request, WaitingFor,
-    admission::member::Member,
+    admission::item::Item,
     ledger::{
         Demotion, Ledger,
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
-        plan::{Hold, Plan, Spot, Step, Want},
+        plan::{Hold, Need, RoomPlan, Spot, Step},
         version::{Claim, Purpose},
     },
-    queue::{Delay, MAKING_ROOM, Place, Standing},
+    queue::{Delay, MAKING_ROOM, Place, WaitKind},
     space::Space,
 };
 
 /// The kernel announces no end of an `flock`, so waiting loads look again this often.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a load waits for its victims to reach the disk. Past this, a slow disk keeps only part of them.
-const DISK_PATIENCE: Duration = Duration::from_secs(5);
+const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for the relay to notice that a load has ended. Its reads in flight may take longer.
-const LETTING_GO: Duration = Duration::from_millis(200);
+const CANCEL_GRACE: Duration = Duration::from_millis(200);
 /// The most that is copied between memory tiers for a reader that would take either: well under a
 /// second. Moving 640 GB first would take longer than fetching it.
 const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
@@ -35,8 +35,8 @@ const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
 pub struct Ticket {
     /// Each version once, the largest first, since that gains most from the accelerator.
-    members: Vec<Member>,
-    /// For each request, its place in `members`.
+    items: Vec<Item>,
+    /// For each request, its place in `items`.
     order: Vec<usize>,
     placement: Placement,
     priority: Priority,
@@ -47,7 +47,7 @@ pub struct Ticket {
     waits_for_load_since: Option<Duration>,
 }
 
-pub enum Verdict<R: StoredReplica> {
+pub enum Decision<R: StoredReplica> {
     /// One for each request.
     Enter(Vec<Admitted<R>>),
     Wait(WaitingFor),
@@ -63,7 +63,7 @@ pub struct Admitted<R: StoredReplica> {
 }
 
 enum Move {
-    /// A replica for each member.
+    /// A replica for each item.
     Claim(Vec<ReplicaId>),
     Refuse,
     Demote(ReplicaId),
@@ -84,9 +84,9 @@ impl Ticket {
                 .iter()
                 .map(|request| distinct.partition_point(|it| key(it) < key(request)))
                 .collect(),
-            members: distinct
+            items: distinct
                 .iter()
-                .map(|request| Member::new(request, placement, ledger.tiers.granules()))
+                .map(|request| Item::new(request, placement, ledger.tiers.granules()))
                 .collect(),
             placement,
             priority,
@@ -104,12 +104,12 @@ impl Ticket {
         ledger: &mut Ledger<M>,
         now: Duration,
         is_on_its_way_to_disk: impl Fn(&mut Ledger<M>, ReplicaId) -> bool,
-    ) -> Verdict<M::Replica> {
+    ) -> Decision<M::Replica> {
         ledger.refresh();
         let mut demotion = None;
         let delay = match self.attempt(ledger, now) {
             Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
-            Ok(Move::Refuse) => return Verdict::Refuse(self.never_fits(ledger.tiers.caps())),
+            Ok(Move::Refuse) => return Decision::Refuse(self.never_fits(ledger.tiers.caps())),
             Ok(Move::Demote(id)) => {
                 self.has_demoted = true;
                 demotion = ledger.reserve_demotion(id);
@@ -117,7 +117,7 @@ impl Ticket {
             }
             Ok(Move::Evict(victims)) => {
                 let unsaved = victims.iter().filter(|&&id| is_on_its_way_to_disk(ledger, id)).count();
-                if unsaved == 0 || *self.waits_for_disk_since.get_or_insert(now) + DISK_PATIENCE <= now {
+                if unsaved == 0 || *self.waits_for_disk_since.get_or_insert(now) + DISK_TIMEOUT <= now {
                     victims.into_iter().for_each(|id| _ = ledger.evict(id));
                 }
                 MAKING_ROOM
@@ -126,12 +126,12 @@ impl Ticket {
         };
         ledger.queue.handle_delay(self.place, &delay, now);
         match delay {
-            (reason, standing)
-                if self.no_wait && standing != Standing::Moving && !self.may_clear_soon(&reason, now) =>
+            (reason, kind)
+                if self.no_wait && kind != WaitKind::Moving && !self.may_clear_soon(&reason, now) =>
             {
-                Verdict::Refuse(AdmitError::WouldWait(reason))
+                Decision::Refuse(AdmitError::WouldWait(reason))
             }
-            (reason, _) => demotion.map_or(Verdict::Wait(reason), Verdict::Demote),
+            (reason, _) => demotion.map_or(Decision::Wait(reason), Decision::Demote),
         }
     }
 
@@ -143,76 +143,75 @@ impl Ticket {
     fn may_clear_soon(&mut self, reason: &WaitingFor, now: Duration) -> bool {
         let WaitingFor::Space { held_by, .. } = reason else { return false };
         held_by.iter().any(|(_, obstacle)| *obstacle == Obstacle::Loading)
-            && now < *self.waits_for_load_since.get_or_insert(now) + LETTING_GO
+            && now < *self.waits_for_load_since.get_or_insert(now) + CANCEL_GRACE
     }
 
-    fn enter<M: TierBackend>(&self, ledger: &mut Ledger<M>, ids: &[ReplicaId]) -> Verdict<M::Replica> {
+    fn enter<M: TierBackend>(&self, ledger: &mut Ledger<M>, ids: &[ReplicaId]) -> Decision<M::Replica> {
         let is_prefetch = self.priority == Priority::Prefetch;
         let purpose = if is_prefetch { Purpose::Prefetch } else { Purpose::Reader };
-        let admit = |&member: &usize| {
-            let claim = ledger.entry_mut(ids[member]).expect("found under the same lock").claim(purpose);
-            let model = &self.members[member].model;
+        let admit = |&item: &usize| {
+            let claim = ledger.entry_mut(ids[item]).expect("found under the same lock").claim(purpose);
+            let model = &self.items[item].model;
             ledger.policy.handle_use(model);
             Admitted {
                 claim,
                 preempted: is_prefetch.then(|| ledger.versions[&model.digest].preempt.subscribe()),
             }
         };
-        Verdict::Enter(self.order.iter().map(admit).collect())
+        Decision::Enter(self.order.iter().map(admit).collect())
     }
 
     fn attempt<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<Move, Delay> {
         let turn = ledger.queue.check_turn(self.place);
-        let reserved = self.members.iter().map(|it| it.reserved(ledger).map(|entry| entry.replica.id));
+        let reserved = self.items.iter().map(|it| it.reserved(ledger).map(|entry| entry.replica.id));
         if let Some(ids) = reserved.collect::<Option<Vec<_>>>() {
             self.check_drain(ledger, now)?;
             // Or a preempted prefetch would come straight back.
             if self.priority == Priority::Prefetch
-                && self.members.iter().any(|it| it.is_only_prefetched(ledger))
+                && self.items.iter().any(|it| it.is_only_prefetched(ledger))
             {
                 turn.clone()?;
             }
             return turn.ok().and_then(|()| self.promote(ledger)).unwrap_or(Ok(Move::Claim(ids)));
         }
-        let (plan, wants) =
-            (self.plan(ledger), Vec::from_iter(self.members.iter().map(|it| it.want(ledger))));
-        if !plan.could_ever_fit(&wants, self.placement) {
+        let (plan, needs) = (self.plan(ledger), Vec::from_iter(self.items.iter().map(|it| it.need(ledger))));
+        if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse);
         }
-        self.members.iter().try_for_each(|member| member.check_other_load(ledger, self.priority))?;
+        self.items.iter().try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn?;
         if !self.placement.is_disk() && is_demoting(ledger) {
             return Err(MAKING_ROOM);
         }
-        self.take_step(ledger, &plan, plan.admit(&wants, self.placement))
+        self.take_step(ledger, &plan, plan.admit(&needs, self.placement))
     }
 
     fn check_drain<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
         let may_wait =
-            |it: &&Member| self.priority == Priority::Reader && !ledger.versions[&it.model.digest].pinned;
+            |it: &&Item| self.priority == Priority::Reader && !ledger.versions[&it.model.digest].pinned;
         let space =
-            self.members.iter().filter(may_wait).filter_map(|it| it.whole(ledger)).map(|it| it.charge).sum();
+            self.items.iter().filter(may_wait).filter_map(|it| it.whole(ledger)).map(|it| it.charge).sum();
         ledger.queue.check_drain(self.place, space, now)
     }
 
     /// Moves cached versions up to the accelerator, if no other has to leave memory for that.
     fn promote<M: TierBackend>(&self, ledger: &mut Ledger<M>) -> Option<Result<Move, Delay>> {
-        let rising = || self.members.iter().filter(|member| member.may_rise(ledger));
+        let rising = || self.items.iter().filter(|item| item.may_rise(ledger));
         rising().next()?;
         if is_demoting(ledger) {
             return self.has_demoted.then_some(Err(MAKING_ROOM));
         }
-        let mut wants = Vec::from_iter(self.members.iter().map(|member| member.want(ledger)));
-        let mut plan = self.plan(ledger).keeping(&wants);
+        let mut needs = Vec::from_iter(self.items.iter().map(|item| item.need(ledger)));
+        let mut plan = self.plan(ledger).keeping(&needs);
         plan.copy_budget_bytes =
             plan.copy_budget_bytes.checked_sub(rising().map(|it| it.sizes.total_bytes()).sum())?;
-        for (want, member) in wants.iter_mut().zip(&self.members) {
-            *want = Want { cached: want.cached.filter(|_| !member.may_rise(ledger)), ..*want };
+        for (need, item) in needs.iter_mut().zip(&self.items) {
+            *need = Need { cached: need.cached.filter(|_| !item.may_rise(ledger)), ..*need };
         }
-        plan.promote(&wants).map(|step| self.take_step(ledger, &plan, step))
+        plan.promote(&needs).map(|step| self.take_step(ledger, &plan, step))
     }
 
-    fn plan<M: TierBackend>(&self, ledger: &Ledger<M>) -> Plan {
+    fn plan<M: TierBackend>(&self, ledger: &Ledger<M>) -> RoomPlan {
         let mut plan = ledger.plan(self.placement.is_disk(), self.priority == Priority::Reader);
         if (self.placement, self.priority) == (Placement::Memory, Priority::Reader) {
             plan.copy_budget_bytes = READER_COPY_BUDGET_BYTES;
@@ -223,7 +222,7 @@ impl Ticket {
     fn take_step<M: TierBackend>(
         &self,
         ledger: &mut Ledger<M>,
-        plan: &Plan,
+        plan: &RoomPlan,
         step: Step,
     ) -> Result<Move, Delay> {
         match step {
@@ -239,8 +238,8 @@ impl Ticket {
             Step::Wait { on_pins } => {
                 // A prefetch starts no drain, so its wait may be as long as a pin.
                 let is_open_ended = on_pins || self.priority == Priority::Prefetch;
-                let standing = if is_open_ended { Standing::Aside } else { Standing::Blocked };
-                Err((self.explain(ledger, plan), standing))
+                let kind = if is_open_ended { WaitKind::Aside } else { WaitKind::Blocked };
+                Err((self.explain(ledger, plan), kind))
             }
         }
     }
@@ -248,51 +247,51 @@ impl Ticket {
     /// A plan counts on space that is still being freed. So this waits until it is free, but for the part of
     /// the largest need that can be had on credit.
     fn reserve<M: TierBackend>(&self, ledger: &mut Ledger<M>, spots: Vec<Spot>) -> Option<Vec<ReplicaId>> {
-        let need = |spot: &'_ Spot| match spot {
+        let growth_of = |spot: &'_ Spot| match spot {
             Spot::New(layout) => Some((layout.clone(), layout.space)),
             Spot::Cached(id) => {
                 ledger.find(*id).map(|(_, entry)| (entry.replica.layout.clone(), entry.growth()))
             }
         };
-        let needs = spots.iter().map(need).collect::<Option<Vec<_>>>()?;
+        let growths = spots.iter().map(growth_of).collect::<Option<Vec<_>>>()?;
         let (debtor, (layout, growth)) =
-            needs.iter().enumerate().max_by_key(|(_, it)| it.1.0.iter().sum::<u64>())?;
-        let others = needs.iter().map(|&(_, growth)| growth).sum::<Space>() - *growth;
+            growths.iter().enumerate().max_by_key(|(_, it)| it.1.0.iter().sum::<u64>())?;
+        let others = growths.iter().map(|&(_, growth)| growth).sum::<Space>() - *growth;
         others.fits_in(ledger.free()).then_some(())?;
         let free = ledger.free() - others;
         let credit = match growth.fits_in(free) {
             true => None,
-            false => Some(ledger.offer_credit(&self.members[debtor].manifest, layout, *growth, free)?),
+            false => Some(ledger.offer_credit(&self.items[debtor].manifest, layout, *growth, free)?),
         };
         let mut spots = Vec::from_iter(spots.into_iter().enumerate());
         let (_, last) = spots.remove(debtor);
-        let mut take = |member: usize, spot, credit| match spot {
-            Spot::Cached(id) => ledger.regrow(id, needs[member].1, credit),
+        let mut take = |item: usize, spot, credit| match spot {
+            Spot::Cached(id) => ledger.regrow(id, growths[item].1, credit),
             Spot::New(layout) => {
-                let Member { model, manifest, .. } = &self.members[member];
+                let Item { model, manifest, .. } = &self.items[item];
                 ledger.reserve(&model.name, manifest, layout, credit).replica.id
             }
         };
-        let mut ids: Vec<_> = spots.into_iter().map(|(member, spot)| take(member, spot, None)).collect();
+        let mut ids: Vec<_> = spots.into_iter().map(|(item, spot)| take(item, spot, None)).collect();
         ids.insert(debtor, take(debtor, last, credit));
         Some(ids)
     }
 
     fn never_fits(&self, caps: Space) -> AdmitError {
-        let files = self.members.iter().flat_map(|member| member.manifest.files());
+        let files = self.items.iter().flat_map(|item| item.manifest.files());
         AdmitError::NeverFits {
-            needed_bytes: self.whole_bytes(self.members.iter()),
+            needed_bytes: self.whole_bytes(self.items.iter()),
             largest_file_bytes: files.map(|file| file.size).max().unwrap_or(0),
             caps: self.placement.tiers().into_iter().map(|tier| (tier, caps[tier])).collect(),
         }
     }
 
-    fn whole_bytes<'a>(&self, members: impl Iterator<Item = &'a Member>) -> u64 {
+    fn whole_bytes<'a>(&self, items: impl Iterator<Item = &'a Item>) -> u64 {
         let tier = self.placement.tiers()[0];
-        members.map(|member| member.sizes.whole(tier)[tier]).sum()
+        items.map(|item| item.sizes.whole(tier)[tier]).sum()
     }
 
-    fn explain<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &Plan) -> WaitingFor {
+    fn explain<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan) -> WaitingFor {
         let tiers = self.placement.tiers();
         let in_the_way =
             plan.candidates.iter().filter(|candidate| tiers.iter().any(|&tier| candidate.space[tier] > 0));
@@ -304,7 +303,7 @@ impl Ticket {
             };
             Some((ledger.find(candidate.id)?.0.model.clone(), obstacle))
         });
-        let needed_bytes = self.whole_bytes(self.members.iter().filter(|it| it.reserved(ledger).is_none()));
+        let needed_bytes = self.whole_bytes(self.items.iter().filter(|it| it.reserved(ledger).is_none()));
         WaitingFor::Space { needed_bytes, held_by: held_by.collect() }
     }
 }

@@ -65,15 +65,17 @@ impl Leases<'_> {
 
     pub fn are_held(self) -> bool {
         self.are_held_here()
-            || self.forebears().map_or_else(is_doubt, |all| all.iter().any(|it| Leases(it).are_held_here()))
+            || self
+                .predecessors()
+                .map_or_else(is_inconclusive, |all| all.iter().any(|it| Leases(it).are_held_here()))
     }
 
     /// From now on, whoever leases `other`, or a replica that it has inherited from, leases this one too.
     pub fn inherit(self, other: Leases) -> io::Result<()> {
-        for forebear in other.forebears()?.iter().map(PathBuf::as_path).chain([other.0]) {
-            let (Some(root), Some(name)) = (forebear.parent(), forebear.file_name()) else { continue };
+        for predecessor in other.predecessors()?.iter().map(PathBuf::as_path).chain([other.0]) {
+            let (Some(root), Some(name)) = (predecessor.parent(), predecessor.file_name()) else { continue };
             let link = self.0.join(format!("{HEIR_PREFIX}{}", name.display()));
-            if self.0.file_name() != Some(name) && !link.is_symlink() && Leases(forebear).are_held_here() {
+            if self.0.file_name() != Some(name) && !link.is_symlink() && Leases(predecessor).are_held_here() {
                 symlink(root, link)?;
             }
         }
@@ -114,10 +116,10 @@ impl Leases<'_> {
     }
 
     fn are_held_here(self) -> bool {
-        self.live().map_or_else(is_doubt, |mut live| live.next().is_some())
+        self.live().map_or_else(is_inconclusive, |mut live| live.next().is_some())
     }
 
-    fn forebears(self) -> io::Result<Vec<PathBuf>> {
+    fn predecessors(self) -> io::Result<Vec<PathBuf>> {
         let mut folders = Vec::new();
         for entry in fs::read_dir(self.0)? {
             let entry = entry?;
@@ -155,7 +157,7 @@ impl Drop for Offer {
     }
 }
 
-fn is_doubt(error: io::Error) -> bool {
+fn is_inconclusive(error: io::Error) -> bool {
     error.kind() != ErrorKind::NotFound
 }
 

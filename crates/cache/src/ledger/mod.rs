@@ -22,7 +22,7 @@ use crate::{
         contents::{Contents, ReplicaId},
         credit::Credit,
         layout::{Layout, Sizes},
-        plan::{Candidate, Hold, Plan},
+        plan::{Candidate, Hold, RoomPlan},
         version::{Backup, Claim, Entry, Purpose, Version, held_by},
     },
     policy::Policy,
@@ -245,7 +245,7 @@ impl<M: TierBackend> Ledger<M> {
     /// Catches up with claims, leases and removals that have ended.
     pub fn refresh(&mut self) {
         self.versions.values_mut().flat_map(|version| &mut version.entries).for_each(Entry::give_back_unused);
-        // One at a time, since each verdict rests on the replicas that remain.
+        // One at a time, since each decision rests on the replicas that remain.
         for id in self.entries().map(|(_, entry)| entry.replica.id).collect::<Vec<_>>() {
             if self.find(id).is_some_and(|(version, entry)| version.is_useless(entry)) {
                 self.remove(id);
@@ -255,7 +255,7 @@ impl<M: TierBackend> Ledger<M> {
     }
 
     /// The state of either the disk or the memory tiers, for the planner.
-    pub(crate) fn plan(&self, on_disk: bool, may_preempt: bool) -> Plan {
+    pub(crate) fn plan(&self, on_disk: bool, may_preempt: bool) -> RoomPlan {
         let mut entries: Vec<_> =
             self.entries().filter(|(_, entry)| entry.replica.is_on_disk() == on_disk).collect();
         entries.sort_by_cached_key(|(version, entry)| {
@@ -273,7 +273,7 @@ impl<M: TierBackend> Ledger<M> {
                 .filter(|_| entry.replica.is_complete() && version.in_memory().count() == 1),
         };
         let candidates = entries.into_iter().map(candidate).collect();
-        Plan {
+        RoomPlan {
             caps: self.tiers.caps(),
             used: self.charged() - self.imminent(),
             candidates,

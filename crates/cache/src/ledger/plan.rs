@@ -15,7 +15,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug)]
-pub(crate) struct Plan {
+pub(crate) struct RoomPlan {
     pub caps: Space,
     /// Without what is about to be freed anyway. Above the caps only if they were lowered.
     pub used: Space,
@@ -44,7 +44,7 @@ pub(crate) enum Hold {
 
 /// One version of a load.
 #[derive(Clone, Copy)]
-pub(crate) struct Want<'a> {
+pub(crate) struct Need<'a> {
     pub sizes: &'a Sizes,
     /// A replica of it that would do, with the space that it lacks if it is unfinished.
     pub cached: Option<(ReplicaId, Space)>,
@@ -69,24 +69,24 @@ pub(crate) enum Step {
     },
 }
 
-impl Plan {
+impl RoomPlan {
     /// Whether they would fit if every other version left.
-    pub fn could_ever_fit(&self, wants: &[Want], placement: Placement) -> bool {
-        choices(wants).any(|wants| {
-            let cached = self.candidates.iter().filter(|candidate| is_wanted(&wants, candidate.id));
-            place(&wants, placement, self.caps - cached.map(|candidate| candidate.space).sum()).is_some()
+    pub fn could_ever_fit(&self, needs: &[Need], placement: Placement) -> bool {
+        choices(needs).any(|needs| {
+            let cached = self.candidates.iter().filter(|candidate| is_needed(&needs, candidate.id));
+            place(&needs, placement, self.caps - cached.map(|candidate| candidate.space).sum()).is_some()
         })
     }
 
     /// What is cached stays where it is if the rest can be fitted around it, and is otherwise loaded anew.
-    pub fn admit(&self, wants: &[Want], placement: Placement) -> Step {
+    pub fn admit(&self, needs: &[Need], placement: Placement) -> Step {
         let mut on_pins = true;
-        for choice in choices(wants) {
+        for choice in choices(needs) {
             match self.keeping(&choice).admit_around(&choice, placement) {
                 Step::Wait { on_pins: only_pins } => on_pins &= only_pins,
                 Step::Evict(victims) => {
                     let is_worth_saving = |&&id: &&ReplicaId| {
-                        is_wanted(wants, id) || placement == Placement::Only(Accel) && id == victims[0]
+                        is_needed(needs, id) || placement == Placement::Only(Accel) && id == victims[0]
                     };
                     let saving =
                         victims.iter().filter(is_worth_saving).find_map(|&id| self.keeping(&choice).save(id));
@@ -98,20 +98,20 @@ impl Plan {
         Step::Wait { on_pins }
     }
 
-    fn admit_around(&self, wants: &[Want], placement: Placement) -> Step {
+    fn admit_around(&self, needs: &[Need], placement: Placement) -> Step {
         if matches!(placement, Placement::Memory | Placement::Only(Accel))
-            && growth(wants) == Space::default()
-            && let Some(step) = self.promote(wants)
+            && growth(needs) == Space::default()
+            && let Some(step) = self.promote(needs)
         {
             return step;
         }
-        self.make_room(|room| place(wants, placement, room).is_some())
-            .unwrap_or_else(|| Step::Place(place(wants, placement, self.caps - self.used).expect("it fits")))
+        self.make_room(|room| place(needs, placement, room).is_some())
+            .unwrap_or_else(|| Step::Place(place(needs, placement, self.caps - self.used).expect("it fits")))
     }
 
     /// The way to put all that is not cached in the accelerator while nothing leaves memory, if there is one.
-    pub fn promote(&self, wants: &[Want]) -> Option<Step> {
-        let spots = |freed: Space| place(wants, Placement::Only(Accel), self.caps - (self.used - freed));
+    pub fn promote(&self, needs: &[Need]) -> Option<Step> {
+        let spots = |freed: Space| place(needs, Placement::Only(Accel), self.caps - (self.used - freed));
         if let Some(spots) = spots(Space::default()) {
             return Some(Step::Place(spots));
         }
@@ -150,10 +150,10 @@ impl Plan {
         Self { candidates: self.candidates.iter().copied().filter(keep).collect(), ..*self }
     }
 
-    /// With the cached replicas of `wants` as good as pinned.
-    pub fn keeping(&self, wants: &[Want]) -> Self {
+    /// With the cached replicas of `needs` as good as pinned.
+    pub fn keeping(&self, needs: &[Need]) -> Self {
         let mut plan = self.clone();
-        for candidate in plan.candidates.iter_mut().filter(|candidate| is_wanted(wants, candidate.id)) {
+        for candidate in plan.candidates.iter_mut().filter(|candidate| is_needed(needs, candidate.id)) {
             candidate.hold = Hold::Kept(Obstacle::Pinned);
         }
         plan
@@ -173,31 +173,31 @@ impl Plan {
 }
 
 /// Each way to do without some of the cached replicas, beginning with none.
-fn choices<'a>(wants: &[Want<'a>]) -> impl Iterator<Item = Vec<Want<'a>>> {
-    subsets(wants.iter().filter(|want| want.cached.is_some()).count()).map(|kept| {
+fn choices<'a>(needs: &[Need<'a>]) -> impl Iterator<Item = Vec<Need<'a>>> {
+    subsets(needs.iter().filter(|need| need.cached.is_some()).count()).map(|kept| {
         let mut kept = kept.into_iter();
-        wants
+        needs
             .iter()
-            .map(|want| Want { cached: want.cached.filter(|_| kept.next() == Some(true)), ..*want })
+            .map(|need| Need { cached: need.cached.filter(|_| kept.next() == Some(true)), ..*need })
             .collect()
     })
 }
 
-fn place(wants: &[Want], placement: Placement, room: Space) -> Option<Vec<Spot>> {
-    let new: Vec<_> = wants.iter().filter(|want| want.cached.is_none()).map(|want| want.sizes).collect();
-    growth(wants).fits_in(room).then_some(())?;
-    let mut layouts = pack(&new, placement, room - growth(wants))?.into_iter();
+fn place(needs: &[Need], placement: Placement, room: Space) -> Option<Vec<Spot>> {
+    let new: Vec<_> = needs.iter().filter(|need| need.cached.is_none()).map(|need| need.sizes).collect();
+    growth(needs).fits_in(room).then_some(())?;
+    let mut layouts = pack(&new, placement, room - growth(needs))?.into_iter();
     let spot =
-        |want: &Want| want.cached.map(|(id, _)| Spot::Cached(id)).or_else(|| layouts.next().map(Spot::New));
-    wants.iter().map(spot).collect()
+        |need: &Need| need.cached.map(|(id, _)| Spot::Cached(id)).or_else(|| layouts.next().map(Spot::New));
+    needs.iter().map(spot).collect()
 }
 
-fn growth(wants: &[Want]) -> Space {
-    wants.iter().filter_map(|want| want.cached).map(|(_, growth)| growth).sum()
+fn growth(needs: &[Need]) -> Space {
+    needs.iter().filter_map(|need| need.cached).map(|(_, growth)| growth).sum()
 }
 
-fn is_wanted(wants: &[Want], id: ReplicaId) -> bool {
-    wants.iter().any(|want| want.cached.is_some_and(|(cached, _)| cached == id))
+fn is_needed(needs: &[Need], id: ReplicaId) -> bool {
+    needs.iter().any(|need| need.cached.is_some_and(|(cached, _)| cached == id))
 }
 
 /// The shortest run of candidates that frees enough, less any that turn out not to be needed.

@@ -8,7 +8,7 @@ use std::{
 
 use crate::{
     AdmitError, Cache, Fill, Request, WaitingFor,
-    admission::ticket::{Admitted, POLL_INTERVAL, Ticket, Verdict},
+    admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
 };
 
 /// What admission counts its time from.
@@ -38,12 +38,12 @@ impl Cache {
         let (mut queued, mut told) = (Queued(self, ticket), None);
         let admitted = loop {
             let is_unsaved = |ledger: &mut _, id| self.is_on_its_way_to_disk(ledger, id);
-            let verdict = queued.1.poll(&mut self.ledger(), EPOCH.elapsed(), is_unsaved);
-            let reason = match verdict {
-                Verdict::Enter(admitted) => break admitted,
-                Verdict::Refuse(error) => return Err(error),
-                Verdict::Wait(reason) => reason,
-                Verdict::Demote(demotion) => {
+            let decision = queued.1.poll(&mut self.ledger(), EPOCH.elapsed(), is_unsaved);
+            let reason = match decision {
+                Decision::Enter(admitted) => break admitted,
+                Decision::Refuse(error) => return Err(error),
+                Decision::Wait(reason) => reason,
+                Decision::Demote(demotion) => {
                     self.demote(demotion);
                     WaitingFor::Eviction
                 }

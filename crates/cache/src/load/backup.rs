@@ -18,7 +18,7 @@ use crate::{
     ledger::{
         contents::ReplicaId,
         layout::Sizes,
-        plan::{Spot, Step, Want},
+        plan::{Need, Spot, Step},
         version::{Backup, Purpose, held_by},
     },
     load::restore::Pace,
@@ -120,7 +120,7 @@ impl Cache {
                 |id| ledger.find(id).is_some_and(|(version, _)| ledger.queue.wants(version.model.digest));
             let plan = ledger.plan(true, false).among(|candidate| !is_queued(candidate.id));
             let free = ledger.free();
-            match plan.admit(&[Want { sizes: &sizes, cached: partial }], Placement::Only(Tier::Disk)) {
+            match plan.admit(&[Need { sizes: &sizes, cached: partial }], Placement::Only(Tier::Disk)) {
                 Step::Place(mut spots) => match spots.remove(0) {
                     Spot::New(layout) if layout.space.fits_in(free) => {
                         return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));

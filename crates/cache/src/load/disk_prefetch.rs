@@ -8,12 +8,12 @@ use parking_lot::MutexGuard;
 
 use crate::{
     Cache,
-    recovery::disk::{DiskThread, PATIENCE, hangs},
+    recovery::disk::{DiskThread, STALL_TIMEOUT, hangs},
     tiers::replica::{DATA, Replica},
 };
 
 /// For one piece: 128 MiB / 20 s = 7 MB/s, as for reads. A busy disk may take seconds to sync even a small file.
-const SYNC_PATIENCE: Duration = Duration::from_secs(20);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(20);
 const SYNC_PIECE_BYTES: usize = 128 << 20;
 
 impl Cache {
@@ -32,7 +32,7 @@ impl Cache {
 
     /// In pieces, since a sound disk may need minutes for the whole.
     pub(crate) fn sync_to_disk(&self, replica: Arc<Replica>) -> io::Result<()> {
-        let (helper, path) = (&mut DiskThread::with_patience(SYNC_PATIENCE), replica.home().join(DATA));
+        let (helper, path) = (&mut DiskThread::with_timeout(SYNC_TIMEOUT), replica.home().join(DATA));
         // A mapping is how a range is synced. Its pages are never touched.
         let map = move || MmapRaw::map_raw(&fs::File::options().read(true).write(true).open(path)?);
         // Where there can be none, the last step does it all.
@@ -50,7 +50,7 @@ impl Cache {
 pub(crate) fn await_backup(replica: &Replica) -> io::Result<MutexGuard<'_, ()>> {
     loop {
         let held = replica.held();
-        match replica.copying.try_lock_for(PATIENCE) {
+        match replica.copying.try_lock_for(STALL_TIMEOUT) {
             Some(turn) => return Ok(turn),
             None if replica.held() == held => return Err(hangs()),
             None => {}

@@ -113,8 +113,8 @@ impl Fill {
     /// read-only. One on disk is synced instead, and gives `None`.
     pub async fn seal(&self) -> Result<Option<PathBuf>, SealError> {
         let (cache, replica) = (self.cache.clone(), self.replica().clone());
-        let is_doubted = || !self.replica().doubted.lock().is_empty();
-        while is_doubted() && replica.checking.is_locked() {
+        let has_suspects = || !self.replica().suspects.lock().is_empty();
+        while has_suspects() && replica.checking.is_locked() {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         if !self.is_complete() {
@@ -126,9 +126,9 @@ impl Fill {
                 .map_err(io::Error::other)??;
             return Ok(None);
         }
-        if is_doubted() || !is_quick_to_look_at(&replica.manifest) || !replica.is_sealed() {
+        if has_suspects() || !is_quick_to_look_at(&replica.manifest) || !replica.is_sealed() {
             let (asked, mut turn) = (Instant::now(), replica.turn.clone().lock_owned().await);
-            if is_doubted() || turn.is_none_or(|began| began <= asked) {
+            if has_suspects() || turn.is_none_or(|began| began <= asked) {
                 let seal = move || {
                     let began = Instant::now();
                     cache.seal(&replica).map(|()| *turn = replica.is_complete().then_some(began))

@@ -17,12 +17,12 @@ pub(crate) struct Queue {
 pub(crate) type Place = (Priority, u64);
 
 /// Why a load waits, and what that means for those behind it.
-pub(crate) type Delay = (WaitingFor, Standing);
+pub(crate) type Delay = (WaitingFor, WaitKind);
 
-pub(crate) const MAKING_ROOM: Delay = (WaitingFor::Eviction, Standing::Moving);
+pub(crate) const MAKING_ROOM: Delay = (WaitingFor::Eviction, WaitKind::Moving);
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Standing {
+pub(crate) enum WaitKind {
     /// It will be in shortly.
     Moving,
     /// It needs a lease or a load to end.
@@ -35,7 +35,7 @@ struct Waiter {
     /// Never empty.
     models: Vec<ModelRef>,
     placement: Placement,
-    standing: Standing,
+    kind: WaitKind,
     /// From when it is a reader that is first in line, and blocked.
     drains: Option<Drains>,
 }
@@ -45,7 +45,7 @@ impl Queue {
         self.next_number += 1;
         let place = (requests[0].priority, self.next_number);
         let (models, placement) = (requests.iter().map(Request::model).collect(), requests[0].placement);
-        self.waiters.insert(place, Waiter { models, placement, standing: Standing::Moving, drains: None });
+        self.waiters.insert(place, Waiter { models, placement, kind: WaitKind::Moving, drains: None });
         place
     }
 
@@ -59,8 +59,8 @@ impl Queue {
 
     pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {
         let waiter = self.waiters.get_mut(&place).expect("a ticket has its place");
-        waiter.standing = delay.1;
-        if matches!(delay, (WaitingFor::Space { .. }, Standing::Blocked)) {
+        waiter.kind = delay.1;
+        if matches!(delay, (WaitingFor::Space { .. }, WaitKind::Blocked)) {
             waiter.drains.get_or_insert(Drains::new(now));
         }
     }
@@ -69,7 +69,7 @@ impl Queue {
     pub fn check_turn(&self, place: Place) -> Result<(), Delay> {
         let mut ahead = self.ahead_of(place).map(|(_, waiter)| waiter);
         let Some(first) = ahead.next() else { return Ok(()) };
-        Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.standing))
+        Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.kind))
     }
 
     /// For a reader of a cached version that occupies `space`, and that could be evicted but for leases.
@@ -81,15 +81,14 @@ impl Queue {
         let Some(length) = drains.and_then(|drains| drains.handle_reader(now)) else { return Ok(()) };
         Err((
             WaitingFor::Drain { seconds: length.as_secs(), first: first.models[0].clone() },
-            Standing::Blocked,
+            WaitKind::Blocked,
         ))
     }
 
     fn ahead_of(&self, place: Place) -> impl Iterator<Item = (&Place, &Waiter)> {
         let for_disk = self.waiters[&place].placement.is_disk();
-        let is_rival = move |waiter: &Waiter| {
-            waiter.placement.is_disk() == for_disk && waiter.standing != Standing::Aside
-        };
+        let is_rival =
+            move |waiter: &Waiter| waiter.placement.is_disk() == for_disk && waiter.kind != WaitKind::Aside;
         self.waiters.range(..place).filter(move |(_, waiter)| is_rival(waiter))
     }
 }

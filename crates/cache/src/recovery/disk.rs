@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 4 << 20;
 
 /// One caller's way to the disk.
@@ -27,13 +27,13 @@ pub(crate) struct DiskThread {
 
 impl Default for DiskThread {
     fn default() -> Self {
-        Self::with_patience(PATIENCE)
+        Self::with_timeout(STALL_TIMEOUT)
     }
 }
 
 impl DiskThread {
-    pub fn with_patience(patience: Duration) -> Self {
-        Self { thread: chainload_watchdog::Helper::with_patience(patience), buffer: Vec::new() }
+    pub fn with_timeout(timeout: Duration) -> Self {
+        Self { thread: chainload_watchdog::Helper::with_patience(timeout), buffer: Vec::new() }
     }
 }
 
@@ -63,7 +63,7 @@ impl Cache {
     /// A chunk of `source` could not be read, or failed its checksum.
     pub(crate) fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
         if !source.is_on_disk() {
-            return self.doubt_chunk(source, id);
+            return self.suspect(source, id);
         }
         let forget = |source: Arc<Replica>| self.ask_disk(move || source.forget(id)) == Some(true);
         // Unless it was only evicted under our feet.

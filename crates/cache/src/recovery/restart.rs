@@ -106,7 +106,7 @@ impl Ledger {
 
 /// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
 /// Mere errors are left for the real thing to report.
-pub(crate) fn rehearse(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
+pub(crate) fn probe_disk(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
     let (dir, mut helper) = (dir.to_owned(), DiskThread::default().thread);
     let folders = watchdog.attempt(&mut helper, move || -> io::Result<Vec<_>> {
         let root = open_root(&dir, Tier::Disk)?;

@@ -15,7 +15,7 @@ use rustix::fs::{Advice, fadvise};
 use crate::{
     Cache,
     ledger::contents::ReplicaId,
-    recovery::{disk::DiskThread, doubt::is_sound},
+    recovery::{disk::DiskThread, reverify::is_sound},
     tiers::replica::Replica,
 };
 
@@ -74,9 +74,9 @@ impl Scrubber {
             self.cache.verify_on_disk(replica, id);
         } else {
             if is_sound(replica, id).is_ok_and(|sound| !sound) {
-                replica.doubted.lock().insert(id);
+                replica.suspects.lock().insert(id);
             }
-            let _ = self.cache.settle_doubts(replica);
+            let _ = self.cache.reverify(replica);
         }
     }
 }

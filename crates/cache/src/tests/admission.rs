@@ -3,7 +3,7 @@ use crate::{
     Placement::Memory,
     ledger::{
         layout::Sizes,
-        plan::{Candidate, Hold, Plan, Spot, Step, Want},
+        plan::{Candidate, Hold, Need, RoomPlan, Spot, Step},
     },
     space::Space,
     *,
@@ -123,19 +123,19 @@ async fn a_reader_joins_a_prefetch_which_then_cannot_be_preempted() {
 fn a_load_takes_ram_rather_than_wait_for_a_demotion_beyond_its_budget() {
     let (model, space) = (Model::new("a"), Space::only(Tier::Accel, ONE));
     let sizes = Sizes::new(&model.manifest, Space([4096; 3]));
-    let wants = [Want { sizes: &sizes, cached: None }];
+    let needs = [Need { sizes: &sizes, cached: None }];
     let candidates = vec![Candidate { id: 7, space, hold: Hold::Free, demoted_bytes: Some(ONE) }];
-    let mut plan = Plan {
+    let mut plan = RoomPlan {
         caps: Space([ONE, ONE, 0]),
         used: space,
         candidates,
         may_preempt: true,
         copy_budget_bytes: ONE,
     };
-    assert_eq!(plan.admit(&wants, Memory), Step::Demote(7));
+    assert_eq!(plan.admit(&needs, Memory), Step::Demote(7));
     plan.copy_budget_bytes -= 1;
     assert!(
-        matches!(plan.admit(&wants, Memory), Step::Place(spots) if spots == [Spot::New(sizes.all_in(Tier::Ram))])
+        matches!(plan.admit(&needs, Memory), Step::Place(spots) if spots == [Spot::New(sizes.all_in(Tier::Ram))])
     );
 }
 

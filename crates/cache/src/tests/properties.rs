@@ -9,7 +9,7 @@ use crate::{
     ledger::{
         layout::Sizes,
         packing::pack,
-        plan::{Candidate, Hold, Plan, Spot, Step, Want},
+        plan::{Candidate, Hold, Need, RoomPlan, Spot, Step},
     },
     space::Space,
     *,
@@ -46,12 +46,12 @@ proptest! {
         let sizes = Sizes::new(&model.manifest, Space([PAGE; 3]));
         let used: Space = candidates.iter().map(|candidate| candidate.space).sum();
         let caps = used + Space([spare.0 * PAGE, spare.1 * PAGE, 0]);
-        let mut plan = Plan { caps, used, candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
+        let mut plan = RoomPlan { caps, used, candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
         let kept = plan.candidates.iter().filter(|candidate| matches!(candidate.hold, Hold::Kept(_)));
         let could_fit = pack(&[&sizes], placement, caps - kept.map(|candidate| candidate.space).sum()).is_some();
         for steps in 0.. {
             prop_assert!(steps <= 30, "each candidate is preempted, demoted and evicted at most once");
-            let step = plan.admit(&[Want { sizes: &sizes, cached: None }], placement);
+            let step = plan.admit(&[Need { sizes: &sizes, cached: None }], placement);
             let mut change = |id: u64, expected: Hold, space: &dyn Fn(&Candidate) -> Space| {
                 let candidate = &mut plan.candidates[id as usize];
                 assert_eq!(candidate.hold, expected);

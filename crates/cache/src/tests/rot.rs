@@ -27,12 +27,12 @@ async fn one_true_report_finds_all_the_rot_before_the_next_reader_and_a_false_on
     let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
     let cache = node.open();
     let reader = model.load(&cache).await;
-    [0, 3, 99].into_iter().for_each(|chunk| cache.doubt(model.digest(), chunk));
+    [0, 3, 99].into_iter().for_each(|chunk| cache.report_mismatch(model.digest(), chunk));
     assert_eq!(model.load(&cache).await.fetched_chunks, 0);
 
     [0, 2].into_iter().for_each(|file| rot(&cache, &reader.dir, &model, file));
     let fill = model.admit(&cache).await;
-    cache.doubt(model.digest(), 0);
+    cache.report_mismatch(model.digest(), 0);
     assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
     assert_eq!(Vec::from_iter(fill.missing().iter()), [0, 8]);
     assert_eq!(model.finish(fill).await.dir, reader.dir);
@@ -49,7 +49,7 @@ async fn a_file_that_is_being_mended_never_shows_unverified_bytes() {
     let reader = model.load(&cache).await;
     rot(&cache, &reader.dir, &model, 0);
     let fill = model.admit(&cache).await;
-    cache.doubt(model.digest(), 0);
+    cache.report_mismatch(model.digest(), 0);
     assert!(fill.seal().await.is_err());
 
     let mut slot = fill.slot(0).unwrap();

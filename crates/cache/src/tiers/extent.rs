@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A send from an evicted file ends within a chunk's time. One that takes longer is stuck on its peer.
-pub(crate) const LINGER_PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Where a verified chunk lies.
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl Extent {
     /// or a frozen peer would hold this node's memory.
     pub async fn overdue(&self) {
         self.evicted().await;
-        tokio::time::sleep(LINGER_PATIENCE).await;
+        tokio::time::sleep(LINGER_TIMEOUT).await;
     }
 }
 

@@ -6,11 +6,11 @@ pub(crate) mod early;
 pub(crate) mod extent;
 pub(crate) mod files;
 mod mapping;
+mod model_dir;
 pub(crate) mod record;
 pub(crate) mod removal;
 pub(crate) mod replica;
 pub(crate) mod root;
-mod sealing;
 pub(crate) mod stable_path;
 mod tracking;
 pub(crate) mod watcher;
@@ -34,7 +34,7 @@ use crate::{
         files::{occupied, open_for_writing},
         replica::Replica,
         root::TierPath,
-        watcher::Watcher,
+        watcher::FileWatcher,
     },
 };
 
@@ -74,7 +74,7 @@ pub struct Tiers {
     pub granules: Space,
     pub accel: Arc<dyn Device>,
     pub(crate) watchdog: Arc<Watchdog>,
-    pub(crate) watcher: Arc<Watcher>,
+    pub(crate) watcher: Arc<FileWatcher>,
 }
 
 impl Tiers {

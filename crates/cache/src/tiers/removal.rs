@@ -18,7 +18,7 @@ use crate::{
     ledger::backend::PendingRemoval,
     space::Space,
     tiers::{
-        extent::{LINGER_PATIENCE, OpenFiles},
+        extent::{LINGER_TIMEOUT, OpenFiles},
         files::{measure_whole, remove_counting},
         record::RECORD,
         root::TierPath,
@@ -91,7 +91,7 @@ impl PendingRemoval for Removal {
     fn is_imminent(&self) -> bool {
         match self.stage {
             Stage::Unlinking { .. } => true,
-            Stage::Lingering { since } => since.elapsed() < LINGER_PATIENCE,
+            Stage::Lingering { since } => since.elapsed() < LINGER_TIMEOUT,
             Stage::Waiting | Stage::Failed { .. } => false,
         }
     }

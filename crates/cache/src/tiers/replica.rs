@@ -45,10 +45,10 @@ use crate::{
         early::Arrivals,
         extent::OpenFiles,
         files::{make_dirs, measure_whole, open_existing, open_for_writing, own_file},
+        model_dir::SCRATCH,
         record::{BOOT, RECORD, Record},
         removal::Removal,
         root::TierPath,
-        sealing::SCRATCH,
         tracking::Tracker,
     },
 };
@@ -57,7 +57,7 @@ use crate::{
 const KEPT_REGIONS: usize = 128;
 pub(crate) const MARKS: &str = "marks";
 /// Exists from when a rotten chunk is found in memory until all the others have been checked.
-pub(crate) const DOUBTED: &str = "doubted";
+pub(crate) const REVERIFYING: &str = "reverifying";
 pub(crate) const DATA: &str = "data";
 
 pub struct Replica {
@@ -67,7 +67,7 @@ pub struct Replica {
     /// Rotten chunks that peers have asked for, since it was last checked whole.
     pub rot_met: AtomicU32,
     /// Chunks in memory that must be checked before another reader is given the replica.
-    pub(crate) doubted: Mutex<ChunkSet>,
+    pub(crate) suspects: Mutex<ChunkSet>,
     /// Held while checking them, or sealing.
     pub(crate) checking: Mutex<()>,
     /// Awaited before taking a thread to ready it for readers, so that they take one between them. Says when
@@ -120,7 +120,7 @@ impl Replica {
             closed_folders: Mutex::default(),
             copying: Mutex::default(),
             rot_met: AtomicU32::new(0),
-            doubted: Mutex::default(),
+            suspects: Mutex::default(),
             checking: Mutex::default(),
             turn: Arc::default(),
             offers_until_sweep: Mutex::default(),
@@ -205,8 +205,8 @@ impl Replica {
                 }
             }
         }
-        if self.home().join(DOUBTED).exists() {
-            *self.doubted.lock() = self.held();
+        if self.home().join(REVERIFYING).exists() {
+            *self.suspects.lock() = self.held();
         }
         let mut folder = self.folder.lock();
         (folder.created, folder.pinned) = (true, self.home().join("pinned").exists());

@@ -19,13 +19,13 @@ use crate::{
     tiers::{
         files::{open_existing, open_for_reading},
         root::TierPath,
-        watcher::{Watch, Watcher, may_have_writer},
+        watcher::{FileWatch, FileWatcher, may_have_writer},
     },
 };
 
 /// For the files of one replica, by their places in the manifest.
 pub(crate) struct Tracker {
-    watcher: Arc<Watcher>,
+    watcher: Arc<FileWatcher>,
     states: Mutex<Vec<State>>,
     marks: Arc<TierPath>,
     /// Where the fingerprints start in `marks`.
@@ -34,7 +34,7 @@ pub(crate) struct Tracker {
 
 #[derive(Clone)]
 pub(crate) struct Observed {
-    watch: Arc<Watch>,
+    watch: Arc<FileWatch>,
     inode: u64,
 }
 
@@ -42,12 +42,12 @@ pub(crate) struct Observed {
 enum State {
     Unopened,
     Filling(Observed),
-    Finished { watch: Arc<Watch>, fingerprint: u64 },
+    Finished { watch: Arc<FileWatch>, fingerprint: u64 },
     Untracked,
 }
 
 impl Tracker {
-    pub fn new(watcher: Arc<Watcher>, files: usize, marks: TierPath, start: u64) -> Self {
+    pub fn new(watcher: Arc<FileWatcher>, files: usize, marks: TierPath, start: u64) -> Self {
         Self { watcher, states: Mutex::new(vec![State::Unopened; files]), marks: marks.into(), start }
     }
 
@@ -117,7 +117,7 @@ impl Tracker {
         }
     }
 
-    fn watch(&self, file: usize, path: &Path) -> Arc<Watch> {
+    fn watch(&self, file: usize, path: &Path) -> Arc<FileWatch> {
         let (marks, offset) = (self.marks.clone(), self.offset(file));
         self.watcher.watch(path, move || _ = save(&marks, offset, 0))
     }

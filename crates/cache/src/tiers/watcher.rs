@@ -32,26 +32,30 @@ const F_SETSIG: libc::c_int = 10;
 
 /// One inotify instance, made when it is first needed.
 #[derive(Default)]
-pub(crate) struct Watcher(Mutex<Option<Inotify>>);
+pub(crate) struct FileWatcher(Mutex<Option<Inotify>>);
 
 struct Inotify {
     events: Arc<OwnedFd>,
     /// By the folder's watch descriptor, and the name in it.
-    watches: HashMap<i32, HashMap<OsString, Weak<Watch>>>,
+    watches: HashMap<i32, HashMap<OsString, Weak<FileWatch>>>,
     /// Its closing ends the thread.
     _alive: PipeWriter,
 }
 
 /// On one name. It fires once, when that is written, moved or deleted, or as soon as that might be missed.
-pub(crate) struct Watch {
+pub(crate) struct FileWatch {
     has_fired: AtomicBool,
     on_fire: Box<dyn Fn() + Send + Sync>,
 }
 
-impl Watcher {
+impl FileWatcher {
     /// Hears only of what is done through this name, and not through another link to the same file.
-    pub fn watch(self: &Arc<Self>, path: &Path, on_fire: impl Fn() + Send + Sync + 'static) -> Arc<Watch> {
-        let watch = Arc::new(Watch { has_fired: AtomicBool::new(false), on_fire: Box::new(on_fire) });
+    pub fn watch(
+        self: &Arc<Self>,
+        path: &Path,
+        on_fire: impl Fn() + Send + Sync + 'static,
+    ) -> Arc<FileWatch> {
+        let watch = Arc::new(FileWatch { has_fired: AtomicBool::new(false), on_fire: Box::new(on_fire) });
         if let Err(error) = self.add(path, &watch) {
             static WARNED: Once = Once::new();
             WARNED.call_once(|| {
@@ -68,7 +72,7 @@ impl Watcher {
         self.0.lock().iter_mut().for_each(Inotify::read_events);
     }
 
-    fn add(self: &Arc<Self>, path: &Path, watch: &Arc<Watch>) -> io::Result<()> {
+    fn add(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) -> io::Result<()> {
         let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
         let mut inotify = self.0.lock();
         let inotify = match &mut *inotify {
@@ -119,7 +123,7 @@ impl Inotify {
     }
 }
 
-impl Watch {
+impl FileWatch {
     pub fn has_fired(&self) -> bool {
         self.has_fired.load(SeqCst)
     }

@@ -61,7 +61,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
                 chunk,
                 "a peer says that our chunk failed its checksum"
             );
-            shared.cache.doubt(version, chunk);
+            shared.cache.report_mismatch(version, chunk);
         }
         Hello::Lend => {
             let (mut folder, mut pacer) = (None, Pacer::default());

@@ -9,7 +9,7 @@ use std::{
 
 use chainload_cache::{
     AdmitError, Priority, Request,
-    decisions::{Admitted, Claim, Demotion, Ledger, POLL_INTERVAL, Ticket, Verdict},
+    decisions::{Admitted, Claim, Decision, Demotion, Ledger, POLL_INTERVAL, Ticket},
 };
 use chainload_model::{ChunkId, ChunkSet};
 
@@ -189,7 +189,7 @@ impl World<'_> {
                 }));
             }
             Stage::Queued(queued) => match queued.ticket.poll(ledger, now, |_, _| false) {
-                Verdict::Enter(mut admitted) => {
+                Decision::Enter(mut admitted) => {
                     let Admitted { claim, preempted } = admitted.remove(0);
                     queued.ticket.leave(ledger);
                     let has_source =
@@ -199,7 +199,7 @@ impl World<'_> {
                     process.stage = Stage::Restoring(Fill { claim, preempted }, end);
                     self.trace(|| format!("h{host} m{model} reader {number}: admitted to folder {id}"));
                 }
-                Verdict::Wait(reason) => {
+                Decision::Wait(reason) => {
                     if queued.reason.replace(reason.clone()).as_ref() != Some(&reason) {
                         self.trace(|| format!("h{host} m{model} reader {number}: waits for {reason}"));
                         self.note("cache: a load had to wait");
@@ -207,12 +207,12 @@ impl World<'_> {
                     self.note_wait(host, number, &reason);
                     return false;
                 }
-                Verdict::Demote(demotion) => {
+                Decision::Demote(demotion) => {
                     cache.demotions.push((now + COPYING.mul_f64(self.rng.f64()), demotion));
                     self.note("cache: demotion");
                     return false;
                 }
-                Verdict::Refuse(refusal) => self.refuse(host, number, &refusal),
+                Decision::Refuse(refusal) => self.refuse(host, number, &refusal),
             },
             Stage::Restoring(fill, _) | Stage::Fetching(fill) if is_preempted(fill) => {
                 process.stage = Stage::Asking;

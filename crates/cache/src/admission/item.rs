@@ -10,29 +10,29 @@ use crate::{
         Ledger,
         backend::TierBackend,
         layout::Sizes,
-        plan::Want,
+        plan::Need,
         version::{Entry, Purpose},
     },
-    queue::{Delay, MAKING_ROOM, Standing},
+    queue::{Delay, MAKING_ROOM, WaitKind},
     space::Space,
 };
 
-pub(crate) struct Member {
+pub(crate) struct Item {
     pub model: ModelRef,
     pub manifest: Arc<Manifest>,
     pub sizes: Sizes,
     placement: Placement,
 }
 
-impl Member {
+impl Item {
     pub fn new(request: &Request, placement: Placement, granules: Space) -> Self {
         let manifest = request.manifest.clone();
         Self { model: request.model(), sizes: Sizes::new(&manifest, granules), manifest, placement }
     }
 
-    pub fn want<M: TierBackend>(&self, ledger: &Ledger<M>) -> Want<'_> {
+    pub fn need<M: TierBackend>(&self, ledger: &Ledger<M>) -> Need<'_> {
         let cached = self.reserved(ledger).or_else(|| self.suitable(ledger).next());
-        Want { sizes: &self.sizes, cached: cached.map(|entry| (entry.replica.id, entry.growth())) }
+        Need { sizes: &self.sizes, cached: cached.map(|entry| (entry.replica.id, entry.growth())) }
     }
 
     /// The best complete replica that would do.
@@ -80,7 +80,7 @@ impl Member {
                 ledger.versions[&self.model.digest].preempt.send_replace(());
                 Err(MAKING_ROOM)
             }
-            Some(_) => Err((WaitingFor::OtherLoad, Standing::Aside)),
+            Some(_) => Err((WaitingFor::OtherLoad, WaitKind::Aside)),
         }
     }
 

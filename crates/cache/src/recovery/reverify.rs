@@ -1,6 +1,6 @@
-//! Checks memory again when there is a reason to doubt it, and keeps new readers waiting meanwhile.
+//! Checks memory again when there is a reason to suspect it, and keeps new readers waiting meanwhile.
 //!
-//! One doubted chunk costs one hash, so a peer with a bad link cannot keep a node busy. If that chunk
+//! One suspect chunk costs one hash, so a peer with a bad link cannot keep a node busy. If that chunk
 //! really is rotten, the whole replica is checked. Rotten chunks are forgotten, which makes the replica an
 //! unfinished load again: the next load fetches just those, and writes them in place once they are verified.
 
@@ -17,7 +17,7 @@ use crate::{
     Cache,
     tiers::{
         files::{open_for_reading, open_for_writing, own_file},
-        replica::{DOUBTED, Replica},
+        replica::{REVERIFYING, Replica},
     },
 };
 
@@ -29,28 +29,26 @@ const PIECE_BYTES: usize = 256 << 10;
 
 impl Cache {
     /// A peer says that a chunk from this node failed its checksum. Those from disk were verified as they left.
-    pub fn doubt(&self, version: Digest, id: ChunkId) {
+    pub fn report_mismatch(&self, version: Digest, id: ChunkId) {
         let replicas = self.ledger().versions.get(&version).map(|version| version.replicas());
         for replica in replicas.iter().flatten().filter(|replica| !replica.is_on_disk() && replica.holds(id))
         {
-            self.doubt_chunk(replica, id);
+            self.suspect(replica, id);
         }
     }
 
-    pub(crate) fn doubt_chunk(&self, replica: &Arc<Replica>, id: ChunkId) {
-        let mut doubted = replica.doubted.lock();
-        if doubted.insert(id) && doubted.len() == 1 {
+    pub(crate) fn suspect(&self, replica: &Arc<Replica>, id: ChunkId) {
+        let mut suspects = replica.suspects.lock();
+        if suspects.insert(id) && suspects.len() == 1 {
             let (cache, replica) = (self.clone(), replica.clone());
-            // If this fails, the doubt stays for the next reader or scrub to settle.
-            _ = thread::Builder::new()
-                .name("cache-check".into())
-                .spawn(move || cache.settle_doubts(&replica));
+            // If this fails, the next reader or scrub verifies it.
+            _ = thread::Builder::new().name("cache-check".into()).spawn(move || cache.reverify(&replica));
         }
     }
 
     /// Blocks. Readies a replica in memory for readers, unless it turns out to lack chunks.
     pub(crate) fn seal(&self, replica: &Replica) -> io::Result<()> {
-        self.settle_doubts(replica)?;
+        self.reverify(replica)?;
         let _turn = replica.checking.lock();
         if !replica.is_complete() {
             return Ok(());
@@ -62,7 +60,7 @@ impl Cache {
 
     /// Blocks. The same for a reader that takes files as they land.
     pub(crate) fn open_early(&self, replica: &Replica) -> io::Result<()> {
-        self.settle_doubts(replica)?;
+        self.reverify(replica)?;
         let _turn = replica.checking.lock();
         self.verify_files(replica)?;
         replica.open_early()
@@ -98,23 +96,23 @@ impl Cache {
     }
 
     /// Blocks.
-    pub(crate) fn settle_doubts(&self, replica: &Replica) -> io::Result<()> {
+    pub(crate) fn reverify(&self, replica: &Replica) -> io::Result<()> {
         let _turn = replica.checking.lock();
-        let note = replica.home().join(DOUBTED);
+        let note = replica.home().join(REVERIFYING);
         loop {
-            let doubted = replica.doubted.lock().clone();
-            if doubted.is_empty() {
+            let suspects = replica.suspects.lock().clone();
+            if suspects.is_empty() {
                 return Ok(());
             }
-            let rotten = find_rotten(replica, &doubted.common(&replica.held()))?;
+            let rotten = find_rotten(replica, &suspects.common(&replica.held()))?;
             if !rotten.is_empty() || note.exists() {
                 // So that the rest is not trusted if this fails, or the agent restarts meanwhile.
                 let _ = open_for_writing(&note);
                 self.forget(replica, &rotten);
-                self.forget(replica, &find_rotten(replica, &replica.held().without(&doubted))?);
+                self.forget(replica, &find_rotten(replica, &replica.held().without(&suspects))?);
             }
             let _ = fs::remove_file(&note);
-            replica.doubted.lock().remove_all(&doubted);
+            replica.suspects.lock().remove_all(&suspects);
         }
     }
 
