@@ -33,7 +33,7 @@ impl Manager {
         if let Some((_, versions)) = last.as_ref().filter(|(began, _)| *began > asked) {
             return versions.clone();
         }
-        let list = move || (Instant::now(), cache.list().into_iter().map(describe).collect());
+        let list = move || (Instant::now(), cache.manage().list().into_iter().map(describe).collect());
         blocking(move || last.insert(list()).1.clone()).await
     }
 
@@ -52,12 +52,12 @@ impl Manager {
         let (cache, digest) = (self.cache.clone(), model.digest);
         let is_wanted = self.loads.states().iter().any(|load| load.model.digest == digest);
         let outcome = blocking(move || match action {
-            Action::Pin => cache.pin(digest).map(|()| "pinned"),
-            Action::Unpin => cache.unpin(digest).map(|()| "unpinned"),
+            Action::Pin => cache.manage().pin(digest).map(|()| "pinned"),
+            Action::Unpin => cache.manage().unpin(digest).map(|()| "unpinned"),
             Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(|()| "found evictable"),
             Action::Evict => {
                 check_evictable(&cache, digest, is_wanted)?;
-                cache.evict(digest).map(|()| "evicted")
+                cache.manage().evict(digest).map(|()| "evicted")
             }
         });
         let outcome = outcome.await?;
@@ -68,7 +68,7 @@ impl Manager {
 
 /// A load that is still queued has nothing in the cache, but would bring the version straight back.
 fn check_evictable(cache: &Cache, digest: Digest, is_wanted: bool) -> Result<(), ManageError> {
-    match cache.list().into_iter().find(|version| version.model.digest == digest) {
+    match cache.manage().list().into_iter().find(|version| version.model.digest == digest) {
         Some(version) if version.leased => Err(ManageError::Leased(version.holders)),
         Some(version) if version.pinned => Err(ManageError::Pinned),
         _ if is_wanted => Err(ManageError::Loading),

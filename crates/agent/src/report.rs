@@ -29,7 +29,7 @@ pub struct Reporter {
 impl Reporter {
     pub fn status(&self) -> NodeStatus {
         let received = |supplier| self.relay.count(Count::ReceivedBytes(supplier));
-        let tiers = self.cache.usage().into_iter();
+        let tiers = self.cache.manage().usage().into_iter();
         NodeStatus {
             member: self.me.clone(),
             build: Build {
@@ -43,7 +43,7 @@ impl Reporter {
             loads: by_version(self.loader.table.states(), &self.relay.transfers()),
             versions: Vec::new(),
             received: Sources {
-                tier: self.cache.counters().restored_bytes,
+                tier: self.cache.manage().counters().restored_bytes,
                 domain: received(Supplier::Domain),
                 fleet: received(Supplier::Fleet),
                 storage: received(Supplier::Storage),
@@ -60,7 +60,10 @@ impl Reporter {
     }
 
     pub fn status_with_versions(&self) -> NodeStatus {
-        NodeStatus { versions: self.cache.versions().into_iter().map(describe).collect(), ..self.status() }
+        NodeStatus {
+            versions: self.cache.manage().versions().into_iter().map(describe).collect(),
+            ..self.status()
+        }
     }
 }
 

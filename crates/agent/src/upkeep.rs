@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use chainload_cache::{Cache, Scrubber};
+use chainload_cache::Cache;
 use chainload_relay::{Count, Relay};
 use tokio::time::sleep;
 
@@ -28,7 +28,7 @@ pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duratio
 
 /// Only while no bytes are moving. A load that waits, for space or for storage, may do so for a day.
 async fn scrub(cache: Cache, period: Duration, bytes_moved: impl Fn() -> u64) {
-    let (mut scrubber, mut pause) = (Scrubber::new(cache, period), None);
+    let (mut scrubber, mut pause) = (cache.scrubber(period), None);
     let mut moved = bytes_moved();
     loop {
         sleep(pause.take().unwrap_or(period.clamp(TICK, BETWEEN_LOOKS))).await;

@@ -1,39 +1,111 @@
-//! The cache's handle, and what it holds for peers. The modules above this one add its other methods.
+//! The cache's handle: opens the tiers, hands out the cache's parts, and says what it holds for peers.
 
 use std::{
     io,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
-use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef, VerifiedChunk};
 use chainload_watchdog::Watchdog;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
 
 use crate::{
-    Extent, Readers, Tier,
+    AdmitError, Config, Device, Extent, Fill, Manager, OpenError, Placement, Readers, Request, Scrubber,
+    SharedMemory, Tier, WaitingFor,
     admission::ticket::POLL_INTERVAL,
-    ledger::{self, backend::PendingRemoval, version::held_by},
-    tiers::{Tiers, replica::Replica},
+    disk::Disk,
+    ledger::{backend::PendingRemoval, version::held_by},
+    load::{admit::Admitter, backup::Backups, restore::Copier},
+    policy::{Policy, ReuseGap},
+    recovery::{
+        restart::{probe_disk, recover},
+        reverify::Verifier,
+    },
+    shared::{Entry, Ledger, SharedLedger, Version},
+    tiers::{open::Tiers, replica::Replica},
 };
 
 const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(2);
 
-// The ledger's types, for real files.
-pub(crate) type Ledger = ledger::Ledger<Tiers>;
-pub(crate) type Version = ledger::version::Version<Replica>;
-pub(crate) type Entry = ledger::version::Entry<Replica>;
-pub(crate) type Claim = ledger::version::Claim<Replica>;
-pub(crate) type Demotion = ledger::Demotion<Replica>;
+/// The parts that can be swapped.
+pub struct Parts {
+    pub accel: Arc<dyn Device>,
+    pub policy: Box<dyn Policy>,
+}
+
+impl Default for Parts {
+    fn default() -> Self {
+        Self { accel: Arc::new(SharedMemory), policy: Box::new(ReuseGap::default()) }
+    }
+}
 
 #[derive(Clone)]
 pub struct Cache {
-    pub(crate) ledger: Arc<Mutex<Ledger>>,
-    pub(crate) watchdog: Arc<Watchdog>,
+    ledger: SharedLedger,
+    disk: Disk,
+    verifier: Verifier,
+    admitter: Admitter,
 }
 
 impl Cache {
+    /// Locks the tiers against other agents, and takes up what they hold. Blocks.
+    pub fn open(config: Config) -> Result<Self, OpenError> {
+        Self::open_with(config, Parts::default())
+    }
+
+    pub fn open_with(mut config: Config, parts: Parts) -> Result<Self, OpenError> {
+        let watchdog = Arc::<Watchdog>::default();
+        if let Some(disk) =
+            config.disk.take_if(|disk| disk.cap_bytes > 0 && probe_disk(&disk.dir, &watchdog).is_err())
+        {
+            tracing::warn!(dir = %disk.dir.display(), "the disk tier hangs, and is off until the agent restarts");
+        }
+        // From the clock, so that a path given out by an earlier agent never names a new replica.
+        let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let tiers = Tiers::open(config, parts.accel, watchdog.clone())?;
+        let mut ledger = Ledger::new(tiers, parts.policy, first_id);
+        recover(&mut ledger).map_err(OpenError::Unreadable)?;
+        let digests: Vec<_> = ledger.versions.keys().copied().collect();
+        let ledger = Arc::new(Mutex::new(ledger));
+        let (disk, verifier) =
+            (Disk { ledger: ledger.clone(), watchdog }, Verifier { ledger: ledger.clone() });
+        let copier = Copier { ledger: ledger.clone(), disk: disk.clone(), verifier: verifier.clone() };
+        let backups = Backups { ledger: ledger.clone(), copier: copier.clone() };
+        digests.into_iter().for_each(|digest| backups.back_up(&mut ledger.lock(), digest));
+        Ok(Self { admitter: Admitter { ledger: ledger.clone(), copier, backups }, ledger, disk, verifier })
+    }
+
+    /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
+    /// each new reason for waiting. Drop the future to leave the queue.
+    pub async fn admit(
+        &self,
+        request: Request,
+        on_wait: impl FnMut(&WaitingFor),
+    ) -> Result<Arc<Fill>, AdmitError> {
+        Ok(self.admit_together(vec![request], on_wait).await?.remove(0))
+    }
+
+    /// Reserves all of these versions, or none, on the terms of the first. The fills are in the same order.
+    pub async fn admit_together(
+        &self,
+        requests: Vec<Request>,
+        on_wait: impl FnMut(&WaitingFor),
+    ) -> Result<Vec<Arc<Fill>>, AdmitError> {
+        self.admitter.admit(requests, on_wait).await
+    }
+
+    /// What an operator can see and do.
+    pub fn manage(&self) -> Manager {
+        Manager { ledger: self.ledger.clone(), disk: self.disk.clone() }
+    }
+
+    /// One round takes `period`, or longer if there is too much to check at a gentle rate.
+    pub fn scrubber(&self, period: Duration) -> Scrubber {
+        Scrubber::new(self.ledger.clone(), self.disk.clone(), self.verifier.clone(), period)
+    }
+
     /// Says who may read the memory tiers from now on.
     pub fn admit_readers(&self, readers: Readers) -> io::Result<()> {
         let ledger = self.ledger();
@@ -61,13 +133,22 @@ impl Cache {
         }
     }
 
+    /// Whether any version is leased.
+    pub fn has_readers(&self) -> bool {
+        self.ledger().versions.values().any(|version| version.in_memory().any(Entry::is_leased))
+    }
+
+    pub fn models(&self) -> Vec<ModelRef> {
+        self.ledger().versions.values().map(|version| version.model.clone()).collect()
+    }
+
     pub fn is_leased(&self, version: Digest) -> bool {
         self.ledger().versions.get(&version).is_some_and(|version| version.in_memory().any(Entry::is_leased))
     }
 
     /// The versions whose readers may still be waiting for files.
     pub fn leased_early(&self) -> Vec<ModelRef> {
-        let is_early = |entry: &Entry| entry.replica.was_opened_early() && entry.is_leased();
+        let is_early = |entry: &Entry| entry.replica.early_dir.exists() && entry.is_leased();
         let ledger = self.ledger();
         ledger
             .versions
@@ -79,8 +160,7 @@ impl Cache {
 
     /// Whether an early reader waits for a copy that lies wholly in the accelerator.
     pub fn is_awaited_in_accel(&self, version: Digest) -> bool {
-        let is_it =
-            |it: &Entry| it.is_awaited() && it.replica.layout.satisfies(crate::Placement::Only(Tier::Accel));
+        let is_it = |it: &Entry| it.is_awaited() && it.replica.layout.satisfies(Placement::Only(Tier::Accel));
         self.ledger().versions.get(&version).is_some_and(|version| version.in_memory().any(is_it))
     }
 
@@ -90,7 +170,7 @@ impl Cache {
 
     /// Its chunks in any tier, partial loads included, but not those on a disk that hangs.
     pub fn held(&self, version: Digest) -> ChunkSet {
-        if self.watchdog.is_hanging() {
+        if self.disk.watchdog.is_hanging() {
             return held_by(self.ledger().versions.get(&version).into_iter().flat_map(Version::in_memory));
         }
         self.ledger().held(version).unwrap_or_default()
@@ -98,6 +178,20 @@ impl Cache {
 
     pub fn chunk_in_memory(&self, version: Digest, id: ChunkId) -> Option<Extent> {
         self.holder_of(version, id, false)?.extent(id).ok()
+    }
+
+    /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten.
+    pub fn chunk_from_disk(&self, version: Digest, id: ChunkId) -> Option<VerifiedChunk> {
+        self.disk.read_verified(&self.holder_of(version, id, true)?, id)
+    }
+
+    /// A peer says that a chunk from this node failed its checksum. Those from disk were verified as they left.
+    pub fn report_mismatch(&self, version: Digest, id: ChunkId) {
+        let replicas = self.ledger().versions.get(&version).map(|version| version.replicas());
+        for replica in replicas.iter().flatten().filter(|replica| !replica.is_on_disk() && replica.holds(id))
+        {
+            self.verifier.suspect(replica, id);
+        }
     }
 
     /// Names a version after [`Self::held`] has shrunk for it.
@@ -109,7 +203,7 @@ impl Cache {
         self.ledger.lock()
     }
 
-    pub(crate) fn holder_of(&self, version: Digest, id: ChunkId, on_disk: bool) -> Option<Arc<Replica>> {
+    fn holder_of(&self, version: Digest, id: ChunkId, on_disk: bool) -> Option<Arc<Replica>> {
         let ledger = self.ledger();
         let mut replicas = ledger.versions.get(&version)?.entries.iter().map(|entry| &entry.replica);
         replicas.find(|replica| replica.is_on_disk() == on_disk && replica.holds(id)).cloned()

@@ -5,8 +5,8 @@
 //! directory. `docs/tiers.md` has the rules, and what a crash does at each step.
 //!
 //! Each module imports only from those listed before it. These do no I/O: `space`, `request`, `status`,
-//! `policy`, `queue`, `ledger` and `admission`. These work on files: `leases`, `tiers`, `cache`, `recovery`,
-//! `load`, `manage` and `open`.
+//! `policy`, `queue`, `ledger` and `admission`. These work on files: `leases`, `tiers`, `shared`, `disk`,
+//! `recovery`, `load`, `manage` and `cache`.
 //!
 //! | word | meaning |
 //! | --- | --- |
@@ -24,15 +24,16 @@
 mod admission;
 mod cache;
 mod crash;
+mod disk;
 mod leases;
 mod ledger;
 mod load;
 mod manage;
-mod open;
 pub mod policy;
 mod queue;
 mod recovery;
 mod request;
+mod shared;
 mod space;
 mod status;
 #[cfg(test)]
@@ -54,18 +55,18 @@ pub mod decisions {
     };
 }
 
-pub use cache::Cache;
+pub use cache::{Cache, Parts};
 pub use chainload_model::Tier;
 pub use leases::Offer;
 pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
-pub use open::Parts;
+pub use manage::Manager;
 pub use recovery::scrub::Scrubber;
 pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
 pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};
 pub use tiers::device::{Device, Region, SharedMemory, Window};
 pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;
+pub use tiers::open::{Config, OpenError, TierConfig};
 pub use tiers::root::Readers;
 pub use tiers::stable_path::View;
-pub use tiers::{Config, OpenError, TierConfig};

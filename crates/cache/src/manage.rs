@@ -5,14 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_model::{Digest, ModelRef};
+use chainload_model::Digest;
 use parking_lot::MutexGuard;
 
 use crate::{
-    Cache, Counters, Holder, ManageError, Obstacle, Tier, TierUsage, VersionStatus,
+    Counters, Holder, ManageError, Obstacle, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
-    cache::{Entry, Version},
+    disk::Disk,
     ledger::backend::PendingRemoval,
+    shared::{Entry, SharedLedger, Version},
     space::Space,
     tiers::{removal::Removal, replica::Replica},
 };
@@ -20,26 +21,23 @@ use crate::{
 /// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.
 const EVICT_TIMEOUT: Duration = Duration::from_secs(15);
 
-impl Cache {
-    /// Whether any version is leased.
-    pub fn has_readers(&self) -> bool {
-        self.ledger().versions.values().any(|version| version.in_memory().any(Entry::is_leased))
-    }
+#[derive(Clone)]
+pub struct Manager {
+    pub(crate) ledger: SharedLedger,
+    pub(crate) disk: Disk,
+}
 
-    pub fn models(&self) -> Vec<ModelRef> {
-        self.ledger().versions.values().map(|version| version.model.clone()).collect()
-    }
-
+impl Manager {
     /// Like [`Self::list`], but quick: it does not say who holds the leases.
     pub fn versions(&self) -> Vec<VersionStatus> {
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger.lock();
         ledger.refresh();
         ledger.versions.values().map(status).collect()
     }
 
     /// In order of name. Finding who holds the leases takes long if the machine has many locks.
     pub fn list(&self) -> Vec<VersionStatus> {
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger.lock();
         ledger.refresh();
         let mut found: Vec<_> =
             ledger.versions.values().map(|version| (status(version), version.replicas())).collect();
@@ -54,7 +52,7 @@ impl Cache {
 
     /// Of the tiers that are on.
     pub fn usage(&self) -> Vec<TierUsage> {
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger.lock();
         ledger.refresh();
         let (caps, used) = (ledger.tiers.caps, ledger.used());
         let on = Tier::ALL.into_iter().filter(|&tier| caps[tier] > 0);
@@ -62,7 +60,7 @@ impl Cache {
     }
 
     pub fn counters(&self) -> Counters {
-        self.ledger().counters
+        self.ledger.lock().counters
     }
 
     /// Keeps a version in the tiers where it is, or is later loaded, across restarts. Blocks, but not for long.
@@ -77,7 +75,7 @@ impl Cache {
 
     /// Removes a version from every tier. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger.lock();
         if !ledger.versions.contains_key(&digest) {
             return Err(ManageError::NotCached);
         }
@@ -97,7 +95,7 @@ impl Cache {
             }
         }
         let is_worth_waiting_for = |removal: &Removal| {
-            removal.is_under_way() && !(removal.space()[Tier::Disk] > 0 && self.watchdog.is_hanging())
+            removal.is_under_way() && !(removal.space()[Tier::Disk] > 0 && self.disk.watchdog.is_hanging())
         };
         while ledger.removals.iter().any(is_worth_waiting_for) && began.elapsed() < EVICT_TIMEOUT {
             MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL));
@@ -107,10 +105,10 @@ impl Cache {
     }
 
     fn set_pinned(&self, digest: Digest, pinned: bool) -> Result<(), ManageError> {
-        let replicas = self.ledger().set_pinned(digest, pinned).ok_or(ManageError::NotCached)?;
+        let replicas = self.ledger.lock().set_pinned(digest, pinned).ok_or(ManageError::NotCached)?;
         for replica in replicas {
             if replica.is_on_disk() {
-                self.ask_disk(move || replica.set_pinned(pinned)).ok_or(ManageError::DiskHangs)??;
+                self.disk.ask(move || replica.set_pinned(pinned)).ok_or(ManageError::DiskHangs)??;
             } else {
                 replica.set_pinned(pinned)?;
             }

@@ -61,7 +61,7 @@ fn run(bytes: &[u8]) -> bool {
     }
     runtime().block_on(async {
         let (cache, version) = (sample::open_cache(root.path()), sample::manifest().digest());
-        let (listed, _) = (cache.list(), cache.usage());
+        let (listed, _) = (cache.manage().list(), cache.manage().usage());
         for (id, right) in (0..).zip(sample::chunks()) {
             assert!(cache.chunk_from_disk(version, id).is_none_or(|chunk| chunk.bytes() == right));
         }

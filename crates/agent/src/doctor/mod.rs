@@ -52,7 +52,7 @@ impl Doctor {
 
         let mut findings = Vec::new();
         let link = link_speed.or(machine.as_ref().and_then(|machine| machine.link_speed));
-        let used = self.cache.usage();
+        let used = self.cache.manage().usage();
         match &machine {
             Some(machine) => findings.extend(machine::judge(machine, &used)),
             None => findings.push(Finding::fail("tiers", "a memory tier hangs", "put it on tmpfs")),

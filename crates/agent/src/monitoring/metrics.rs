@@ -62,7 +62,7 @@ pub fn render(agent: &Agent) -> String {
     let slow = slow.map(|(peer, why)| (vec![("peer", peer.to_string()), ("reason", escape(&why))], 1));
     scrape.gauge("slow_peer", "Peers that this node goes around, or judges slow", slow);
 
-    let cache = agent.cache.counters();
+    let cache = agent.cache.manage().counters();
     for (name, help, value) in [
         ("evictions", "Versions evicted from a tier", cache.evictions),
         ("demotions", "Versions moved down a tier", cache.demotions),

@@ -15,6 +15,7 @@ use crate::{
         Demotion, Ledger,
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
+        credit::Credit,
         plan::{Hold, Need, RoomPlan, Spot, Step},
         version::{Claim, Purpose},
     },
@@ -261,7 +262,9 @@ impl Ticket {
         let free = ledger.free() - others;
         let credit = match growth.fits_in(free) {
             true => None,
-            false => Some(ledger.offer_credit(&self.items[debtor].manifest, layout, *growth, free)?),
+            false => {
+                Some(Credit::offer(&self.items[debtor].manifest, layout, *growth, free, ledger.freeing())?)
+            }
         };
         let mut spots = Vec::from_iter(spots.into_iter().enumerate());
         let (_, last) = spots.remove(debtor);

@@ -10,12 +10,7 @@ use chainload_model::{ChunkId, Manifest};
 
 use crate::{
     Tier,
-    ledger::{
-        Ledger,
-        backend::{PendingRemoval, TierBackend},
-        contents::Contents,
-        layout::Layout,
-    },
+    ledger::{contents::Contents, layout::Layout},
     space::Space,
 };
 
@@ -30,23 +25,21 @@ pub(crate) struct Credit {
     pages: HashSet<(usize, u64)>,
 }
 
-impl<M: TierBackend> Ledger<M> {
-    /// The credit on which a replica could begin, if it lacks `growth` and only `free` is there for it.
-    pub(crate) fn offer_credit(
-        &self,
+impl Credit {
+    /// For a replica that lacks `growth`, of which only `free` is free and at most `freeing` is coming free.
+    pub fn offer(
         manifest: &Manifest,
         layout: &Layout,
         growth: Space,
         free: Space,
-    ) -> Option<Credit> {
+        freeing: Space,
+    ) -> Option<Self> {
         let sizes = manifest
             .files()
             .iter()
             .zip(&layout.files)
             .map(|(file, &tier)| Space::only(tier, file.size))
             .sum();
-        let freeing =
-            self.removals.iter().filter(|removal| removal.is_under_way()).map(PendingRemoval::space).sum();
         // What it holds already, and all that is not the bytes of its files.
         let drawn = (layout.space - growth) + (layout.space - sizes);
         let owed = growth - free;
@@ -54,55 +47,22 @@ impl<M: TierBackend> Ledger<M> {
             owed[tier] == 0 || (layout.space - owed - drawn)[tier] > layout.space[tier] / HEAD_START_DIVISOR
         };
         (owed[Tier::Disk] == 0 && owed.fits_in(freeing) && Tier::ALL.into_iter().all(has_head_start))
-            .then(|| Credit { owed, drawn, pages: HashSet::new() })
+            .then(|| Self { owed, drawn, pages: HashSet::new() })
     }
 
-    /// Whether a chunk may be written now.
-    pub(crate) fn draw(&mut self, replica: &Contents, id: ChunkId) -> bool {
-        match self.find(replica.id) {
-            // A copy on disk was whole when it was claimed, and has rotted since. Its prefetch must ask again.
-            Some((version, entry)) if !entry.is_writable() => {
-                version.preempt.send_replace(());
-                return false;
-            }
-            Some((_, entry)) if entry.credit.is_some() => {}
-            _ => return true,
-        }
-        self.collect_freed();
-        let (page_bytes, chunk) = (self.tiers.huge_page_bytes(), replica.manifest.chunk(id));
-        let Some(credit) = self.entry_mut(replica.id).and_then(|entry| entry.credit.as_mut()) else {
-            return true;
-        };
+    /// Takes the pages of a chunk, unless they are still owed.
+    pub fn draw(&mut self, replica: &Contents, id: ChunkId, page_bytes: u64) -> bool {
+        let chunk = replica.manifest.chunk(id);
         let (tier, size) = (replica.layout.files[chunk.file], replica.manifest.files()[chunk.file].size);
         let pages = chunk.offset / page_bytes..(chunk.offset + u64::from(chunk.len)).div_ceil(page_bytes);
-        let new = pages.clone().filter(|&page| !credit.pages.contains(&(chunk.file, page)));
+        let new = pages.clone().filter(|&page| !self.pages.contains(&(chunk.file, page)));
         let bytes: u64 = new.map(|page| page_bytes.min(size - page * page_bytes)).sum();
-        let drawn = credit.drawn + Space::only(tier, bytes);
-        if credit.owed[tier] == 0 || (drawn + credit.owed)[tier] <= replica.layout.space[tier] {
-            credit.drawn = drawn;
-            credit.pages.extend(pages.map(|page| (chunk.file, page)));
-            return true;
+        let drawn = self.drawn + Space::only(tier, bytes);
+        let fits = self.owed[tier] == 0 || (drawn + self.owed)[tier] <= replica.layout.space[tier];
+        if fits {
+            self.drawn = drawn;
+            self.pages.extend(pages.map(|page| (chunk.file, page)));
         }
-        // A victim that cannot be removed after all is made up for by others.
-        if !(self.charged() - self.imminent()).fits_in(self.tiers.caps()) {
-            self.shrink_to_caps();
-        }
-        false
-    }
-
-    /// Moves removals on, and pays off what they have freed.
-    pub(super) fn collect_freed(&mut self) {
-        self.removals.retain_mut(PendingRemoval::poll);
-        let excess = self.charged() - self.tiers.caps();
-        for entry in self.versions.values_mut().flat_map(|version| &mut version.entries) {
-            entry.credit.take_if(|credit| {
-                credit.owed = credit.owed.least(excess);
-                credit.owed == Space::default()
-            });
-        }
-    }
-
-    pub(super) fn owed(&self) -> Space {
-        self.entries().filter_map(|(_, entry)| entry.credit.as_ref()).map(|credit| credit.owed).sum()
+        fits
     }
 }

@@ -12,7 +12,7 @@ pub(crate) mod version;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use chainload_model::{ChunkSet, Digest, Manifest};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest};
 use tokio::sync::{broadcast, watch};
 
 use crate::{
@@ -130,7 +130,8 @@ impl<M: TierBackend> Ledger<M> {
 
     /// No less than what the tiers really hold.
     pub(crate) fn used(&self) -> Space {
-        self.charged() - self.owed()
+        let owed = self.entries().filter_map(|(_, entry)| entry.credit.as_ref()).map(|credit| credit.owed);
+        self.charged() - owed.sum()
     }
 
     /// With what a load on credit has yet to get.
@@ -148,6 +149,32 @@ impl<M: TierBackend> Ledger<M> {
     /// What is about to be freed.
     fn imminent(&self) -> Space {
         self.removals.iter().filter(|removal| removal.is_imminent()).map(PendingRemoval::space).sum()
+    }
+
+    /// What is coming free, file by file, just now.
+    pub(crate) fn freeing(&self) -> Space {
+        self.removals.iter().filter(|removal| removal.is_under_way()).map(PendingRemoval::space).sum()
+    }
+
+    /// Whether a chunk may be written now.
+    pub(crate) fn draw(&mut self, replica: &Contents, id: ChunkId) -> bool {
+        match self.find(replica.id) {
+            // A copy on disk was whole when it was claimed, and has rotted since. Its prefetch must ask again.
+            Some((version, entry)) if !entry.is_writable() => {
+                version.preempt.send_replace(());
+                return false;
+            }
+            Some((_, entry)) if entry.credit.is_some() => self.collect_freed(),
+            _ => return true,
+        }
+        let page_bytes = self.tiers.huge_page_bytes();
+        let credit = self.entry_mut(replica.id).and_then(|entry| entry.credit.as_mut());
+        let may_write = credit.is_none_or(|credit| credit.draw(replica, id, page_bytes));
+        // A victim that cannot be removed after all is made up for by others.
+        if !may_write && !(self.charged() - self.imminent()).fits_in(self.tiers.caps()) {
+            self.shrink_to_caps();
+        }
+        may_write
     }
 
     /// Reserves a new replica at its whole size. Its folder is made later, outside the lock.
@@ -252,6 +279,18 @@ impl<M: TierBackend> Ledger<M> {
             }
         }
         self.collect_freed();
+    }
+
+    /// Moves removals on, and pays off what they have freed.
+    fn collect_freed(&mut self) {
+        self.removals.retain_mut(PendingRemoval::poll);
+        let excess = self.charged() - self.tiers.caps();
+        for entry in self.versions.values_mut().flat_map(|version| &mut version.entries) {
+            entry.credit.take_if(|credit| {
+                credit.owed = credit.owed.least(excess);
+                credit.owed == Space::default()
+            });
+        }
     }
 
     /// The state of either the disk or the memory tiers, for the planner.

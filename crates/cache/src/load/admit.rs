@@ -7,44 +7,42 @@ use std::{
 };
 
 use crate::{
-    AdmitError, Cache, Fill, Request, WaitingFor,
+    AdmitError, Fill, Request, WaitingFor,
     admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
+    load::{backup::Backups, restore::Copier},
+    shared::SharedLedger,
 };
 
 /// What admission counts its time from.
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Leaves the queue on drop.
-struct Queued<'a>(&'a Cache, Ticket);
+struct Queued<'a>(&'a SharedLedger, Ticket);
 
-impl Cache {
-    /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
-    /// each new reason for waiting. Drop the future to leave the queue.
+#[derive(Clone)]
+pub(crate) struct Admitter {
+    pub ledger: SharedLedger,
+    pub copier: Copier,
+    pub backups: Backups,
+}
+
+impl Admitter {
     pub async fn admit(
-        &self,
-        request: Request,
-        on_wait: impl FnMut(&WaitingFor),
-    ) -> Result<Arc<Fill>, AdmitError> {
-        Ok(self.admit_together(vec![request], on_wait).await?.remove(0))
-    }
-
-    /// Reserves all of these versions, or none, on the terms of the first. The fills are in the same order.
-    pub async fn admit_together(
         &self,
         requests: Vec<Request>,
         mut on_wait: impl FnMut(&WaitingFor),
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
-        let ticket = Ticket::take(&mut self.ledger(), requests);
-        let (mut queued, mut told) = (Queued(self, ticket), None);
+        let ticket = Ticket::take(&mut self.ledger.lock(), requests);
+        let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         let admitted = loop {
-            let is_unsaved = |ledger: &mut _, id| self.is_on_its_way_to_disk(ledger, id);
-            let decision = queued.1.poll(&mut self.ledger(), EPOCH.elapsed(), is_unsaved);
+            let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
+            let decision = queued.1.poll(&mut self.ledger.lock(), EPOCH.elapsed(), is_unsaved);
             let reason = match decision {
                 Decision::Enter(admitted) => break admitted,
                 Decision::Refuse(error) => return Err(error),
                 Decision::Wait(reason) => reason,
                 Decision::Demote(demotion) => {
-                    self.demote(demotion);
+                    self.backups.demote(demotion);
                     WaitingFor::Eviction
                 }
             };
@@ -56,7 +54,7 @@ impl Cache {
         drop(queued);
         let mut fills = Vec::new();
         for Admitted { claim, preempted } in admitted {
-            fills.push(self.create(Fill { cache: self.clone(), claim, preempted }).await?);
+            fills.push(self.create(Fill { copier: self.copier.clone(), claim, preempted }).await?);
         }
         Ok(fills)
     }
@@ -64,12 +62,10 @@ impl Cache {
     async fn create(&self, fill: Fill) -> Result<Arc<Fill>, AdmitError> {
         let replica = fill.replica().clone();
         if replica.is_on_disk() {
-            let cache = self.clone();
-            tokio::task::spawn_blocking(move || cache.create_on_disk(replica))
-                .await
-                .map_err(io::Error::other)??;
+            let disk = self.copier.disk.clone();
+            tokio::task::spawn_blocking(move || disk.create(replica)).await.map_err(io::Error::other)??;
         } else {
-            self.back_up(&mut self.ledger(), replica.manifest.digest());
+            self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             replica.create()?;
         }
         Ok(Arc::new(fill))
@@ -78,6 +74,6 @@ impl Cache {
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.1.leave(&mut self.0.ledger());
+        self.1.leave(&mut self.0.lock());
     }
 }

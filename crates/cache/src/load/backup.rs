@@ -12,26 +12,33 @@ use std::{
 use chainload_model::Digest;
 
 use crate::{
-    Cache, Placement, Tier,
+    Placement, Tier,
     admission::ticket::POLL_INTERVAL,
-    cache::{Claim, Demotion, Entry, Ledger, Version},
     ledger::{
         contents::ReplicaId,
         layout::Sizes,
         plan::{Need, Spot, Step},
         version::{Backup, Purpose, held_by},
     },
-    load::restore::Pace,
+    load::restore::{Copier, Pace},
+    shared::{Claim, Demotion, Entry, Ledger, SharedLedger, Version},
 };
 
-impl Cache {
+/// Starts and runs the threads that copy versions down.
+#[derive(Clone)]
+pub(crate) struct Backups {
+    pub ledger: SharedLedger,
+    pub copier: Copier,
+}
+
+impl Backups {
     /// Starts copying an accelerator replica to RAM.
-    pub(crate) fn demote(&self, Demotion { source, claim }: Demotion) {
-        let cache = self.clone();
+    pub fn demote(&self, Demotion { source, claim }: Demotion) {
+        let Self { ledger, copier } = self.clone();
         let work = move || {
             let copied =
-                claim.0.create().and_then(|()| cache.restore(&claim, Pace::Urgent, &AtomicBool::new(false)));
-            let mut ledger = cache.ledger();
+                claim.0.create().and_then(|()| copier.restore(&claim, Pace::Urgent, &AtomicBool::new(false)));
+            let mut ledger = ledger.lock();
             match copied {
                 Ok(_) => {
                     ledger.counters.demotions += 1;
@@ -48,17 +55,17 @@ impl Cache {
     }
 
     /// Keeps the disk's copy of a version up with memory's, until that stops growing.
-    pub(crate) fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
+    pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
         let Some(version) = ledger.versions.get_mut(&digest) else { return };
         let is_done = !is_behind(version) && !version.in_memory().any(Entry::is_loading);
         if is_done || version.backup == Backup::Running || ledger.tiers.root(Tier::Disk).is_none() {
             return;
         }
-        let (cache, thread) = (self.clone(), thread::Builder::new().name("cache-backup".into()));
+        let (backups, thread) = (self.clone(), thread::Builder::new().name("cache-backup".into()));
         let work = move || {
-            let Err(error) = cache.run_backup(digest) else { return };
+            let Err(error) = backups.run_backup(digest) else { return };
             tracing::warn!(version = digest.short(), %error, "not kept on disk");
-            let mut ledger = cache.ledger();
+            let mut ledger = backups.ledger.lock();
             ledger.counters.disk_errors += 1;
             set_backup(&mut ledger, digest, Backup::GaveUp);
         };
@@ -66,7 +73,7 @@ impl Cache {
     }
 
     /// Would evicting this memory replica now lose chunks that the disk is about to have?
-    pub(crate) fn is_on_its_way_to_disk(&self, ledger: &mut Ledger, id: ReplicaId) -> bool {
+    pub fn is_on_its_way_to_disk(&self, ledger: &mut Ledger, id: ReplicaId) -> bool {
         let in_memory = ledger.find(id).filter(|(_, entry)| !entry.replica.is_on_disk());
         let Some((digest, backup)) = in_memory.map(|(version, _)| (version.model.digest, version.backup))
         else {
@@ -83,13 +90,13 @@ impl Cache {
         claim.0.create()?;
         let mut synced = false;
         loop {
-            if self.ledger().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
-                synced &= self.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
+            if self.ledger.lock().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
+                synced &= self.copier.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
             } else if !claim.0.is_complete() && self.reserve_disk(digest).is_none() {
                 // It was whole, has rotted, and there is no room to mend it.
                 return Ok(());
             }
-            let mut ledger = self.ledger();
+            let mut ledger = self.ledger.lock();
             let version = &ledger.versions[&digest];
             if is_behind(version) || version.in_memory().any(Entry::is_loading) {
                 drop(ledger);
@@ -109,7 +116,7 @@ impl Cache {
     /// `None` if the version is gone, or the disk has no room that can be had.
     fn reserve_disk(&self, digest: Digest) -> Option<Arc<Claim>> {
         loop {
-            let mut ledger = self.ledger();
+            let mut ledger = self.ledger.lock();
             ledger.refresh();
             let version = ledger.versions.get(&digest)?;
             let (name, manifest) = (version.model.name.clone(), version.manifest.clone());

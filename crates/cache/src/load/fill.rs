@@ -14,8 +14,14 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use tokio::sync::watch;
 
 use crate::{
-    Arrivals, Cache, Offer, Slot, SlotError, Tier, View, admission::ticket::POLL_INTERVAL, cache::Claim,
-    load::restore::Pace, tiers::replica::Replica,
+    Arrivals, Offer, Slot, SlotError, Tier, View,
+    admission::ticket::POLL_INTERVAL,
+    load::{
+        race::Race,
+        restore::{Copier, Pace},
+    },
+    shared::Claim,
+    tiers::replica::Replica,
 };
 
 /// Looking at a file takes some 8 µs, so up to here the caller's thread can do it.
@@ -26,7 +32,7 @@ const QUICK_DEPTH: usize = 6;
 /// Fills of one version share one reservation and one set of chunks. It cannot be evicted while any of
 /// them, or any of their slots, lives. After that, an unfinished one keeps its chunks and gives back the rest.
 pub struct Fill {
-    pub(super) cache: Cache,
+    pub(super) copier: Copier,
     pub(super) claim: Arc<Claim>,
     pub(super) preempted: Option<watch::Receiver<()>>,
 }
@@ -41,7 +47,7 @@ pub enum SealError {
 }
 
 #[derive(Default)]
-pub(super) struct CancelOnDrop(pub Arc<AtomicBool>);
+struct CancelOnDrop(Arc<AtomicBool>);
 
 impl Fill {
     pub(super) fn replica(&self) -> &Arc<Replica> {
@@ -75,7 +81,7 @@ impl Fill {
     /// # Panics
     /// If the version has no such chunk.
     pub fn slot(&self, id: ChunkId) -> Result<Slot, SlotError> {
-        Ok(Slot::open(&self.cache, &self.claim, id)?.watched_by(&self.cache))
+        Ok(Slot::open(&self.copier.ledger, &self.claim, id)?.watched_by(&self.copier.disk))
     }
 
     /// Copies in every missing chunk that the node has in another tier or another version, and returns
@@ -86,18 +92,32 @@ impl Fill {
 
     /// The same, but does not read the `spared` chunks from disk.
     pub async fn restore_except(&self, spared: ChunkSet) -> io::Result<u64> {
-        if self.is_complete() || self.held_bytes() == 0 && self.cache.ledger().entries().count() == 1 {
+        if self.is_complete() || self.held_bytes() == 0 && self.copier.ledger.lock().entries().count() == 1 {
             return Ok(0);
         }
         let cancel = CancelOnDrop::default();
-        let (cache, claim, cancelled) = (self.cache.clone(), self.claim.clone(), cancel.0.clone());
+        let (copier, claim, cancelled) = (self.copier.clone(), self.claim.clone(), cancel.0.clone());
         let copied = tokio::task::spawn_blocking(move || {
-            cache.verify_untracked(&claim.0)?;
-            cache.restore_except(&claim, &spared, Pace::Urgent, &cancelled)
+            copier.verifier.verify_untracked(&claim.0)?;
+            copier.restore_except(&claim, &spared, Pace::Urgent, &cancelled)
         })
         .await??;
-        self.cache.ledger().counters.restored_bytes += copied;
+        self.copier.ledger.lock().counters.restored_bytes += copied;
         Ok(copied)
+    }
+
+    /// The missing chunks that the version's copy on disk holds, unless the disk hangs.
+    pub fn on_disk(&self) -> ChunkSet {
+        Race::new(&self.copier, &self.claim).map(|race| race.chunks()).unwrap_or_default()
+    }
+
+    /// Goes once through [`Self::on_disk`], leaving out what others have written or are writing. `on_landed`
+    /// hears of each chunk that it lands. Only the target's errors are errors. Drop the future to stop.
+    pub async fn race(&self, on_landed: impl Fn(ChunkId) + Send + Sync + 'static) -> io::Result<()> {
+        let race = Race::new(&self.copier, &self.claim).filter(|race| !race.chunks().is_empty());
+        let (Some(race), cancel) = (race, CancelOnDrop::default()) else { return Ok(()) };
+        let cancelled = cancel.0.clone();
+        tokio::task::spawn_blocking(move || race.run(&cancelled, on_landed)).await?
     }
 
     /// Ends when a reader needs this prefetch's space: drop the fill, and ask to be admitted again.
@@ -112,7 +132,7 @@ impl Fill {
     /// Readies a complete version for its readers, and gives its directory: exactly the version's files,
     /// read-only. One on disk is synced instead, and gives `None`.
     pub async fn seal(&self) -> Result<Option<PathBuf>, SealError> {
-        let (cache, replica) = (self.cache.clone(), self.replica().clone());
+        let (Copier { disk, verifier, .. }, replica) = (self.copier.clone(), self.replica().clone());
         let has_suspects = || !self.replica().suspects.lock().is_empty();
         while has_suspects() && replica.checking.is_locked() {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -121,17 +141,15 @@ impl Fill {
             return Err(SealError::Incomplete);
         }
         if replica.is_on_disk() {
-            tokio::task::spawn_blocking(move || cache.sync_to_disk(replica))
-                .await
-                .map_err(io::Error::other)??;
+            tokio::task::spawn_blocking(move || disk.sync(replica)).await.map_err(io::Error::other)??;
             return Ok(None);
         }
-        if has_suspects() || !is_quick_to_look_at(&replica.manifest) || !replica.is_sealed() {
+        if has_suspects() || !is_quick_to_look_at(&replica.manifest) || !replica.model_dir.is_sealed() {
             let (asked, mut turn) = (Instant::now(), replica.turn.clone().lock_owned().await);
             if has_suspects() || turn.is_none_or(|began| began <= asked) {
                 let seal = move || {
                     let began = Instant::now();
-                    cache.seal(&replica).map(|()| *turn = replica.is_complete().then_some(began))
+                    verifier.seal(&replica).map(|()| *turn = replica.is_complete().then_some(began))
                 };
                 tokio::task::spawn_blocking(seal).await.map_err(io::Error::other)??;
             }
@@ -140,32 +158,32 @@ impl Fill {
             return Err(SealError::Incomplete);
         }
         // Drops the replica that this one was promoted from.
-        self.cache.ledger().refresh();
-        Ok(Some(self.replica().model_dir().shown()))
+        self.copier.ledger.lock().refresh();
+        Ok(Some(self.replica().model_dir.path().shown()))
     }
 
     /// Readies a version in memory for readers that take its files as they land, and tells which have.
     pub async fn open_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
-        let (cache, replica) = (self.cache.clone(), self.replica().clone());
+        let (verifier, replica) = (self.copier.verifier.clone(), self.replica().clone());
         let turn = replica.turn.clone().lock_owned().await;
-        tokio::task::spawn_blocking(move || cache.open_early(&replica).map(|()| drop(turn))).await??;
-        Ok(self.replica().arrivals.subscribe())
+        tokio::task::spawn_blocking(move || verifier.open_early(&replica).map(|()| drop(turn))).await??;
+        Ok(self.replica().early_dir.arrivals())
     }
 
     /// The same, without looking at the files again if this agent has opened it early already.
     pub async fn follow_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
-        let arrivals = self.replica().arrivals.subscribe();
+        let arrivals = self.replica().early_dir.arrivals();
         if arrivals.borrow().is_some() { Ok(arrivals) } else { self.open_early().await }
     }
 
     /// What readers are given. [`Self::show`] makes it lead to this fill's files.
     pub fn stable_path(&self) -> PathBuf {
-        self.replica().stable_path().shown()
+        self.replica().stable_path().link().shown()
     }
 
     /// Returns false if a reader is using the stable path, and would lose files by it.
     pub fn show(&self, view: View) -> io::Result<bool> {
-        let _ledger = self.cache.ledger();
+        let _ledger = self.copier.ledger.lock();
         self.replica().show(view)
     }
 
@@ -173,7 +191,7 @@ impl Fill {
     pub fn offer_lease(&self) -> io::Result<Offer> {
         let leases = self.replica().leases().ok_or(io::ErrorKind::Unsupported)?;
         // Or the new file might be cleared away before it is locked.
-        let _ledger = self.cache.ledger();
+        let _ledger = self.copier.ledger.lock();
         let mut offers = self.replica().offers_until_sweep.lock();
         *offers = offers.checked_sub(1).map_or_else(|| leases.sweep(), Ok)?;
         leases.offer(&self.replica().home().shown())

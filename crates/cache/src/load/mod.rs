@@ -2,7 +2,6 @@
 
 pub(crate) mod admit;
 pub(crate) mod backup;
-pub(crate) mod disk_prefetch;
 pub(crate) mod fill;
 pub(crate) mod race;
 pub(crate) mod restore;

@@ -4,19 +4,19 @@
 //! is slow or hangs holds up no fetch. Each node reads in an order of its own, so that when a whole fleet
 //! restarts, its disks read different chunks first and its links pass them on.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use rustix::fs::{Advice, fadvise};
 
 use crate::{
-    Cache, CommitError, Fill, Slot,
-    cache::Claim,
-    load::{
-        fill::CancelOnDrop,
-        restore::{in_parallel, threads_for},
-    },
-    recovery::disk::DiskThread,
+    CommitError, Slot,
+    disk::DiskThread,
+    load::restore::{Copier, in_parallel, threads_for},
+    shared::Claim,
     tiers::replica::Replica,
 };
 
@@ -24,62 +24,59 @@ use crate::{
 /// so sources seldom pick the same chunk, and at 17 GB it still lets files arrive roughly in order of name.
 const RUN_CHUNKS: usize = 4096;
 
-impl Fill {
-    /// The missing chunks that the version's copy on disk holds, unless the disk hangs.
-    pub fn on_disk(&self) -> ChunkSet {
-        self.disk_copy().map(|copy| copy.held().without(&self.claim.0.held())).unwrap_or_default()
-    }
-
-    /// Goes once through [`Self::on_disk`], leaving out what others have written or are writing. `on_landed`
-    /// hears of each chunk that it lands. Only the target's errors are errors. Drop the future to stop.
-    pub async fn race(&self, on_landed: impl Fn(ChunkId) + Send + Sync + 'static) -> io::Result<()> {
-        let chunks = self.on_disk();
-        let Some(source) = self.disk_copy().filter(|_| !chunks.is_empty()) else { return Ok(()) };
-        let cancel = CancelOnDrop::default();
-        let (cache, claim, cancelled) = (self.cache.clone(), self.claim.clone(), cancel.0.clone());
-        tokio::task::spawn_blocking(move || {
-            let _unhurried = cache.stop_read_ahead(&source, &chunks);
-            let order = reading_order(&source.manifest, &chunks);
-            in_parallel(&order, threads_for(order.len(), &source.manifest), |&id, helper| {
-                if cache.await_room(&claim, id, &cancelled) && cache.race_for(&source, &claim, id, helper)? {
-                    cache.ledger().counters.restored_bytes += u64::from(source.manifest.chunk(id).len);
-                    on_landed(id);
-                }
-                Ok(())
-            })
-        })
-        .await?
-    }
-
-    fn disk_copy(&self) -> Option<Arc<Replica>> {
-        let (ledger, target) = (self.cache.ledger(), &self.claim.0);
-        let copy = &ledger.versions.get(&target.manifest.digest())?.on_disk()?.replica;
-        (copy.id != target.id && !self.cache.watchdog.is_hanging()).then(|| copy.clone())
-    }
+/// A replica that is being filled, and its version's copy on disk.
+pub(crate) struct Race {
+    copier: Copier,
+    source: Arc<Replica>,
+    target: Arc<Claim>,
 }
 
-impl Cache {
+impl Race {
+    /// `None` if there is no copy on disk, or the disk hangs.
+    pub fn new(copier: &Copier, target: &Arc<Claim>) -> Option<Self> {
+        let source =
+            copier.ledger.lock().versions.get(&target.0.manifest.digest())?.on_disk()?.replica.clone();
+        (source.id != target.0.id && !copier.disk.watchdog.is_hanging()).then(|| Self {
+            copier: copier.clone(),
+            source,
+            target: target.clone(),
+        })
+    }
+
+    pub fn chunks(&self) -> ChunkSet {
+        self.source.held().without(&self.target.0.held())
+    }
+
+    /// Blocks.
+    pub fn run(&self, cancelled: &AtomicBool, on_landed: impl Fn(ChunkId) + Sync) -> io::Result<()> {
+        let (chunks, manifest) = (self.chunks(), &self.source.manifest);
+        let _unhurried = self.stop_read_ahead(&chunks);
+        let order = reading_order(manifest, &chunks);
+        in_parallel(&order, threads_for(order.len(), manifest), |&id, helper| {
+            if self.copier.await_room(&self.target, id, cancelled) && self.read(id, helper)? {
+                self.copier.ledger.lock().counters.restored_bytes += u64::from(manifest.chunk(id).len);
+                on_landed(id);
+            }
+            Ok(())
+        })
+    }
+
     /// The kernel would read ahead into chunks that peers are about to send. It does not while this is held.
-    fn stop_read_ahead(&self, source: &Arc<Replica>, chunks: &ChunkSet) -> Option<impl Sized + use<>> {
-        let (source, any) = (source.clone(), chunks.min()?);
-        let file = self.ask_disk(move || source.extent(any))?.ok()?.file;
+    fn stop_read_ahead(&self, chunks: &ChunkSet) -> Option<impl Sized + use<>> {
+        let (source, any) = (self.source.clone(), chunks.min()?);
+        let file = self.copier.disk.ask(move || source.extent(any))?.ok()?.file;
         fadvise(&file, 0, None, Advice::Random).ok().map(|()| file)
     }
 
     /// Returns whether the disk won.
-    fn race_for(
-        &self,
-        source: &Arc<Replica>,
-        claim: &Arc<Claim>,
-        id: ChunkId,
-        helper: &mut DiskThread,
-    ) -> io::Result<bool> {
-        if claim.0.holds(id) || claim.0.chunks.lock().writing.contains(id) {
+    fn read(&self, id: ChunkId, helper: &mut DiskThread) -> io::Result<bool> {
+        let Self { copier: Copier { ledger, disk, .. }, source, target } = self;
+        if target.0.holds(id) || target.0.chunks.lock().writing.contains(id) {
             return Ok(false);
         }
         let mut slot = None;
-        let was_read = self.read_disk(source, id, helper, |piece| {
-            slot.get_or_insert_with(|| Slot::open(self, claim, id))
+        let was_read = disk.read(source, id, helper, |piece| {
+            slot.get_or_insert_with(|| Slot::open(ledger, target, id))
                 .iter_mut()
                 .try_for_each(|slot| slot.write(piece))
         })?;
@@ -88,7 +85,7 @@ impl Cache {
             Some(Ok(())) => Ok(true),
             Some(Err(CommitError::Io(error))) => Err(error),
             Some(Err(CommitError::Mismatch)) => {
-                self.report_rot(source, id);
+                disk.report_rot(source, id);
                 Ok(false)
             }
         }

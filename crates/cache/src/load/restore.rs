@@ -13,10 +13,15 @@ use std::{
 };
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
+use parking_lot::MutexGuard;
 
 use crate::{
-    Cache, CommitError, Slot, admission::ticket::POLL_INTERVAL, cache::Claim,
-    load::disk_prefetch::await_backup, recovery::disk::DiskThread, tiers::replica::Replica,
+    CommitError, Slot,
+    admission::ticket::POLL_INTERVAL,
+    disk::{Disk, DiskThread, STALL_TIMEOUT, hangs},
+    recovery::reverify::Verifier,
+    shared::{Claim, SharedLedger},
+    tiers::replica::Replica,
 };
 
 /// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.
@@ -38,14 +43,22 @@ struct Pair {
     to: ChunkId,
 }
 
-impl Cache {
+/// Copies chunks between this node's replicas.
+#[derive(Clone)]
+pub(crate) struct Copier {
+    pub ledger: SharedLedger,
+    pub disk: Disk,
+    pub verifier: Verifier,
+}
+
+impl Copier {
     /// Blocks. Returns the bytes copied. Only the target's errors are errors; a bad source is skipped,
     /// even one on a disk that hangs.
-    pub(crate) fn restore(&self, claim: &Arc<Claim>, pace: Pace, cancelled: &AtomicBool) -> io::Result<u64> {
+    pub fn restore(&self, claim: &Arc<Claim>, pace: Pace, cancelled: &AtomicBool) -> io::Result<u64> {
         self.restore_except(claim, &ChunkSet::default(), pace, cancelled)
     }
 
-    pub(crate) fn restore_except(
+    pub fn restore_except(
         &self,
         claim: &Arc<Claim>,
         spared: &ChunkSet,
@@ -56,7 +69,8 @@ impl Cache {
         let is_prefetch = target.is_on_disk() && pace == Pace::Urgent;
         let _copying = if is_prefetch { await_backup(target)? } else { target.copying.lock() };
         let is_other_version = |source: &Replica| source.manifest.digest() != target.manifest.digest();
-        let mut sources: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
+        let mut sources: Vec<_> =
+            self.ledger.lock().entries().map(|(_, entry)| entry.replica.clone()).collect();
         sources.retain(|source| {
             source.id != target.id
                 && (pace == Pace::Urgent || !(source.is_on_disk() || is_other_version(source)))
@@ -102,9 +116,9 @@ impl Cache {
     }
 
     /// Blocks while the chunk's space is still being freed. Returns false if cancelled.
-    pub(super) fn await_room(&self, claim: &Claim, id: ChunkId, cancelled: &AtomicBool) -> bool {
+    pub fn await_room(&self, claim: &Claim, id: ChunkId, cancelled: &AtomicBool) -> bool {
         while !cancelled.load(Relaxed) {
-            if claim.0.holds(id) || self.ledger().draw(&claim.0, id) {
+            if claim.0.holds(id) || self.ledger.lock().draw(&claim.0, id) {
                 return true;
             }
             thread::sleep(POLL_INTERVAL);
@@ -120,13 +134,13 @@ impl Cache {
         pace: Pace,
         helper: &mut DiskThread,
     ) -> io::Result<u64> {
-        let mut slot = match Slot::open(self, claim, pair.to) {
-            Ok(slot) if pace == Pace::Urgent => slot.watched_by(self),
+        let mut slot = match Slot::open(&self.ledger, claim, pair.to) {
+            Ok(slot) if pace == Pace::Urgent => slot.watched_by(&self.disk),
             Ok(slot) => slot,
             Err(_) => return Ok(0),
         };
         let was_read = match source.is_on_disk() {
-            true => self.read_disk(source, pair.from, helper, |piece| slot.write(piece))?,
+            true => self.disk.read(source, pair.from, helper, |piece| slot.write(piece))?,
             false => self.read_memory(source, pair.from, &mut slot)?,
         };
         match was_read.then(|| slot.commit()) {
@@ -134,7 +148,10 @@ impl Cache {
             Some(Ok(())) => Ok(source.manifest.chunk(pair.from).len.into()),
             Some(Err(CommitError::Io(error))) => Err(error),
             Some(Err(CommitError::Mismatch)) => {
-                self.report_rot(source, pair.from);
+                match source.is_on_disk() {
+                    true => self.disk.report_rot(source, pair.from),
+                    false => self.verifier.suspect(source, pair.from),
+                }
                 Ok(0)
             }
         }
@@ -147,7 +164,7 @@ impl Cache {
         let extent = match source.extent(id) {
             Ok(extent) => extent,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.report_rot(source, id);
+                self.verifier.suspect(source, id);
                 return Ok(false);
             }
             Err(_) => return Ok(false),
@@ -186,6 +203,18 @@ pub(super) fn in_parallel<T: Sync>(
             .into_iter()
             .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
     })
+}
+
+/// Takes the turn to copy into a disk replica. Its backup has no time limit, so is waited for only while chunks land.
+fn await_backup(replica: &Replica) -> io::Result<MutexGuard<'_, ()>> {
+    loop {
+        let held = replica.held();
+        match replica.copying.try_lock_for(STALL_TIMEOUT) {
+            Some(turn) => return Ok(turn),
+            None if replica.held() == held => return Err(hangs()),
+            None => {}
+        }
+    }
 }
 
 fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {

@@ -9,10 +9,9 @@ use std::{
 use chainload_model::{ChunkId, Digest};
 
 use crate::{
-    Cache, Window,
-    cache::Claim,
-    crash,
-    recovery::disk::hangs,
+    Window, crash,
+    disk::{Disk, hangs},
+    shared::{Claim, SharedLedger},
     tiers::{coded::DiskWindow, files::open_for_writing},
 };
 
@@ -51,12 +50,12 @@ struct Writer {
     claim: Arc<Claim>,
     id: ChunkId,
     /// Set if the chunk is for the disk, and its writer must not hang with that.
-    watched_by: Option<Cache>,
+    watched_by: Option<Disk>,
 }
 
 impl Slot {
-    pub(crate) fn open(cache: &Cache, claim: &Arc<Claim>, id: ChunkId) -> Result<Self, SlotError> {
-        if !claim.0.holds(id) && !cache.ledger().draw(&claim.0, id) {
+    pub(crate) fn open(ledger: &SharedLedger, claim: &Arc<Claim>, id: ChunkId) -> Result<Self, SlotError> {
+        if !claim.0.holds(id) && !ledger.lock().draw(&claim.0, id) {
             return Err(SlotError::NoRoomYet);
         }
         let mut chunks = claim.0.chunks.lock();
@@ -75,8 +74,8 @@ impl Slot {
         })
     }
 
-    pub(crate) fn watched_by(mut self, cache: &Cache) -> Self {
-        self.writer.watched_by = self.writer.claim.0.is_on_disk().then(|| cache.clone());
+    pub(crate) fn watched_by(mut self, disk: &Disk) -> Self {
+        self.writer.watched_by = self.writer.claim.0.is_on_disk().then(|| disk.clone());
         self
     }
 
@@ -142,8 +141,8 @@ impl Writer {
         &self,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let Some(cache) = &self.watched_by else { return call() };
-        cache.ask_disk(call).ok_or_else(hangs)?
+        let Some(disk) = &self.watched_by else { return call() };
+        disk.ask(call).ok_or_else(hangs)?
     }
 
     fn open_window(&self) -> io::Result<Box<dyn Window>> {
@@ -151,7 +150,7 @@ impl Writer {
         let chunk = replica.manifest.chunk(self.id);
         // A failing disk under a mapping would be a SIGBUS.
         let window = if replica.is_on_disk() {
-            let (path, start) = replica.locate(chunk.file);
+            let (path, start) = replica.folders.locate(chunk.file);
             let file = self.watch(move || open_for_writing(&path))?;
             DiskWindow::open(file, start + chunk.offset, chunk)
         } else {

@@ -1,6 +1,5 @@
-//! Getting back to a sound state, after a restart, after bytes have rotted, and when the disk hangs.
+//! Getting back to a sound state, after a restart and after bytes have rotted.
 
-pub(crate) mod disk;
 pub(crate) mod restart;
 pub(crate) mod reverify;
 pub(crate) mod scrub;

@@ -14,7 +14,7 @@ use std::{
 use chainload_model::{ChunkId, ChunkSet, Digest};
 
 use crate::{
-    Cache,
+    shared::SharedLedger,
     tiers::{
         files::{open_for_reading, open_for_writing, own_file},
         replica::{REVERIFYING, Replica},
@@ -27,39 +27,36 @@ const CHECK_THREADS: usize = 8;
 const CHUNKS_PER_THREAD: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 
-impl Cache {
-    /// A peer says that a chunk from this node failed its checksum. Those from disk were verified as they left.
-    pub fn report_mismatch(&self, version: Digest, id: ChunkId) {
-        let replicas = self.ledger().versions.get(&version).map(|version| version.replicas());
-        for replica in replicas.iter().flatten().filter(|replica| !replica.is_on_disk() && replica.holds(id))
-        {
-            self.suspect(replica, id);
-        }
-    }
+#[derive(Clone)]
+pub(crate) struct Verifier {
+    pub ledger: SharedLedger,
+}
 
-    pub(crate) fn suspect(&self, replica: &Arc<Replica>, id: ChunkId) {
+impl Verifier {
+    /// Has the chunk verified again, on another thread.
+    pub fn suspect(&self, replica: &Arc<Replica>, id: ChunkId) {
         let mut suspects = replica.suspects.lock();
         if suspects.insert(id) && suspects.len() == 1 {
-            let (cache, replica) = (self.clone(), replica.clone());
+            let (verifier, replica) = (self.clone(), replica.clone());
             // If this fails, the next reader or scrub verifies it.
-            _ = thread::Builder::new().name("cache-check".into()).spawn(move || cache.reverify(&replica));
+            _ = thread::Builder::new().name("cache-check".into()).spawn(move || verifier.reverify(&replica));
         }
     }
 
     /// Blocks. Readies a replica in memory for readers, unless it turns out to lack chunks.
-    pub(crate) fn seal(&self, replica: &Replica) -> io::Result<()> {
+    pub fn seal(&self, replica: &Replica) -> io::Result<()> {
         self.reverify(replica)?;
         let _turn = replica.checking.lock();
         if !replica.is_complete() {
             return Ok(());
         }
-        replica.open_folders()?;
+        replica.model_dir.open_folders()?;
         self.verify_files(replica)?;
-        if replica.is_complete() { replica.close_folders() } else { Ok(()) }
+        if replica.is_complete() { replica.model_dir.close_folders() } else { Ok(()) }
     }
 
     /// Blocks. The same for a reader that takes files as they land.
-    pub(crate) fn open_early(&self, replica: &Replica) -> io::Result<()> {
+    pub fn open_early(&self, replica: &Replica) -> io::Result<()> {
         self.reverify(replica)?;
         let _turn = replica.checking.lock();
         self.verify_files(replica)?;
@@ -67,7 +64,7 @@ impl Cache {
     }
 
     /// Blocks. Due before a load builds on chunks that an earlier one left.
-    pub(crate) fn verify_untracked(&self, replica: &Replica) -> io::Result<()> {
+    pub fn verify_untracked(&self, replica: &Replica) -> io::Result<()> {
         let _turn = replica.checking.lock();
         if replica.is_on_disk() { Ok(()) } else { self.verify_files(replica) }
     }
@@ -77,8 +74,8 @@ impl Cache {
         for file in (0..replica.layout.files.len()).filter(|&file| replica.has_begun(file)) {
             let is_whole = replica.holds_file(file);
             let observe = || {
-                let is_intact = replica.tracker.is_intact(file, &replica.locate(file).0);
-                (!is_intact).then(|| replica.observe_afresh(file)).transpose()
+                let is_intact = replica.model_dir.is_intact(file);
+                (!is_intact).then(|| replica.model_dir.observe_afresh(file)).transpose()
             };
             let changed =
                 if is_whole { observe() } else { replica.unless_writing(file, observe).unwrap_or(Ok(None)) };
@@ -86,17 +83,18 @@ impl Cache {
                 let held = replica.held().common(&replica.manifest.chunks_of_file(file).collect());
                 let rotten = find_rotten(replica, &held)?;
                 self.forget(replica, &rotten);
-                observed.into_iter().for_each(|observed| replica.tracker.begin(file, observed));
+                observed.into_iter().for_each(|observed| replica.model_dir.tracker.begin(file, observed));
             }
             if is_whole && replica.holds_file(file) {
-                replica.finish(file)?;
+                replica.model_dir.finish(file)?;
+                replica.update_gate(file);
             }
         }
         Ok(())
     }
 
     /// Blocks.
-    pub(crate) fn reverify(&self, replica: &Replica) -> io::Result<()> {
+    pub fn reverify(&self, replica: &Replica) -> io::Result<()> {
         let _turn = replica.checking.lock();
         let note = replica.home().join(REVERIFYING);
         loop {
@@ -118,7 +116,7 @@ impl Cache {
 
     fn forget(&self, replica: &Replica, rotten: &ChunkSet) {
         // Its files may only have been evicted under our feet.
-        if rotten.is_empty() || self.ledger().find(replica.id).is_none() {
+        if rotten.is_empty() || self.ledger.lock().find(replica.id).is_none() {
             return;
         }
         rotten.iter().for_each(|id| _ = replica.forget(id));
@@ -128,17 +126,17 @@ impl Cache {
             readers = ?Vec::from_iter(readers.iter().map(|reader| reader.pid)),
             "bytes in memory have changed; the next load fetches them again, but restart the readers that have them"
         );
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger.lock();
         ledger.counters.rotten_chunks += rotten.len();
         let _ = ledger.losses.send(replica.manifest.digest());
     }
 }
 
 /// An error says nothing about the chunk.
-pub(crate) fn is_sound(replica: &Replica, id: ChunkId) -> io::Result<bool> {
+pub fn is_sound(replica: &Replica, id: ChunkId) -> io::Result<bool> {
     let chunk = replica.manifest.chunk(id);
     // By its path, since the file that is open for peers may have been replaced.
-    let path = replica.locate(chunk.file).0;
+    let path = replica.model_dir.place(chunk.file);
     if own_file(&path).is_none() {
         return Ok(false);
     }

@@ -1,21 +1,15 @@
-//! Finds rot in what the node holds: a chunk at a time while the node is idle, and whenever a chunk is
-//! read from disk for a peer. A peer learns of one rotten chunk at each try, and waits longer after each, so
-//! a disk replica that has shown more than one is checked from end to end.
+//! Finds rot in what the node holds, a chunk at a time while the node is idle.
 
-use std::{
-    io::Write,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    thread,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use chainload_model::{ChunkId, Digest, VerifiedChunk};
+use chainload_model::ChunkId;
 use rustix::fs::{Advice, fadvise};
 
 use crate::{
-    Cache,
+    disk::Disk,
     ledger::contents::ReplicaId,
-    recovery::{disk::DiskThread, reverify::is_sound},
+    recovery::reverify::{Verifier, is_sound},
+    shared::SharedLedger,
     tiers::replica::Replica,
 };
 
@@ -26,20 +20,21 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 /// Goes round and round all the chunks in all the tiers.
 pub struct Scrubber {
-    cache: Cache,
+    ledger: SharedLedger,
+    disk: Disk,
+    verifier: Verifier,
     period: Duration,
     next: (ReplicaId, ChunkId),
 }
 
 impl Scrubber {
-    /// One round takes `period`, or longer if there is too much to check at a gentle rate.
-    pub fn new(cache: Cache, period: Duration) -> Self {
-        Self { cache, period, next: (0, 0) }
+    pub(crate) fn new(ledger: SharedLedger, disk: Disk, verifier: Verifier, period: Duration) -> Self {
+        Self { ledger, disk, verifier, period, next: (0, 0) }
     }
 
     /// Blocks. Checks one chunk, and returns how long to pause. `None` if there is none, or a tier is being filled.
     pub fn step(&mut self) -> Option<Duration> {
-        let ledger = self.cache.ledger();
+        let ledger = self.ledger.lock();
         if ledger.entries().any(|(_, entry)| entry.is_claimed() && !entry.replica.is_complete()) {
             return None;
         }
@@ -66,56 +61,17 @@ impl Scrubber {
         if replica.is_on_disk() {
             // Or the page cache would answer for the disk.
             let source = replica.clone();
-            self.cache.ask_disk(move || {
+            self.disk.ask(move || {
                 let extent = source.extent(id).ok()?;
                 fadvise(&extent.file, extent.offset, u64::from(extent.len).try_into().ok(), Advice::DontNeed)
                     .ok()
             });
-            self.cache.verify_on_disk(replica, id);
+            self.disk.read_verified(replica, id);
         } else {
             if is_sound(replica, id).is_ok_and(|sound| !sound) {
                 replica.suspects.lock().insert(id);
             }
-            let _ = self.cache.reverify(replica);
+            let _ = self.verifier.reverify(replica);
         }
-    }
-}
-
-impl Cache {
-    /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten.
-    pub fn chunk_from_disk(&self, version: Digest, id: ChunkId) -> Option<VerifiedChunk> {
-        self.verify_on_disk(&self.holder_of(version, id, true)?, id)
-    }
-
-    fn verify_on_disk(&self, replica: &Arc<Replica>, id: ChunkId) -> Option<VerifiedChunk> {
-        let verified = self.verify(replica, id, &mut DiskThread::default());
-        let was_rotten = verified.is_none() && !replica.held().contains(id);
-        if was_rotten && replica.rot_met.fetch_add(1, Relaxed) == 1 {
-            let (cache, replica) = (self.clone(), replica.clone());
-            _ = thread::Builder::new().name("cache-scrub".into()).spawn(move || cache.scrub(&replica));
-        }
-        verified
-    }
-
-    fn scrub(&self, replica: &Arc<Replica>) {
-        let mut helper = DiskThread::default();
-        for id in replica.held().iter() {
-            // Neither sound nor forgotten: the copy was evicted, or the disk hangs.
-            if self.verify(replica, id, &mut helper).is_none() && replica.held().contains(id) {
-                break;
-            }
-        }
-        replica.rot_met.store(0, Relaxed);
-    }
-
-    fn verify(&self, replica: &Arc<Replica>, id: ChunkId, helper: &mut DiskThread) -> Option<VerifiedChunk> {
-        let chunk = replica.manifest.chunk(id);
-        let mut bytes = Vec::with_capacity(chunk.len as usize);
-        self.read_disk(replica, id, helper, |piece| bytes.write_all(piece)).ok()?.then_some(())?;
-        let verified = VerifiedChunk::check(bytes, chunk.hash).ok();
-        if verified.is_none() {
-            self.report_rot(replica, id);
-        }
-        verified
     }
 }

@@ -78,7 +78,7 @@ async fn a_load_that_leaves_the_queue_or_waits_on_a_pin_holds_nobody_up() {
     drop(first);
     drop(second.await.unwrap());
 
-    cache.pin(held.digest()).unwrap();
+    cache.manage().pin(held.digest()).unwrap();
     let _first = queue(&cache, big.request(Memory)).await;
     small.load(&cache).await;
 }

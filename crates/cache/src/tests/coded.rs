@@ -67,7 +67,7 @@ async fn rot_in_any_part_of_a_coding_costs_that_chunk() {
         file.write_all_at(&[!fs::read(&data).unwrap()[at]], at as u64).unwrap();
         cache = node.reboot(cache);
         assert_eq!(model.load(&cache).await.fetched_chunks, 1, "byte {at}");
-        assert_eq!(cache.counters().rotten_chunks, 1);
+        assert_eq!(cache.manage().counters().rotten_chunks, 1);
         settle(&cache);
     }
 }
@@ -90,7 +90,7 @@ async fn a_coded_copy_is_charged_for_what_it_takes_and_so_a_rollback_stays() {
     let (node, mut cache, models) = tonight_and_rollback().await;
     for model in models.iter().cycle().take(4) {
         cache = node.reboot(cache);
-        assert!(cache.usage()[1].used_bytes < 6 << 20);
+        assert!(cache.manage().usage()[1].used_bytes < 6 << 20);
         cache.admit(model.request(Only(Tier::Disk)), |_| {}).await.unwrap().seal().await.unwrap();
         assert_eq!(model.load(&cache).await.fetched_chunks, 0);
         node.check_ledger(&cache);
@@ -108,7 +108,7 @@ async fn after_a_power_cut() -> (Node, Cache, Model) {
     third.manifest = with_chunks_of(&third, 256 << 10);
     third.load(&cache).await;
     settle(&cache);
-    assert_eq!(cache.list().len(), 3);
+    assert_eq!(cache.manage().list().len(), 3);
     (node, cache, cut)
 }
 

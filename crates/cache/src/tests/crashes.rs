@@ -46,9 +46,9 @@ async fn script() {
         println!("loaded: {}", model.name);
         settle(&cache);
     }
-    assert!(cache.counters().demotions > 0);
+    assert!(cache.manage().counters().demotions > 0);
     println!("evicting: b");
-    cache.evict(b.digest()).unwrap();
+    cache.manage().evict(b.digest()).unwrap();
     settle(&cache);
 }
 

@@ -36,7 +36,7 @@ async fn a_flipped_byte_in_every_disk_file_costs_one_chunk_again_and_again() {
             assert_eq!(model.check_served(&cache), 15);
         }
         assert_eq!(model.load(&cache).await.fetched_chunks, 1);
-        assert_eq!(cache.counters().rotten_chunks, 1);
+        assert_eq!(cache.manage().counters().rotten_chunks, 1);
     }
 }
 
@@ -86,7 +86,7 @@ async fn a_disk_that_is_too_small_full_or_gone_costs_no_load() {
     // Otherwise the replica may be found all rotten and replaced by a sound one, before any write can fail.
     wait_until(|| cache.ledger().entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Backup)));
     assert_eq!(a.finish(fill).await.fetched_chunks, 16);
-    wait_until(|| cache.counters().disk_errors > 0);
+    wait_until(|| cache.manage().counters().disk_errors > 0);
 
     fs::remove_dir_all(node.root(Tier::Disk)).unwrap();
     fs::write(node.root(Tier::Disk), "no longer a folder").unwrap();
@@ -140,11 +140,11 @@ async fn a_hanging_disk_is_not_offered_and_holds_up_no_load_or_eviction() {
     let mut losses = cache.losses();
     assert!(cache.chunk_from_disk(a.digest(), 0).is_none());
     assert!(losses.try_recv().is_ok() && cache.held(a.digest()).is_empty());
-    cache.evict(a.digest()).unwrap();
+    cache.manage().evict(a.digest()).unwrap();
     wait_until(|| fs::read_dir(node.root(Tier::Disk)).unwrap().count() == 1);
     assert_eq!(b.load(&cache).await.fetched_chunks, 16);
     assert_eq!(a.load(&cache).await.fetched_chunks, 16);
-    assert_eq!(cache.counters().rotten_chunks, 0);
+    assert_eq!(cache.manage().counters().rotten_chunks, 0);
 }
 
 #[tokio::test]
@@ -155,7 +155,7 @@ async fn a_disk_that_hangs_at_the_start_is_left_out() {
     settle(&cache);
     hang(&disk_file(&node, "marks"));
     let cache = node.reboot(cache);
-    assert_eq!(Vec::from_iter(cache.usage().iter().map(|usage| usage.tier)), [Tier::Accel]);
+    assert_eq!(Vec::from_iter(cache.manage().usage().iter().map(|usage| usage.tier)), [Tier::Accel]);
     assert_eq!(model.load(&cache).await.fetched_chunks, 16);
 }
 
@@ -182,11 +182,11 @@ async fn a_pin_holds_in_memory_while_the_disk_hangs_and_says_so() {
     hang(&disk_file(&node, "data"));
     assert!(cache.chunk_from_disk(model.digest(), 0).is_none());
 
-    let error = cache.pin(model.digest()).unwrap_err().to_string();
+    let error = cache.manage().pin(model.digest()).unwrap_err().to_string();
     assert!(error.contains("the disk tier hangs"), "{error}");
-    assert!(matches!(cache.evict(model.digest()), Err(ManageError::Pinned)));
-    assert!(cache.unpin(model.digest()).is_err());
-    cache.evict(model.digest()).unwrap();
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::Pinned)));
+    assert!(cache.manage().unpin(model.digest()).is_err());
+    cache.manage().evict(model.digest()).unwrap();
 }
 
 /// Returns the file that it hangs on.
@@ -206,7 +206,7 @@ async fn evicting_a_version_whose_backup_hangs_frees_its_memory_and_says_what_is
     let cache = node.open();
     let marks = load_until_backup_hangs(&node, &cache, &model).await;
 
-    let error = cache.evict(model.digest()).unwrap_err().to_string();
+    let error = cache.manage().evict(model.digest()).unwrap_err().to_string();
     assert!(error.contains("slow or hangs"), "{error}");
     assert_eq!(model.tiers(&cache), [Tier::Disk]);
 
@@ -283,12 +283,12 @@ async fn a_failed_prefetch_is_not_measured_until_the_disk_answers() {
     let cache = node.open();
     let fill = prefetch_to_disk(&cache, &model).await.unwrap();
     model.write(&fill, [0]);
-    let (data, reserved) = (disk_file(&node, "data"), cache.usage()[0].used_bytes);
+    let (data, reserved) = (disk_file(&node, "data"), cache.manage().usage()[0].used_bytes);
     hang(&data);
     assert!(cache.chunk_from_disk(model.digest(), 0).is_none());
     drop(fill);
-    assert_eq!(cache.usage()[0].used_bytes, reserved);
+    assert_eq!(cache.manage().usage()[0].used_bytes, reserved);
 
     let _other_end = fs::File::options().read(true).write(true).open(data).unwrap();
-    wait_until(|| cache.usage()[0].used_bytes < reserved);
+    wait_until(|| cache.manage().usage()[0].used_bytes < reserved);
 }

@@ -18,7 +18,7 @@ async fn a_lease_outlives_the_agent_and_evict_names_its_holder() {
     let (node, [a, b]) = (Node::new([ONE, 0, 0]), ["a", "b"].map(Model::new));
     let reader = a.load(&node.open()).await;
     let cache = node.open();
-    let Err(ManageError::Leased(holders)) = cache.evict(a.digest()) else { panic!("it is leased") };
+    let Err(ManageError::Leased(holders)) = cache.manage().evict(a.digest()) else { panic!("it is leased") };
     assert_eq!(holders.iter().map(|holder| holder.pid).collect::<Vec<_>>(), [std::process::id()]);
     assert_eq!(a.status(&cache).unwrap().holders, holders);
 
@@ -38,11 +38,11 @@ async fn a_lease_holds_while_its_reader_is_frozen_and_ends_when_it_is_killed() {
     lease.lock_shared().unwrap();
     let mut reader = sleeper(lease);
     kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
-    let refused = cache.evict(model.digest());
+    let refused = cache.manage().evict(model.digest());
     reader.kill().unwrap();
     reader.wait().unwrap();
     assert!(matches!(refused, Err(ManageError::Leased(_))));
-    wait_until(|| cache.evict(model.digest()).is_ok());
+    wait_until(|| cache.manage().evict(model.digest()).is_ok());
 }
 
 #[tokio::test]
@@ -55,11 +55,11 @@ async fn a_tied_process_needs_no_descriptor_and_its_zombie_holds_nothing() {
     drop(cache);
 
     let cache = node.open();
-    let refused = cache.evict(model.digest());
+    let refused = cache.manage().evict(model.digest());
     reader.kill().unwrap();
     let expected = format!("it is leased by pid {} (sleep 600); stop the reader first", reader.id());
     assert_eq!(refused.unwrap_err().to_string(), expected);
-    wait_until(|| cache.evict(model.digest()).is_ok());
+    wait_until(|| cache.manage().evict(model.digest()).is_ok());
     reader.wait().unwrap();
 }
 
@@ -81,7 +81,7 @@ async fn a_leased_folder_that_a_new_agent_cannot_read_is_counted_and_left_alone(
     let reader = model.load(&node.open()).await;
     fs::write(reader.dir.with_file_name("record"), "chainload replica 2\n").unwrap();
     let cache = node.open();
-    assert!(cache.list().is_empty());
+    assert!(cache.manage().list().is_empty());
     node.check_ledger(&cache);
     model.check(&reader.dir);
     drop(reader);
@@ -92,15 +92,15 @@ async fn a_leased_folder_that_a_new_agent_cannot_read_is_counted_and_left_alone(
 async fn a_pin_survives_a_reboot_and_holds_until_unpinned() {
     let (node, [a, b]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
     let cache = node.open();
-    assert!(matches!(cache.pin(a.digest()), Err(ManageError::NotCached)));
+    assert!(matches!(cache.manage().pin(a.digest()), Err(ManageError::NotCached)));
     a.load(&cache).await;
-    cache.pin(a.digest()).unwrap();
+    cache.manage().pin(a.digest()).unwrap();
     let cache = node.reboot(cache);
     a.load(&cache).await;
-    assert!(matches!(cache.evict(a.digest()), Err(ManageError::Pinned)));
+    assert!(matches!(cache.manage().evict(a.digest()), Err(ManageError::Pinned)));
     let (admission, reason) = queue(&cache, b.request(Placement::Memory)).await;
     assert!(reason.to_string().ends_with("(pinned)"), "{reason}");
-    cache.unpin(a.digest()).unwrap();
+    cache.manage().unpin(a.digest()).unwrap();
     b.finish(admission.await.unwrap()).await;
 }
 

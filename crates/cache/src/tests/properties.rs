@@ -174,9 +174,9 @@ async fn play(node: &Node, models: &[Model], actions: Vec<Action>) {
             }
             Action::Cancel(load) => drop(take(&mut loads.admitted, load)),
             Action::Release(load) => drop(take(&mut loads.reading, load)),
-            Action::Pin(model, true) => drop(cache.pin(models[model].digest())),
-            Action::Pin(model, false) => drop(cache.unpin(models[model].digest())),
-            Action::Evict(model) => drop(cache.evict(models[model].digest())),
+            Action::Pin(model, true) => drop(cache.manage().pin(models[model].digest())),
+            Action::Pin(model, false) => drop(cache.manage().unpin(models[model].digest())),
+            Action::Evict(model) => drop(cache.manage().evict(models[model].digest())),
             Action::Restart => {
                 drop((cache, std::mem::take(&mut loads.waiting), std::mem::take(&mut loads.admitted)));
                 cache = node.open();
@@ -186,7 +186,7 @@ async fn play(node: &Node, models: &[Model], actions: Vec<Action>) {
         node.check_ledger(&cache);
         loads.reading.iter().for_each(|(model, reader)| models[*model].check(&reader.dir));
     }
-    models.iter().for_each(|model| drop((model.check_served(&cache), cache.unpin(model.digest()))));
+    models.iter().for_each(|model| drop((model.check_served(&cache), cache.manage().unpin(model.digest()))));
     loads.reading.clear();
     let drain = async {
         while loads.waiting.len() + loads.admitted.len() > 0 {

@@ -145,7 +145,7 @@ impl Model {
     }
 
     pub fn status(&self, cache: &Cache) -> Option<VersionStatus> {
-        cache.list().into_iter().find(|status| status.model.digest == self.digest())
+        cache.manage().list().into_iter().find(|status| status.model.digest == self.digest())
     }
 
     pub fn tiers(&self, cache: &Cache) -> Vec<Tier> {
@@ -208,15 +208,15 @@ impl Node {
     /// Evicts everything, after which nothing may be left.
     pub fn check_nothing_leaked(&self, cache: &Cache) {
         let evict = |status: VersionStatus| {
-            cache.unpin(status.model.digest).unwrap();
-            cache.evict(status.model.digest).unwrap();
+            cache.manage().unpin(status.model.digest).unwrap();
+            cache.manage().evict(status.model.digest).unwrap();
         };
         let is_in_memory = |status: &VersionStatus| status.tiers.iter().any(|&(tier, _)| tier != Tier::Disk);
-        cache.list().into_iter().filter(is_in_memory).for_each(evict);
+        cache.manage().list().into_iter().filter(is_in_memory).for_each(evict);
         // Until the last backup has ended, one may displace a version that is only on disk, or leave it empty.
         settle(cache);
-        cache.list().into_iter().for_each(evict);
-        wait_until(|| cache.usage().iter().all(|usage| usage.used_bytes == 0));
+        cache.manage().list().into_iter().for_each(evict);
+        wait_until(|| cache.manage().usage().iter().all(|usage| usage.used_bytes == 0));
         assert_eq!(Tier::ALL.iter().flat_map(|&tier| fs::read_dir(self.root(tier))).flatten().count(), 0);
     }
 }

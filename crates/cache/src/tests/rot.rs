@@ -18,8 +18,8 @@ fn rot(cache: &Cache, dir: &Path, model: &Model, file: usize) {
     drop(opened);
     set_mode(&path, 0o444).unwrap();
     let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
-    replica.tracker.begin(file, replica.observe_afresh(file).unwrap().unwrap());
-    replica.finish(file).unwrap();
+    replica.model_dir.tracker.begin(file, replica.model_dir.observe_afresh(file).unwrap().unwrap());
+    replica.model_dir.finish(file).unwrap();
 }
 
 #[tokio::test]
@@ -64,7 +64,7 @@ async fn the_scrub_keeps_to_its_period_and_its_rate_and_stops_for_a_load() {
     let cache = node.open();
     let reader = a.load(&cache).await;
     let round = |period| -> Duration {
-        let mut scrubber = Scrubber::new(cache.clone(), period);
+        let mut scrubber = cache.scrubber(period);
         (0..16).map(|_| scrubber.step().unwrap()).sum()
     };
     assert_eq!(round(Duration::from_secs(160)), Duration::from_secs(160));
@@ -72,7 +72,7 @@ async fn the_scrub_keeps_to_its_period_and_its_rate_and_stops_for_a_load() {
 
     rot(&cache, &reader.dir, &a, 3);
     let loading = b.admit(&cache).await;
-    assert_eq!(Scrubber::new(cache.clone(), Duration::from_secs(1)).step(), None);
+    assert_eq!(cache.scrubber(Duration::from_secs(1)).step(), None);
     drop(loading);
     round(Duration::from_secs(1));
     assert_eq!(a.load(&cache).await.fetched_chunks, 1);

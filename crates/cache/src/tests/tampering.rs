@@ -126,7 +126,7 @@ async fn survives(caps: [u64; 3], tamper: Tamper, stage: Stage, then: Then) {
     tamper(&first_file(&node), outside.path());
     match then {
         Then::Load => fill.iter().for_each(|fill| model.write(fill, 2..4)),
-        Then::Scrub => _ = Scrubber::new(cache.clone(), Duration::from_secs(1)).step(),
+        Then::Scrub => _ = cache.scrubber(Duration::from_secs(1)).step(),
         Then::Restart => {
             drop(fill);
             // The watcher's thread does this too, but might not have run yet.
@@ -194,7 +194,7 @@ async fn an_untouched_version_is_not_hashed_again_even_by_the_next_agent() {
     let (node, model) = (Node::new([ONE / 2, ONE, 0]), Model::new("a"));
     let are_untouched = |cache: &Cache| {
         let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
-        (0..4).all(|file| replica.is_untouched(file))
+        (0..4).all(|file| replica.model_dir.is_untouched(file))
     };
     let cache = node.open();
     let fill = model.admit(&cache).await;

@@ -67,7 +67,7 @@ async fn unleased_versions_sink_a_tier_at_a_time_and_rise_when_asked_for() {
     assert_eq!(places()[1], [Accel, Disk]);
     assert_eq!(a.load(&cache).await.fetched_chunks, 0);
     assert_eq!(places()[..2], [vec![Accel, Disk], vec![Ram, Disk]]);
-    cache.evict(a.digest()).unwrap();
+    cache.manage().evict(a.digest()).unwrap();
     assert_eq!(b.load(&cache).await.fetched_chunks, 0);
     assert_eq!(places()[1], [Accel, Disk]);
 }
@@ -110,9 +110,9 @@ async fn a_cancelled_load_keeps_its_chunks_gives_back_the_rest_and_resumes_after
     let cache = node.open();
     let fill = model.admit(&cache).await;
     model.write(&fill, [0, 5, 9]);
-    assert!(cache.usage()[0].used_bytes > 16 * CHUNK as u64);
+    assert!(cache.manage().usage()[0].used_bytes > 16 * CHUNK as u64);
     drop(fill);
-    assert!(cache.usage()[0].used_bytes < 5 * CHUNK as u64);
+    assert!(cache.manage().usage()[0].used_bytes < 5 * CHUNK as u64);
     node.check_ledger(&cache);
 
     drop(cache);
@@ -127,11 +127,11 @@ async fn an_evicted_file_counts_for_as_long_as_it_is_being_sent() {
     let cache = node.open();
     model.load(&cache).await;
     let (extent, mut losses) = (cache.chunk_in_memory(model.digest(), 0), cache.losses());
-    cache.evict(model.digest()).unwrap();
+    cache.manage().evict(model.digest()).unwrap();
     assert_eq!(losses.try_recv(), Ok(model.digest()));
-    wait_until(|| cache.usage()[0].used_bytes == 4 * CHUNK as u64);
+    wait_until(|| cache.manage().usage()[0].used_bytes == 4 * CHUNK as u64);
     extent.unwrap().overdue().await;
-    assert_eq!(cache.usage()[0].used_bytes, 0);
+    assert_eq!(cache.manage().usage()[0].used_bytes, 0);
 }
 
 #[tokio::test]
@@ -220,6 +220,6 @@ async fn the_files_are_gone_by_the_time_that_evict_returns() {
     let (node, model) = (Node::new([4 << 20, 0, 0]), Model::sized("a", &[1; 300]));
     let cache = node.open();
     model.load(&cache).await;
-    cache.evict(model.digest()).unwrap();
+    cache.manage().evict(model.digest()).unwrap();
     assert_eq!(fs::read_dir(node.root(Accel)).unwrap().count(), 0);
 }

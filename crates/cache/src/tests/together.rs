@@ -143,7 +143,7 @@ async fn a_spread_version_gives_up_its_old_place_to_fit_the_accelerator_with_ano
     let reader = filler.load(&cache).await;
     spread.load(&cache).await;
     drop(reader);
-    cache.evict(filler.digest()).unwrap();
+    cache.manage().evict(filler.digest()).unwrap();
     assert_eq!(spread.tiers(&cache), [Accel, Ram]);
     load(&cache, &[&spread, &other], ACCEL).await.unwrap();
 }

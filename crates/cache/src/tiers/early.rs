@@ -8,11 +8,13 @@
 //! `arrived/N` is made only once file N is verified, and until then opening it fails with ENOENT. No process
 //! holds the gate shut, so it stays shut whoever dies.
 
-use std::{collections::BTreeSet, fs, io, path::Path};
+use std::{collections::BTreeSet, fs, io, path::Path, sync::Arc};
+
+use chainload_model::Manifest;
+use tokio::sync::watch;
 
 use super::{
     files::{make_dirs, make_link, remove_tree, set_mode},
-    replica::Replica,
     root::TierPath,
 };
 use crate::{
@@ -25,15 +27,30 @@ pub(crate) const EARLY: &str = "early";
 /// The files that open, by their places in the manifest. `None` until this agent has opened the replica early.
 pub type Arrivals = Option<BTreeSet<usize>>;
 
-impl Replica {
-    pub(crate) fn was_opened_early(&self) -> bool {
-        self.home().join(EARLY).exists()
+pub(crate) struct EarlyDir {
+    manifest: Arc<Manifest>,
+    home: TierPath,
+    arrivals: watch::Sender<Arrivals>,
+}
+
+impl EarlyDir {
+    /// Touches no file.
+    pub fn new(manifest: Arc<Manifest>, home: TierPath) -> Self {
+        Self { manifest, home, arrivals: watch::Sender::default() }
     }
 
-    /// Makes the directory, or brings it up to date with the chunks that are held.
-    pub(crate) fn open_early(&self) -> io::Result<()> {
-        make_dirs(&self.home().join(ARRIVED))?;
-        let (top, files) = (self.home().join(EARLY), self.manifest.files());
+    pub fn arrivals(&self) -> watch::Receiver<Arrivals> {
+        self.arrivals.subscribe()
+    }
+
+    pub fn exists(&self) -> bool {
+        self.home.join(EARLY).exists()
+    }
+
+    /// Makes the directory, or brings it up to date with the files that are ready.
+    pub fn open(&self, is_ready: impl Fn(usize) -> bool) -> io::Result<()> {
+        make_dirs(&self.home.join(ARRIVED))?;
+        let (top, files) = (self.home.join(EARLY), self.manifest.files());
         let folders: BTreeSet<_> =
             files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect();
         folders.iter().try_for_each(|folder| self.remove_strays(folder, &folders))?;
@@ -43,21 +60,21 @@ impl Replica {
         }
         folders.into_iter().try_for_each(|folder| set_mode(&top.join(folder), 0o555))?;
         self.arrivals.send_if_modified(|arrivals| arrivals.get_or_insert_default().is_empty());
-        (0..files.len()).try_for_each(|file| self.update_gate(file))
+        (0..files.len()).try_for_each(|file| self.update_gate(file, &is_ready))
     }
 
-    pub(crate) fn complete_early_view(&self) -> io::Result<()> {
-        let has_all = self.arrivals.borrow().as_ref().is_some_and(|it| it.len() == self.layout.files.len());
-        if has_all || !self.was_opened_early() { Ok(()) } else { self.open_early() }
+    pub fn lacks_files(&self) -> bool {
+        let has_all =
+            self.arrivals.borrow().as_ref().is_some_and(|it| it.len() == self.manifest.files().len());
+        !has_all && self.exists()
     }
 
-    /// Due whenever a file may have become whole, or ceased to be.
-    pub(crate) fn update_gate(&self, file: usize) -> io::Result<()> {
+    pub fn update_gate(&self, file: usize, is_ready: impl Fn(usize) -> bool) -> io::Result<()> {
         let mut outcome = Ok(());
         // The channel's lock also keeps two threads from deciding about one gate at once.
         self.arrivals.send_if_modified(|arrivals| {
             let Some(arrived) = arrivals else { return false };
-            if !(self.holds_file(file) && self.tracker.is_finished(file)) {
+            if !is_ready(file) {
                 outcome = remove_tree(&self.gate(file));
                 return arrived.remove(&file);
             }
@@ -70,7 +87,7 @@ impl Replica {
 
     /// A reader that is root can add names, or put a file in a link's place, as `sed -i` does.
     fn remove_strays(&self, folder: &Path, folders: &BTreeSet<&Path>) -> io::Result<()> {
-        let path = self.home().join(EARLY).join(folder);
+        let path = self.home.join(EARLY).join(folder);
         make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
@@ -90,6 +107,6 @@ impl Replica {
     }
 
     fn gate(&self, file: usize) -> TierPath {
-        self.home().join(ARRIVED).join(file.to_string())
+        self.home.join(ARRIVED).join(file.to_string())
     }
 }

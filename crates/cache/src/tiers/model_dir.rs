@@ -12,6 +12,7 @@ use std::{
     sync::Arc,
 };
 
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, RenameFlags, Timespec, Timestamps};
 
 use super::{
@@ -20,30 +21,70 @@ use super::{
         FILE_MODE, is_own, make_dirs, make_link, make_way, open_for_mending, open_for_writing, own_file,
         remove_tree, set_mode,
     },
-    replica::Replica,
+    folders::Folders,
     root::TierPath,
-    tracking::{Observed, fingerprint},
+    tracking::{Observed, Tracker, fingerprint},
 };
-use crate::{Tier, ledger::links::MODEL};
+use crate::{
+    Tier,
+    ledger::{contents::Contents, links::MODEL},
+};
 
 /// What is finished has this modification time, which a write replaces however coarse the kernel's clock is.
 /// It is the start of 2000: some archive formats cannot hold a time before 1980.
 const STAMP: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
 const FOLDER_MODE: u32 = 0o555;
 /// A second name for a file, for the moment in which it is opened.
-pub(super) const SCRATCH: &str = "scratch";
+const SCRATCH: &str = "scratch";
 
-impl Replica {
+/// A replica's files in memory.
+pub(crate) struct ModelDir {
+    contents: Arc<Contents>,
+    folders: Arc<Folders>,
+    pub tracker: Tracker,
+    /// The fingerprint of the model's folders, as they were last sealed.
+    closed_folders: Mutex<Option<u64>>,
+}
+
+impl ModelDir {
+    pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, tracker: Tracker) -> Self {
+        Self { contents, folders, tracker, closed_folders: Mutex::default() }
+    }
+
+    pub fn path(&self) -> TierPath {
+        self.folders.home().join(MODEL)
+    }
+
+    pub fn place(&self, file: usize) -> TierPath {
+        self.folders.locate(file).0
+    }
+
+    /// Goes on tracking an earlier agent's files. Returns those that have been deleted or cut short.
+    pub fn adopt(&self, marks: &[u8]) -> Vec<usize> {
+        self.folders.all().for_each(|dir| _ = fs::remove_file(dir.join(SCRATCH)));
+        let files = self.contents.manifest.files();
+        let begun = (0..files.len()).filter(|&file| self.contents.has_begun(file));
+        let tracked = begun.inspect(|&file| self.tracker.adopt(file, &self.place(file), marks));
+        tracked
+            .filter(|&file| own_file(&self.place(file)).is_none_or(|it| it.len() < files[file].size))
+            .collect()
+    }
+
+    /// Whether nobody else has changed the file, or still can.
+    pub fn is_intact(&self, file: usize) -> bool {
+        self.tracker.is_intact(file, &self.place(file))
+    }
+
     /// Opens a file to be filled. One thread at a time.
-    pub(super) fn open_region(&self, file: usize, device: &dyn Device) -> io::Result<Arc<dyn Region>> {
-        let (size, place) = (self.manifest.files()[file].size, self.locate(file).0);
+    pub fn open_region(&self, file: usize, device: &dyn Device) -> io::Result<Arc<dyn Region>> {
+        let (size, place) = (self.contents.manifest.files()[file].size, self.place(file));
         let found = self.reclaim(file)?;
         if found.as_ref().is_some_and(is_exposed) {
             self.tracker.abandon(file);
             return Ok(Arc::new(ExposedFile(open_for_mending(&place, size)?.into())));
         }
         // Opened by a name outside the watched folders, so that our own writes go unreported.
-        let scratch = self.dir(self.layout.files[file]).join(SCRATCH);
+        let scratch = self.folders.of(self.contents.layout.files[file]).join(SCRATCH);
         remove_tree(&scratch)?;
         let region = match found {
             Some(_) => fs::hard_link(&place, &scratch).and_then(|()| device.allocate(&scratch, size)),
@@ -59,10 +100,10 @@ impl Replica {
     }
 
     /// Gives a file that nobody is filling its proper shape, ready to be hashed. `None` if it has gone.
-    pub(crate) fn observe_afresh(&self, file: usize) -> io::Result<Option<Observed>> {
-        let (size, place) = (self.manifest.files()[file].size, self.locate(file).0);
+    pub fn observe_afresh(&self, file: usize) -> io::Result<Option<Observed>> {
+        let (size, place) = (self.contents.manifest.files()[file].size, self.place(file));
         self.tracker.abandon(file);
-        self.in_own_folders(self.layout.files[file], || make_way(&place))?;
+        self.in_own_folders(self.contents.layout.files[file], || make_way(&place))?;
         // Another name for it may be outside the tier, so such a file is taken as it is or not at all.
         if !own_file(&place).is_some_and(|found| found.len() == size && is_exposed(&found)) {
             match self.reclaim(file)? {
@@ -76,11 +117,11 @@ impl Replica {
     }
 
     /// Gives readers a file whose chunks are all verified.
-    pub(crate) fn finish(&self, file: usize) -> io::Result<()> {
-        let place = self.locate(file).0;
-        if self.layout.files[file] != self.layout.home {
-            let link = self.model_dir().join(&self.manifest.files()[file].path);
-            self.in_own_folders(self.layout.home, || make_link(&place.shown(), &link))?;
+    pub fn finish(&self, file: usize) -> io::Result<()> {
+        let place = self.place(file);
+        if self.contents.layout.files[file] != self.contents.layout.home {
+            let link = self.path().join(&self.contents.manifest.files()[file].path);
+            self.in_own_folders(self.contents.layout.home, || make_link(&place.shown(), &link))?;
         }
         if self.tracker.is_finished(file) {
             return Ok(());
@@ -89,32 +130,32 @@ impl Replica {
             stamp(&place, FILE_MODE)?;
         }
         crate::crash::point("file made read-only");
-        self.tracker.finish(file, &place)?;
-        // If this fails, the file opens once the version is whole.
-        let _ = self.update_gate(file);
-        Ok(())
+        self.tracker.finish(file, &place)
     }
 
     /// Whether nothing has written the file since it was finished.
-    pub(crate) fn is_untouched(&self, file: usize) -> bool {
-        self.tracker.is_finished(file) && self.tracker.is_intact(file, &self.locate(file).0)
+    pub fn is_untouched(&self, file: usize) -> bool {
+        self.tracker.is_finished(file) && self.is_intact(file)
     }
 
     /// Whether all of the directory is as [`Self::close_folders`] left it.
-    pub(crate) fn is_sealed(&self) -> bool {
-        self.are_folders_closed() && (0..self.layout.files.len()).all(|file| self.is_untouched(file))
+    pub fn is_sealed(&self) -> bool {
+        self.are_folders_closed() && (0..self.contents.layout.files.len()).all(|file| self.is_untouched(file))
     }
 
     /// If the folders have changed, makes them writable, and removes whatever is not the version's.
-    pub(crate) fn open_folders(&self) -> io::Result<()> {
+    pub fn open_folders(&self) -> io::Result<()> {
         if self.are_folders_closed() {
             return Ok(());
         }
-        self.layout.tiers().try_for_each(|tier| self.in_own_folders(tier, || self.remove_strays_in(tier)))
+        self.contents
+            .layout
+            .tiers()
+            .try_for_each(|tier| self.in_own_folders(tier, || self.remove_strays_in(tier)))
     }
 
     /// Every file is finished.
-    pub(crate) fn close_folders(&self) -> io::Result<()> {
+    pub fn close_folders(&self) -> io::Result<()> {
         if !self.are_folders_closed() {
             self.all_folders().try_for_each(|folder| stamp(&folder, FOLDER_MODE))?;
             *self.closed_folders.lock() = self.fingerprint_folders();
@@ -133,8 +174,8 @@ impl Replica {
 
     /// Leaves in a file's place either nothing, or a plain file of ours that has no other name.
     fn reclaim(&self, file: usize) -> io::Result<Option<fs::Metadata>> {
-        let place = self.locate(file).0;
-        self.in_own_folders(self.layout.files[file], || {
+        let place = self.place(file);
+        self.in_own_folders(self.contents.layout.files[file], || {
             make_way(&place)?;
             match own_file(&place).filter(|found| found.nlink() == 1) {
                 None => remove_tree(&place).map(|()| None),
@@ -144,7 +185,7 @@ impl Replica {
     }
 
     fn remove_strays_in(&self, tier: Tier) -> io::Result<()> {
-        let folders = self.folders(tier);
+        let folders = self.folders_in(tier);
         for folder in &folders {
             let path = self.in_model(tier, folder);
             make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
@@ -178,14 +219,15 @@ impl Replica {
     /// go with the replica, and until then lead to the new ones, since a reader may be working in them.
     fn replace_folders(&self, tier: Tier) -> io::Result<()> {
         let (model, other) =
-            (self.dir(tier).join(MODEL), self.dir(tier).join(chainload_paths::unguessable()?));
-        self.folders(tier).iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
+            (self.folders.of(tier).join(MODEL), self.folders.of(tier).join(chainload_paths::unguessable()?));
+        self.folders_in(tier).iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
         let is_ours = |path: &&str| {
             let place = model.join(path);
             make_way(&place).is_ok()
                 && fs::symlink_metadata(&place).is_ok_and(|it| is_own(&it) && !it.is_dir())
         };
-        let kept: Vec<_> = self.manifest.files().iter().map(|file| &*file.path).filter(is_ours).collect();
+        let kept: Vec<_> =
+            self.contents.manifest.files().iter().map(|file| &*file.path).filter(is_ours).collect();
         kept.iter().try_for_each(|path| fs::hard_link(model.join(path), other.join(path)))?;
         rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?;
         kept.into_iter().try_for_each(|path| {
@@ -195,30 +237,31 @@ impl Replica {
     }
 
     fn in_model(&self, tier: Tier, path: &Path) -> TierPath {
-        self.dir(tier).join(Path::new(MODEL).iter().chain(path).collect::<PathBuf>())
+        self.folders.of(tier).join(Path::new(MODEL).iter().chain(path).collect::<PathBuf>())
     }
 
     fn all_folders(&self) -> impl Iterator<Item = TierPath> {
-        self.layout
+        self.contents
+            .layout
             .tiers()
-            .flat_map(|tier| self.folders(tier).into_iter().map(move |it| (tier, it)))
+            .flat_map(|tier| self.folders_in(tier).into_iter().map(move |it| (tier, it)))
             .map(|(tier, folder)| self.in_model(tier, folder))
     }
 
     /// The model's folders in one tier, each before those inside it.
-    fn folders(&self, tier: Tier) -> BTreeSet<&Path> {
-        let files = self.manifest.files().iter().zip(&self.layout.files);
-        let here = files.filter(|&(_, &place)| place == tier || tier == self.layout.home);
+    fn folders_in(&self, tier: Tier) -> BTreeSet<&Path> {
+        let files = self.contents.manifest.files().iter().zip(&self.contents.layout.files);
+        let here = files.filter(|&(_, &place)| place == tier || tier == self.contents.layout.home);
         here.flat_map(|(file, _)| Path::new(&file.path).ancestors().skip(1)).collect()
     }
 
     fn is_in_its_place(&self, tier: Tier, name: &Path, found: &fs::Metadata) -> bool {
-        let Some(file) = name.to_str().and_then(|name| self.manifest.find(name)) else { return false };
-        match self.layout.files[file] == tier {
+        let Some(file) = name.to_str().and_then(|name| self.contents.manifest.find(name)) else {
+            return false;
+        };
+        match self.contents.layout.files[file] == tier {
             true => found.is_file(),
-            false => {
-                fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == self.locate(file).0.shown())
-            }
+            false => fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == self.place(file).shown()),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One copy of a version: its files, and which of its chunks are verified.
 //!
-//! It has a folder `<digest>.<id>` in each tier that it uses. The one in its home tier holds:
+//! Its folder in its home tier holds:
 //!
 //! - `record`: the manifest and the layout;
 //! - `marks`: a byte for each chunk, set only after the chunk is verified and written, and then the
@@ -28,27 +28,23 @@ use std::{
 use chainload_model::{ChunkId, ChunkSet};
 use chainload_watchdog::Watchdog;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use crate::{
-    Device, Extent, Region, SharedMemory, Tier, crash,
+    Device, Extent, Region, SharedMemory, Tier, View, crash,
     leases::Leases,
-    ledger::{
-        backend::StoredReplica,
-        contents::Contents,
-        layout::{DISK_ALIGN_BYTES, extent_list_bytes},
-        links::MODEL,
-    },
+    ledger::{backend::StoredReplica, contents::Contents, layout::extent_list_bytes},
     space::Space,
     tiers::{
-        Tiers,
-        early::Arrivals,
+        early::EarlyDir,
         extent::OpenFiles,
-        files::{make_dirs, measure_whole, open_existing, open_for_writing, own_file},
-        model_dir::SCRATCH,
+        files::{make_dirs, measure_whole, open_existing, open_for_writing},
+        folders::Folders,
+        model_dir::ModelDir,
+        open::Tiers,
         record::{BOOT, RECORD, Record},
         removal::Removal,
         root::TierPath,
+        stable_path::StablePath,
         tracking::Tracker,
     },
 };
@@ -58,10 +54,12 @@ const KEPT_REGIONS: usize = 128;
 pub(crate) const MARKS: &str = "marks";
 /// Exists from when a rotten chunk is found in memory until all the others have been checked.
 pub(crate) const REVERIFYING: &str = "reverifying";
-pub(crate) const DATA: &str = "data";
 
 pub struct Replica {
-    contents: Contents,
+    contents: Arc<Contents>,
+    pub(crate) folders: Arc<Folders>,
+    pub(crate) model_dir: ModelDir,
+    pub(crate) early_dir: EarlyDir,
     /// Held while copying from other replicas, so that whoever comes second finds the work done.
     pub copying: Mutex<()>,
     /// Rotten chunks that peers have asked for, since it was last checked whole.
@@ -77,24 +75,17 @@ pub struct Replica {
     pub(crate) offers_until_sweep: Mutex<usize>,
     /// Its memory's file system filled up, below the cap.
     ran_out: AtomicBool,
-    pub(crate) arrivals: watch::Sender<Arrivals>,
-    pub(crate) tracker: Tracker,
-    /// The fingerprint of the model's folders, as they were last sealed.
-    pub(super) closed_folders: Mutex<Option<u64>>,
     open_files: Arc<OpenFiles>,
     links: Option<TierPath>,
-    dirs: [Option<TierPath>; 3],
     accel: Arc<dyn Device>,
     watchdog: Arc<Watchdog>,
-    /// On disk, where each file starts in `data`.
-    starts: Vec<u64>,
     regions: Mutex<BTreeMap<usize, Arc<dyn Region>>>,
     /// Open while the replica is being filled.
     marks: Mutex<Option<File>>,
-    folder: Mutex<Folder>,
+    home_state: Mutex<HomeState>,
 }
 
-struct Folder {
+struct HomeState {
     created: bool,
     pinned: bool,
 }
@@ -102,22 +93,15 @@ struct Folder {
 impl Replica {
     /// Touches no file. Every tier of the layout is on.
     pub fn new(contents: Contents, pinned: bool, tiers: &Tiers) -> Self {
-        let Contents { id, manifest, layout, .. } = &contents;
-        let mut dirs = [None, None, None];
-        for tier in layout.tiers() {
-            dirs[tier as usize] =
-                tiers.root(tier).map(|root| root.join(format!("{}.{id}", manifest.digest())));
-        }
-        let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
-        let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
-        let folder = Folder { created: false, pinned };
-        let marks = dirs[layout.home as usize].as_ref().expect("its tier is on").join(MARKS);
-        let tracker =
-            Tracker::new(tiers.watcher.clone(), layout.files.len(), marks, manifest.chunk_count().into());
+        let contents = Arc::new(contents);
+        let folders = Arc::new(Folders::new(contents.clone(), tiers));
+        let (files, chunks) = (contents.layout.files.len(), contents.manifest.chunk_count().into());
+        let tracker = Tracker::new(tiers.watcher.clone(), files, folders.home().join(MARKS), chunks);
         Self {
+            model_dir: ModelDir::new(contents.clone(), folders.clone(), tracker),
+            early_dir: EarlyDir::new(contents.manifest.clone(), folders.home().clone()),
             contents,
-            tracker,
-            closed_folders: Mutex::default(),
+            folders,
             copying: Mutex::default(),
             rot_met: AtomicU32::new(0),
             suspects: Mutex::default(),
@@ -125,52 +109,44 @@ impl Replica {
             turn: Arc::default(),
             offers_until_sweep: Mutex::default(),
             ran_out: AtomicBool::new(false),
-            arrivals: watch::Sender::default(),
             open_files: Arc::default(),
             links: tiers.links().cloned(),
-            dirs,
             accel: tiers.accel.clone(),
             watchdog: tiers.watchdog.clone(),
-            starts,
             regions: Mutex::default(),
             marks: Mutex::default(),
-            folder: Mutex::new(folder),
+            home_state: Mutex::new(HomeState { created: false, pinned }),
         }
     }
 
     pub fn home(&self) -> &TierPath {
-        self.dir(self.layout.home)
+        self.folders.home()
     }
 
-    pub fn model_dir(&self) -> TierPath {
-        self.home().join(MODEL)
+    /// # Panics
+    /// If there is no memory tier.
+    pub(crate) fn stable_path(&self) -> StablePath<'_> {
+        let links = self.links.as_ref().expect("a replica in memory has a tier there");
+        StablePath { links, home: self.home(), digest: self.manifest.digest() }
     }
 
     pub(crate) fn leases(&self) -> Option<Leases<'_>> {
         (!self.is_on_disk()).then(|| Leases(self.home()))
     }
 
-    /// Where a file's bytes are, and at what offset they start.
-    pub fn locate(&self, file: usize) -> (TierPath, u64) {
-        match self.layout.files[file] {
-            Tier::Disk => (self.home().join(DATA), self.starts[file]),
-            tier => (self.dir(tier).join(MODEL).join(&self.manifest.files()[file].path), 0),
-        }
-    }
-
     /// Makes the home folder, once. In memory the replica exists when its lease file does.
     pub fn create(&self) -> io::Result<()> {
-        let mut folder = self.folder.lock();
+        let mut folder = self.home_state.lock();
         if folder.created {
             return Ok(());
         }
-        for dir in self.dirs.iter().flatten() {
+        for dir in self.folders.all() {
             dir.renew_root()?;
             // Readers pass through, but must not see the names of each other's leases.
             fs::DirBuilder::new().recursive(true).mode(0o711).create(dir)?;
         }
         for tier in self.layout.tiers().filter(|&tier| tier != self.layout.home) {
-            Leases(self.dir(tier)).refer_to(self.home().shown_root())?;
+            Leases(self.folders.of(tier)).refer_to(self.home().shown_root())?;
         }
         crash::point("folder made");
         let marks = vec![0; self.manifest.chunk_count() as usize];
@@ -183,7 +159,7 @@ impl Replica {
         crash::point("record written");
         self.write_pin(folder.pinned)?;
         if let Some(leases) = self.leases() {
-            make_dirs(&self.model_dir())?;
+            make_dirs(&self.model_dir.path())?;
             leases.begin()?;
         }
         folder.created = true;
@@ -196,25 +172,20 @@ impl Replica {
             self.set_held(id, true);
         }
         if !self.is_on_disk() {
-            self.dirs.iter().flatten().for_each(|dir| _ = fs::remove_file(dir.join(SCRATCH)));
-            for file in (0..self.layout.files.len()).filter(|&file| self.has_begun(file)) {
-                let place = self.locate(file).0;
-                self.tracker.adopt(file, &place, marks);
-                if own_file(&place).is_none_or(|found| found.len() < self.manifest.files()[file].size) {
-                    self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
-                }
+            for file in self.model_dir.adopt(marks) {
+                self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
             }
         }
         if self.home().join(REVERIFYING).exists() {
             *self.suspects.lock() = self.held();
         }
-        let mut folder = self.folder.lock();
+        let mut folder = self.home_state.lock();
         (folder.created, folder.pinned) = (true, self.home().join("pinned").exists());
         folder.pinned
     }
 
     pub fn set_pinned(&self, pinned: bool) -> io::Result<()> {
-        let mut folder = self.folder.lock();
+        let mut folder = self.home_state.lock();
         folder.pinned = pinned;
         match folder.created.then(|| self.write_pin(pinned)) {
             // Unless it is being removed meanwhile.
@@ -229,7 +200,7 @@ impl Replica {
             return Ok(region.clone());
         }
         let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
-        let region = self.open_region(file, device)?;
+        let region = self.model_dir.open_region(file, device)?;
         if regions.len() == KEPT_REGIONS {
             regions.pop_first();
         }
@@ -266,13 +237,33 @@ impl Replica {
         let region = self.regions.lock().remove(&file);
         drop(region);
         // Sealing hashes and finishes any file that is not finished here, such as one that was mended.
-        if self.tracker.is_intact(file, &self.locate(file).0) {
-            let _ = self.finish(file);
+        if self.model_dir.is_intact(file) {
+            let _ = self.model_dir.finish(file);
         }
         self.set_held(id, true);
-        // If this fails, the file opens once the version is whole.
-        let _ = self.update_gate(file);
+        self.update_gate(file);
         Ok(())
+    }
+
+    /// Due whenever a file may have been finished, or ceased to be. If it fails, the file opens once all are whole.
+    pub(crate) fn update_gate(&self, file: usize) {
+        let _ = self.early_dir.update_gate(file, |file| self.is_ready(file));
+    }
+
+    pub(crate) fn open_early(&self) -> io::Result<()> {
+        self.early_dir.open(|file| self.is_ready(file))
+    }
+
+    /// Points the stable path here. Returns false instead if that would take files away from a reader.
+    pub(crate) fn show(&self, view: View) -> io::Result<bool> {
+        // For a reader that has a descriptor or its working directory there.
+        let complete_early_dir =
+            || if view == View::Whole && self.early_dir.lacks_files() { self.open_early() } else { Ok(()) };
+        self.stable_path().show(view, complete_early_dir)
+    }
+
+    fn is_ready(&self, file: usize) -> bool {
+        self.holds_file(file) && self.model_dir.tracker.is_finished(file)
     }
 
     /// Memory that is full would stay full if the load that filled it kept its chunks.
@@ -291,17 +282,17 @@ impl Replica {
     pub fn forget(&self, id: ChunkId) -> bool {
         let _ = self.open_marks().and_then(|marks| marks.write_all_at(&[0], id.into()));
         let file = self.manifest.chunk(id).file;
-        self.tracker.abandon(file);
+        self.model_dir.tracker.abandon(file);
         // It may be of a file that is no longer in its place.
         self.regions.lock().remove(&file);
         let was_held = self.set_held(id, false);
-        let _ = self.update_gate(file);
+        self.update_gate(file);
         was_held
     }
 
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
         let chunk = self.manifest.chunk(id);
-        let (path, start) = self.locate(chunk.file);
+        let (path, start) = self.folders.locate(chunk.file);
         self.open_files.extent(
             path.to_path_buf(),
             self.layout.files[chunk.file],
@@ -317,14 +308,6 @@ impl Replica {
             crash::point("file synced");
         }
         self.home().ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())
-    }
-
-    pub(crate) fn dir(&self, tier: Tier) -> &TierPath {
-        self.dirs[tier as usize].as_ref().expect("a layout uses only tiers that are on")
-    }
-
-    pub(crate) fn links(&self) -> &TierPath {
-        self.links.as_ref().expect("a replica in memory has a tier there")
     }
 
     fn open_marks(&self) -> io::Result<File> {
@@ -370,7 +353,10 @@ impl StoredReplica for Replica {
         }
         // A disk may not count its list of extents until it has written them.
         let unseen = if self.is_on_disk() { extent_list_bytes(&self.manifest) } else { 0 };
-        self.layout.tiers().map(|tier| Some(Space::only(tier, measure_whole(self.dir(tier))? + unseen))).sum()
+        self.layout
+            .tiers()
+            .map(|tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))? + unseen)))
+            .sum()
     }
 
     fn close(&self) {
@@ -383,7 +369,7 @@ impl StoredReplica for Replica {
     }
 
     fn remove(&self, charge: Space) -> Removal {
-        let dirs = self.layout.tiers().map(|tier| (tier, self.dir(tier).clone())).collect();
+        let dirs = self.layout.tiers().map(|tier| (tier, self.folders.of(tier).clone())).collect();
         Removal::new(dirs, self.links.clone(), charge, self.open_files.clone())
     }
 }

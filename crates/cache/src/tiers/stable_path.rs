@@ -13,7 +13,7 @@ use std::{
 
 use chainload_model::Digest;
 
-use super::{early::EARLY, replica::Replica, root::TierPath};
+use super::{early::EARLY, root::TierPath};
 use crate::{crash, leases::Leases, ledger::links::MODEL};
 
 /// A new link has this name until it replaces the old one.
@@ -30,33 +30,38 @@ pub enum View {
     Early,
 }
 
-impl Replica {
-    pub(crate) fn stable_path(&self) -> TierPath {
-        self.links().join(self.manifest.digest().to_string())
+/// A version's stable path, as one replica of it sees it.
+pub(crate) struct StablePath<'a> {
+    /// The root of the first memory tier.
+    pub links: &'a TierPath,
+    pub home: &'a TierPath,
+    pub digest: Digest,
+}
+
+impl StablePath<'_> {
+    pub fn link(&self) -> TierPath {
+        self.links.join(self.digest.to_string())
     }
 
-    /// Points the stable path here. Returns false instead if that would take files away from a reader.
-    pub(crate) fn show(&self, view: View) -> io::Result<bool> {
-        let (link, folder) = (self.stable_path(), if view == View::Whole { MODEL } else { EARLY });
+    /// Points it to this replica. Returns false instead if that would take files away from a reader.
+    pub fn show(&self, view: View, before_moving: impl FnOnce() -> io::Result<()>) -> io::Result<bool> {
+        let (link, folder) = (self.link(), if view == View::Whole { MODEL } else { EARLY });
         let current = match fs::canonicalize(&link) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             found => Some(found?),
         };
-        if current == Some(self.home().join(folder).shown()) {
+        if current == Some(self.home.join(folder).shown()) {
             return Ok(true);
         }
         let leased = current.as_deref().and_then(Path::parent).filter(|home| Leases(home).are_held());
         match (view, leased) {
             (View::Early, Some(_)) => return Ok(false),
-            (View::Whole, Some(home)) => Leases(self.home()).inherit(Leases(home))?,
+            (View::Whole, Some(home)) => Leases(self.home).inherit(Leases(home))?,
             (_, None) => {}
         }
-        if view == View::Whole {
-            // For a reader that has a descriptor or its working directory there.
-            self.complete_early_view()?;
-        }
-        self.links().renew_root()?;
-        let draft = self.links().join(DRAFT);
+        before_moving()?;
+        self.links.renew_root()?;
+        let draft = self.links.join(DRAFT);
         let _ = fs::remove_file(&draft);
         symlink(self.way_from_links()?.join(folder), &draft)?;
         crash::point("link drafted");
@@ -65,13 +70,12 @@ impl Replica {
 
     /// A short path, because a tmpfs charges a page for a long link.
     fn way_from_links(&self) -> io::Result<PathBuf> {
-        let (root, folder) =
-            (self.home().shown_root(), self.home().file_name().expect("a folder has a name"));
-        if root == self.links().shown_root() {
+        let (root, folder) = (self.home.shown_root(), self.home.file_name().expect("a folder has a name"));
+        if root == self.links.shown_root() {
             return Ok(folder.into());
         }
         let alias = format!("{ALIAS_PREFIX}{}", Digest::of(root.as_os_str().as_encoded_bytes()).short());
-        match symlink(root, self.links().join(&alias)) {
+        match symlink(root, self.links.join(&alias)) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => Ok(Path::new(&alias).join(folder)),
         }

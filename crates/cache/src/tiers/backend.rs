@@ -1,0 +1,36 @@
+//! The tiers, as the ledger sees them.
+
+use std::sync::LazyLock;
+
+use crate::{
+    ledger::{backend::TierBackend, contents::Contents},
+    space::Space,
+    tiers::{open::Tiers, replica::Replica},
+};
+
+impl TierBackend for Tiers {
+    type Replica = Replica;
+
+    fn caps(&self) -> Space {
+        self.caps
+    }
+
+    fn granules(&self) -> Space {
+        self.granules
+    }
+
+    fn huge_page_bytes(&self) -> u64 {
+        static BYTES: LazyLock<Option<u64>> = LazyLock::new(|| {
+            std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size")
+                .ok()?
+                .trim()
+                .parse()
+                .ok()
+        });
+        BYTES.unwrap_or(2 << 20)
+    }
+
+    fn place(&self, contents: Contents, pinned: bool) -> Replica {
+        Replica::new(contents, pinned, self)
+    }
+}

@@ -1,0 +1,165 @@
+//! Opens the three tiers: their caps, and the directory that an agent owns in each.
+
+use std::{
+    fs::{self, TryLockError},
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use chainload_model::Tier;
+use chainload_watchdog::Watchdog;
+
+use crate::{
+    space::Space,
+    tiers::{
+        device::Device,
+        files::{occupied, open_for_writing},
+        root::TierPath,
+        watcher::FileWatcher,
+    },
+};
+
+/// The kernel's numbers for tmpfs, ramfs and hugetlbfs.
+const MEMORY_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+
+/// A tier that is `None`, or whose cap is 0, is off.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    pub accel: Option<TierConfig>,
+    pub ram: Option<TierConfig>,
+    pub disk: Option<TierConfig>,
+}
+
+#[derive(Clone, Debug)]
+pub struct TierConfig {
+    /// The cache works in a folder of its own under this one, and touches nothing else there.
+    pub dir: PathBuf,
+    pub cap_bytes: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("another agent is using {dir} as its {tier} tier; stop it, or choose another --{tier}-dir")]
+    InUse { tier: Tier, dir: PathBuf },
+    #[error("cannot write to the {tier} tier in {dir}: {cause}; fix that, or choose another --{tier}-dir")]
+    Unwritable { tier: Tier, dir: PathBuf, cause: io::Error },
+    #[error("cannot see what the tiers hold: {0}; raise that limit")]
+    Unreadable(io::Error),
+}
+
+/// The open tiers. Each stays locked against other agents for as long as this lives.
+pub struct Tiers {
+    roots: [Option<TierPath>; 3],
+    pub caps: Space,
+    /// What a file's size is rounded up to: a page, a huge page or a disk block.
+    pub granules: Space,
+    pub accel: Arc<dyn Device>,
+    pub(crate) watchdog: Arc<Watchdog>,
+    pub(crate) watcher: Arc<FileWatcher>,
+}
+
+impl Tiers {
+    pub(crate) fn open(
+        config: Config,
+        accel: Arc<dyn Device>,
+        watchdog: Arc<Watchdog>,
+    ) -> Result<Self, OpenError> {
+        let granules = Space([rustix::param::page_size() as u64; 3]);
+        let mut tiers = Self {
+            roots: [None, None, None],
+            caps: Space::default(),
+            granules,
+            accel,
+            watchdog,
+            watcher: Arc::default(),
+        };
+        for (tier, config) in Tier::ALL.into_iter().zip([config.accel, config.ram, config.disk]) {
+            let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
+                continue;
+            };
+            match tiers.open_one(tier, &dir) {
+                Ok(()) => tiers.caps[tier] = cap_bytes,
+                Err(TryLockError::WouldBlock) => return Err(OpenError::InUse { tier, dir }),
+                Err(TryLockError::Error(cause)) if tier == Tier::Disk && is_bad_disk(&cause) => {
+                    tracing::warn!(dir = %dir.display(), %cause, "the disk tier is off");
+                }
+                Err(TryLockError::Error(cause)) => return Err(OpenError::Unwritable { tier, dir, cause }),
+            }
+        }
+        tiers.check_memory();
+        Ok(tiers)
+    }
+
+    pub fn root(&self, tier: Tier) -> Option<&TierPath> {
+        self.roots[tier as usize].as_ref()
+    }
+
+    /// Where the versions' stable paths are.
+    pub(crate) fn links(&self) -> Option<&TierPath> {
+        Tier::MEMORY.into_iter().find_map(|tier| self.root(tier))
+    }
+
+    /// Such a tier works until it is slow or full, so the operator had better hear of it now.
+    fn check_memory(&self) {
+        let device = |tier| Some(fs::metadata(self.root(tier)?).ok()?.dev());
+        for tier in Tier::MEMORY {
+            let Some((root, found)) =
+                self.root(tier).and_then(|it| Some((it, rustix::fs::statfs(&**it).ok()?)))
+            else {
+                continue;
+            };
+            let sharers = Tier::MEMORY.into_iter().filter(|&other| device(other) == device(tier));
+            let cap_bytes: u64 = sharers.map(|tier| self.caps[tier]).sum();
+            let (dir, size_bytes) = (root.shown_root().display(), found.f_blocks * found.f_bsize as u64);
+            if !MEMORY_FILE_SYSTEMS.contains(&(found.f_type as u32)) {
+                let advice = "this memory tier is not in memory, so it may be slow; put it on a tmpfs";
+                tracing::warn!(%tier, %dir, size_bytes, cap_bytes, "{advice}");
+            }
+            // A tmpfs with no limit has no size.
+            if (1..cap_bytes).contains(&size_bytes) {
+                let advice =
+                    "this tier's file system is smaller than the caps on it, so large loads will fail";
+                tracing::warn!(%tier, %dir, size_bytes, cap_bytes, "{advice}");
+            }
+        }
+    }
+
+    fn open_one(&mut self, tier: Tier, dir: &Path) -> Result<(), TryLockError> {
+        let root = open_root(dir, tier)?;
+        match probe_granule(&root) {
+            Ok(granule) => self.granules[tier] = self.granules[tier].max(granule),
+            // What a full tier already holds can still be served.
+            Err(error) if is_bad_disk(&error) => tracing::warn!(%tier, %error, "the tier takes no writes"),
+            Err(error) => return Err(TryLockError::Error(error)),
+        }
+        self.roots[tier as usize] = Some(root);
+        Ok(())
+    }
+}
+
+impl Drop for Tiers {
+    fn drop(&mut self) {
+        self.roots.iter().flatten().for_each(TierPath::unlock_root);
+    }
+}
+
+pub(crate) fn open_root(dir: &Path, tier: Tier) -> Result<TierPath, TryLockError> {
+    TierPath::open_root(dir, &format!("chainload-{tier}"))
+}
+
+pub(crate) fn probe_granule(root: &TierPath) -> io::Result<u64> {
+    let probe = root.join("probe");
+    let granule = open_for_writing(&probe)
+        .and_then(|mut it| it.write_all(&[1]).and_then(|()| it.metadata()))
+        .map(|found| occupied(&found));
+    let removed = fs::remove_file(&probe);
+    granule.and_then(|granule| removed.map(|()| granule))
+}
+
+/// Full or failing, as opposed to wrongly set up.
+fn is_bad_disk(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT | Errno::IO))
+}
