@@ -17,6 +17,9 @@ fail, so then `run` becomes its command as before.
 
 It is lighter, too: one thread, and one more for each version that is still arriving. The watcher had three.
 
+A real `vllm serve` 0.32 on a CPU was gone, with its engine core and its worker, 10.3 to 10.4 s after the cause was printed. That was once each
+for a bad source (exit 65) and a timeout (124), as an ordinary process and as process 1. It needed the SIGKILL every time.
+
 Details that took thought:
 
 - The command shares its caller's process group, so its descendants are found in `/proc`, by their parents. That is read only once a
@@ -24,5 +27,7 @@ Details that took thought:
 - `tee log & exec chainload run …` gives `run` a child that the command did not start. Such children are noted first, and spared.
 - The terminal's Ctrl-C reaches both processes, and is not passed on again. A program's signal to the whole group cannot be told
   from one to `run` alone, so the command gets it twice.
+- A command that waits for its files hears of the failure too, and may exit with 0 before `run` has read its own socket. So a command
+  that ends while weights are still due costs a quarter of a second, in which that news can come.
 - A watcher that was paused past `--timeout` stopped a healthy server. Now every wait, in Rust and in Python, looks at the
   directory once more before it reports an error.

@@ -2,8 +2,10 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
+import time
 
 import numpy
 import pytest
@@ -142,3 +144,42 @@ def test_only_versions_that_differ_in_nothing_but_values_share_a_cache_key(clust
         {"modeling.py": b"pass"},
     ]
     assert len({today, *(key(f"other{n}", changes) for n, changes in enumerate(others))}) == 5
+
+
+def test_a_command_that_hears_of_the_failure_first_cannot_make_it_a_success(cluster, ref, agent, held):
+    script = """
+import chainload, contextlib
+print("started", flush=True)
+with contextlib.suppress(chainload.BadSource):
+    chainload.inherited()[0].wait()
+"""
+    engine = agent.spawn("run", ref, "--early", "--", sys.executable, "-c", script)
+    assert engine.stdout.readline() == "started\n"
+    time.sleep(0.2)
+    engine.send_signal(signal.SIGSTOP)
+    (cluster.store / "llama" / SECOND).write_bytes(bytes(len(FILES[SECOND])))
+    held.release_all()
+    assert engine.stdout.read() == ""
+    engine.send_signal(signal.SIGCONT)
+    assert engine.wait() == 65
+
+
+def test_ctrl_c_reaches_an_early_command_once(ref, agent):
+    script = """
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGUSR1])
+print("started", flush=True)
+while True:
+    print(signal.sigwait([signal.SIGINT, signal.SIGUSR1]).name, flush=True)
+"""
+    keyboard, terminal = os.openpty()
+    argv = ["run", ref, "--early", "--", sys.executable, "-c", script]
+    engine = agent.spawn(*argv, launcher=["setsid", "--ctty"], stdin=terminal)
+    assert engine.stdout.readline() == "started\n"
+    # Or the two might merge.
+    engine.send_signal(signal.SIGSTOP)
+    os.write(keyboard, b"\x03")
+    assert engine.stdout.readline() == "SIGINT\n"
+    engine.send_signal(signal.SIGCONT)
+    engine.send_signal(signal.SIGUSR1)
+    assert engine.stdout.readline() == "SIGUSR1\n"

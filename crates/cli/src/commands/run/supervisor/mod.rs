@@ -24,6 +24,8 @@ use crate::{exit, progress::Meter};
 const GRACE: Duration = Duration::from_secs(10);
 /// A process that is stuck in a driver outlives SIGKILL, and must not keep our caller waiting.
 const AFTER_KILL: Duration = Duration::from_secs(4);
+/// A command that waits for its files hears of a failure when we do, and may have ended before we have read it.
+const LATE_NEWS: Duration = Duration::from_millis(250);
 
 /// Returns only if the command cannot be started.
 pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<Duration>) -> anyhow::Error {
@@ -45,8 +47,10 @@ pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<
             _ = report.send(error);
         }
     }
+    drop(report);
     loop {
-        if let Ok(error) = failures.try_recv() {
+        let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
+        if let Ok(error) = failures.recv_timeout(wait) {
             let code = exit::report(&error.context("stopping the command, because its model cannot be had"));
             stop(&mut child, &descendants);
             process::exit(code.into());
