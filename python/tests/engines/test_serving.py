@@ -41,6 +41,7 @@ def test_vllm_boots_before_any_weights_and_answers_as_after_a_plain_start(cluste
     with Server(agent, ref, EARLY) as early:
         early.await_line("Loading safetensors checkpoint shards")
         assert "dtype=torch.bfloat16" in early.log() and "casting" not in early.log()
+        assert "Chainload: starting before the weights" in early.log()
         agent.kill()
         agent.start()
         held.release_all()
@@ -48,6 +49,9 @@ def test_vllm_boots_before_any_weights_and_answers_as_after_a_plain_start(cluste
     with Server(agent, ref) as plain:
         assert plain.answer()[0] == text and "Paris" in text
         assert "Chainload" not in plain.log()
+    with Server(agent, ref, EARLY) as warm:
+        warm.await_line("Loading safetensors checkpoint shards")
+        assert "Chainload: the weights have arrived" in warm.log()
 
 
 @pytest.mark.parametrize("launcher", [[], CONTAINER], ids=["plain", "process 1"])

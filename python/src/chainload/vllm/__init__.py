@@ -31,6 +31,8 @@ def register() -> None:
         share_between_versions(versions[0])
         if not all(version.has_arrived(name) for version in versions for name in version.names()):
             _load_as_files_land(Awaited(versions))
+        else:
+            log.info("Chainload: the weights have arrived already")
     except (ImportError, AttributeError) as error:
         log.warning(
             "Chainload does not know this vLLM or Python (%s), so it waits for all the weights", error
