@@ -101,7 +101,7 @@ fn judge(report: &Report, action: Action, targets: &Targets) -> anyhow::Result<(
         None => return Ok(()),
         Some(Outcome::NotCached) => (RefusalKind::NotCached, "prefetch the version there first"),
         Some(Outcome::Leased | Outcome::Pinned | Outcome::Loading) => {
-            (RefusalKind::InUse, "repeat this once they no longer use the version")
+            (RefusalKind::InUse, "stop its readers or unpin it there, and repeat this")
         }
         Some(_) => (RefusalKind::Failed, "nothing is remembered, so repeat this once they can"),
     };
