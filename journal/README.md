@@ -56,6 +56,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 ## Testing and measuring
 
 - [test-rigs](test-rigs.md): The rigs share one judge, one shaper and one name for each fault.
+- [combinations](combinations.md): A seeded test that draws features together, and which known bugs it finds.
 - [changed-checks](changed-checks.md): A review of six checks that changed along with the code that they judge.
 - [benchmark-page](benchmark-page.md): The page of figures is written from saved runs of one commit.
 - [simulator](simulator.md): What the simulator models, what it found, and its error.
