@@ -128,11 +128,21 @@ fn decode_level(
 
 /// Distinct symbols, the commonest in a sample first.
 fn rank(symbols: &[u8]) -> [u8; 3 * MAX_LEVELS] {
-    let (mut counts, mut seen, mut distinct) = ([0u16; 256], [0u8; 257], 0);
-    for &symbol in symbols.iter().step_by((symbols.len() / MIN_SAMPLES).min(MAX_STRIDE) | 1) {
+    let stride = (symbols.len() / MIN_SAMPLES).min(MAX_STRIDE) | 1;
+    // Neighbours often agree, and in one table each would wait for the count before it.
+    let mut tables = [[0u16; 256]; 4];
+    let mut rounds = symbols.chunks_exact(stride * tables.len());
+    for round in &mut rounds {
+        for (number, table) in tables.iter_mut().enumerate() {
+            table[usize::from(round[number * stride])] += 1;
+        }
+    }
+    rounds.remainder().iter().step_by(stride).for_each(|&symbol| tables[0][usize::from(symbol)] += 1);
+    let counts: [u16; 256] = std::array::from_fn(|symbol| tables.iter().map(|table| table[symbol]).sum());
+    let (mut seen, mut distinct) = ([0u8; 256], 0);
+    for (symbol, count) in (0..=u8::MAX).zip(counts) {
         seen[distinct] = symbol;
-        distinct += usize::from(counts[usize::from(symbol)] == 0);
-        counts[usize::from(symbol)] += 1;
+        distinct += usize::from(count > 0);
     }
     let seen = &mut seen[..distinct];
     seen.sort_unstable_by_key(|&symbol| (Reverse(counts[usize::from(symbol)]), symbol));

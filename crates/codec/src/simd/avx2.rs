@@ -33,6 +33,25 @@ impl Avx2 {
             _mm256_cmpeq_epi8(_mm256_and_si256(bytes, bits), bits)
         }
     }
+
+    /// Each byte's place among the packed ones is a running count of the mask, which is quicker to sum than to look up.
+    #[inline(always)]
+    fn expand_half(self, packed: &[u8], mask: u32) -> __m256i {
+        let lane = |start: u32| *packed[start as usize..].first_chunk::<16>().expect("within a group");
+        let lanes = [lane(0), lane((mask as u16).count_ones())];
+        unsafe {
+            // Counting down, so the complement of a sum is one less than the count.
+            let mut sums = self.widen(mask);
+            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<1>(sums));
+            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<2>(sums));
+            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<4>(sums));
+            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<8>(sums));
+            _mm256_shuffle_epi8(
+                transmute::<[[u8; 16]; 2], __m256i>(lanes),
+                _mm256_xor_si256(sums, _mm256_set1_epi8(-1)),
+            )
+        }
+    }
 }
 
 impl Simd for Avx2 {
@@ -98,7 +117,8 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
-        shuffle::expand(self, packed, mask)
+        let (low, high) = (mask as u32, (mask >> 32) as u32);
+        [self.expand_half(packed, low), self.expand_half(&packed[low.count_ones() as usize..], high)]
     }
 }
 

@@ -14,6 +14,7 @@ pub trait Shuffle: Simd {
 /// For each mask of eight bits: the places of its set bits, in order.
 static GATHER: [u64; 256] = table(true);
 /// For each mask of eight bits: at each set bit's place, how many come before it.
+#[cfg(target_arch = "aarch64")]
 static SPREAD: [u64; 256] = table(false);
 
 #[inline(always)]
@@ -25,6 +26,7 @@ pub fn compress<S: Shuffle>(simd: S, vector: S::Vector, mask: u64, packed: &mut 
     }
 }
 
+#[cfg(target_arch = "aarch64")]
 #[inline(always)]
 pub fn expand<S: Shuffle>(simd: S, packed: &[u8; GROUP], mask: u64) -> S::Vector {
     let mut words = Words::default();
