@@ -19,6 +19,7 @@ const BUFFER_BYTES: usize = PIECE_BYTES + 2 * BLOCK_BYTES;
 const MAX_SAMPLES: usize = 4;
 /// Under a rate cap, small enough that every stream keeps hearing from us.
 const CAPPED_WRITE_BYTES: usize = 32 << 10;
+const PAGE_BYTES: usize = 4096;
 
 thread_local! {
     static RAW: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -137,9 +138,12 @@ impl Content<'_> {
         match self {
             Self::Read(bytes) => Ok(look(&bytes[range])),
             Self::Cached(extent) => RAW.with_borrow_mut(|raw| {
-                raw.resize(raw.len().max(range.len()), 0);
-                let raw = &mut raw[..range.len()];
-                extent.file.read_exact_at(raw, extent.offset + range.start as u64)?;
+                let offset = extent.offset + range.start as u64;
+                raw.resize(raw.len().max(range.len() + PAGE_BYTES), 0);
+                // Zen 3 copies four times slower to a place a few bytes further into its page, as `malloc` gives.
+                let start = (offset as usize).wrapping_sub(raw.as_ptr().addr()) % PAGE_BYTES;
+                let raw = &mut raw[start..][..range.len()];
+                extent.file.read_exact_at(raw, offset)?;
                 Ok(look(raw))
             }),
         }
