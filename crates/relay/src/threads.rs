@@ -1,11 +1,9 @@
-use std::{fs, future::Future, sync::LazyLock, thread};
+use std::{future::Future, sync::LazyLock, thread};
 
-/// Whether fewer of the machine's threads want to run, at this moment, than this process has cores.
-pub fn has_idle_core() -> bool {
+/// Those that this process may run on, or its cgroup's quota if that is less.
+pub fn cores() -> usize {
     static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
-    let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    let runnable = load.split([' ', '/']).nth(3).and_then(|count| count.parse::<usize>().ok());
-    runnable.is_some_and(|runnable| runnable < *CORES)
+    *CORES
 }
 
 /// Runs `work` on a thread and runtime of its own, which end with it. If the system has no thread

@@ -1,12 +1,13 @@
-//! Whether a thread has CPU to spare for coding.
+//! Whether an agent has CPU to spare for coding, by the kernel's count of its threads' time.
 //!
-//! Coding trades CPU for bytes on the wire, so it pays while the threads at both ends are waiting for the
-//! link. One that is nearly always awake is the bottleneck itself, and one that queues for a core longer
-//! than it runs would take the CPU from others that are. Near those limits, coded and bare chunks alternate
-//! in the mix that keeps both link and thread busy. A new thread counts as busy until it has been seen idle.
+//! Coding trades CPU for bytes on the wire. Neither end codes while its thread queues for a core, whether because
+//! of the agent's other threads, an engine or a quota. A receiver's thread, which has the most to do for each byte,
+//! is given the help of more streams when it is busy. If it is still nearly always awake, then the agent has no more cores
+//! to give, and it asks for bare chunks. Near those limits, coded and bare chunks alternate in the mix that keeps
+//! both link and cores busy. A new receiver counts as busy until it has been seen idle.
 //!
-//! A busy thread still codes if its time goes on something else, such as the many packets of a slow link.
-//! To stop would then give it next to nothing, and would lose a third of the link.
+//! A busy or crowded thread still codes if its time goes on something else, such as the many packets of a
+//! slow link. To stop would then give it next to nothing, and would lose a third of the link.
 
 use std::{
     cell::RefCell,
@@ -16,8 +17,10 @@ use std::{
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A thread that the CPU limits is still asleep now and then, on a lock or between requests.
-const MAX_DEMAND: f64 = 0.7;
+/// The share of its time that a thread may be awake before it needs help.
+const BUSY: f64 = 0.7;
+/// And before it stops decoding. One that the CPU limits is still asleep now and then, on a lock.
+const SATURATED: f64 = 0.8;
 /// A thread that wakes often can queue this much beside idle cores, behind whoever woke it.
 const CHANCE_QUEUEING: f64 = 0.15;
 /// CPU-seconds a byte. Beside this, coding's 0.1 to 0.3 a GB is about what its smaller packets save.
@@ -32,15 +35,19 @@ thread_local! {
 }
 
 /// `bytes` are those of the chunks that this thread is about to move, coded or not.
-pub fn is_spare(bytes: usize) -> bool {
-    GAUGE.with_borrow_mut(|gauge| gauge.is_spare(bytes, Instant::now(), Clocks::read))
+pub fn may_code(bytes: usize) -> bool {
+    GAUGE.with_borrow_mut(|gauge| gauge.may_code(bytes, Instant::now(), Clocks::read))
+}
+
+pub fn may_decode(bytes: usize) -> bool {
+    GAUGE.with_borrow_mut(|gauge| gauge.may_decode(bytes, Instant::now(), Clocks::read))
 }
 
 /// Whether this thread spends its time waiting for its link, and not running or queueing for a core.
 pub fn is_waiting() -> bool {
     GAUGE.with_borrow_mut(|gauge| {
         gauge.update(Instant::now(), Clocks::read);
-        gauge.is_waiting()
+        gauge.demand() < BUSY
     })
 }
 
@@ -67,16 +74,22 @@ impl Gauge {
         Self { last: (now, clocks), bytes: 0, pace, byte_rate: 2.0 / DWARFS_CODING }
     }
 
-    fn is_spare(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
+    fn may_code(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
         self.update(now, read);
         self.bytes += bytes;
-        let Clocks { running, queueing } = self.pace;
-        (self.is_waiting() && queueing < running.max(CHANCE_QUEUEING))
-            || running > self.byte_rate * DWARFS_CODING
+        self.pace.queueing < self.pace.running.max(CHANCE_QUEUEING) || self.is_coding_negligible()
     }
 
-    fn is_waiting(&self) -> bool {
-        self.pace.running + self.pace.queueing < MAX_DEMAND
+    fn may_decode(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
+        self.may_code(bytes, now, read) && (self.demand() < SATURATED || self.is_coding_negligible())
+    }
+
+    fn demand(&self) -> f64 {
+        self.pace.running + self.pace.queueing
+    }
+
+    fn is_coding_negligible(&self) -> bool {
+        self.pace.running > self.byte_rate * DWARFS_CODING
     }
 
     fn update(&mut self, now: Instant, read: impl FnOnce() -> Clocks) {
@@ -110,42 +123,43 @@ impl Clocks {
 mod tests {
     use super::*;
 
-    /// The verdict after each of some stretches: milliseconds, and the shares of them spent running and queueing.
-    fn verdicts<const N: usize>(bytes_per_ms: usize, stretches: [(u32, f64, f64); N]) -> [bool; N] {
+    /// Whether it may code and decode after each of some stretches: milliseconds, and the shares of them spent
+    /// running and queueing.
+    fn verdicts<const N: usize>(bytes_per_ms: usize, stretches: [(u32, f64, f64); N]) -> [(bool, bool); N] {
         let (mut now, mut clocks) = (Instant::now(), Clocks::default());
         let mut gauge = Gauge::new(now, clocks);
         stretches.map(|(ms, running, queueing)| {
-            (0..ms).fold(true, |_, _| {
+            (0..ms).fold((true, true), |_, _| {
                 now += Duration::from_millis(1);
                 clocks.running += running / 1000.0;
                 clocks.queueing += queueing / 1000.0;
-                gauge.is_spare(bytes_per_ms, now, || clocks)
+                (gauge.may_code(bytes_per_ms, now, || clocks), gauge.may_decode(0, now, || clocks))
             })
         })
     }
 
     #[test]
-    fn a_thread_codes_only_once_it_has_been_seen_idle_and_stops_when_it_is_busy() {
-        let stretches = [(1, 0.0, 0.0), (1000, 0.8, 0.0), (100, 0.4, 0.0), (100, 1.0, 0.0)];
-        assert_eq!(verdicts(1 << 20, stretches), [false, false, true, false]);
+    fn a_busy_thread_with_a_core_to_itself_codes_but_decodes_only_while_it_is_seen_idle() {
+        let stretches = [(1, 0.0, 0.0), (1000, 0.9, 0.0), (100, 0.4, 0.0), (100, 1.0, 0.0)];
+        assert_eq!(verdicts(1 << 20, stretches), [(true, false), (true, false), (true, true), (true, false)]);
     }
 
     #[test]
     fn a_short_wait_for_a_core_does_not_stop_coding_but_a_crowded_machine_does() {
         let stretches = [(1000, 0.2, 0.0), (10, 0.1, 0.9), (300, 0.2, 0.3)];
-        assert_eq!(verdicts(1 << 18, stretches), [true, true, false]);
+        assert_eq!(verdicts(1 << 18, stretches), [(true, true), (true, true), (false, false)]);
     }
 
     #[test]
     fn a_starved_thread_goes_on_coding_for_a_slow_link() {
-        assert_eq!(verdicts(1250, [(1000, 0.03, 0.95)]), [true]);
+        assert_eq!(verdicts(1250, [(1000, 0.03, 0.95)]), [(true, true)]);
     }
 
     #[test]
     fn the_kernel_tells_a_sleeping_thread_from_a_spinning_one() {
         let began = Instant::now();
         for should_sleep in [true, false] {
-            while is_spare(1 << 20) != should_sleep {
+            while may_decode(1 << 20) != should_sleep {
                 assert!(began.elapsed() < Duration::from_secs(60));
                 std::thread::sleep(INTERVAL * u32::from(should_sleep));
             }

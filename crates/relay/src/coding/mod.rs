@@ -23,8 +23,13 @@ pub const PIECE_BYTES: usize = 4 * chainload_codec::BLOCK_BYTES;
 const HEADER_BYTES: usize = size_of::<u32>();
 
 impl Shared {
-    /// Whether the calling thread should code or decode now. It is about to move `bytes` more, either way.
+    /// Whether the calling thread should code what it sends. It is about to send `bytes` more, either way.
     pub(crate) fn may_code(&self, bytes: usize) -> bool {
-        self.config.coding && headroom::is_spare(bytes)
+        self.config.coding && headroom::may_code(bytes)
+    }
+
+    /// The same, for what it is about to ask for.
+    pub(crate) fn may_decode(&self, bytes: usize) -> bool {
+        self.config.coding && headroom::may_decode(bytes)
     }
 }

@@ -72,7 +72,7 @@ impl Lenders {
             None => step(shared.call(lender, &Hello::Lend)).await?,
         };
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
-        let takes_coding = shared.may_code(len as usize);
+        let takes_coding = shared.may_decode(len as usize);
         let is_background = shared.is_background(model.digest);
         let errand = Errand {
             model: model.clone(),

@@ -5,6 +5,7 @@
 use std::{
     io,
     net::SocketAddr,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -35,10 +36,10 @@ const STREAM_BYTES: u64 = 8 << 20;
 /// Once it has needed this many, half as much will do. A window is 30 ms of whatever the streams deliver,
 /// so streams that are slow, on memory that is slow to come by, would otherwise never earn any help.
 const PROVEN_STREAMS: usize = 2;
-/// A stream receives and verifies about 1.3 GB/s, so these fill a 100 Gb/s link with bare chunks.
-const USUAL_STREAMS: usize = 10;
-/// Coded, that link brings 18.7 GB/s. These are used only while cores are idle, or they would just take turns.
-const MAX_STREAMS: usize = 20;
+/// A stream decodes and verifies about 0.9 GB/s, and passing that on takes most of another core.
+const STREAMS_A_CORE: f64 = 0.625;
+/// Where the network limits each connection, even a few cores can use ten. Forty should fill 200 Gb/s.
+const MAX_STREAMS: RangeInclusive<usize> = 10..=40;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.
@@ -86,7 +87,7 @@ impl Pipe {
 
     pub fn fetch(&mut self, job: Job, shared: &Arc<Shared>) {
         self.streams.retain(|stream| !stream.jobs.is_closed());
-        let place = self.choose(threads::has_idle_core).unwrap_or_else(|| {
+        let place = self.choose(threads::cores()).unwrap_or_else(|| {
             self.streams.push(self.open(!self.streams.is_empty(), shared.clone()));
             self.streams.len() - 1
         });
@@ -95,19 +96,14 @@ impl Pipe {
     }
 
     /// The stream for the next chunk, or `None` if it should have a new one.
-    fn choose(&self, has_idle_core: fn() -> bool) -> Option<usize> {
+    fn choose(&self, cores: usize) -> Option<usize> {
         let queued = |stream: &Stream| stream.queue.bytes.load(Relaxed);
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
-        let most = if bulk >= USUAL_STREAMS && has_idle_core() { MAX_STREAMS } else { USUAL_STREAMS };
+        let most = ((cores as f64 * STREAMS_A_CORE) as usize).clamp(*MAX_STREAMS.start(), *MAX_STREAMS.end());
         let in_use =
             self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0)).take(most);
-        let full_bytes = match bulk {
-            ..PROVEN_STREAMS => STREAM_BYTES,
-            PROVEN_STREAMS..USUAL_STREAMS => STREAM_BYTES / 2,
-            // Streams that each carry under 0.5 GB/s are held up by a lock or the link, and more would not help.
-            _ => STREAM_BYTES * 2,
-        };
+        let full_bytes = if bulk < PROVEN_STREAMS { STREAM_BYTES } else { STREAM_BYTES / 2 };
         let least_busy = in_use.clone().min_by_key(|(_, stream)| queued(stream));
         let chosen = in_use.clone().find(|(_, stream)| stream.queue.has_room());
         let chosen = chosen.or(least_busy.filter(|(_, stream)| queued(stream) < full_bytes || bulk >= most));
@@ -153,7 +149,7 @@ async fn stream(
                 shared.pace_fetch(version, job.chunk.len).await;
             }
             let is_background = shared.is_background(version);
-            let takes_coding = shared.may_code(batch.iter().map(|job| job.chunk.len as usize).sum());
+            let takes_coding = shared.may_decode(batch.iter().map(|job| job.chunk.len as usize).sum());
             let request = |job: &Job| Request { chunk: job.id, takes_coding, is_background }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));
@@ -178,6 +174,8 @@ async fn stream(
             if is_bulk {
                 best_speed = best_speed.max(f64::from(job.chunk.len) / asked_at.elapsed().as_secs_f64());
                 queue.set_room(best_speed, coding::is_waiting());
+                // A stream that always has bytes to read would not ask for more until it had run dry.
+                tokio::task::yield_now().await;
             }
         }
         Ok(())
@@ -194,6 +192,10 @@ mod tests {
 
     /// The choice among bulk streams with so many MB queued, which have each carried so many MB/s at best.
     fn chosen(queued: &[u64], best_speed: f64, is_waiting: bool) -> Option<usize> {
+        chosen_with(8, queued, best_speed, is_waiting)
+    }
+
+    fn chosen_with(cores: usize, queued: &[u64], best_speed: f64, is_waiting: bool) -> Option<usize> {
         let stream = |&megabytes: &u64| {
             let queue = Queue { bytes: (megabytes * 1_000_000).into(), ..Queue::default() };
             queue.set_room(best_speed * 1e6, is_waiting);
@@ -202,13 +204,21 @@ mod tests {
         };
         let mut pipe = Pipe::new(([127, 0, 0, 1], 1).into(), Digest::of(b""));
         pipe.streams = queued.iter().map(stream).collect();
-        pipe.choose(|| false)
+        pipe.choose(cores)
     }
 
     #[test]
     fn a_quick_stream_that_waits_for_the_link_is_filled_before_the_next() {
         assert_eq!(chosen(&[12, 0, 0], 1000.0, true), Some(0));
         assert_eq!(chosen(&[16, 12, 0], 1000.0, true), Some(1));
+    }
+
+    #[test]
+    fn busy_streams_get_as_much_help_as_there_are_cores_for() {
+        for (cores, most) in [(2, 10), (32, 20), (192, 40)] {
+            assert_eq!(chosen_with(cores, &vec![5; most - 1], 1000.0, false), None);
+            assert_eq!(chosen_with(cores, &vec![5; most], 1000.0, false), Some(0));
+        }
     }
 
     #[test]
