@@ -18,6 +18,10 @@ impl Dialer {
         Self { security, source }
     }
 
+    pub fn encrypts(&self) -> bool {
+        self.security.current().tls.is_some()
+    }
+
     /// Has no timeout: only the caller knows how long this peer is worth waiting for.
     pub async fn dial(&self, peer: SocketAddr) -> Result<Connection, WireError> {
         let socket = socket_for(peer)?;

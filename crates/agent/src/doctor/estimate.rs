@@ -6,12 +6,15 @@ use chainload_client::{
     doctor::{Estimate, Finding},
 };
 
-use super::size;
+use super::{cpu::Capacity, size};
 
 /// In bytes a second. `None` is not known, or no cap.
 #[derive(Clone, Copy)]
 pub struct Speeds {
     pub link: Option<u64>,
+    pub cpu: Option<Capacity>,
+    /// The share of its bytes that a version takes between peers.
+    pub coded_size: f64,
     pub disk: Option<u64>,
     /// What `readers` would get together, if each got what this node did.
     pub storage: Option<u64>,
@@ -57,11 +60,17 @@ fn limit(missing: u64, is_on_disk: bool, speeds: &Speeds) -> Option<(u64, String
             1 => "storage".to_owned(),
             readers => format!("storage, if no peer has it and {readers} nodes can read it that fast"),
         };
-        let limits = [
-            named(speeds.link, "the link"),
-            named(speeds.storage, &storage),
-            named(speeds.storage_cap, "--max-storage-rate"),
-        ];
+        let relayed = match (speeds.cpu, speeds.link) {
+            (Some(cpu), link) => {
+                // A node that is alone gets every byte raw, from storage.
+                let coded_size = if speeds.readers > 1 { speeds.coded_size } else { 1.0 };
+                let (speed, is_link) = cpu.over(link.map_or(f64::INFINITY, |link| link as f64), coded_size);
+                named(Some(speed as u64), if is_link { "the link" } else { "the cores" })
+            }
+            (None, link) => named(link, "the link"),
+        };
+        let limits =
+            [relayed, named(speeds.storage, &storage), named(speeds.storage_cap, "--max-storage-rate")];
         limits.into_iter().flatten().min()
     }
 }
@@ -89,8 +98,24 @@ mod tests {
             judge(&model, 600, held, &tiers, &speeds).1.unwrap().seconds.round()
         };
         let (link, disk, storage) = (Some(12), Some(3), Some(40));
-        let speeds = Speeds { link, disk, storage, storage_cap: None, readers: 20, races_peers: false };
+        let speeds = Speeds {
+            link,
+            cpu: None,
+            coded_size: 1.0,
+            disk,
+            storage,
+            storage_cap: None,
+            readers: 20,
+            races_peers: false,
+        };
         assert_eq!(seconds(None, speeds), 50.0);
+        let with_cores = |bare, coded| Speeds {
+            cpu: Some(Capacity { cores: 1.0, bare, coded }),
+            coded_size: 0.6,
+            ..speeds
+        };
+        assert_eq!(seconds(None, with_cores(6.0, 3.0)), 100.0);
+        assert_eq!(seconds(None, with_cores(60.0, 30.0)), 30.0);
         assert_eq!(seconds(None, Speeds { storage: Some(2), ..speeds }), 300.0);
         assert_eq!(seconds(Some((Tier::Ram, 300)), speeds), 25.0);
         assert_eq!(seconds(Some((Tier::Ram, 600)), speeds), 0.0);

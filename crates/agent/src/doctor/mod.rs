@@ -1,6 +1,7 @@
 //! `chainload doctor`. The agent does the looking, because what counts is its own limits, mounts,
 //! credentials and secret, and not those of whoever asks.
 
+mod cpu;
 mod estimate;
 mod fleet;
 mod machine;
@@ -21,7 +22,7 @@ use chainload_store::Store;
 use chainload_wire::Dialer;
 use tokio::{sync::oneshot, time::timeout};
 
-use self::{estimate::Speeds, probe::Machine};
+use self::{cpu::Capacity, estimate::Speeds, probe::Machine};
 use crate::{Config, manage::Manager};
 
 /// For each thing that may hang: a disk, storage, etcd or a peer.
@@ -49,6 +50,10 @@ impl Doctor {
             storage::examine(self, model),
             fleet::examine(self),
         );
+        // On its own, or the other checks would count against the cores.
+        let (cpu_limit, is_encrypted) =
+            (machine.as_ref().and_then(|it| it.cpu_limit), self.dialer.encrypts());
+        let cpu = apart(move || Capacity::measure(cpu_limit, is_encrypted)).await;
 
         let mut findings = Vec::new();
         let link = link_speed.or(machine.as_ref().and_then(|machine| machine.link_speed));
@@ -57,6 +62,7 @@ impl Doctor {
             Some(machine) => findings.extend(machine::judge(machine, &used)),
             None => findings.push(Finding::fail("tiers", "a memory tier hangs", "put it on tmpfs")),
         }
+        findings.extend(cpu.map(|cpu| cpu.judge(link)));
         findings.push(machine::judge_link(link, self.config.relay.max_send_rate));
         let disk = disk.unwrap_or_else(|| Some(Err(std::io::Error::other("it hangs"))));
         let races_peers = self.config.restore_from_peers;
@@ -69,6 +75,8 @@ impl Doctor {
             let readers = fleet.nodes.min(self.config.relay.storage_readers.into());
             let speeds = Speeds {
                 link,
+                cpu,
+                coded_size: if self.config.relay.coding { storage.coded_size } else { 1.0 },
                 disk: disk.and_then(Result::ok).and_then(|disk| disk.read_speed),
                 storage: storage.speed.map(|speed| speed * readers),
                 storage_cap: self.config.relay.max_storage_rate,

@@ -11,7 +11,7 @@ use chainload_store::StoreError;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
-use super::{CHECK_TIMEOUT, Doctor, size};
+use super::{CHECK_TIMEOUT, Doctor, cpu, size};
 
 const MAX_SAMPLE_BYTES: u32 = 256 << 20;
 const MAX_SAMPLE_TIME: Duration = Duration::from_secs(2);
@@ -24,6 +24,8 @@ pub struct Report {
     pub manifest: Option<Arc<Manifest>>,
     /// Bytes a second, to this one node.
     pub speed: Option<u64>,
+    /// The share of the sample that coding would leave, or 1 without a sample.
+    pub coded_size: f64,
 }
 
 pub async fn examine(doctor: &Doctor, model: Option<&ModelRef>) -> Report {
@@ -41,11 +43,11 @@ pub async fn examine(doctor: &Doctor, model: Option<&ModelRef>) -> Report {
             "until that is mended, this node loads only from its peers",
         )
     };
-    let (finding, speed) = match timeout(CHECK_TIMEOUT + MAX_SAMPLE_TIME, trial).await {
+    let (finding, sampled) = match timeout(CHECK_TIMEOUT + MAX_SAMPLE_TIME, trial).await {
         Ok(Ok(None)) => (Finding::ok("storage", format!("{store} answers")), None),
-        Ok(Ok(Some(speed))) => (
+        Ok(Ok(Some(sampled @ (speed, _)))) => (
             Finding::ok("storage", format!("this node reads that version at {}/s", size(speed))),
-            Some(speed),
+            Some(sampled),
         ),
         Ok(Err(error @ StoreError::Denied { .. })) if model.is_none() => (
             fail(format!("{error} (a bucket that may not be listed says so too; name a version to be sure)")),
@@ -54,7 +56,8 @@ pub async fn examine(doctor: &Doctor, model: Option<&ModelRef>) -> Report {
         Ok(Err(error)) => (fail(error.to_string()), None),
         Err(_) => (fail("it does not answer".to_owned()), None),
     };
-    Report { finding, manifest, speed }
+    let (speed, coded_size) = sampled.unzip();
+    Report { finding, manifest, speed, coded_size: coded_size.unwrap_or(1.0) }
 }
 
 /// A store that says that it lacks a version has been reached, and has let us in.
@@ -65,15 +68,21 @@ async fn reach(doctor: &Doctor) -> Result<(), StoreError> {
     }
 }
 
-async fn sample(doctor: &Doctor, model: &ModelRef, manifest: &Manifest) -> Result<Option<u64>, StoreError> {
+/// Its speed, and its coded size.
+async fn sample(
+    doctor: &Doctor,
+    model: &ModelRef,
+    manifest: &Manifest,
+) -> Result<Option<(u64, f64)>, StoreError> {
     let location = &doctor.store.locate(model).await?;
     let read = |id| async move {
         let chunk = manifest.chunk(id);
         let path = location.path_of(&manifest.files()[chunk.file].path);
-        if Digest::of(&doctor.store.read(&path, chunk.offset, chunk.len).await?) != chunk.hash {
+        let bytes = doctor.store.read(&path, chunk.offset, chunk.len).await?;
+        if Digest::of(&bytes) != chunk.hash {
             return Err(StoreError::Invalid(format!("{path} has changed since it was published")));
         }
-        Ok(u64::from(chunk.len))
+        Ok((f64::from(chunk.len), cpu::coded_size(&bytes)))
     };
     let chunks_in = |bytes: u32| (bytes / manifest.chunk_bytes()).max(1);
     let stride = manifest.chunk_count().div_ceil(chunks_in(MAX_SAMPLE_BYTES)).max(1);
@@ -83,6 +92,7 @@ async fn sample(doctor: &Doctor, model: &ModelRef, manifest: &Manifest) -> Resul
         .take_while(|_| began.elapsed() < MAX_SAMPLE_TIME);
     let reads =
         stream::iter(ids).map(read).buffer_unordered(chunks_in(IN_FLIGHT_BYTES).min(MAX_IN_FLIGHT) as usize);
-    let bytes = reads.try_fold(0, |sum, bytes| std::future::ready(Ok(sum + bytes))).await?;
-    Ok((bytes > 0).then(|| (bytes as f64 / began.elapsed().as_secs_f64()) as u64))
+    let add = |(raw, coded), (len, size)| std::future::ready(Ok((raw + len, coded + len * size)));
+    let (raw, coded) = reads.try_fold((0.0, 0.0), add).await?;
+    Ok((raw > 0.0).then(|| ((raw / began.elapsed().as_secs_f64()) as u64, coded / raw)))
 }

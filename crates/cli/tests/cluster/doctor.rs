@@ -36,7 +36,7 @@ fn a_sound_node_passes_and_its_estimate_follows_what_it_holds() -> Result<()> {
     let Diagnosis { findings, estimate, .. } = diagnose(&cluster, 0, &args)?;
     assert!(findings.iter().all(|finding| finding.verdict != Verdict::Fail), "{findings:#?}");
     let checks = findings.iter().map(|finding| &*finding.check).filter(|&check| check != "cpu limit");
-    let expected = "ram tier, huge pages, memory, link, disk tier, storage, etcd, peers, secret, load";
+    let expected = "ram tier, huge pages, memory, cpu, link, disk tier, storage, etcd, peers, secret, load";
     assert_eq!(checks.collect::<Vec<_>>().join(", "), expected);
     let estimate = estimate.context("no estimate")?;
     assert_eq!((estimate.seconds, &*estimate.limited_by), (model.bytes as f64 / 10e3, "the link"));
