@@ -24,7 +24,7 @@ use crate::{
     tiers::replica::Replica,
 };
 
-/// Looking at a file takes some 8 µs, so up to here the caller's thread can do it.
+/// Looking at a file takes seven system calls, so up to here the caller's thread can do it.
 const QUICK_FILES: usize = 768;
 /// Each folder on the way is looked at too.
 const QUICK_DEPTH: usize = 6;

@@ -13,7 +13,7 @@ use std::{
 
 use chainload_model::Digest;
 
-use super::{early::EARLY, root::TierPath};
+use super::{early::EARLY, files::remove_tree, root::TierPath};
 use crate::{crash, leases::Leases, ledger::links::MODEL};
 
 /// A new link has this name until it replaces the old one.
@@ -65,6 +65,11 @@ impl StablePath<'_> {
         let _ = fs::remove_file(&draft);
         symlink(self.way_from_links()?.join(folder), &draft)?;
         crash::point("link drafted");
+        if fs::symlink_metadata(&link).is_ok_and(|found| found.is_dir()) {
+            // Root's doing. It can always be moved aside, if not always removed.
+            let aside = self.links.join(chainload_paths::unguessable()?);
+            fs::rename(&link, &aside).map(|()| _ = remove_tree(&aside))?;
+        }
         fs::rename(draft, link).map(|()| true)
     }
 

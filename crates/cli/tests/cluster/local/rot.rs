@@ -71,3 +71,39 @@ fn a_prefetch_that_only_waits_for_space_does_not_stop_the_scrub() -> Result<()> 
     // Not by asking the agent, which might make it look.
     wait_until("the scrub finds it", || host.log().contains("have changed"))
 }
+
+#[test]
+fn an_unprivileged_agent_undoes_what_root_does_to_its_folders_whether_the_scrub_or_a_load_meets_it()
+-> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let host = host.unprivileged()?;
+    host.folder("store/a/sub", 0o755)?;
+    let model = host.publish_as("a", &[("top", CHUNK), ("sub/one", 2 * CHUNK), ("sub/two", 5)])?;
+    let accidents = [
+        ("rm top", true),
+        ("echo 2 > new; chmod 600 new; mv new top", true),
+        ("rm top; mkdir top; touch top/x", true),
+        ("rm -r sub; mkdir sub; echo 2 > sub/one", true),
+        ("rm -r sub; mkdir -m 700 sub", true),
+        ("chown -R root .", true),
+        ("cd ..; rm -r model; mkdir model", true),
+        ("chmod -R 000 .", false),
+        ("cp -a top extra; touch -r top .", false),
+        ("rm $0; mkdir $0; touch $0/x", false),
+    ];
+    for scrub_every in ["0", "0.1"] {
+        let _agent = host.agent(&["--scrub-every", scrub_every])?;
+        for (accident, loses_chunks) in accidents {
+            println!("{accident}, with --scrub-every {scrub_every}");
+            let (_reader, dir) = host.reader(&model)?;
+            let (noticed, mut root) = (host.log().matches("have changed").count(), host.program(None, "sh"));
+            root.args(["-ec", &format!("cd -P $0; {accident}")]).arg(&dir);
+            succeeds(root)?;
+            if loses_chunks && scrub_every != "0" {
+                wait_until("the scrub meets it", || host.log().matches("have changed").count() > noticed)?;
+            }
+            host.load(&model)?;
+        }
+    }
+    Ok(())
+}
