@@ -33,6 +33,12 @@ At first a resumed file was hashed whole, on a thread of its own, once its last 
 every step caught that the file then opened late. Hashing what is already there *before* the load resumes is less code, hashes less,
 and stops offering peers the zeros of a deleted file. A restarted agent pays for it: its half-filled files are hashed before it fetches.
 
+The same test then failed once in a full run. A child that a process is starting holds copies of its descriptors until it runs its program, so
+the lease took our own closed file for one with a writer, and the file stayed from early readers until the version was whole. An agent starts
+children too: Docker's credential helpers. A file that has just been filled now gives such a writer half a second to go. Skipping the lease
+there would have let a real writer's bytes through, and hashing on the spot would stall a thread that carries other streams.
+A file that really was touched while it filled still reaches early readers only once the version is whole.
+
 ## Evidence
 `tests/tampering.rs` does eleven things to a file, at three stages, in one tier and spread over two, followed by a load, a scrub or a restart,
 with and without capabilities.

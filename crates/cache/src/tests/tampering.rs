@@ -220,3 +220,17 @@ async fn the_disk_tier_writes_through_no_link() {
         assert_eq!(fs::read(&theirs).unwrap(), b"theirs", "{name}");
     }
 }
+
+#[tokio::test]
+async fn a_child_that_the_agent_is_starting_does_not_keep_a_file_from_early_readers() {
+    let (node, model) = (Node::new([0, 8 << 20, 0]), Model::sized("a", &[9; 300]));
+    let fill = model.admit(&node.open()).await;
+    let arrivals = fill.open_early().await.unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| model.write(&fill, 0..300));
+        while !writer.is_finished() {
+            std::process::Command::new("true").status().unwrap();
+        }
+    });
+    assert_eq!(arrivals.borrow().as_ref().unwrap().len(), 300);
+}

@@ -10,6 +10,7 @@ use std::{
     os::unix::fs::{MetadataExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -34,6 +35,9 @@ use crate::{
 /// It is the start of 2000: some archive formats cannot hold a time before 1980.
 const STAMP: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
 const FOLDER_MODE: u32 = 0o555;
+/// A child that the agent is starting has copies of its descriptors until it runs its program, and so looks
+/// like a writer. That takes a millisecond, or on a crowded machine far longer.
+const SPAWN_GRACE: Duration = Duration::from_millis(500);
 /// A second name for a file, for the moment in which it is opened.
 const SCRATCH: &str = "scratch";
 
@@ -72,7 +76,12 @@ impl ModelDir {
 
     /// Whether nobody else has changed the file, or still can.
     pub fn is_intact(&self, file: usize) -> bool {
-        self.tracker.is_intact(file, &self.place(file))
+        self.tracker.is_intact(file, &self.place(file), Duration::ZERO)
+    }
+
+    /// The same, for a file that the agent has only just closed.
+    pub fn is_intact_once_closed(&self, file: usize) -> bool {
+        self.tracker.is_intact(file, &self.place(file), SPAWN_GRACE)
     }
 
     /// Opens a file to be filled. One thread at a time.

@@ -237,7 +237,7 @@ impl Replica {
         let region = self.regions.lock().remove(&file);
         drop(region);
         // Sealing hashes and finishes any file that is not finished here, such as one that was mended.
-        if self.model_dir.is_intact(file) {
+        if self.model_dir.is_intact_once_closed(file) {
             let _ = self.model_dir.finish(file);
         }
         self.set_held(id, true);

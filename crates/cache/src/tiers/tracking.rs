@@ -10,6 +10,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -101,7 +102,7 @@ impl Tracker {
     }
 
     /// Whether nobody else has changed the file, or still can. The agent must have closed it for writing.
-    pub fn is_intact(&self, file: usize, path: &Path) -> bool {
+    pub fn is_intact(&self, file: usize, path: &Path, grace: Duration) -> bool {
         let Ok((found, opened)) = open_for_reading(path).and_then(|it| Ok((it.metadata()?, it))) else {
             return false;
         };
@@ -111,7 +112,7 @@ impl Tracker {
             State::Unopened | State::Untracked => return false,
         };
         // In this order: a writer that has gone by now has left its event.
-        is_same && found.nlink() == 1 && !may_have_writer(&opened) && {
+        is_same && found.nlink() == 1 && !may_have_writer(&opened, grace) && {
             self.watcher.catch_up();
             !watch.has_fired()
         }

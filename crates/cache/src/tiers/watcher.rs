@@ -19,6 +19,7 @@ use std::{
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -135,14 +136,22 @@ impl FileWatch {
 }
 
 /// Whether some process has the file open for writing, or has a mapping that was made that way. The kernel
-/// grants the file's owner a read lease only if none has.
+/// grants the file's owner a read lease only if none has. A writer has `grace` to close it.
 #[allow(unsafe_code, reason = "rustix has no file leases")]
-pub(crate) fn may_have_writer(file: &File) -> bool {
+pub(crate) fn may_have_writer(file: &File, grace: Duration) -> bool {
     // SAFETY: these commands take a number, and touch no memory of ours.
     let succeeds =
         |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
     // A writer that came just now would have us sent SIGIO, which kills. SIGURG is ignored.
-    !(succeeds(F_SETSIG, libc::SIGURG)
-        && succeeds(libc::F_SETLEASE, libc::F_RDLCK)
-        && succeeds(libc::F_SETLEASE, libc::F_UNLCK))
+    if !succeeds(F_SETSIG, libc::SIGURG) {
+        return true;
+    }
+    let deadline = Instant::now() + grace;
+    while !succeeds(libc::F_SETLEASE, libc::F_RDLCK) {
+        if io::Error::last_os_error().kind() != io::ErrorKind::WouldBlock || Instant::now() >= deadline {
+            return true;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    !succeeds(libc::F_SETLEASE, libc::F_UNLCK)
 }
