@@ -52,9 +52,18 @@ struct Restart {
     /// The share of its size that a chunk takes between agents: 0.68 for BF16, 0.85 for FP8.
     #[arg(long, default_value_t = 1.0)]
     coded_size: f64,
+    /// Raw MB a second that a node's cores can verify and pass on, as `chainload doctor` says. It caps the node's link.
+    #[arg(long, default_value_t = f64::INFINITY)]
+    relay_mb: f64,
     /// Start early, for an engine that takes the weights in order at so many MB a second.
     #[arg(long)]
     ingest_mb: Option<f64>,
+    /// Seconds before that engine wants its weights.
+    #[arg(long, default_value_t = 22.0)]
+    boot: f64,
+    /// Seconds from its last weights until it serves.
+    #[arg(long, default_value_t = 39.0)]
+    warm_up: f64,
     /// Loads start at random within this many seconds.
     #[arg(long, default_value_t = 0.0)]
     spread: f64,
@@ -68,6 +77,7 @@ struct Restart {
 }
 
 fn main() -> ExitCode {
+    let mut engine = None;
     let (scenario, trace) = match Command::parse() {
         Command::Seeds { count, first, family } => {
             let mut has_failed = false;
@@ -86,12 +96,19 @@ fn main() -> ExitCode {
             scenario.script.iter().for_each(|(when, step)| println!("{when:?}: {step:?}"));
             (scenario, trace)
         }
-        Command::Restart(restart) => (restart.scenario(), restart.trace),
+        Command::Restart(restart) => {
+            engine =
+                restart.ingest_mb.map(|mb| (restart.boot + restart.model_mb as f64 / mb, restart.warm_up));
+            (restart.scenario(), restart.trace)
+        }
     };
     let result = run(&scenario, trace);
     match &result {
         Ok(report) => println!("raw floor {:.2} s\n{report}", scenario.floor()),
         Err(violation) => println!("{violation}"),
+    }
+    if let (Ok(report), Some((earliest, warm_up))) = (&result, engine) {
+        println!("serving   {:.2} s", report.slowest_engine().max(earliest) + warm_up);
     }
     ExitCode::from(u8::from(result.is_err()))
 }
@@ -106,8 +123,9 @@ impl Restart {
         }
         slots.iter().take(self.nodes).for_each(|slot| racks[slot / self.rack_size] += 1);
         racks.retain(|&size| size > 0);
-        let fleet =
+        let mut fleet =
             Fleet { cold_agents: self.cold, readers: self.readers, ..Fleet::larkspur(racks, self.scale) };
+        fleet.link = fleet.link.min(self.relay_mb * 1e6 * self.coded_size / self.scale);
         let model =
             Model { bytes: self.model_mb * 1_000_000, files: self.files, chunk_bytes: self.chunk_kib << 10 };
         let ingest = self.ingest_mb.map(|mb| mb * 1e6);
