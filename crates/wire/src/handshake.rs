@@ -8,13 +8,14 @@
 //! ```
 //!
 //! Each greeting has a fresh nonce, so the last two proofs cannot be replayed, and each proof names its
-//! purpose, so none can be reflected. A knock can be replayed and admits nobody. It is there so that a
-//! stranger gets no proof to guess the secret against, and so that the listener can tell members from a flood
-//! by their first packet.
+//! purpose, so none can be reflected. The first message, the *client hello*, can be replayed and admits nobody.
+//! It is there so that a stranger gets no proof to guess the secret against, and so that the listener can tell
+//! members from a flood by their first packet.
 //!
-//! A knock is two halves, one for each of the dialer's secrets. The listener goes on with any that it has too,
-//! so a secret is changed with no extra round trip. The proofs cover the version in each greeting, so nobody in
-//! between can talk two agents down to an older one. This exchange is the same in every version.
+//! A client hello's proof is two halves, one for each of the dialer's secrets. The listener goes on with any
+//! that it has too, so a secret is changed with no extra round trip. The proofs cover the version in each
+//! greeting, so nobody in between can talk two agents down to an older one. This exchange is the same in every
+//! version.
 //!
 //! TLS starts after the answer. The dialer's proof then also covers the TLS session, and the listener returns
 //! one like it, so a certificate without the secret is not enough to sit between two agents.
@@ -37,7 +38,7 @@ const NO_PROOF: [u8; 32] = [0; 32];
 pub(crate) async fn introduce(mut tcp: TcpStream, security: &Security) -> Result<Connection, WireError> {
     let credentials = security.current();
     let (ours, keys) = (Greeting::new(&credentials)?, credentials.keys());
-    ours.send(&mut tcp, keys.map(|key| ours.knock(&key).to_le_bytes()).as_flattened()).await?;
+    ours.send(&mut tcp, keys.map(|key| ours.client_hello(&key).to_le_bytes()).as_flattened()).await?;
     let (theirs, answer) = Greeting::receive(&mut tcp).await?;
     let protocol = ours.agree_with(&theirs)?;
     let greetings = [ours.bytes(), theirs.bytes()].concat();
@@ -58,7 +59,7 @@ pub(crate) async fn introduce(mut tcp: TcpStream, security: &Security) -> Result
     Ok(Connection::encrypted(stream, protocol))
 }
 
-/// A dialer whose knock was right, and who has yet to show that it was not a recording.
+/// A dialer whose client hello was right, and who has yet to show that it was not a recording.
 pub(crate) struct Caller {
     tcp: TcpStream,
     credentials: Arc<Credentials>,
@@ -76,14 +77,14 @@ impl Caller {
         }
         let credentials = security.current();
         let ours = Greeting::new(&credentials)?;
-        let verdict = heard.and_then(|(theirs, knock)| {
+        let verdict = heard.and_then(|(theirs, client_hello)| {
             let protocol = ours.agree_with(&theirs)?;
             // Whole numbers compare in constant time.
-            let halves = knock.as_chunks().0.iter().map(|&half| u128::from_le_bytes(half));
+            let halves = client_hello.as_chunks().0.iter().map(|&half| u128::from_le_bytes(half));
             let key = credentials
                 .keys()
                 .into_iter()
-                .find(|key| halves.clone().any(|half| half == theirs.knock(key)));
+                .find(|key| halves.clone().any(|half| half == theirs.client_hello(key)));
             Ok((key.ok_or(WireError::WrongSecret)?, protocol, [theirs.bytes(), ours.bytes()].concat()))
         });
         // A refused agent still gets our greeting, from which it can tell its operator what is wrong.
@@ -133,7 +134,7 @@ impl Greeting {
         [&MAGIC[..], &self.version.to_be_bytes(), &[self.tls.into()], &self.nonce].concat()
     }
 
-    fn knock(&self, key: &Key) -> u128 {
+    fn client_hello(&self, key: &Key) -> u128 {
         u128::from_le_bytes(key.prove("knock", &[&self.bytes()]).as_bytes().as_chunks().0[0])
     }
 

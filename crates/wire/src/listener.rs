@@ -1,9 +1,10 @@
 //! Accepts peers, and keeps strangers from crowding them out.
 //!
-//! A new connection is a *stranger* until it knocks with the secret, and a *caller* from then until its
-//! handshake ends. Both kinds are capped, and a stranger too many displaces another. Too many callers make the
-//! rest wait in the kernel's backlog, so a crowd of members is never turned away. But knocks can be recorded and
-//! replayed, so once a full house of callers has got nowhere, they displace each other as strangers do.
+//! A new connection is a *stranger* until its client hello proves the secret, and a *caller* from then until
+//! its handshake ends. Both kinds are capped, and a stranger too many displaces another. Too many callers make
+//! the rest wait in the kernel's backlog, so a crowd of members is never turned away. But client hellos can be
+//! recorded and replayed, so once a full house of callers has got nowhere, they displace each other as
+//! strangers do.
 
 use std::collections::VecDeque;
 use std::io;
@@ -57,7 +58,7 @@ pub struct Listener {
 type Step<T> = (SocketAddr, Result<T, WireError>);
 
 enum Progress {
-    Knocked(Caller),
+    Greeted(Caller),
     Admitted(Connection),
 }
 
@@ -78,7 +79,7 @@ impl Listener {
             strangers: JoinSet::new(),
             stranger_crowd: Crowd::new(capacity),
             callers: JoinSet::new(),
-            // Strangers that were let in before the door closed may all knock.
+            // Strangers that were let in before the door closed may all send client hellos.
             caller_crowd: Crowd::new(2 * capacity),
             stall: None,
             distrusts_until: Instant::now(),
@@ -135,7 +136,9 @@ impl Listener {
         if now < limit {
             return Some(limit);
         }
-        tracing::warn!("many callers knock and never finish; somebody may be replaying an agent's greeting");
+        tracing::warn!(
+            "many callers greet us and never finish; somebody may be replaying an agent's greeting"
+        );
         self.distrusts_until = now + DISTRUST;
         paused_until
     }
@@ -150,7 +153,7 @@ impl Listener {
                 self.paused_until = Some(Instant::now() + ACCEPT_RETRY);
             }
         }
-        // Knocks that have already arrived must be read before their senders can be displaced.
+        // Client hellos that have already arrived must be read before their senders can be displaced.
         self.accepted += 1;
         if self.accepted.is_multiple_of(self.capacity.div_ceil(16)) {
             tokio::task::yield_now().await;
@@ -162,9 +165,9 @@ impl Listener {
         let task = self.strangers.spawn(step(peer, async move {
             let caller = Caller::answer(tcp, &security).await?;
             match security.secret_count() {
-                // Anyone can knock, so a knock earns nothing.
+                // Anyone can send a client hello, so one earns nothing.
                 0 => Box::pin(caller.admit()).await.map(Progress::Admitted),
-                _ => Ok(Progress::Knocked(caller)),
+                _ => Ok(Progress::Greeted(caller)),
             }
         }));
         let displaced = self.stranger_crowd.add(peer.ip(), task);
@@ -180,7 +183,7 @@ impl Listener {
     fn advance(&mut self, (peer, outcome): Step<Progress>) -> Option<Connection> {
         match outcome {
             Ok(Progress::Admitted(connection)) => return Some(connection),
-            Ok(Progress::Knocked(caller)) => {
+            Ok(Progress::Greeted(caller)) => {
                 if self.heard.iter().any(|greeting| greeting == caller.greeting()) {
                     self.distrusts_until = Instant::now() + DISTRUST;
                 }

@@ -108,10 +108,10 @@ fn handshake(bytes: &[u8]) -> bool {
     })
 }
 
-/// A recorded knock, alone and followed by a guess at the proof.
+/// A recorded client hello, alone and followed by a guess at the proof.
 fn handshake_seeds() -> Vec<Vec<u8>> {
-    let knock = RIG.with(|rig| rig.runtime.block_on(rig.impersonate(b"")));
-    vec![knock.repeat(2), knock]
+    let client_hello = RIG.with(|rig| rig.runtime.block_on(rig.impersonate(b"")));
+    vec![client_hello.repeat(2), client_hello]
 }
 
 /// From a peer that knows the secret.

@@ -4,9 +4,9 @@
 //! some reader holds a lease moves background chunks at a share of its link, each way, so that no queue
 //! builds up ahead of that reader's own requests. Nothing else is ever held back.
 
+mod foreground;
 mod link_rate;
 mod schedule;
-mod urgency;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -15,7 +15,7 @@ use chainload_model::Digest;
 use chainload_wire::Connection;
 use tokio::time::{Instant, sleep_until};
 
-use self::{link_rate::LinkRate, schedule::Schedule, urgency::Urgency};
+use self::{foreground::Foreground, link_rate::LinkRate, schedule::Schedule};
 use crate::{Count, Relay, Shared, Supplier, peers::socket_option};
 
 /// Chunks from two peers overlap now and then, and at this share both still fit the link.
@@ -25,7 +25,7 @@ const LEASES_FRESH: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Background {
-    urgency: Urgency,
+    foreground: Foreground,
     /// Whether any version is leased, and when we looked.
     is_serving: Option<(bool, Instant)>,
     inward: Direction,
@@ -46,20 +46,20 @@ pub struct Awaited {
 
 impl Relay {
     pub fn awaited(&self, version: Digest) -> Awaited {
-        self.0.background.lock().urgency.add_reader(version);
+        self.0.background.lock().foreground.add_reader(version);
         Awaited { shared: self.0.clone(), version }
     }
 }
 
 impl Drop for Awaited {
     fn drop(&mut self) {
-        self.shared.background.lock().urgency.remove_reader(self.version);
+        self.shared.background.lock().foreground.remove_reader(self.version);
     }
 }
 
 impl Shared {
     pub(crate) fn is_background(&self, version: Digest) -> bool {
-        !self.background.lock().urgency.is_urgent(version, Instant::now())
+        !self.background.lock().foreground.contains(version, Instant::now())
     }
 
     /// Due a few times a second, while a version with chunks of this size is moving.
@@ -112,7 +112,7 @@ impl Pacer {
     ) -> io::Result<impl Future<Output = ()> + use<>> {
         let now = Instant::now();
         if !is_background {
-            shared.background.lock().urgency.handle_request(version, now);
+            shared.background.lock().foreground.handle_request(version, now);
         }
         let limit = is_background.then(|| shared.limit()).flatten();
         if std::mem::replace(&mut self.limit, limit) != limit {

@@ -35,7 +35,7 @@ async fn a_flood_displaces_itself_and_not_a_slow_member() {
 }
 
 #[tokio::test]
-async fn a_member_that_has_knocked_outlasts_a_flood_from_its_own_address() {
+async fn a_member_that_has_sent_its_client_hello_outlasts_a_flood_from_its_own_address() {
     allow_many_descriptors();
     let mut server = Server::start(secret("s"));
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -52,7 +52,7 @@ async fn a_member_that_has_knocked_outlasts_a_flood_from_its_own_address() {
 }
 
 #[tokio::test]
-async fn replayed_knocks_do_not_keep_members_out() {
+async fn replayed_client_hellos_do_not_keep_members_out() {
     allow_many_descriptors();
     let mut server = Server::start(secret("s"));
     let (decoy, mut replays) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Vec::new());
@@ -60,10 +60,10 @@ async fn replayed_knocks_do_not_keep_members_out() {
     for _ in 0..3 * MAX_STRANGERS {
         let (dialer, addr) = (Dialer::new(secret("s"), None), decoy.local_addr().unwrap());
         tokio::spawn(async move { dialer.dial(addr).await });
-        let mut knock = [0; OPENING_BYTES];
-        decoy.accept().await.unwrap().0.read_exact(&mut knock).await.unwrap();
+        let mut client_hello = [0; OPENING_BYTES];
+        decoy.accept().await.unwrap().0.read_exact(&mut client_hello).await.unwrap();
         let mut replay = TcpStream::connect(server.addr).await.unwrap();
-        replay.write_all(&knock).await.unwrap();
+        replay.write_all(&client_hello).await.unwrap();
         replays.push(replay);
     }
     timeout(PATIENCE, Dialer::new(secret("s"), None).dial(server.addr)).await.unwrap().unwrap();

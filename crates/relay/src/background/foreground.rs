@@ -1,5 +1,5 @@
 //! Which versions a reader is waiting for. A chain is as slow as its slowest node, so a node inherits the
-//! urgency of those that fetch from it. Round a ring that sustains itself, until the version has landed.
+//! priority of those that fetch from it. Round a ring that sustains itself, until the version has landed.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -10,14 +10,14 @@ use tokio::time::Instant;
 const INHERITED: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Urgency {
+pub struct Foreground {
     /// One entry for each reader on this node.
     readers: Vec<Digest>,
     /// When a peer last asked for a chunk on a reader's behalf.
     requested: HashMap<Digest, Instant>,
 }
 
-impl Urgency {
+impl Foreground {
     pub fn add_reader(&mut self, version: Digest) {
         self.readers.push(version);
     }
@@ -32,7 +32,7 @@ impl Urgency {
         self.requested.insert(version, now);
     }
 
-    pub fn is_urgent(&self, version: Digest, now: Instant) -> bool {
+    pub fn contains(&self, version: Digest, now: Instant) -> bool {
         self.readers.contains(&version)
             || self.requested.get(&version).is_some_and(|&at| now < at + INHERITED)
     }
@@ -43,17 +43,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_version_is_urgent_until_its_last_reader_has_gone_and_peers_have_stopped_asking() {
-        let (mut urgency, now) = (Urgency::default(), Instant::now());
+    fn a_version_is_in_the_foreground_until_its_last_reader_has_gone_and_peers_have_stopped_asking() {
+        let (mut foreground, now) = (Foreground::default(), Instant::now());
         let [version, other] = [b"a", b"b"].map(|bytes| Digest::of(bytes));
-        urgency.add_reader(version);
-        urgency.add_reader(version);
-        urgency.remove_reader(version);
-        assert!(urgency.is_urgent(version, now) && !urgency.is_urgent(other, now));
+        foreground.add_reader(version);
+        foreground.add_reader(version);
+        foreground.remove_reader(version);
+        assert!(foreground.contains(version, now) && !foreground.contains(other, now));
 
-        urgency.remove_reader(version);
-        assert!(!urgency.is_urgent(version, now));
-        urgency.handle_request(version, now);
-        assert!(urgency.is_urgent(version, now) && !urgency.is_urgent(version, now + INHERITED));
+        foreground.remove_reader(version);
+        assert!(!foreground.contains(version, now));
+        foreground.handle_request(version, now);
+        assert!(foreground.contains(version, now) && !foreground.contains(version, now + INHERITED));
     }
 }
