@@ -27,7 +27,7 @@ pub use chainload_chain::UpstreamStatus;
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Refresher, View};
 use chainload_store::Store;
-use chainload_wire::{Dialer, Listener, Throttle, frame};
+use chainload_wire::{Dialer, Listener, frame};
 use futures::future::BoxFuture;
 pub use origin::lending::Reply as LenderReply;
 use parking_lot::Mutex;
@@ -40,7 +40,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::{
     background::Background,
-    coding::Buffers,
+    coding::Sender,
     origin::lending,
     peers::{protocol::MAX_MESSAGE_BYTES, server},
     session::{Handle, departure::Departure, input::Input},
@@ -104,11 +104,10 @@ struct Shared {
     sessions: Mutex<HashMap<Digest, Handle>>,
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
-    send_throttle: Throttle,
-    background: Mutex<Background>,
+    sender: Sender,
+    background: Arc<Background>,
     lending_bytes: Semaphore,
-    buffers: Buffers,
-    counters: Counters,
+    counters: Arc<Counters>,
     departure: Departure,
     troubles: Troubles,
     link: Link,
@@ -127,8 +126,11 @@ impl Relay {
         view: watch::Receiver<Option<View>>,
     ) -> Self {
         let link = Link::new(config.max_send_rate);
+        let counters = Arc::<Counters>::default();
         let shared = Arc::new(Shared {
-            send_throttle: Throttle::new(config.max_send_rate),
+            sender: Sender::new(config.max_send_rate, config.coding, counters.clone()),
+            background: Background::new(cache.clone(), counters.clone()).into(),
+            troubles: Troubles::new(store.to_string(), counters.clone()),
             me,
             config,
             dialer,
@@ -137,13 +139,10 @@ impl Relay {
             view,
             refresher: OnceLock::new(),
             sessions: Mutex::default(),
-            background: Mutex::default(),
             in_order: Mutex::default(),
             lending_bytes: Semaphore::new(lending::BUFFER_BYTES as usize),
-            buffers: Buffers::default(),
-            counters: Counters::default(),
+            counters,
             departure: Departure::default(),
-            troubles: Troubles::default(),
             link,
             answerer: OnceLock::new(),
         });
@@ -168,6 +167,10 @@ impl Relay {
         let (reply, answer) = oneshot::channel();
         session::send(&self.0, model.digest, Input::Fill(model.clone(), fill, reply));
         answer.await.expect("a session outlives its waiters")
+    }
+
+    pub fn awaited(&self, version: Digest) -> Awaited {
+        self.0.background.awaited(version)
     }
 
     pub fn transfers(&self) -> Vec<TransferStatus> {

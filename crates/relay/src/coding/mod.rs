@@ -12,24 +12,10 @@ mod headroom;
 mod sender;
 
 pub use decoder::Decoder;
-pub use headroom::is_waiting;
-pub use sender::{Buffers, Content};
-
-use crate::Shared;
+pub use headroom::{is_waiting, may_decode};
+pub use sender::{Content, Sender};
 
 /// Raw bytes in a piece, unless the chunk ends first. A piece and its coding stay in a core's own cache
 /// while they are read, coded and sent.
 pub const PIECE_BYTES: usize = 4 * chainload_codec::BLOCK_BYTES;
 const HEADER_BYTES: usize = size_of::<u32>();
-
-impl Shared {
-    /// Whether the calling thread should code what it sends. It is about to send `bytes` more, either way.
-    pub(crate) fn may_code(&self, bytes: usize) -> bool {
-        self.config.coding && headroom::may_code(bytes)
-    }
-
-    /// The same, for what it is about to ask for.
-    pub(crate) fn may_decode(&self, bytes: usize) -> bool {
-        self.config.coding && headroom::may_decode(bytes)
-    }
-}

@@ -1,15 +1,15 @@
 //! Sending one verified chunk, coded or bare.
 
-use std::{cell::RefCell, io, ops::Range, os::unix::fs::FileExt};
+use std::{cell::RefCell, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
 use chainload_cache::Extent;
 use chainload_codec::{BLOCK_BYTES, SAMPLE_BYTES};
-use chainload_wire::Connection;
+use chainload_wire::{Connection, Throttle};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 
-use super::{HEADER_BYTES, PIECE_BYTES};
-use crate::{Count, Shared};
+use super::{HEADER_BYTES, PIECE_BYTES, headroom};
+use crate::stats::counters::{Count, Counters};
 
 /// Chunks that are being sent coded at once; any more go bare. That bounds their buffers at 24 MiB.
 const MAX_BUFFERS: usize = 64;
@@ -23,6 +23,15 @@ const PAGE_BYTES: usize = 4096;
 
 thread_local! {
     static RAW: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// All that an agent sends to peers but control messages goes through its one sender.
+pub struct Sender {
+    codes: bool,
+    throttle: Throttle,
+    write_bytes: usize,
+    pub buffers: Buffers,
+    counters: Arc<Counters>,
 }
 
 /// A verified chunk.
@@ -40,8 +49,19 @@ pub struct Buffer<'a> {
     home: &'a Buffers,
 }
 
-impl Shared {
-    pub(crate) async fn send_chunk(
+impl Sender {
+    /// `max_rate` is in bytes a second on the wire.
+    pub fn new(max_rate: Option<u64>, codes: bool, counters: Arc<Counters>) -> Self {
+        let write_bytes = if max_rate.is_some() { CAPPED_WRITE_BYTES } else { u32::MAX as usize };
+        Self { codes, throttle: Throttle::new(max_rate), write_bytes, buffers: Buffers::default(), counters }
+    }
+
+    /// Whether the calling thread should code now. It is about to send `bytes` more, either way.
+    pub fn may_code(&self, bytes: usize) -> bool {
+        self.codes && headroom::may_code(bytes)
+    }
+
+    pub async fn send_chunk(
         &self,
         connection: &mut Connection,
         content: Content<'_>,
@@ -61,7 +81,7 @@ impl Shared {
         match content {
             Content::Read(bytes) => self.send_bytes(connection, &bytes[sent..]).await,
             Content::Cached(Extent { file, offset, .. }) => {
-                for part in parts(sent..len, self.write_bytes()) {
+                for part in parts(sent..len, self.write_bytes) {
                     self.pay(part.len(), part.len()).await;
                     connection.send_file(file, offset + part.start as u64, part.len()).await?;
                 }
@@ -70,7 +90,7 @@ impl Shared {
         }
     }
 
-    pub(crate) async fn send_bytes(&self, connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
+    pub async fn send_bytes(&self, connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
         self.send_for(connection, bytes, bytes.len()).await
     }
 
@@ -94,20 +114,16 @@ impl Shared {
     /// Sends `bytes`, which stand for `raw_len` of a chunk's.
     async fn send_for(&self, connection: &mut Connection, bytes: &[u8], raw_len: usize) -> io::Result<()> {
         let raw_before = |at| at * raw_len / bytes.len();
-        for part in parts(0..bytes.len(), self.write_bytes()) {
+        for part in parts(0..bytes.len(), self.write_bytes) {
             self.pay(part.len(), raw_before(part.end) - raw_before(part.start)).await;
             connection.write_all(&bytes[part]).await?;
         }
         connection.flush().await
     }
 
-    fn write_bytes(&self) -> usize {
-        if self.config.max_send_rate.is_some() { CAPPED_WRITE_BYTES } else { u32::MAX as usize }
-    }
-
     /// A cap is on the wire. The chains count raw bytes, so to them a coding link is just a faster one.
     async fn pay(&self, wire_bytes: usize, raw_bytes: usize) {
-        self.send_throttle.take(wire_bytes).await;
+        self.throttle.take(wire_bytes).await;
         self.counters.add(Count::WireSentBytes, wire_bytes as u64);
         self.counters.add(Count::SentBytes, raw_bytes as u64);
     }

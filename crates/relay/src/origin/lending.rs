@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Count, Shared,
     background::Pacer,
-    coding::{Content, Decoder},
+    coding::{self, Content, Decoder},
     origin::storage::Attempt,
     peers::{
         alarm::Alarm,
@@ -72,8 +72,8 @@ impl Lenders {
             None => step(shared.call(lender, &Hello::Lend)).await?,
         };
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
-        let takes_coding = shared.may_decode(len as usize);
-        let is_background = shared.is_background(model.digest);
+        let takes_coding = shared.config.coding && coding::may_decode(len as usize);
+        let is_background = shared.background.contains(model.digest);
         let errand = Errand {
             model: model.clone(),
             file,
@@ -144,7 +144,7 @@ pub async fn lend(
     let Some(_reading) = shared.departure.begin_read() else {
         return frame::write(connection, &Reply::Failed).await;
     };
-    let turn = pacer.admit(connection, (model.digest, len, is_background), shared)?;
+    let turn = pacer.admit(connection, (model.digest, len, is_background), &shared.background)?;
     let mut read = std::pin::pin!(async {
         turn.await;
         let attempt = Attempt { version: model.digest, chunk: id, shared };
@@ -166,7 +166,10 @@ pub async fn lend(
                 session::send(shared, model.digest, Input::Event(Event::Lent(id)));
                 shared.link.serve(model.digest, by, len);
                 frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;
-                return shared.send_chunk(connection, Content::Read(chunk.bytes()), takes_coding).await;
+                return shared
+                    .sender
+                    .send_chunk(connection, Content::Read(chunk.bytes()), takes_coding)
+                    .await;
             }
             Ok(Err(failure)) => {
                 stop_lending(&model, failure, shared);

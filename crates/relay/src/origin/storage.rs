@@ -130,7 +130,7 @@ impl Reader {
     }
 
     async fn read(&self, source: Source, file: String, job: &mut Job) {
-        self.shared.pace_fetch(self.model.digest, job.chunk.len).await;
+        self.shared.background.pace_fetch(self.model.digest, job.chunk.len).await;
         // Reporting a failure would only bring the next attempt.
         let Some(_reading) = self.shared.departure.begin_read() else { return std::future::pending().await };
         if let Source::Lender(lender) = source {
@@ -169,7 +169,7 @@ impl Attempt<'_> {
     /// `None` is worth another try.
     pub fn failed(&self, error: &StoreError) -> Option<Failure> {
         let cause = error.to_string();
-        self.shared.note_storage_fault(self.version, StorageFault::of(error), &cause);
+        self.shared.troubles.note_storage_fault(self.version, StorageFault::of(error), &cause);
         self.shared.troubles.confirm(self.version);
         match error {
             StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(cause)),
@@ -179,7 +179,7 @@ impl Attempt<'_> {
 
     pub fn wrong_bytes(&self, path: &str, offset: u64) -> Failure {
         let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
-        self.shared.note_storage_fault(self.version, StorageFault::WrongBytes, &cause);
+        self.shared.troubles.note_storage_fault(self.version, StorageFault::WrongBytes, &cause);
         Failure::BadSource(self.chunk, cause)
     }
 }

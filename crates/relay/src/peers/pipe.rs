@@ -143,13 +143,14 @@ async fn stream(
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
         let mut batch = Vec::new();
-        let most = || if shared.fetch_limit(version).is_some() { 1 } else { 256 };
+        let most = || if shared.background.fetch_limit(version).is_some() { 1 } else { 256 };
         while jobs.recv_many(&mut batch, most()).await > 0 {
             for job in &mut batch {
-                shared.pace_fetch(version, job.chunk.len).await;
+                shared.background.pace_fetch(version, job.chunk.len).await;
             }
-            let is_background = shared.is_background(version);
-            let takes_coding = shared.may_decode(batch.iter().map(|job| job.chunk.len as usize).sum());
+            let is_background = shared.background.contains(version);
+            let takes_coding = shared.config.coding
+                && coding::may_decode(batch.iter().map(|job| job.chunk.len as usize).sum());
             let request = |job: &Job| Request { chunk: job.id, takes_coding, is_background }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));

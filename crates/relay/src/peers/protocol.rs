@@ -71,7 +71,7 @@ impl Shared {
         let mut connection = self.dialer.dial(peer).await.map_err(|error| match error {
             WireError::Io(error) => error,
             refusal => {
-                self.note_refusal(peer, &refusal);
+                self.troubles.note_refusal(peer, &refusal);
                 io::Error::other(refusal)
             }
         })?;

@@ -81,7 +81,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
 async fn send_manifest(connection: &mut Connection, manifest: &Manifest, shared: &Shared) -> io::Result<()> {
     let bytes = manifest.encode();
     let bytes = [&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat();
-    unless_abandoned(shared.send_bytes(connection, &bytes)).await
+    unless_abandoned(shared.sender.send_bytes(connection, &bytes)).await
 }
 
 async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
@@ -102,7 +102,9 @@ async fn serve_chunks(
             last = shared.cache.chunk_in_memory(version, request.chunk);
             let whole = || shared.cache.manifest(version).map(|manifest| manifest.chunk_bytes());
             let len = last.as_ref().map(|extent| extent.len).or_else(whole).ok_or(io::ErrorKind::NotFound)?;
-            pacer.admit(connection.get_ref(), (version, len, request.is_background), shared)?.await;
+            pacer
+                .admit(connection.get_ref(), (version, len, request.is_background), &shared.background)?
+                .await;
             match &last {
                 Some(extent) => {
                     shared.link.serve(version, by, extent.len);
@@ -140,7 +142,7 @@ async fn send_from_disk(
     let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
     shared.link.note_disk_read();
     shared.link.serve(version, by, chunk.bytes().len() as u32);
-    shared.send_chunk(connection, Content::Read(chunk.bytes()), request.takes_coding).await
+    shared.sender.send_chunk(connection, Content::Read(chunk.bytes()), request.takes_coding).await
 }
 
 async fn send_extent(
@@ -151,7 +153,7 @@ async fn send_extent(
 ) -> io::Result<()> {
     tokio::select! {
         biased;
-        sent = shared.send_chunk(connection, Content::Cached(extent), request.takes_coding) => sent,
+        sent = shared.sender.send_chunk(connection, Content::Cached(extent), request.takes_coding) => sent,
         () = extent.overdue() => Err(io::ErrorKind::TimedOut.into()),
     }
 }

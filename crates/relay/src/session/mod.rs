@@ -56,11 +56,9 @@ pub fn send(shared: &Arc<Shared>, version: Digest, input: Input) {
     _ = handle.inbox.send(input);
 }
 
-impl Shared {
-    pub fn tell_if_running(&self, version: Digest, input: Input) {
-        if let Some(handle) = self.sessions.lock().get(&version) {
-            _ = handle.inbox.send(input);
-        }
+pub fn send_if_running(shared: &Shared, version: Digest, input: Input) {
+    if let Some(handle) = shared.sessions.lock().get(&version) {
+        _ = handle.inbox.send(input);
     }
 }
 
@@ -96,7 +94,7 @@ impl Session {
             Default::default(),
         );
         // The first knock comes before the first tick, and a jammed agent must not answer it.
-        let traffic = shared.traffic(version, &node);
+        let traffic = shared.link.traffic(version, &node, &shared.counters);
         node.handle(Default::default(), Event::Traffic(traffic));
         let status = TransferStatus {
             version,
@@ -142,22 +140,23 @@ impl Session {
         self.restock();
         loop {
             tokio::select! {
-                _ = inputs.recv_many(&mut batch, 256) => {
-                    batch.drain(..).for_each(|input| self.handle_input(input));
-                }
-                Ok(()) = view.changed() => self.handle_view(view.borrow_and_update().as_ref()),
-                lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
-                    self.restock();
-                },
-                _ = ticker.tick() => {
-                    self.tell(Event::Traffic(self.shared.traffic(self.status.version, &self.node)));
-                    self.tell(Event::Tick);
-                    ticks = (ticks + 1) % CHORE_TICKS;
-                    if ticks == 0 && !self.do_chores(&inputs) {
-                        return;
-                    }
-                }
-            }
+                            _ = inputs.recv_many(&mut batch, 256) => {
+                                batch.drain(..).for_each(|input| self.handle_input(input));
+                            }
+                            Ok(()) = view.changed() => self.handle_view(view.borrow_and_update().as_ref()),
+                            lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
+                                self.restock();
+                            },
+                            _ = ticker.tick() => {
+                                let Shared { link, counters, .. } = &*self.shared;
+            self.tell(Event::Traffic(link.traffic(self.status.version, &self.node, counters)));
+                                self.tell(Event::Tick);
+                                ticks = (ticks + 1) % CHORE_TICKS;
+                                if ticks == 0 && !self.do_chores(&inputs) {
+                                    return;
+                                }
+                            }
+                        }
             if self.waiters.settle(self.manifest.as_ref()) {
                 self.restock();
             }
@@ -301,7 +300,7 @@ impl Session {
             }
             Action::Fail(failure) => self.handle_input(Input::Fail(match failure {
                 Failure::UnknownVersion(why) => RelayError::UnknownVersion(
-                    shared.mention_peers(format!("{why}; this node's store is {}", shared.store)),
+                    shared.troubles.mention_peers(format!("{why}; this node's store is {}", shared.store)),
                 ),
                 Failure::BadManifest(why) => RelayError::BadManifest(why),
                 Failure::BadSource(_, why) => RelayError::BadSource(why),
@@ -377,7 +376,7 @@ impl Session {
             self.restock();
         }
         self.publish_status();
-        self.manifest.iter().for_each(|manifest| shared.measure_link(manifest.chunk_bytes()));
+        self.manifest.iter().for_each(|manifest| shared.background.measure_link(manifest.chunk_bytes()));
         if self.status.loading {
             tracing::debug!(?version, held = self.status.held_bytes, "{:?}", self.node.status());
         }
@@ -402,7 +401,8 @@ impl Session {
     fn publish_status(&self) {
         if let Some(handle) = self.shared.sessions.lock().get_mut(&self.status.version) {
             let mut chain = self.node.status();
-            chain.waiting_for = chain.waiting_for.map(|it| self.shared.explain_wait(self.status.version, it));
+            chain.waiting_for =
+                chain.waiting_for.map(|it| self.shared.troubles.explain_wait(self.status.version, it));
             handle.status = Some(TransferStatus { chain, ..self.status.clone() });
             handle.is_granting = self.node.is_granting();
         }

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use chainload_model::Digest;
 
-use crate::{Relay, Shared, session::input::Input};
+use crate::{
+    Relay, Shared,
+    session::{input::Input, send_if_running},
+};
 
 /// While it lives, its version is fetched in the order that an engine reads it.
 pub struct InOrder {
@@ -16,7 +19,7 @@ impl Relay {
     /// Holds for a transfer that is under way too, whoever began it.
     pub fn in_order(&self, version: Digest) -> InOrder {
         self.0.in_order.lock().push(version);
-        self.0.tell_if_running(version, Input::Restock);
+        send_if_running(&self.0, version, Input::Restock);
         InOrder { shared: self.0.clone(), version }
     }
 }
@@ -27,6 +30,6 @@ impl Drop for InOrder {
         let at = versions.iter().position(|&version| version == self.version);
         versions.swap_remove(at.expect("each guard has its entry"));
         drop(versions);
-        self.shared.tell_if_running(self.version, Input::Restock);
+        send_if_running(&self.shared, self.version, Input::Restock);
     }
 }

@@ -6,7 +6,7 @@ use chainload_chain::{Meter, Node, Traffic};
 use chainload_model::{ChunkSet, Digest};
 use parking_lot::Mutex;
 
-use crate::{Count, Shared};
+use super::counters::{Count, Counters};
 
 /// Versions whose reads are remembered after their sessions end. Each takes a few bytes for each run of chunks.
 const MAX_REMEMBERED: usize = 4096;
@@ -54,15 +54,13 @@ impl Link {
             spent.pop_front();
         }
     }
-}
 
-impl Shared {
-    pub(crate) fn traffic(&self, version: Digest, node: &Node) -> Traffic {
+    pub fn traffic(&self, version: Digest, node: &Node, counters: &Counters) -> Traffic {
         // Totals are read under the lock, or two sessions could make them seem to fall.
-        let mut meter = self.link.meter.lock();
-        let raw = self.counters.received_bytes() + self.counters.get(Count::SentBytes);
-        let wire = self.counters.get(Count::WireReceivedBytes) + self.counters.get(Count::WireSentBytes);
+        let mut meter = self.meter.lock();
+        let raw = counters.received_bytes() + counters.get(Count::SentBytes);
+        let wire = counters.get(Count::WireReceivedBytes) + counters.get(Count::WireSentBytes);
         meter.note_totals(raw, wire);
-        node.consult(&mut meter, version, self.link.epoch.elapsed())
+        node.consult(&mut meter, version, self.epoch.elapsed())
     }
 }

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -12,7 +13,7 @@ use chainload_store::StoreError;
 use chainload_wire::WireError;
 use parking_lot::Mutex;
 
-use crate::{Count, Shared};
+use super::counters::{Count, Counters};
 
 /// Trouble that nothing has shown to be over is forgotten after this long.
 const STORAGE_MEMORY: Duration = Duration::from_secs(900);
@@ -23,8 +24,10 @@ const MAX_PEERS: usize = 64;
 /// Every retry would repeat the line.
 const WARNING_GAP: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct Troubles {
+    /// As messages name it.
+    store: String,
+    counters: Arc<Counters>,
     storage: Mutex<Option<StorageTrouble>>,
     peers: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
 }
@@ -72,6 +75,10 @@ impl StorageFault {
 }
 
 impl Troubles {
+    pub fn new(store: String, counters: Arc<Counters>) -> Self {
+        Self { store, counters, storage: Mutex::default(), peers: Mutex::default() }
+    }
+
     pub fn storage(&self) -> Option<StorageTrouble> {
         let trouble = self.storage.lock().clone();
         trouble.filter(|trouble| trouble.is_version_real && trouble.seen.elapsed() < STORAGE_MEMORY)
@@ -100,12 +107,10 @@ impl Troubles {
     pub fn handle_good_call(&self, peer: SocketAddr) {
         self.peers.lock().remove(&peer);
     }
-}
 
-impl Shared {
-    pub(crate) fn note_storage_fault(&self, version: Digest, fault: StorageFault, cause: &str) {
+    pub fn note_storage_fault(&self, version: Digest, fault: StorageFault, cause: &str) {
         self.counters.add(Count::StorageErrors(fault.name()), 1);
-        let (mut latest, now) = (self.troubles.storage.lock(), Instant::now());
+        let (mut latest, now) = (self.storage.lock(), Instant::now());
         let same = latest.as_ref().filter(|latest| (latest.version, latest.fault) == (version, fault));
         let logged = same.map(|same| same.logged).filter(|&at| now < at + WARNING_GAP).unwrap_or_else(|| {
             tracing::warn!(?version, store = %self.store, fault = fault.name(), "cannot read storage: {cause}");
@@ -122,9 +127,9 @@ impl Shared {
         });
     }
 
-    pub(crate) fn note_refusal(&self, peer: SocketAddr, refusal: &WireError) {
+    pub fn note_refusal(&self, peer: SocketAddr, refusal: &WireError) {
         let total = self.counters.add(Count::RefusedHandshakes, 1);
-        let mut peers = self.troubles.peers.lock();
+        let mut peers = self.peers.lock();
         if peers.len() >= MAX_PEERS {
             peers.retain(|_, (_, seen)| seen.elapsed() < PEER_MEMORY);
         }
@@ -136,8 +141,8 @@ impl Shared {
     }
 
     /// Adds what we know of the reason to what a load is waiting for.
-    pub(crate) fn explain_wait(&self, version: Digest, waiting_for: String) -> String {
-        let trouble = self.troubles.storage();
+    pub fn explain_wait(&self, version: Digest, waiting_for: String) -> String {
+        let trouble = self.storage();
         let what = match trouble.filter(|it| it.version == version) {
             Some(StorageTrouble { fault: StorageFault::Unreachable, cause, .. }) => {
                 format!("storage, which cannot be read ({cause})")
@@ -149,8 +154,8 @@ impl Shared {
     }
 
     /// A peer that we cannot talk to may hold what is missing.
-    pub(crate) fn mention_peers(&self, message: String) -> String {
-        match self.troubles.peers().first() {
+    pub fn mention_peers(&self, message: String) -> String {
+        match self.peers().first() {
             Some((peer, why)) => format!("{message}; also cannot talk to {peer}: {why}"),
             None => message,
         }

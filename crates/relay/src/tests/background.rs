@@ -27,7 +27,7 @@ async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
 
     tokio::time::pause();
     for _ in 0..10 {
-        relay.measure_link(CHUNK.len() as u32);
+        relay.background.measure_link(CHUNK.len() as u32);
         relay.counters.add(Count::SentBytes, 1_000_000);
         tokio::time::advance(Duration::from_secs(1)).await;
     }
@@ -49,7 +49,7 @@ async fn fetch(from: &Shared, version: Digest, is_background: bool) {
 #[tokio::test]
 async fn a_node_with_no_reader_holds_nothing_back() {
     let dir = TempDir::new().unwrap();
-    assert_eq!(holder(&dir).await.0.fetch_limit(Digest::of(b"next")), None);
+    assert_eq!(holder(&dir).await.0.background.fetch_limit(Digest::of(b"next")), None);
 }
 
 #[tokio::test]
@@ -58,14 +58,17 @@ async fn a_serving_node_keeps_half_its_link_unless_a_reader_waits_here_or_downst
     let (relay, fill) = holder(&dir).await;
     let version = fill.manifest().digest();
     fill.tie_to_process(std::process::id()).unwrap();
-    assert_eq!(relay.fetch_limit(version), Some(500_000.0));
+    assert_eq!(relay.background.fetch_limit(version), Some(500_000.0));
 
     let awaited = Relay(relay.clone()).awaited(version);
-    assert_eq!([version, Digest::of(b"next")].map(|it| relay.fetch_limit(it)), [None, Some(500_000.0)]);
+    assert_eq!(
+        [version, Digest::of(b"next")].map(|it| relay.background.fetch_limit(it)),
+        [None, Some(500_000.0)]
+    );
     drop(awaited);
 
     fetch(&relay, version, true).await;
-    assert_eq!(relay.fetch_limit(version), Some(500_000.0));
+    assert_eq!(relay.background.fetch_limit(version), Some(500_000.0));
     fetch(&relay, version, false).await;
-    assert_eq!(relay.fetch_limit(version), None);
+    assert_eq!(relay.background.fetch_limit(version), None);
 }

@@ -62,7 +62,7 @@ impl Loader {
 
     /// The relay runs on the test's thread.
     async fn until_it_may_code(&self) {
-        while !self.relay.may_code(0) {
+        while !self.relay.sender.may_code(0) {
             sleep(Duration::from_millis(200)).await;
         }
     }
@@ -171,7 +171,7 @@ async fn chunks_go_bare_while_every_buffer_is_in_use() {
     let raw = weights(PIECE_BYTES);
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
-    let taken: Vec<_> = std::iter::from_fn(|| loader.relay.buffers.take()).take(1000).collect();
+    let taken: Vec<_> = std::iter::from_fn(|| loader.relay.sender.buffers.take()).take(1000).collect();
     loader.until_it_may_code().await;
     assert!(loader.answer(true).await == bare(&raw));
     drop(taken);
