@@ -37,7 +37,11 @@ The same test then failed once in a full run. A child that a process is starting
 the lease took our own closed file for one with a writer, and the file stayed from early readers until the version was whole. An agent starts
 children too: Docker's credential helpers. A file that has just been filled now gives such a writer half a second to go. Skipping the lease
 there would have let a real writer's bytes through, and hashing on the spot would stall a thread that carries other streams.
-A file that really was touched while it filled still reaches early readers only once the version is whole.
+
+That left a worse principle standing: *whatever is not finished by its last chunk is left to sealing*. One such file holds an engine
+until the whole version is there, some 20 s at our scale, and nothing said so. It covered a changed file, a mended one, any error in
+making the link, and every file if inotify could not be had (Linux gives a user 128 instances by default). Now such a file joins
+a queue, which one thread hashes and shows in order. Rotten chunks go back to the running load. Each sign of a change is logged by name.
 
 ## Evidence
 `tests/tampering.rs` does eleven things to a file, at three stages, in one tier and spread over two, followed by a load, a scrub or a restart,

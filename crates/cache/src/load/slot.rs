@@ -11,6 +11,7 @@ use chainload_model::{ChunkId, Digest};
 use crate::{
     Window, crash,
     disk::{Disk, hangs},
+    recovery::reverify::Verifier,
     shared::{Claim, SharedLedger},
     tiers::{coded::DiskWindow, files::open_for_writing},
 };
@@ -49,6 +50,7 @@ pub enum CommitError {
 struct Writer {
     claim: Arc<Claim>,
     id: ChunkId,
+    verifier: Verifier,
     /// Set if the chunk is for the disk, and its writer must not hang with that.
     watched_by: Option<Disk>,
 }
@@ -66,9 +68,10 @@ impl Slot {
             return Err(SlotError::Busy);
         }
         drop(chunks);
+        let verifier = Verifier { ledger: ledger.clone() };
         Ok(Self {
             window: None,
-            writer: Writer { claim: claim.clone(), id, watched_by: None },
+            writer: Writer { claim: claim.clone(), id, verifier, watched_by: None },
             hasher: blake3::Hasher::new(),
             filled: 0,
         })
@@ -127,12 +130,16 @@ impl Slot {
         let mut window = self.window.filter(|_| is_right).ok_or(CommitError::Mismatch)?;
         let (replica, id) = (self.writer.claim.0.clone(), self.writer.id);
         // If this is left behind and ends late, it only repeats what the chunk's next writer does.
-        Ok(self.writer.watch(move || {
+        let unready = self.writer.watch(move || {
             window.flush().inspect_err(|error| replica.handle_write_error(error))?;
             drop(window);
             crash::point("chunk written");
             replica.mark(id)
-        })?)
+        })?;
+        if let Some(file) = unready {
+            self.writer.verifier.ready_soon(&self.writer.claim, file);
+        }
+        Ok(())
     }
 }
 

@@ -9,15 +9,17 @@ use std::{
     io::{self, BufReader, Read, Seek, SeekFrom},
     sync::Arc,
     thread,
+    time::Duration,
 };
 
 use chainload_model::{ChunkId, ChunkSet, Digest};
 
 use crate::{
-    shared::SharedLedger,
+    shared::{Claim, SharedLedger},
     tiers::{
-        files::{open_for_reading, open_for_writing, own_file},
+        files::{is_shortage, open_for_reading, open_for_writing, own_file},
         replica::{REVERIFYING, Replica},
+        tracking::Doubt,
     },
 };
 
@@ -26,6 +28,8 @@ const CHECK_THREADS: usize = 8;
 /// Fewer than this are not worth another thread.
 const CHUNKS_PER_THREAD: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
+/// Before trying again, when descriptors or memory have run out.
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub(crate) struct Verifier {
@@ -40,6 +44,21 @@ impl Verifier {
             let (verifier, replica) = (self.clone(), replica.clone());
             // If this fails, the next reader or scrub verifies it.
             _ = thread::Builder::new().name("cache-check".into()).spawn(move || verifier.reverify(&replica));
+        }
+    }
+
+    /// Has a file that has just become whole hashed if need be, and shown to early readers, on another thread.
+    pub fn ready_soon(&self, claim: &Arc<Claim>, file: usize) {
+        let mut unready = claim.0.unready.lock();
+        unready.push_back(file);
+        if unready.len() == 1 {
+            let (verifier, claim) = (self.clone(), claim.clone());
+            let spawned =
+                thread::Builder::new().name("cache-check".into()).spawn(move || verifier.ready_files(&claim));
+            if let Err(error) = spawned {
+                tracing::warn!(%error, "early readers must wait for a file until all are there");
+                unready.clear();
+            }
         }
     }
 
@@ -69,28 +88,59 @@ impl Verifier {
         if replica.is_on_disk() { Ok(()) } else { self.verify_files(replica) }
     }
 
-    /// Hashes the files that someone else may have changed, and finishes those that are whole and sound.
     fn verify_files(&self, replica: &Replica) -> io::Result<()> {
-        for file in (0..replica.layout.files.len()).filter(|&file| replica.has_begun(file)) {
-            let is_whole = replica.holds_file(file);
-            let observe = || {
-                let is_intact = replica.model_dir.is_intact(file);
-                (!is_intact).then(|| replica.model_dir.observe_afresh(file)).transpose()
-            };
-            let changed =
-                if is_whole { observe() } else { replica.unless_writing(file, observe).unwrap_or(Ok(None)) };
-            if let Some(observed) = changed? {
-                let held = replica.held().common(&replica.manifest.chunks_of_file(file).collect());
-                let rotten = find_rotten(replica, &held)?;
-                self.forget(replica, &rotten);
-                observed.into_iter().for_each(|observed| replica.model_dir.tracker.begin(file, observed));
+        let mut begun = (0..replica.layout.files.len()).filter(|&file| replica.has_begun(file));
+        begun.try_for_each(|file| self.verify_file(replica, file))
+    }
+
+    /// Hashes the file if someone else may have changed it, and finishes it if it is whole and sound.
+    fn verify_file(&self, replica: &Replica, file: usize) -> io::Result<()> {
+        let is_whole = replica.holds_file(file);
+        let observe = || {
+            let Err(doubt) = replica.model_dir.check(file) else { return Ok(None) };
+            if let Doubt::Changed(sign) = doubt {
+                let path = replica.model_dir.place(file);
+                tracing::warn!(?path, sign, "a model's file may have been changed, so it is hashed again");
             }
-            if is_whole && replica.holds_file(file) {
-                replica.model_dir.finish(file)?;
-                replica.update_gate(file);
-            }
+            replica.model_dir.observe_afresh(file).map(Some)
+        };
+        let changed =
+            if is_whole { observe() } else { replica.unless_writing(file, observe).unwrap_or(Ok(None)) };
+        if let Some(observed) = changed? {
+            let held = replica.held().common(&replica.manifest.chunks_of_file(file).collect());
+            let rotten = find_rotten(replica, &held)?;
+            self.forget(replica, &rotten);
+            observed.into_iter().for_each(|observed| replica.model_dir.tracker.begin(file, observed));
+        }
+        if is_whole && replica.holds_file(file) {
+            replica.model_dir.finish(file)?;
+            replica.update_gate(file)?;
         }
         Ok(())
+    }
+
+    fn ready_files(&self, claim: &Arc<Claim>) {
+        let replica = &claim.0;
+        let mut next = replica.unready.lock().front().copied();
+        while let Some(file) = next {
+            let turn = replica.checking.lock();
+            let outcome = self.verify_file(replica, file);
+            drop(turn);
+            match outcome {
+                Err(error) if is_shortage(&error) && Arc::strong_count(claim) > 1 => {
+                    thread::sleep(SHORTAGE_PAUSE);
+                    continue;
+                }
+                Err(error) => {
+                    let path = replica.model_dir.place(file);
+                    tracing::warn!(?path, %error, "early readers must wait for this file until all are there");
+                }
+                Ok(()) => {}
+            }
+            let mut unready = replica.unready.lock();
+            unready.pop_front();
+            next = unready.front().copied();
+        }
     }
 
     /// Blocks.

@@ -106,3 +106,24 @@ async fn no_history_of_loads_and_restarts_with_few_descriptors_passes_a_cap() {
     }
     node.check_nothing_leaked(&cache.unwrap_or_else(|| node.open()));
 }
+
+#[tokio::test]
+async fn a_file_that_cannot_be_watched_or_looked_at_reaches_early_readers_without_waiting_for_the_others() {
+    if !is_isolated(
+        "a_file_that_cannot_be_watched_or_looked_at_reaches_early_readers_without_waiting_for_the_others",
+    ) {
+        return;
+    }
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let fill = model.admit(&node.open()).await;
+    let arrivals = fill.open_early().await.unwrap();
+    // Room for the file, and none for inotify.
+    let free = std::os::fd::AsRawFd::as_raw_fd(&fs::File::open("/").unwrap()) as u64;
+    with_descriptors(free + 1, || drop(fill.slot(0).unwrap().spare().unwrap().to_vec()));
+    model.write(&fill, 0..7);
+    with_descriptors(0, || {
+        model.write(&fill, [7]);
+        std::thread::sleep(Duration::from_millis(100));
+    });
+    wait_until(|| *arrivals.borrow() == Some([0, 1].into()));
+}

@@ -185,3 +185,33 @@ async fn long_names_stay_within_the_cap() {
     model.check(&dir);
     node.check_ledger(&cache);
 }
+
+#[tokio::test]
+async fn an_untouched_file_opens_with_its_last_chunk_however_fetches_race_and_abort() {
+    const FILES: usize = 600;
+    let (node, model) = (Node::new([0, 64 << 20, 0]), Model::sized("racing", &[2 * CHUNK; FILES]));
+    let (cache, chunks) = (node.open(), 2 * FILES as u32);
+    let fill = model.admit(&cache).await;
+    let (dir, _lease) = start_early(&fill).await;
+    let fetch = |id| {
+        while !fill.holds(id) {
+            let Ok(mut slot) = fill.slot(id) else { return };
+            slot.write(&model.chunk(id)[..9]).unwrap();
+            if fastrand::bool() {
+                slot.write(&model.chunk(id)[9..]).unwrap();
+                slot.commit().unwrap();
+                drop(cache.chunk_in_memory(model.digest(), id));
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        // Side by side, and far enough apart for unfinished files to be closed and opened again.
+        for order in [0, 0, 1, 1, 2] {
+            scope.spawn(move || match order {
+                2 => (0..chunks).rev().step_by(2).for_each(fetch),
+                first => (first..chunks).step_by(2).for_each(fetch),
+            });
+        }
+    });
+    assert_eq!(arrived(&model, &dir).len(), FILES);
+}

@@ -234,3 +234,23 @@ async fn a_child_that_the_agent_is_starting_does_not_keep_a_file_from_early_read
     });
     assert_eq!(arrivals.borrow().as_ref().unwrap().len(), 300);
 }
+
+#[tokio::test]
+async fn a_file_that_is_changed_while_it_fills_is_mended_and_shown_without_waiting_for_the_others() {
+    // One of the two gaps that docs/security.md lists.
+    for (name, tamper) in TAMPERS.into_iter().filter(|&(name, _)| name != "written through a hard link") {
+        let (node, model) = (Node::new([0, 2 * ONE, 0]), Model::new("a"));
+        let outside = TempDir::new_in("/dev/shm").unwrap();
+        fs::write(outside.path().join("0000.bin"), [9; 4 * CHUNK]).unwrap();
+        let fill = model.admit(&node.open()).await;
+        fill.open_early().await.and_then(|_| fill.show(View::Early)).unwrap();
+        model.write(&fill, 0..2);
+        tamper(&first_file(&node), outside.path());
+        println!("{name}");
+        let shown = fill.stable_path().join(&model.manifest.files()[0].path);
+        wait_until(|| {
+            model.write(&fill, fill.missing().range(0..4));
+            fs::read(&shown).inspect(|bytes| assert!(*bytes == model.files[0], "{name}")).is_ok()
+        });
+    }
+}

@@ -15,5 +15,5 @@ pub(crate) mod removal;
 pub(crate) mod replica;
 pub(crate) mod root;
 pub(crate) mod stable_path;
-mod tracking;
+pub(crate) mod tracking;
 pub(crate) mod watcher;

@@ -24,7 +24,7 @@ use super::{
     },
     folders::Folders,
     root::TierPath,
-    tracking::{Observed, Tracker, fingerprint},
+    tracking::{Doubt, Observed, Tracker, fingerprint},
 };
 use crate::{
     Tier,
@@ -74,14 +74,14 @@ impl ModelDir {
             .collect()
     }
 
-    /// Whether nobody else has changed the file, or still can.
-    pub fn is_intact(&self, file: usize) -> bool {
-        self.tracker.is_intact(file, &self.place(file), Duration::ZERO)
+    /// Passes if nobody else has changed the file, or still can.
+    pub fn check(&self, file: usize) -> Result<(), Doubt> {
+        self.tracker.check(file, &self.place(file), Duration::ZERO)
     }
 
     /// The same, for a file that the agent has only just closed.
     pub fn is_intact_once_closed(&self, file: usize) -> bool {
-        self.tracker.is_intact(file, &self.place(file), SPAWN_GRACE)
+        self.tracker.check(file, &self.place(file), SPAWN_GRACE).is_ok()
     }
 
     /// Opens a file to be filled. One thread at a time.
@@ -144,7 +144,7 @@ impl ModelDir {
 
     /// Whether nothing has written the file since it was finished.
     pub fn is_untouched(&self, file: usize) -> bool {
-        self.tracker.is_finished(file) && self.is_intact(file)
+        self.tracker.is_finished(file) && self.check(file).is_ok()
     }
 
     /// Whether all of the directory is as [`Self::close_folders`] left it.

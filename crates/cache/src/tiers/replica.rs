@@ -13,7 +13,7 @@
 //! loss and rot can falsify them: every chunk is verified on its way back.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs::{self, File},
     io,
     ops::Deref,
@@ -66,7 +66,9 @@ pub struct Replica {
     pub rot_met: AtomicU32,
     /// Chunks in memory that must be checked before another reader is given the replica.
     pub(crate) suspects: Mutex<ChunkSet>,
-    /// Held while checking them, or sealing.
+    /// Files that were not ready for readers when their last chunk landed. A thread runs while there are any.
+    pub(crate) unready: Mutex<VecDeque<usize>>,
+    /// Held while checking either, or sealing.
     pub(crate) checking: Mutex<()>,
     /// Awaited before taking a thread to ready it for readers, so that they take one between them. Says when
     /// the last sealing began.
@@ -105,6 +107,7 @@ impl Replica {
             copying: Mutex::default(),
             rot_met: AtomicU32::new(0),
             suspects: Mutex::default(),
+            unready: Mutex::default(),
             checking: Mutex::default(),
             turn: Arc::default(),
             offers_until_sweep: Mutex::default(),
@@ -215,8 +218,8 @@ impl Replica {
         (slots == 0 && !regions.contains_key(&file)).then(work)
     }
 
-    /// The chunk's bytes are verified and in place.
-    pub fn mark(&self, id: ChunkId) -> io::Result<()> {
+    /// The chunk's bytes are verified and in place. Returns its file if that is now whole, yet not ready for readers.
+    pub fn mark(&self, id: ChunkId) -> io::Result<Option<usize>> {
         let mut marks = self.marks.lock();
         match &mut *marks {
             Some(marks) => marks,
@@ -230,24 +233,21 @@ impl Replica {
             && self.chunks.lock().held.range_cardinality(chunks.clone()) + 1 == chunks.len() as u64;
         if !ends_file {
             self.set_held(id, true);
-            return Ok(());
+            return Ok(None);
         }
         drop(marks);
         // Unmapped outside both locks.
         let region = self.regions.lock().remove(&file);
         drop(region);
-        // Sealing hashes and finishes any file that is not finished here, such as one that was mended.
-        if self.model_dir.is_intact_once_closed(file) {
-            let _ = self.model_dir.finish(file);
-        }
+        let is_finished = self.model_dir.is_intact_once_closed(file) && self.model_dir.finish(file).is_ok();
         self.set_held(id, true);
-        self.update_gate(file);
-        Ok(())
+        let is_ready = is_finished && self.update_gate(file).is_ok();
+        Ok((!is_ready).then_some(file))
     }
 
-    /// Due whenever a file may have been finished, or ceased to be. If it fails, the file opens once all are whole.
-    pub(crate) fn update_gate(&self, file: usize) {
-        let _ = self.early_dir.update_gate(file, |file| self.is_ready(file));
+    /// Due whenever a file may have been finished, or ceased to be.
+    pub(crate) fn update_gate(&self, file: usize) -> io::Result<()> {
+        self.early_dir.update_gate(file, |file| self.is_ready(file))
     }
 
     pub(crate) fn open_early(&self) -> io::Result<()> {
@@ -286,7 +286,7 @@ impl Replica {
         // It may be of a file that is no longer in its place.
         self.regions.lock().remove(&file);
         let was_held = self.set_held(id, false);
-        self.update_gate(file);
+        let _ = self.update_gate(file);
         was_held
     }
 

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use crate::{
     ledger::layout::FINGERPRINT_BYTES,
     tiers::{
-        files::{open_existing, open_for_reading},
+        files::{open_existing, open_for_reading, unless_shortage},
         root::TierPath,
         watcher::{FileWatch, FileWatcher, may_have_writer},
     },
@@ -37,6 +37,13 @@ pub(crate) struct Tracker {
 pub(crate) struct Observed {
     watch: Arc<FileWatch>,
     inode: u64,
+}
+
+/// Why a file must be hashed before a reader gets it.
+pub(crate) enum Doubt {
+    Untracked,
+    /// With the sign of that, for the log.
+    Changed(&'static str),
 }
 
 #[derive(Clone)]
@@ -101,21 +108,33 @@ impl Tracker {
         matches!(self.get(file), State::Finished { .. })
     }
 
-    /// Whether nobody else has changed the file, or still can. The agent must have closed it for writing.
-    pub fn is_intact(&self, file: usize, path: &Path, grace: Duration) -> bool {
-        let Ok((found, opened)) = open_for_reading(path).and_then(|it| Ok((it.metadata()?, it))) else {
-            return false;
+    /// Passes if nobody else has changed the file, or still can. The agent must have closed it for writing.
+    pub fn check(&self, file: usize, path: &Path, grace: Duration) -> Result<(), Doubt> {
+        let state = self.get(file);
+        let (State::Filling(Observed { watch, .. }) | State::Finished { watch, .. }) = &state else {
+            return Err(Doubt::Untracked);
         };
-        let (watch, is_same) = match self.get(file) {
-            State::Filling(Observed { watch, inode }) => (watch, found.ino() == inode),
-            State::Finished { watch, fingerprint: kept } => (watch, fingerprint([&found]) == kept),
-            State::Unopened | State::Untracked => return false,
-        };
-        // In this order: a writer that has gone by now has left its event.
-        is_same && found.nlink() == 1 && !may_have_writer(&opened, grace) && {
-            self.watcher.catch_up();
-            !watch.has_fired()
+        let (found, opened) =
+            match unless_shortage(open_for_reading(path).and_then(|it| Ok((it.metadata()?, it)))) {
+                Ok(opened) => opened.ok_or(Doubt::Changed("it does not open"))?,
+                Err(_) => return Err(Doubt::Untracked),
+            };
+        let require = |holds: bool, sign| holds.then_some(()).ok_or(Doubt::Changed(sign));
+        match state {
+            State::Filling(Observed { inode, .. }) => require(found.ino() == inode, "it was replaced")?,
+            State::Finished { fingerprint: kept, .. } => {
+                require(fingerprint([&found]) == kept, "its times have changed")?
+            }
+            State::Unopened | State::Untracked => {}
         }
+        require(found.nlink() == 1, "it has another name")?;
+        if !watch.is_placed() {
+            return Err(Doubt::Untracked);
+        }
+        // In this order: a writer that has gone by now has left its event.
+        require(!may_have_writer(&opened, grace), "it is open for writing")?;
+        self.watcher.catch_up();
+        require(!watch.has_fired(), "it was written, moved or deleted")
     }
 
     fn watch(&self, file: usize, path: &Path) -> Arc<FileWatch> {

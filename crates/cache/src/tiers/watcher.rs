@@ -45,6 +45,7 @@ struct Inotify {
 
 /// On one name. It fires once, when that is written, moved or deleted, or as soon as that might be missed.
 pub(crate) struct FileWatch {
+    is_placed: AtomicBool,
     has_fired: AtomicBool,
     on_fire: Box<dyn Fn() + Send + Sync>,
 }
@@ -56,7 +57,11 @@ impl FileWatcher {
         path: &Path,
         on_fire: impl Fn() + Send + Sync + 'static,
     ) -> Arc<FileWatch> {
-        let watch = Arc::new(FileWatch { has_fired: AtomicBool::new(false), on_fire: Box::new(on_fire) });
+        let watch = Arc::new(FileWatch {
+            is_placed: false.into(),
+            has_fired: false.into(),
+            on_fire: Box::new(on_fire),
+        });
         if let Err(error) = self.add(path, &watch) {
             static WARNED: Once = Once::new();
             WARNED.call_once(|| {
@@ -85,6 +90,7 @@ impl FileWatcher {
             WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_FROM | WatchFlags::DELETE;
         let folder = inotify::add_watch(&inotify.events, folder, changes)?;
         inotify.watches.entry(folder).or_default().insert(name.into(), Arc::downgrade(watch));
+        watch.is_placed.store(true, SeqCst);
         Ok(())
     }
 
@@ -125,6 +131,11 @@ impl Inotify {
 }
 
 impl FileWatch {
+    /// If not, it has fired only because the kernel would not watch.
+    pub fn is_placed(&self) -> bool {
+        self.is_placed.load(SeqCst)
+    }
+
     pub fn has_fired(&self) -> bool {
         self.has_fired.load(SeqCst)
     }

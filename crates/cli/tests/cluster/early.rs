@@ -124,3 +124,25 @@ fn rust_reads_headers_first_and_then_tensors_as_they_land() -> Result<()> {
     }
     model.check(version.path())
 }
+
+#[test]
+fn files_that_are_deleted_while_they_fill_are_fetched_again_by_the_same_load() -> Result<()> {
+    let cluster = Cluster::start(spec(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(4 * MODEL_BYTES))?;
+    let load = cluster.load_with(0, &model, &EARLY)?;
+    let mut find = std::process::Command::new("find");
+    find.arg(&cluster.nodes[0].ram_dir).args([
+        "-path",
+        "*/model/*",
+        "-perm",
+        "600",
+        "-size",
+        "+1024k",
+        "-print",
+        "-delete",
+    ]);
+    wait_until("one is deleted", || !find.output().unwrap().stdout.is_empty())?;
+    wait_until("it has it", || load.served().is_ok())?;
+    assert!(cluster.nodes[0].log().contains("may have been changed"));
+    Ok(())
+}

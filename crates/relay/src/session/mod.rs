@@ -186,7 +186,13 @@ impl Session {
                     Event::Closed(conn) if !self.controls.contains_key(&conn) => return,
                     _ => {}
                 }
-                return self.tell(event);
+                // The cache may have found the chunk's file changed, and dropped it, before we heard that it had landed.
+                let is_lost = matches!(event, Event::Fetched(_, chunk, Outcome::Landed)
+                    if self.waiters.fill().is_some_and(|fill| !fill.holds(chunk)));
+                self.tell(event);
+                if !is_lost {
+                    return;
+                }
             }
             Input::Heard { conn, message, .. } => return self.tell(Event::Message(conn, message)),
             Input::Accepted(connection) => {
