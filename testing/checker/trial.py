@@ -15,6 +15,7 @@ from cases import (
     contracts,
     council,
     crawl,
+    delays,
     drops,
     early,
     exhaustion,
@@ -25,9 +26,11 @@ from cases import (
     restore,
     rollouts,
     sites,
+    stalls,
     tempest,
     tiers,
     uneven,
+    upgrade,
     views,
 )
 from cases.storm import Storm
@@ -39,23 +42,24 @@ STORM_SECONDS = 20
 RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The documents give no figure.
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
 MODULES = [crawl, rollouts, tiers, commands, fleets, council, mounts, views]
-MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest]
+MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest, delays, stalls, upgrade]
 DIRECTED = {module.__name__.removeprefix("cases."): module for module in MODULES}
 STRETCHES = ["storms", *DIRECTED, "combinations"]
 
 
-def main(binary, out, seed, seconds, stretches):
+def main(binary, next_binary, out, seed, seconds, stretches):
     shell("mount -t tmpfs -o mode=755 checker /run")
     os.umask(0o022)
     work = pathlib.Path("/run/checker")
     work.mkdir()
     # Copies that an unprivileged reader can reach.
     binary = shutil.copy(binary, work / "chainload")
+    next_binary = next_binary and shutil.copy(next_binary, work / "chainload-next")
     for program in ("reader.py", "intruder.py"):
         shutil.copy(pathlib.Path(__file__).parent / "rig" / program, work)
     record = Record(out / "record.jsonl")
     record.add("trial", seed=seed, seconds=seconds, unix_time=time.time())
-    cluster = Cluster(binary, work, out, record, random.Random(f"{seed} cluster"))
+    cluster = Cluster(binary, next_binary, work, out, record, random.Random(f"{seed} cluster"))
 
     cluster.wait_until_whole()
     calm.run(cluster, random.Random(f"{seed} before"), "before any fault")
@@ -89,4 +93,4 @@ def storms_and_recovery(cluster, seed, seconds):
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], pathlib.Path(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4]), sys.argv[5:])
+    main(*sys.argv[1:3], pathlib.Path(sys.argv[3]), int(sys.argv[4]), float(sys.argv[5]), sys.argv[6:])

@@ -22,8 +22,8 @@ SHAPES = [(0, 15, 0), (8, 8, 26), (0, 8, 30), (4, 12, 14), (15, 0, 20), (4, 5, 0
 
 
 class Cluster:
-    def __init__(self, binary, work, logs, record, rng):
-        self.binary, self.work, self.logs, self.record = binary, work, logs, record
+    def __init__(self, binary, next_binary, work, logs, record, rng):
+        self.binary, self.next_binary, self.work, self.logs, self.record = binary, next_binary, work, logs, record
         self.network = Network()
         self.store = Store(work / "store", record)
         self.models = Models(binary, work / "store", record, rng)
@@ -83,7 +83,7 @@ class Node:
         self.caps = {tier: int(size * MIB) for tier, size in zip(TIERS, shape)}
         self.home = cluster.work / self.name
         self.socket = self.home / "agent.sock"
-        self.agent, self.user = None, user
+        self.agent, self.user, self.binary = None, user, cluster.binary
         self.struck = False  # A fault has this node to itself.
         self.takes_loads = True
         self.noticing, self.log_offset = threading.Lock(), 0
@@ -112,7 +112,7 @@ class Node:
         flags = {f"--{flag.replace('_', '-')}": value for flag, value in flags.items() if value is not None}
         words = [flag if value is True else f"{flag}={value}" for flag, value in flags.items()]
         identity = [f"--setuid={self.user}", f"--setgid={self.user}"] if self.user else []
-        return ["nsenter", f"--net=/run/netns/{self.name}", *identity, cluster.binary, "agent", *words]
+        return ["nsenter", f"--net=/run/netns/{self.name}", *identity, self.binary, "agent", *words]
 
     def start(self, env=None):
         with open(self.cluster.logs / f"{self.name}.log", "a", buffering=1) as log:
