@@ -26,7 +26,10 @@ Details that took thought:
   load has failed. They are signalled through their `/proc` folders, which works when `/proc` belongs to an outer PID namespace.
 - `tee log & exec chainload run …` gives `run` a child that the command did not start. Such children are noted first, and spared.
 - The terminal's Ctrl-C reaches both processes, and is not passed on again. A program's signal to the whole group cannot be told
-  from one to `run` alone, so the command gets it twice.
+  from one to `run` alone, so the command gets it twice. A second, idle process in the group could tell them apart, but `pkill` would
+  hit it too, and the command would then get nothing. Twice is the lesser harm.
+- The command shares standard error with `run`. If nobody read that pipe and the command filled it, `run` blocked on its own message and stopped
+  nothing. It now skips progress that would block, and waits only a moment to give the cause, before the stop and again after it.
 - A command that waits for its files hears of the failure too, and may exit with 0 before `run` has read its own socket. So a command
   that ends while weights are still due costs a quarter of a second, in which that news can come.
 - A watcher that was paused past `--timeout` stopped a healthy server. Now every wait, in Rust and in Python, looks at the

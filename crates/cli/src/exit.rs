@@ -31,7 +31,7 @@ pub fn report(error: &anyhow::Error) -> u8 {
     code(error)
 }
 
-fn code(error: &anyhow::Error) -> u8 {
+pub fn code(error: &anyhow::Error) -> u8 {
     if let Some(CannotStart { source, .. }) = error.downcast_ref() {
         return if source.kind() == io::ErrorKind::NotFound { NO_SUCH_COMMAND } else { CANNOT_START };
     }

@@ -3,8 +3,10 @@
 use std::{
     fmt::Display,
     io::{self, ErrorKind, Write},
+    time::Duration,
 };
 
+use rustix::event::{PollFd, PollFlags, poll};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -23,6 +25,11 @@ pub fn json(value: &impl Serialize) -> io::Result<()> {
 /// A line for people, on standard error, in one write so that it stays whole in a shared log.
 pub fn note(text: impl Display) {
     let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
+}
+
+/// Whether standard error has room for a note, or gets it in this time. A pipe that nobody reads has none.
+pub fn can_note_within(time: Duration) -> bool {
+    poll(&mut [PollFd::new(&io::stderr(), PollFlags::OUT)], time.try_into().ok().as_ref()) != Ok(0)
 }
 
 /// Aligns rows whose cells are joined by tabs.

@@ -1,5 +1,5 @@
 //! A bar on a terminal, plain lines elsewhere, and nothing for work that is over at once.
-//! It starts no thread: it moves when it is told something.
+//! It starts no thread: it moves when it is told something, and skips what it could not show at once.
 
 use std::{
     io::{self, IsTerminal},
@@ -33,7 +33,7 @@ impl Meter {
 
     /// `total_bytes` is zero while it is unknown.
     pub fn show(&mut self, done_bytes: u64, total_bytes: u64, detail: &str) {
-        if self.started.elapsed() < QUIET_AT_FIRST {
+        if self.started.elapsed() < QUIET_AT_FIRST || !output::can_note_within(Duration::ZERO) {
             return;
         }
         let text = match total_bytes {

@@ -82,6 +82,15 @@ fn it_does_the_same_as_process_1() -> Result<()> {
 }
 
 #[test]
+fn a_log_that_nobody_reads_does_not_keep_the_command_running() -> Result<()> {
+    let (cluster, model) = started()?;
+    let _outage = cluster.strike(Fault::NoStorage, &[])?;
+    let mut run = early(&cluster, &model, r#"exec "$@" 2>&1"#, "5", "exec yes >&2")?;
+    assert_eq!(run.exit_code()?, 124);
+    Ok(())
+}
+
+#[test]
 fn streams_signals_and_the_commands_end_pass_through() -> Result<()> {
     let (cluster, model) = started()?;
     let _outage = cluster.strike(Fault::NoStorage, &[])?;

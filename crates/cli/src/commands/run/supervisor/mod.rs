@@ -18,7 +18,7 @@ use rustix::process::Signal;
 
 use self::{child::Child, descendants::Descendants};
 use super::{CannotStart, detail, explain};
-use crate::{exit, progress::Meter};
+use crate::{exit, output, progress::Meter};
 
 /// Between SIGTERM and SIGKILL.
 const GRACE: Duration = Duration::from_secs(10);
@@ -26,6 +26,8 @@ const GRACE: Duration = Duration::from_secs(10);
 const AFTER_KILL: Duration = Duration::from_secs(4);
 /// A command that waits for its files hears of a failure when we do, and may have ended before we have read it.
 const LATE_NEWS: Duration = Duration::from_millis(250);
+/// The command shares our standard error, and may have filled it.
+const FOR_THE_LOG: Duration = Duration::from_millis(250);
 
 /// Returns only if the command cannot be started.
 pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<Duration>) -> anyhow::Error {
@@ -51,9 +53,11 @@ pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<
     loop {
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
         if let Ok(error) = failures.recv_timeout(wait) {
-            let code = exit::report(&error.context("stopping the command, because its model cannot be had"));
+            let error = error.context("stopping the command, because its model cannot be had");
+            let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
+            let reported = report();
             stop(&mut child, &descendants);
-            process::exit(code.into());
+            process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
         child.exit_if_ended();
         child.wait(None);
