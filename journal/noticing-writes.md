@@ -43,6 +43,16 @@ until the whole version is there, some 20 s at our scale, and nothing said so. I
 making the link, and every file if inotify could not be had (Linux gives a user 128 instances by default). Now such a file joins
 a queue, which one thread hashes and shows in order. Rotten chunks go back to the running load. Each sign of a change is logged by name.
 
+Someone who had not written this then tried 37 things on real agents, and gave a reader wrong bytes in three ways. Each was a gap in the rule.
+
+- **A writer that was already there.** Root mapped a file by a second name and removed the name. The next reader had the file hashed, and the
+  new watch was trusted, though that writer's end would be reported to no folder of ours. A watch that begins beside a writer now counts as broken.
+- **The link from one memory tier to the other** was made once and never looked at again. It is now put right, as the version's own link is.
+- **A tier's root was replaced by a copy.** The agent checked the old files through its handle, and then sent the reader to the new ones.
+  It now takes up the new root before it checks.
+
+Also, a named pipe among a replica's own files hung the agent, and a version's link that led out of the tier had files named `lease*` removed there.
+
 ## Evidence
 `tests/tampering.rs` does eleven things to a file, at three stages, in one tier and spread over two, followed by a load, a scrub or a restart,
 with and without capabilities.

@@ -166,7 +166,8 @@ fn is_lock(entry: &fs::DirEntry) -> bool {
 }
 
 fn may_be_locked(path: &Path) -> bool {
-    match File::open(path) {
+    // Root may have left a named pipe here.
+    match File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
         Ok(file) => file.try_lock().is_err() || file.unlock().is_err(),
         Err(error) => error.kind() != ErrorKind::NotFound,
     }

@@ -144,6 +144,7 @@ impl Fill {
             tokio::task::spawn_blocking(move || disk.sync(replica)).await.map_err(io::Error::other)??;
             return Ok(None);
         }
+        replica.folders.renew_roots()?;
         if has_suspects() || !is_quick_to_look_at(&replica.manifest) || !replica.model_dir.is_sealed() {
             let (asked, mut turn) = (Instant::now(), replica.turn.clone().lock_owned().await);
             if has_suspects() || turn.is_none_or(|began| began <= asked) {

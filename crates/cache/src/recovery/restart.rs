@@ -13,8 +13,8 @@ use crate::{
     shared::Ledger,
     space::Space,
     tiers::{
-        files::{measure, unless_shortage},
-        open::{Tiers, open_root, probe_granule},
+        files::{self, measure, unless_shortage},
+        open::{Tiers, probe_granule},
         record::{BOOT, RECORD, Record},
         removal::Removal,
         replica::{MARKS, Replica},
@@ -37,7 +37,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<()> {
     let (mut replicas, mut removals) = (Vec::new(), Vec::new());
     for ((id, _), dirs) in found {
         let read = |(home, dir): &(Tier, TierPath)| -> io::Result<_> {
-            let (record, marks) = (Record::read(&dir.join(RECORD), *home)?, fs::read(dir.join(MARKS))?);
+            let (record, marks) = (Record::read(&dir.join(RECORD), *home)?, files::read(&dir.join(MARKS))?);
             Ok(rebuild(&ledger.tiers, id, *home, dir, record, &replicas).map(|replica| (replica, marks)))
         };
         match dirs
@@ -105,14 +105,15 @@ fn rebuild(
 pub(crate) fn probe_disk(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
     let (dir, mut helper) = (dir.to_owned(), DiskThread::default().thread);
     let folders = watchdog.attempt(&mut helper, move || -> io::Result<Vec<_>> {
-        let root = open_root(&dir, Tier::Disk)?;
+        let root = TierPath::open_root(&dir, Tier::Disk)?;
         root.unlock_root();
         let _ = probe_granule(&root);
         fs::read_dir(&root)?.map(|entry| Ok(root.join(entry?.file_name()))).collect()
     })?;
     for folder in folders.into_iter().flatten() {
-        watchdog
-            .attempt(&mut helper, move || drop([RECORD, MARKS].map(|name| fs::read(folder.join(name)))))?;
+        watchdog.attempt(&mut helper, move || {
+            drop([RECORD, MARKS].map(|name| files::read(&folder.join(name))))
+        })?;
     }
     Ok(())
 }

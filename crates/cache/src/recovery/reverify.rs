@@ -78,6 +78,7 @@ impl Verifier {
     pub fn open_early(&self, replica: &Replica) -> io::Result<()> {
         self.reverify(replica)?;
         let _turn = replica.checking.lock();
+        replica.folders.renew_roots()?;
         self.verify_files(replica)?;
         replica.open_early()
     }

@@ -254,3 +254,18 @@ async fn a_file_that_is_changed_while_it_fills_is_mended_and_shown_without_waiti
         });
     }
 }
+
+#[tokio::test]
+async fn a_writer_whose_end_nobody_will_report_is_not_forgotten_after_one_hash() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let (cache, other_name) = (node.open(), node.memory.path().join("other"));
+    model.load(&cache).await;
+    fs::hard_link(first_file(&node), &other_name).unwrap();
+    let mut bytes = map(&other_name);
+    fs::remove_file(other_name).unwrap();
+    std::hint::black_box(bytes[0]);
+    model.load(&cache).await;
+    flip(&mut bytes);
+    drop(bytes);
+    complete(&model, model.admit(&cache).await).await;
+}

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, DirBuilder, File, OpenOptions, Permissions},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::Path,
 };
@@ -32,12 +32,23 @@ fn open_unlinked(path: &TierPath, options: &mut OpenOptions) -> io::Result<File>
     if fs::symlink_metadata(path).is_ok_and(|it| it.is_symlink() || it.is_file() && it.nlink() > 1) {
         fs::remove_file(path)?;
     }
-    options.custom_flags(libc::O_NOFOLLOW).open(path)
+    options.custom_flags(path.open_flags()).open(path)
 }
 
 /// A file in memory. A link in its place is not followed, and a named pipe is not waited for.
 pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
     File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
+}
+
+/// All of a record, or of marks.
+pub(crate) fn read(path: &TierPath) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::options()
+        .read(true)
+        .custom_flags(path.open_flags())
+        .open(path)?
+        .read_to_end(&mut bytes)
+        .map(|_| bytes)
 }
 
 pub(crate) fn is_own(found: &fs::Metadata) -> bool {

@@ -1,6 +1,6 @@
 //! Where a replica lies: a folder `<digest>.<id>` in each tier that it uses.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use crate::{
     Tier,
@@ -41,6 +41,11 @@ impl Folders {
 
     pub fn home(&self) -> &TierPath {
         self.of(self.contents.layout.home)
+    }
+
+    /// Due before files are checked for a reader, who finds them by path and not by the agent's handles.
+    pub fn renew_roots(&self) -> io::Result<()> {
+        self.all().try_for_each(TierPath::renew_root)
     }
 
     /// Where a file's bytes are, and at what offset they start.

@@ -122,7 +122,7 @@ impl ModelDir {
                 None => return Ok(None),
             }
         }
-        self.tracker.observe(file, &place).map(Some)
+        self.tracker.observe_closed(file, &place).map(Some)
     }
 
     /// Gives readers a file whose chunks are all verified.

@@ -127,7 +127,7 @@ impl Tiers {
     }
 
     fn open_one(&mut self, tier: Tier, dir: &Path) -> Result<(), TryLockError> {
-        let root = open_root(dir, tier)?;
+        let root = TierPath::open_root(dir, tier)?;
         match probe_granule(&root) {
             Ok(granule) => self.granules[tier] = self.granules[tier].max(granule),
             // What a full tier already holds can still be served.
@@ -143,10 +143,6 @@ impl Drop for Tiers {
     fn drop(&mut self) {
         self.roots.iter().flatten().for_each(TierPath::unlock_root);
     }
-}
-
-pub(crate) fn open_root(dir: &Path, tier: Tier) -> Result<TierPath, TryLockError> {
-    TierPath::open_root(dir, &format!("chainload-{tier}"))
 }
 
 pub(crate) fn probe_granule(root: &TierPath) -> io::Result<u64> {

@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Tier,
     ledger::layout::record_copies,
-    tiers::{files::open_for_writing, root::TierPath},
+    tiers::{
+        files::{open_for_writing, read},
+        root::TierPath,
+    },
 };
 
 /// Memory replicas from another boot are not trusted: their "memory" was a disk, and was never synced.
@@ -39,7 +42,7 @@ impl Record {
 
     /// Mends a damaged copy from the sound one.
     pub fn read(path: &TierPath, home: Tier) -> io::Result<Self> {
-        let bytes = fs::read(path)?;
+        let bytes = read(path)?;
         let copy_bytes = (bytes.len() / record_copies(home)).max(1);
         let record = bytes.chunks(copy_bytes).find_map(Self::decode).ok_or(io::ErrorKind::InvalidData)?;
         if bytes.chunks(copy_bytes).any(|copy| *copy != bytes[..copy_bytes])

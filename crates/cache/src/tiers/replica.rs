@@ -143,8 +143,8 @@ impl Replica {
         if folder.created {
             return Ok(());
         }
+        self.folders.renew_roots()?;
         for dir in self.folders.all() {
-            dir.renew_root()?;
             // Readers pass through, but must not see the names of each other's leases.
             fs::DirBuilder::new().recursive(true).mode(0o711).create(dir)?;
         }

@@ -17,6 +17,7 @@ use std::{
     sync::Arc,
 };
 
+use chainload_model::Tier;
 use parking_lot::Mutex;
 use rustix::{
     fs::{Mode, OFlags},
@@ -39,6 +40,7 @@ pub struct TierPath {
 }
 
 struct Root {
+    tier: Tier,
     path: PathBuf,
     handle_path: PathBuf,
     state: Mutex<State>,
@@ -53,13 +55,17 @@ struct State {
 }
 
 impl TierPath {
-    /// Makes the folder `name` in `dir` if need be, and locks it.
-    pub(crate) fn open_root(dir: &Path, name: &str) -> Result<Self, TryLockError> {
-        let path = chainload_paths::make_dirs(dir).map_err(TryLockError::Error)?.join(name);
+    /// Makes the tier's folder in `dir` if need be, and locks it.
+    pub(crate) fn open_root(dir: &Path, tier: Tier) -> Result<Self, TryLockError> {
+        let path =
+            chainload_paths::make_dirs(dir).map_err(TryLockError::Error)?.join(format!("chainload-{tier}"));
         let (handle, lock) = open_locked(&path)?;
         let handle_path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
         let state = Mutex::new(State { handle, lock: Some(lock), readers: Readers::Nobody });
-        Ok(Self { through_handle: handle_path.clone(), root: Arc::new(Root { path, handle_path, state }) })
+        Ok(Self {
+            through_handle: handle_path.clone(),
+            root: Arc::new(Root { tier, path, handle_path, state }),
+        })
     }
 
     pub fn join(&self, path: impl AsRef<Path>) -> Self {
@@ -79,6 +85,11 @@ impl TierPath {
         beneath.into_iter().rev()
     }
 
+    /// No link is followed. In memory, where no watchdog guards a call, no named pipe is waited for either.
+    pub(crate) fn open_flags(&self) -> libc::c_int {
+        libc::O_NOFOLLOW | if self.root.tier == Tier::Disk { 0 } else { libc::O_NONBLOCK }
+    }
+
     pub(crate) fn shown_root(&self) -> &Path {
         &self.root.path
     }
@@ -95,7 +106,7 @@ impl TierPath {
         fs::set_permissions(&self.root.handle_path, Permissions::from_mode(mode))
     }
 
-    /// Makes the root again if it has been deleted, as a cleaner of `/dev/shm` may do.
+    /// Makes the root again if it has been deleted, as a cleaner of `/dev/shm` may do, or takes up its replacement.
     pub(crate) fn renew_root(&self) -> io::Result<()> {
         let identity = |path| fs::metadata(path).map(|found| (found.dev(), found.ino())).ok();
         if identity(&self.root.path) == identity(&self.root.handle_path) {

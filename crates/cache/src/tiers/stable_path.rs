@@ -5,15 +5,18 @@
 //! replica inherits their leases. Links are moved and removed under the ledger's lock.
 
 use std::{
-    fs,
-    io::{self, ErrorKind},
+    fs, io,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
 };
 
 use chainload_model::Digest;
 
-use super::{early::EARLY, files::remove_tree, root::TierPath};
+use super::{
+    early::EARLY,
+    files::{remove_tree, unless_shortage},
+    root::TierPath,
+};
 use crate::{crash, leases::Leases, ledger::links::MODEL};
 
 /// A new link has this name until it replaces the old one.
@@ -46,14 +49,14 @@ impl StablePath<'_> {
     /// Points it to this replica. Returns false instead if that would take files away from a reader.
     pub fn show(&self, view: View, before_moving: impl FnOnce() -> io::Result<()>) -> io::Result<bool> {
         let (link, folder) = (self.link(), if view == View::Whole { MODEL } else { EARLY });
-        let current = match fs::canonicalize(&link) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            found => Some(found?),
-        };
+        let current = unless_shortage(fs::canonicalize(&link))?;
         if current == Some(self.home.join(folder).shown()) {
             return Ok(true);
         }
-        let leased = current.as_deref().and_then(Path::parent).filter(|home| Leases(home).are_held());
+        // Looking for leases clears away dead ones, so not wherever root may have pointed the link.
+        let is_replica = |home: &Path| home.file_stem() == link.file_name();
+        let leased = current.as_deref().and_then(Path::parent);
+        let leased = leased.filter(|home| is_replica(home) && Leases(home).are_held());
         match (view, leased) {
             (View::Early, Some(_)) => return Ok(false),
             (View::Whole, Some(home)) => Leases(self.home).inherit(Leases(home))?,
@@ -61,16 +64,21 @@ impl StablePath<'_> {
         }
         before_moving()?;
         self.links.renew_root()?;
+        self.point(&link, &self.way_from_links()?.join(folder)).map(|()| true)
+    }
+
+    /// In one step, and whatever root has put in the link's place.
+    fn point(&self, link: &Path, target: &Path) -> io::Result<()> {
         let draft = self.links.join(DRAFT);
         let _ = fs::remove_file(&draft);
-        symlink(self.way_from_links()?.join(folder), &draft)?;
+        symlink(target, &draft)?;
         crash::point("link drafted");
-        if fs::symlink_metadata(&link).is_ok_and(|found| found.is_dir()) {
-            // Root's doing. It can always be moved aside, if not always removed.
+        if fs::symlink_metadata(link).is_ok_and(|found| found.is_dir()) {
+            // It can always be moved aside, if not always removed.
             let aside = self.links.join(chainload_paths::unguessable()?);
-            fs::rename(&link, &aside).map(|()| _ = remove_tree(&aside))?;
+            fs::rename(link, &aside).map(|()| _ = remove_tree(&aside))?;
         }
-        fs::rename(draft, link).map(|()| true)
+        fs::rename(draft, link)
     }
 
     /// A short path, because a tmpfs charges a page for a long link.
@@ -80,10 +88,8 @@ impl StablePath<'_> {
             return Ok(folder.into());
         }
         let alias = format!("{ALIAS_PREFIX}{}", Digest::of(root.as_os_str().as_encoded_bytes()).short());
-        match symlink(root, self.links.join(&alias)) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => Ok(Path::new(&alias).join(folder)),
-        }
+        self.point(&self.links.join(&alias), root)?;
+        Ok(Path::new(&alias).join(folder))
     }
 }
 

@@ -59,9 +59,18 @@ impl Tracker {
         Self { watcher, states: Mutex::new(vec![State::Unopened; files]), marks: marks.into(), start }
     }
 
-    /// Due before a file's first chunk is written, or before those that it has are hashed.
+    /// Due before a file's first chunk is written.
     pub fn observe(&self, file: usize, path: &Path) -> io::Result<Observed> {
         Ok(Observed { watch: self.watch(file, path), inode: fs::symlink_metadata(path)?.ino() })
+    }
+
+    /// Due before a file is hashed. A writer that is there already may have come by a name that nobody watches.
+    pub fn observe_closed(&self, file: usize, path: &Path) -> io::Result<Observed> {
+        let observed = self.observe(file, path)?;
+        if may_have_writer(&open_for_reading(path)?, Duration::ZERO) {
+            observed.watch.fire();
+        }
+        Ok(observed)
     }
 
     /// All the chunks that it had when it was observed are sound.

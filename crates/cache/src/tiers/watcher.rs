@@ -140,7 +140,7 @@ impl FileWatch {
         self.has_fired.load(SeqCst)
     }
 
-    fn fire(&self) {
+    pub fn fire(&self) {
         self.has_fired.store(true, SeqCst);
         (self.on_fire)();
     }

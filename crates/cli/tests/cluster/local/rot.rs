@@ -107,3 +107,35 @@ fn an_unprivileged_agent_undoes_what_root_does_to_its_folders_whether_the_scrub_
     }
     Ok(())
 }
+
+#[test]
+fn nothing_that_root_puts_on_the_way_to_a_version_misleads_a_reader_or_hangs_the_agent() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let model = host.publish("a", &[CHUNK, CHUNK])?;
+    // Each starts in the version's home folder, which is in RAM. Its path is in the accelerator's root.
+    let forge = "ram=$(dirname $PWD); cp -a $ram $ram.copy; echo 2 > $ram.copy/${PWD##*/}/model/1";
+    let accidents = [
+        format!("{forge}; ln -sfn $ram.copy ${{0%/*}}/tier-*"),
+        format!("{forge}; way=$(echo ${{0%/*}}/tier-*); rm $way; mv $ram.copy $way"),
+        format!("{forge}; mv $ram $ram.old; mv $ram.copy $ram"),
+        "rm $0; ln -s $0 $0".into(),
+        "mkdir -p $1/x; touch $1/lease.txt; ln -sfn $1/x $0".into(),
+        "mkfifo lease-x".into(),
+        "rm marks; mkfifo marks; touch model/1".into(),
+        "rm record; mkfifo record".into(),
+    ];
+    let (theirs, accel) = (host.folder("theirs", 0o755)?, host.folder("accel", 0o755)?);
+    let flags = ["--accel-dir", accel.to_str().unwrap(), "--accel-size", "4096"];
+    for accident in accidents {
+        println!("{accident}");
+        let _agent = host.agent(&flags)?;
+        let (dir, mut root) = (host.load(&model)?, host.program(None, "sh"));
+        let script = format!("cd -P $0/..; rm -rf ${{PWD%/*}}.copy; {accident}");
+        root.args(["-ec", &script]).arg(&dir).arg(&theirs);
+        succeeds(root)?;
+        host.load(&model)?;
+    }
+    assert!(theirs.join("lease.txt").exists(), "it removed a file outside the tier");
+    let _agent = host.agent(&flags)?;
+    host.load(&model).map(drop)
+}
