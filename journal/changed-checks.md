@@ -44,3 +44,27 @@ ability is [waived](../testing/abilities/src/lib.rs). The FUSE test also took *a
 
 A shell's background job ignores SIGINT, and so does all that it starts. `scripts/test &` therefore waited for ever on the lab's Ctrl-C test.
 The lab now handles the signal, and the script restores it for everything else.
+
+## A second review, of what changed after 0de7aac
+
+By someone who wrote none of it, from every commit up to "Give the relay's sender, background pacing and troubles types of their own".
+Two checks had lost something and are tightened. **One is still looser than at first.**
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| A full disk costs no load (c868f1f) | A link to `/dev/full` became a folder, since links are no longer followed. The open then fails, and no write does. | **Tightened.** `a_disk_that_fills_up_below_its_cap_costs_no_load` fills a real file system. |
+| A benchmark's verdict (808f1d5) | The test's limit on `slowest` became one on `serving`, so the usual limit went untested. | **Tightened.** It has both. |
+| The window after a slow first chunk (200b0f0) | Two chunks, where the deleted test allowed one. | **Looser by one chunk, and kept.** The window now doubles with each round, so two is the least that it can pass with. It is capped both by the rate and by the bytes landed, and this test fails only if both caps go. |
+| A failed early start's exit (f50f930) | Death by SIGTERM became the codes 124, 65 and 1. | Stricter: one signal served for every cause. `supervisor.rs` checks that the command gets SIGTERM, and then SIGKILL. |
+| Killing the watcher (f50f930) | Four cases are gone. | As strict. `run` now does the watcher's work, and is killed at the same four steps. The one excuse for a kill that missed went too. |
+| An early `run` may be the parent (38b03eb) | The judge wanted the same process. | The interface changed. Only early readers get this, all must now keep their process group, and two lies show that both checks bite. |
+| Exit 73 (38b03eb) | Right if no placement fits, and not only if the bytes exceed the caps. | As strict as can be met, since files are never split. The judge tries every placement, and allows nothing for pages or bookkeeping. |
+| Fuzzing a status (0ecfdbb) | It left the frames' seeds, with their assertion. | As strict. It no longer travels in that form. Its own target must have seeds, each a list of one node, and must accept them all. |
+| Rot in memory (c868f1f) | The helper now has the cache track the file again after spoiling it. | As strict. Otherwise the write is noticed at once, and the scrub and the peers' reports are never tested. |
+| A deleted file is loaded again (c868f1f) | 4 chunks, not 16. | Stricter. |
+| The protocol's snapshot (2391874, 658cdf9) | It gains the fleet's commands, and loses the manifest's body. | As strict. Two tests in `manifest.rs` pin that body's bytes, in both formats. |
+| Prometheus and the chart (e77c459) | Starting Prometheus moved to a helper, and the example's timeout is spelt `600s`. | The same assertions, and more. |
+| Scenarios that extend others (808f1d5) | Their fleets moved to `packed.toml`. | The same numbers and limits. |
+| When a thread codes (9a2bb6f) | A busy thread with a core to itself now codes. | A new rule, and not a new excuse. Decoding is held to the old verdicts, though one stretch is 90% busy where it was 80%. |
+
+The cache's other commits changed only names and signatures in its tests.

@@ -64,7 +64,7 @@ def test_only_bytes_that_the_same_rack_had_read_are_rereads(tmp_path):
 def write_run(folder, loads, seed=0, counters=None):
     """A run on one machine. Each load is (its number, its outcome, its wait)."""
     phase = {"name": "serving", "about": "a test", "seed": seed, "has_engine": True, "machines": ["m"]}
-    phase |= {"loads": len({number for number, *_ in loads}) or 1, "limits": {"serving": 50}}
+    phase |= {"loads": len({number for number, *_ in loads}) or 1, "limits": {"slowest": 12, "serving": 50}}
     phase |= {"storage": {"bytes": 1, "reread_bytes": 0}, "asked_bytes": 1, "model_bytes": 1}
     events = [
         {"event": "phase", "unlimited_uplink": None, **phase},
@@ -83,6 +83,7 @@ def write_run(folder, loads, seed=0, counters=None):
     [
         ([(0, "right", 9)], "; ok"),
         ([(0, "right", 11)], "MISSED serving <= 50"),
+        ([(0, "right", 13)], "MISSED slowest <= 12, serving <= 50"),
         ([(0, "WRONG", 9), (0, "right", 9)], "FAILED: 1 WRONG"),
         ([], "FAILED: 1 missing"),
     ],

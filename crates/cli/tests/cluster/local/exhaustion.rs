@@ -52,6 +52,19 @@ fn a_file_system_smaller_than_its_cap_is_named_at_the_start_and_a_failed_load_le
 }
 
 #[test]
+fn a_disk_that_fills_up_below_its_cap_costs_no_load() -> Result<()> {
+    let host = Host::new()?;
+    let (model, disk) = (host.publish("a", &[2_500_000])?, host.folder("disk", 0o755)?);
+    let flags = ["--disk-dir", disk.to_str().unwrap(), "--disk-size", "9MB"];
+    let Some(_agent) = host.agent_after("mount -t tmpfs -o size=1m disk disk", &flags)? else {
+        return Ok(());
+    };
+    host.load(&model)?;
+    chainload_lab::wait_until("a write has failed", || host.log().contains("No space left"))?;
+    host.load(&model).map(drop)
+}
+
+#[test]
 fn a_memory_tier_on_a_disk_is_named_at_the_start() -> Result<()> {
     let (host, disk) = (Host::new()?, TempDir::new_in("/var/tmp")?);
     drop(host.agent(&[])?);
