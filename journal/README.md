@@ -29,6 +29,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [coding](coding.md): We wrote our own codec for weights, and code again at each hop.
 - [line-rate](line-rate.md): What it takes to receive, verify and forward 7.1 GB/s.
 - [readying-pages](readying-pages.md): Pages are populated without the file's lock, and small ones are made huge.
+- [full-size](full-size.md): A load gets streams by its cores before it gives up coding. 13.8 GB/s is still missed.
 - [tls-cost](tls-cost.md): What mutual TLS costs.
 - [early-start](early-start.md): An engine starts on a directory of links, before its weights.
 - [ending-a-failed-start](ending-a-failed-start.md): `run --early` stays as its command's parent, to end all of it if the load fails.

@@ -55,7 +55,8 @@ ports:
   metrics: 7401
 
 resources:
-  cpu: "2"
+  # All that the agent is sure of on a busy node, at about 0.45 GB/s a core. See docs/sizing.md.
+  cpu: "8"
   # The RAM tier is charged to the agent, so its request and limit are the tier's size and this much more.
   extraGibibytes: 4
 
