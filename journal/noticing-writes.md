@@ -53,6 +53,16 @@ Someone who had not written this then tried 37 things on real agents, and gave a
 
 Also, a named pipe among a replica's own files hung the agent, and a version's link that led out of the tier had files named `lease*` removed there.
 
+A healthy server's engine once finished 21 s after its last chunk, and we suspected a false alarm here. We found none. A test with racing and
+aborted fetches passes with or without the queue. In two runs of 96 nodes with 1,200 files and faults, nothing was logged as changed. In the
+second, the links' own times gave each engine the same finish as its chunks' landing times did, within 0.1 s. The late engines had
+each waited for a few chunks near the front that landed among the last.
+
+## What it costs
+The suspects were inotify and its thread, but our own writes raise no event. The cost was in paths: each went through `/proc/self/fd`,
+and a file took some twenty. Those on a file's way in and out now use the `*at` calls on the tier's handle. In profiles of six agents in those
+runs, walking paths fell from 6.9% of the CPU to 2.3%. Another 1.8% was the manifest adding up its files' sizes again and again.
+
 ## Evidence
 `tests/tampering.rs` does eleven things to a file, at three stages, in one tier and spread over two, followed by a load, a scrub or a restart,
 with and without capabilities.

@@ -22,6 +22,7 @@ pub struct Manifest {
     body: Body,
     /// The first chunk of each file. A chunk never spans files, and an empty file has none.
     first_chunks: Vec<ChunkId>,
+    total_bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -137,7 +138,7 @@ impl Manifest {
     }
 
     pub fn total_bytes(&self) -> u64 {
-        self.files().iter().map(|file| file.size).sum()
+        self.total_bytes
     }
 
     pub fn chunk_count(&self) -> u32 {
@@ -184,7 +185,8 @@ impl Manifest {
         if count != body.hashes.len() as u64 {
             return Err(ManifestError::Malformed("the hashes do not match the file sizes"));
         }
-        Ok(Self { digest, body, first_chunks })
+        let total_bytes = body.files.iter().map(|file| file.size).sum();
+        Ok(Self { digest, body, first_chunks, total_bytes })
     }
 }
 

@@ -16,7 +16,10 @@ use tokio::sync::watch;
 use crate::{
     Tier,
     space::Space,
-    tiers::files::{occupied, open_for_reading},
+    tiers::{
+        files::{occupied, open_for_reading},
+        root::TierPath,
+    },
 };
 
 /// A send from an evicted file ends within a chunk's time. One that takes longer is stuck on its peer.
@@ -58,7 +61,7 @@ impl Extent {
 }
 
 impl OpenFiles {
-    pub fn extent(&self, path: PathBuf, tier: Tier, offset: u64, len: u32) -> io::Result<Extent> {
+    pub fn extent(&self, path: &TierPath, tier: Tier, offset: u64, len: u32) -> io::Result<Extent> {
         Ok(Extent { file: self.open(path, tier)?, offset, len, evicted: self.evicted.subscribe() })
     }
 
@@ -72,18 +75,21 @@ impl OpenFiles {
         Some(files.values().filter(|open| open.file.strong_count() > 0).map(|open| open.space).sum())
     }
 
-    fn open(&self, path: PathBuf, tier: Tier) -> io::Result<Arc<File>> {
+    fn open(&self, path: &TierPath, tier: Tier) -> io::Result<Arc<File>> {
         // Under the lock, so that a file opened just before its unlinking is never missed.
         let mut files = self.files.lock();
-        if let Some(file) = files.get(&path).and_then(|open| open.file.upgrade()) {
+        if let Some(file) = files.get(&**path).and_then(|open| open.file.upgrade()) {
             return Ok(file);
         }
         files.retain(|_, open| open.file.strong_count() > 0);
-        let file = Arc::new(if tier == Tier::Disk { File::open(&path)? } else { open_for_reading(&path)? });
+        let file = Arc::new(if tier == Tier::Disk { File::open(path)? } else { open_for_reading(path)? });
         // Its size too, because it may still be filling.
         let metadata = file.metadata()?;
         let bytes = metadata.len().next_multiple_of(4096).max(occupied(&metadata));
-        files.insert(path, OpenFile { file: Arc::downgrade(&file), space: Space::only(tier, bytes) });
+        files.insert(
+            path.to_path_buf(),
+            OpenFile { file: Arc::downgrade(&file), space: Space::only(tier, bytes) },
+        );
         Ok(file)
     }
 }

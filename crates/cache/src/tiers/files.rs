@@ -1,13 +1,16 @@
 //! Making, measuring and removing files in a tier. Nothing here writes through a link, which might lead out of it.
 
 use std::{
-    fs::{self, DirBuilder, File, OpenOptions, Permissions},
+    fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind, Read},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
     path::Path,
 };
 
-use rustix::io::Errno;
+use rustix::{
+    fs::{AtFlags, FileType, Mode, OFlags, Stat},
+    io::Errno,
+};
 
 use crate::tiers::root::TierPath;
 
@@ -16,81 +19,109 @@ pub(crate) const FILE_MODE: u32 = 0o444;
 
 /// A new file is private, since it is about to hold bytes that nobody has verified.
 pub(crate) fn open_for_writing(path: &TierPath) -> io::Result<File> {
-    open_unlinked(path, File::options().read(true).write(true).create(true).truncate(false).mode(0o600))
+    open_unlinked(path, OFlags::RDWR | OFlags::CREATE)
 }
 
 /// For writing.
 pub(crate) fn open_existing(path: &TierPath) -> io::Result<File> {
-    open_unlinked(path, File::options().write(true))
+    open_unlinked(path, OFlags::WRONLY)
 }
 
 /// A link in the file's place is removed, and one in a folder's place is an error.
-fn open_unlinked(path: &TierPath, options: &mut OpenOptions) -> io::Result<File> {
-    if path.levels().any(|level| level != &**path && level.is_symlink()) {
+fn open_unlinked(path: &TierPath, flags: OFlags) -> io::Result<File> {
+    if path.folders_above().any(|folder| stat(&folder).is_ok_and(|it| kind(&it).is_symlink())) {
         return Err(ErrorKind::NotADirectory.into());
     }
-    if fs::symlink_metadata(path).is_ok_and(|it| it.is_symlink() || it.is_file() && it.nlink() > 1) {
+    if stat(path).is_ok_and(|it| kind(&it).is_symlink() || kind(&it).is_file() && it.st_nlink > 1) {
         fs::remove_file(path)?;
     }
-    options.custom_flags(path.open_flags()).open(path)
+    open_at(path, flags)
 }
 
-/// A file in memory. A link in its place is not followed, and a named pipe is not waited for.
-pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
-    File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
+pub(crate) fn open_for_reading(path: &TierPath) -> io::Result<File> {
+    open_at(path, OFlags::RDONLY)
 }
 
 /// All of a record, or of marks.
 pub(crate) fn read(path: &TierPath) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    File::options()
-        .read(true)
-        .custom_flags(path.open_flags())
-        .open(path)?
-        .read_to_end(&mut bytes)
-        .map(|_| bytes)
+    open_for_reading(path)?.read_to_end(&mut bytes).map(|_| bytes)
 }
 
-pub(crate) fn is_own(found: &fs::Metadata) -> bool {
-    found.uid() == rustix::process::geteuid().as_raw()
+fn open_at(path: &TierPath, flags: OFlags) -> io::Result<File> {
+    let ((root, path), flags) = (path.at(), flags | path.open_flags() | OFlags::CLOEXEC);
+    Ok(rustix::io::retry_on_intr(|| rustix::fs::openat(root, path, flags, Mode::RUSR | Mode::WUSR))?.into())
+}
+
+/// Of a link itself, if it is one.
+pub(crate) fn stat(path: &TierPath) -> io::Result<Stat> {
+    let (root, path) = path.at();
+    Ok(rustix::fs::statat(root, path, AtFlags::SYMLINK_NOFOLLOW)?)
+}
+
+pub(crate) fn kind(found: &Stat) -> FileType {
+    FileType::from_raw_mode(found.st_mode)
+}
+
+pub(crate) fn is_own(found: &Stat) -> bool {
+    found.st_uid == rustix::process::geteuid().as_raw()
 }
 
 /// `None` unless it is a plain file that the agent's user owns.
-pub(crate) fn own_file(path: &Path) -> Option<fs::Metadata> {
-    fs::symlink_metadata(path).ok().filter(|found| found.is_file() && is_own(found))
+pub(crate) fn own_file(path: &TierPath) -> Option<Stat> {
+    stat(path).ok().filter(|found| kind(found).is_file() && is_own(found))
 }
 
 /// Makes every level a real folder. Others may look, and only the agent's user may change anything.
 pub(crate) fn make_dirs(path: &TierPath) -> io::Result<()> {
-    path.levels().try_for_each(make_dir)
+    path.folders_above().try_for_each(|folder| make_dir(&folder).map(drop))?;
+    make_dir(path).map(drop)
 }
 
 /// Makes the folders above `path`, and lets the agent write to the last.
 pub(crate) fn make_way(path: &TierPath) -> io::Result<()> {
-    path.levels().filter(|&level| level != &**path).try_for_each(make_dir)?;
-    unlock_parent(path)
+    let is_unlocked = path.folders_above().try_fold(false, |_, folder| make_dir(&folder))?;
+    if is_unlocked { Ok(()) } else { unlock_parent(path) }
 }
 
 /// Replaces whatever else is there.
 pub(crate) fn make_link(target: &Path, place: &TierPath) -> io::Result<()> {
-    if fs::read_link(place).is_ok_and(|found| found == target) {
-        return Ok(());
+    let (root, path) = place.at();
+    match rustix::fs::readlinkat(root, path, Vec::new()) {
+        Ok(found) if found.as_bytes() == target.as_os_str().as_encoded_bytes() => return Ok(()),
+        Err(Errno::NOENT) => make_way(place)?,
+        _ => make_way(place).and_then(|()| remove_tree(place))?,
     }
-    make_way(place).and_then(|()| remove_tree(place)).and_then(|()| symlink(target, place))
+    Ok(rustix::fs::symlinkat(target, root, path)?)
+}
+
+pub(crate) fn hard_link(from: &TierPath, to: &TierPath) -> io::Result<()> {
+    let (from, to) = (from.at(), to.at());
+    Ok(rustix::fs::linkat(from.0, from.1, to.0, to.1, AtFlags::empty())?)
+}
+
+/// The same as [`remove_tree`], and quicker for a file or for nothing.
+pub(crate) fn remove(path: &TierPath) -> io::Result<()> {
+    let (root, beneath) = path.at();
+    match rustix::fs::unlinkat(root, beneath, AtFlags::empty()) {
+        Ok(()) | Err(Errno::NOENT) => Ok(()),
+        Err(_) => remove_tree(path),
+    }
 }
 
 pub(crate) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
     fs::set_permissions(path, Permissions::from_mode(mode))
 }
 
-fn make_dir(path: &Path) -> io::Result<()> {
-    match fs::symlink_metadata(path) {
-        Ok(found) if found.is_dir() && is_own(&found) => Ok(()),
-        Ok(found) if found.is_dir() => Err(ErrorKind::PermissionDenied.into()),
+/// Returns whether it was there already, and writable.
+fn make_dir(path: &TierPath) -> io::Result<bool> {
+    match stat(path) {
+        Ok(found) if kind(&found).is_dir() && is_own(&found) => Ok(found.st_mode & 0o700 == 0o700),
+        Ok(found) if kind(&found).is_dir() => Err(ErrorKind::PermissionDenied.into()),
         found => {
             unlock_parent(path)?;
             found.map_or(Ok(()), |_| fs::remove_file(path))?;
-            DirBuilder::new().recursive(true).mode(0o755).create(path)
+            DirBuilder::new().recursive(true).mode(0o755).create(path).map(|()| false)
         }
     }
 }

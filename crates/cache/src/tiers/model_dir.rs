@@ -7,20 +7,20 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{self, ErrorKind},
-    os::unix::fs::{MetadataExt, symlink},
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, RenameFlags, Timespec, Timestamps};
+use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, Stat, Timespec, Timestamps};
 
 use super::{
     device::{Device, ExposedFile, Region},
     files::{
-        FILE_MODE, is_own, make_dirs, make_link, make_way, open_for_mending, open_for_writing, own_file,
-        remove_tree, set_mode,
+        FILE_MODE, hard_link, is_own, kind, make_dirs, make_link, make_way, open_for_mending,
+        open_for_writing, own_file, remove, remove_tree, set_mode, stat,
     },
     folders::Folders,
     root::TierPath,
@@ -70,7 +70,9 @@ impl ModelDir {
         let begun = (0..files.len()).filter(|&file| self.contents.has_begun(file));
         let tracked = begun.inspect(|&file| self.tracker.adopt(file, &self.place(file), marks));
         tracked
-            .filter(|&file| own_file(&self.place(file)).is_none_or(|it| it.len() < files[file].size))
+            .filter(|&file| {
+                own_file(&self.place(file)).is_none_or(|it| (it.st_size as u64) < files[file].size)
+            })
             .collect()
     }
 
@@ -94,14 +96,12 @@ impl ModelDir {
         }
         // Opened by a name outside the watched folders, so that our own writes go unreported.
         let scratch = self.folders.of(self.contents.layout.files[file]).join(SCRATCH);
-        remove_tree(&scratch)?;
+        remove(&scratch)?;
         let region = match found {
-            Some(_) => fs::hard_link(&place, &scratch).and_then(|()| device.allocate(&scratch, size)),
-            None => {
-                device.allocate(&scratch, size).and_then(|it| fs::hard_link(&scratch, &place).map(|()| it))
-            }
+            Some(_) => hard_link(&place, &scratch).and_then(|()| device.allocate(&scratch, size)),
+            None => device.allocate(&scratch, size).and_then(|it| hard_link(&scratch, &place).map(|()| it)),
         };
-        remove_tree(&scratch)?;
+        remove(&scratch)?;
         if region.is_ok() && self.tracker.is_unopened(file) {
             self.tracker.begin(file, self.tracker.observe(file, &place)?);
         }
@@ -114,7 +114,7 @@ impl ModelDir {
         self.tracker.abandon(file);
         self.in_own_folders(self.contents.layout.files[file], || make_way(&place))?;
         // Another name for it may be outside the tier, so such a file is taken as it is or not at all.
-        if !own_file(&place).is_some_and(|found| found.len() == size && is_exposed(&found)) {
+        if !own_file(&place).is_some_and(|found| found.st_size as u64 == size && is_exposed(&found)) {
             match self.reclaim(file)? {
                 Some(found) if is_exposed(&found) => drop(open_for_mending(&place, size)?),
                 Some(_) => set_mode(&place, 0o600).and_then(|()| open_for_writing(&place)?.set_len(size))?,
@@ -135,7 +135,7 @@ impl ModelDir {
         if self.tracker.is_finished(file) {
             return Ok(());
         }
-        if fs::symlink_metadata(&place)?.nlink() == 1 {
+        if stat(&place)?.st_nlink == 1 {
             stamp(&place, FILE_MODE)?;
         }
         crate::crash::point("file made read-only");
@@ -178,16 +178,16 @@ impl ModelDir {
     }
 
     fn fingerprint_folders(&self) -> Option<u64> {
-        self.all_folders().map(fs::symlink_metadata).collect::<io::Result<Vec<_>>>().ok().map(fingerprint)
+        self.all_folders().map(|folder| stat(&folder)).collect::<io::Result<Vec<_>>>().ok().map(fingerprint)
     }
 
     /// Leaves in a file's place either nothing, or a plain file of ours that has no other name.
-    fn reclaim(&self, file: usize) -> io::Result<Option<fs::Metadata>> {
+    fn reclaim(&self, file: usize) -> io::Result<Option<Stat>> {
         let place = self.place(file);
         self.in_own_folders(self.contents.layout.files[file], || {
             make_way(&place)?;
-            match own_file(&place).filter(|found| found.nlink() == 1) {
-                None => remove_tree(&place).map(|()| None),
+            match own_file(&place).filter(|found| found.st_nlink == 1) {
+                None => remove(&place).map(|()| None),
                 found => Ok(found),
             }
         })
@@ -199,10 +199,10 @@ impl ModelDir {
             let path = self.in_model(tier, folder);
             make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
             for entry in fs::read_dir(&path)? {
-                let entry = entry?;
-                let (name, found) = (folder.join(entry.file_name()), entry.metadata()?);
-                let belongs =
-                    found.is_dir() && folders.contains(&*name) || self.is_in_its_place(tier, &name, &found);
+                let name = folder.join(entry?.file_name());
+                let found = stat(&self.in_model(tier, &name))?;
+                let belongs = kind(&found).is_dir() && folders.contains(&*name)
+                    || self.is_in_its_place(tier, &name, &found);
                 if !(belongs && is_own(&found)) {
                     let stray = self.in_model(tier, &name);
                     tracing::warn!(?stray, "removing what a reader left in a model's directory");
@@ -232,8 +232,7 @@ impl ModelDir {
         self.folders_in(tier).iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
         let is_ours = |path: &&str| {
             let place = model.join(path);
-            make_way(&place).is_ok()
-                && fs::symlink_metadata(&place).is_ok_and(|it| is_own(&it) && !it.is_dir())
+            make_way(&place).is_ok() && stat(&place).is_ok_and(|it| is_own(&it) && !kind(&it).is_dir())
         };
         let kept: Vec<_> =
             self.contents.manifest.files().iter().map(|file| &*file.path).filter(is_ours).collect();
@@ -264,24 +263,25 @@ impl ModelDir {
         here.flat_map(|(file, _)| Path::new(&file.path).ancestors().skip(1)).collect()
     }
 
-    fn is_in_its_place(&self, tier: Tier, name: &Path, found: &fs::Metadata) -> bool {
+    fn is_in_its_place(&self, tier: Tier, name: &Path, found: &Stat) -> bool {
         let Some(file) = name.to_str().and_then(|name| self.contents.manifest.find(name)) else {
             return false;
         };
         match self.contents.layout.files[file] == tier {
-            true => found.is_file(),
+            true => kind(found).is_file(),
             false => fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == self.place(file).shown()),
         }
     }
 }
 
 /// Whether readers may have the file open.
-fn is_exposed(found: &fs::Metadata) -> bool {
-    found.mode() & FILE_MODE == FILE_MODE
+fn is_exposed(found: &Stat) -> bool {
+    found.st_mode & FILE_MODE == FILE_MODE
 }
 
-fn stamp(path: &Path, mode: u32) -> io::Result<()> {
-    set_mode(path, mode)?;
+fn stamp(path: &TierPath, mode: u32) -> io::Result<()> {
+    let (root, path) = path.at();
+    rustix::fs::chmodat(root, path, Mode::from_raw_mode(mode), AtFlags::empty())?;
     let times = Timestamps { last_access: STAMP, last_modification: STAMP };
-    Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?)
+    Ok(rustix::fs::utimensat(root, path, &times, AtFlags::empty())?)
 }

@@ -293,12 +293,7 @@ impl Replica {
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
         let chunk = self.manifest.chunk(id);
         let (path, start) = self.folders.locate(chunk.file);
-        self.open_files.extent(
-            path.to_path_buf(),
-            self.layout.files[chunk.file],
-            start + chunk.offset,
-            chunk.len,
-        )
+        self.open_files.extent(&path, self.layout.files[chunk.file], start + chunk.offset, chunk.len)
     }
 
     /// Makes a disk replica survive power loss.

@@ -5,12 +5,14 @@
 //! so nobody else can take the lock that keeps a second agent out.
 
 use std::{
+    ffi::OsStr,
     fmt,
     fs::{self, DirBuilder, File, Permissions, TryLockError},
     io,
     ops::Deref,
     os::{
-        fd::{AsRawFd, OwnedFd},
+        fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd},
+        unix::ffi::OsStrExt,
         unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown},
     },
     path::{Path, PathBuf},
@@ -42,6 +44,7 @@ pub struct TierPath {
 struct Root {
     tier: Tier,
     path: PathBuf,
+    handle_number: RawFd,
     handle_path: PathBuf,
     state: Mutex<State>,
 }
@@ -60,11 +63,12 @@ impl TierPath {
         let path =
             chainload_paths::make_dirs(dir).map_err(TryLockError::Error)?.join(format!("chainload-{tier}"));
         let (handle, lock) = open_locked(&path)?;
-        let handle_path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
+        let handle_number = handle.as_raw_fd();
+        let handle_path = PathBuf::from(format!("/proc/self/fd/{handle_number}"));
         let state = Mutex::new(State { handle, lock: Some(lock), readers: Readers::Nobody });
         Ok(Self {
             through_handle: handle_path.clone(),
-            root: Arc::new(Root { tier, path, handle_path, state }),
+            root: Arc::new(Root { tier, path, handle_number, handle_path, state }),
         })
     }
 
@@ -79,15 +83,25 @@ impl TierPath {
         self.root.path.iter().chain(beneath).collect()
     }
 
-    /// Each folder on the way from the root, and then the path itself.
-    pub(crate) fn levels(&self) -> impl Iterator<Item = &Path> {
-        let beneath: Vec<_> = self.ancestors().take_while(|&level| level != self.root.handle_path).collect();
-        beneath.into_iter().rev()
+    /// For the `*at` system calls, which are spared the slow walk through `/proc`.
+    #[allow(unsafe_code, reason = "a call on a disk that hangs must not keep the root's lock")]
+    pub(crate) fn at(&self) -> (BorrowedFd<'_>, &Path) {
+        let beneath = self.as_os_str().as_bytes().get(self.root.handle_path.as_os_str().len() + 1..);
+        let beneath = OsStr::from_bytes(beneath.filter(|it| !it.is_empty()).unwrap_or(b"."));
+        // SAFETY: the handle is open, with this number, for as long as the root lives.
+        (unsafe { BorrowedFd::borrow_raw(self.root.handle_number) }, beneath.as_ref())
+    }
+
+    /// Each folder between the root and the path, from the top.
+    pub(crate) fn folders_above(&self) -> impl Iterator<Item = Self> {
+        let above: Vec<_> =
+            self.ancestors().take_while(|&level| level != self.root.handle_path).skip(1).collect();
+        above.into_iter().rev().map(|level| Self { root: self.root.clone(), through_handle: level.into() })
     }
 
     /// No link is followed. In memory, where no watchdog guards a call, no named pipe is waited for either.
-    pub(crate) fn open_flags(&self) -> libc::c_int {
-        libc::O_NOFOLLOW | if self.root.tier == Tier::Disk { 0 } else { libc::O_NONBLOCK }
+    pub(crate) fn open_flags(&self) -> OFlags {
+        OFlags::NOFOLLOW | if self.root.tier == Tier::Disk { OFlags::empty() } else { OFlags::NONBLOCK }
     }
 
     pub(crate) fn shown_root(&self) -> &Path {

@@ -4,21 +4,15 @@
 //! watched without a break since it was empty, or since it was last hashed. Any other is hashed before a reader
 //! gets it. A finished file's fingerprint is also kept in `marks`, which lets the next agent go on tracking it.
 
-use std::{
-    fs::{self, Metadata},
-    io,
-    os::unix::fs::{FileExt, MetadataExt},
-    path::Path,
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, os::unix::fs::FileExt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use rustix::fs::{Stat, fstat};
 
 use crate::{
     ledger::layout::FINGERPRINT_BYTES,
     tiers::{
-        files::{open_existing, open_for_reading, unless_shortage},
+        files::{open_existing, open_for_reading, stat, unless_shortage},
         root::TierPath,
         watcher::{FileWatch, FileWatcher, may_have_writer},
     },
@@ -60,12 +54,12 @@ impl Tracker {
     }
 
     /// Due before a file's first chunk is written.
-    pub fn observe(&self, file: usize, path: &Path) -> io::Result<Observed> {
-        Ok(Observed { watch: self.watch(file, path), inode: fs::symlink_metadata(path)?.ino() })
+    pub fn observe(&self, file: usize, path: &TierPath) -> io::Result<Observed> {
+        Ok(Observed { watch: self.watch(file, path), inode: stat(path)?.st_ino })
     }
 
     /// Due before a file is hashed. A writer that is there already may have come by a name that nobody watches.
-    pub fn observe_closed(&self, file: usize, path: &Path) -> io::Result<Observed> {
+    pub fn observe_closed(&self, file: usize, path: &TierPath) -> io::Result<Observed> {
         let observed = self.observe(file, path)?;
         if may_have_writer(&open_for_reading(path)?, Duration::ZERO) {
             observed.watch.fire();
@@ -79,9 +73,9 @@ impl Tracker {
     }
 
     /// Any change from now on, even to its times or its links, is someone else's.
-    pub fn finish(&self, file: usize, path: &Path) -> io::Result<()> {
+    pub fn finish(&self, file: usize, path: &TierPath) -> io::Result<()> {
         let State::Filling(Observed { watch, .. }) = self.get(file) else { return Ok(()) };
-        let fingerprint = fingerprint([&fs::symlink_metadata(path)?]);
+        let fingerprint = fingerprint([stat(path)?]);
         // Without it, the next agent merely hashes the file.
         _ = save(&self.marks, self.offset(file), fingerprint);
         if watch.has_fired() {
@@ -92,7 +86,7 @@ impl Tracker {
     }
 
     /// Takes up a file that an earlier agent wrote to. `marks` is all that that file holds.
-    pub fn adopt(&self, file: usize, path: &Path, marks: &[u8]) {
+    pub fn adopt(&self, file: usize, path: &TierPath, marks: &[u8]) {
         let saved = marks.get(self.offset(file) as usize..).and_then(<[u8]>::first_chunk);
         match saved.map_or(0, |&bytes| u64::from_le_bytes(bytes)) {
             0 => self.abandon(file),
@@ -118,25 +112,25 @@ impl Tracker {
     }
 
     /// Passes if nobody else has changed the file, or still can. The agent must have closed it for writing.
-    pub fn check(&self, file: usize, path: &Path, grace: Duration) -> Result<(), Doubt> {
+    pub fn check(&self, file: usize, path: &TierPath, grace: Duration) -> Result<(), Doubt> {
         let state = self.get(file);
         let (State::Filling(Observed { watch, .. }) | State::Finished { watch, .. }) = &state else {
             return Err(Doubt::Untracked);
         };
         let (found, opened) =
-            match unless_shortage(open_for_reading(path).and_then(|it| Ok((it.metadata()?, it)))) {
+            match unless_shortage(open_for_reading(path).and_then(|it| Ok((fstat(&it)?, it)))) {
                 Ok(opened) => opened.ok_or(Doubt::Changed("it does not open"))?,
                 Err(_) => return Err(Doubt::Untracked),
             };
         let require = |holds: bool, sign| holds.then_some(()).ok_or(Doubt::Changed(sign));
         match state {
-            State::Filling(Observed { inode, .. }) => require(found.ino() == inode, "it was replaced")?,
+            State::Filling(Observed { inode, .. }) => require(found.st_ino == inode, "it was replaced")?,
             State::Finished { fingerprint: kept, .. } => {
-                require(fingerprint([&found]) == kept, "its times have changed")?
+                require(fingerprint([found]) == kept, "its times have changed")?
             }
             State::Unopened | State::Untracked => {}
         }
-        require(found.nlink() == 1, "it has another name")?;
+        require(found.st_nlink == 1, "it has another name")?;
         if !watch.is_placed() {
             return Err(Doubt::Untracked);
         }
@@ -146,7 +140,7 @@ impl Tracker {
         require(!watch.has_fired(), "it was written, moved or deleted")
     }
 
-    fn watch(&self, file: usize, path: &Path) -> Arc<FileWatch> {
+    fn watch(&self, file: usize, path: &TierPath) -> Arc<FileWatch> {
         let (marks, offset) = (self.marks.clone(), self.offset(file));
         self.watcher.watch(path, move || _ = save(&marks, offset, 0))
     }
@@ -166,11 +160,10 @@ impl Tracker {
 
 /// Changes with anything that is done to these files or folders but a write through a mapping. Even root
 /// cannot set a change time back.
-pub(crate) fn fingerprint(all: impl IntoIterator<Item = impl std::borrow::Borrow<Metadata>>) -> u64 {
+pub(crate) fn fingerprint(all: impl IntoIterator<Item = Stat>) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for it in all {
-        let it = it.borrow();
-        for field in [it.ino() as i64, it.size() as i64, it.mtime(), it.ctime(), it.ctime_nsec()] {
+        for field in [it.st_ino as i64, it.st_size, it.st_mtime, it.st_ctime, it.st_ctime_nsec as i64] {
             hasher.update(&field.to_le_bytes());
         }
     }
