@@ -541,7 +541,7 @@ The earlier runs found these too. None came up at 26a19de, but a seed does not f
 | With storage hung for some nodes, loads stopped at 97 to 99% for over a minute, beside whole copies, and once on the sound node too. | not seen in seven runs of `mirrors` from 3fec447 on |
 | `--early` waited for all the weights if another file sorted after them. A state file was readable by all. | fixed |
 | An agent with no descriptors could not remove a version, and went 1 MB over its cap. | seen once; [a likely cause](tiers-and-leases.md#a-cap-passed-for-want-of-descriptors) is fixed |
-| The next version beside a hung store directory took 19 to 28 s. | seen three times, on a crowded machine; not fixed |
+| The next version beside a hung store directory took 19 to 28 s. | seen three times, on a crowded machine; [a likely cause](reading-storage.md#a-lender-checks-its-store-first) is fixed for idle nodes |
 | Six calm stretches had repeated reads while the machine stalled for 0.4 to 17 s, and a fleet with a frozen planner read 4.1 copies. | seen only on a crowded machine |
 | Before the rebuild, one flipped bit from a peer held a load for 67 s, and 1.58 copies entered a site. | each seen once |
 

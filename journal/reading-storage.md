@@ -76,3 +76,30 @@ against 2.2 to 2.5 s before; with the pool (1206294) it takes 2.2 to 2.6 s (four
 A hung mount now costs its fleet 12 s, as an unreachable HTTP store does.
 The new cluster test, with one hung loader and one
 hung lender, passes in 12.6 s, and was still waiting after 120 s without the fix. Named pipes stand in for the mount; NFS itself has not been run.
+
+## A lender checks its store first
+
+An idle node with a hung directory still cost a loader 12 s, and three times, on a crowded machine, 19 to 28 s on the next version. We expected
+a store that is known to hang to fail at once. But after 6 s it gets a trial, and a lender's first call reads the version's record. If only the
+model's folder hangs, that works, the store counts as well again, and the chunk's read waits another 12 s. A pause between the two loads of the
+checker's `mounts` shows it every time. We did not see 19 to 28 s again; a crowded machine would supply both the pause and the rest.
+
+| option | why not |
+| --- | --- |
+| Give up on the lender's read sooner | A store that is only slow would be read twice, against promise 5 |
+| Refuse while the store is known to hang | Leaves the first 12 s, and nothing would try the store again |
+| **Begin no chunk until the record is read and the file opens, and refuse after a second** | Kept (`relay/src/origin/precheck.rs`). The others were not built |
+
+A refusal reads nothing twice, so it needs no proof of failure. The check is made once for each connection, and again after a failed read.
+A late one runs on, and patience grows by twice what it took: a slow lender may be the only node that storage lets in.
+
+| a load that takes 1 s, beside a hung directory (debug builds, shared cores) | cases | before, s | after, s |
+| --- | --: | --- | --- |
+| on an idle node | 3 | 12.1 | 1.1 to 1.2 |
+| the next version, at once | 3 | 1.1 to 1.2 | 1.1 to 1.2 |
+| the next version, 7 or 19 s later | 4 | 12.1 | 1.1 to 1.2 |
+| on a fellow loader | 3 | 12.0 to 12.1 | 12.0 to 12.1 |
+| the next version, 7 or 19 s later | 4 | 12.1 | **12.1** |
+
+A loader's own reads are not checked first, so the last row is still over the checker's 10 s, which it meets only because it does not pause.
+A lender whose directory hangs after the check also still costs 12 s, as its read may have begun.

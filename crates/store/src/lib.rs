@@ -108,6 +108,14 @@ impl Store {
         }
     }
 
+    /// Opens a file of a directory store, and reads none of it. Other stores have no such step.
+    pub async fn try_open(&self, path: &str) -> Result<(), StoreError> {
+        if let (Backend::Directory(directory), false) = (&*self.backend, is_source(path)) {
+            directory.read(&parse_path(path)?, 0, 0).await?;
+        }
+        Ok(())
+    }
+
     /// The same store, with connections of its own. A connection is driven by the runtime that made
     /// it, so each runtime should have its own handle.
     pub fn reopen(&self) -> Result<Self, StoreError> {

@@ -76,9 +76,32 @@ fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<(
     }
     let (cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
-    Command::new("cp").arg("-r").arg(cluster.store_dir().join(".chainload")).arg(hung.path()).status()?;
-    let _mount = DeadMount::over(hung.path().join(model.source.strip_prefix(cluster.store_dir())?))?;
+    let _mount = hung_copy(&cluster, &model, hung.path())?;
     load_beside_hung_mounts(cluster, &model, hung.path())
+}
+
+#[test]
+fn a_loader_does_not_wait_until_an_idle_node_gives_up_on_its_mount() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let (mut cluster, hung) = (Cluster::without_agents(spec(&[2]))?, tempfile::tempdir()?);
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    let _mount = hung_copy(&cluster, &model, hung.path())?;
+    cluster.nodes[1].store_url = hung.path().display().to_string();
+    cluster.start_agents(cluster.all())?;
+
+    all_served(&[cluster.load(0, &model)?])?;
+    let has_given_up = || cluster.nodes[1].log().contains("directory hangs");
+    assert!(!has_given_up());
+    assert_read_once(&cluster, &model);
+    wait_until("the idle node shows that it was asked to read", has_given_up)
+}
+
+/// Makes `root` a store in which the catalog answers, and the model's folder does not.
+fn hung_copy(cluster: &Cluster, model: &Model, root: &Path) -> Result<DeadMount> {
+    Command::new("cp").arg("-r").arg(cluster.store_dir().join(".chainload")).arg(root).status()?;
+    DeadMount::over(root.join(model.source.strip_prefix(cluster.store_dir())?))
 }
 
 /// The same on any machine, with a `read` that never returns in the mount's place.

@@ -129,7 +129,17 @@ pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Arc<Sha
     }
 }
 
-/// Runs one errand. `folder` remembers where the last one's version lies.
+/// Reads nothing of the chunk. It reports its own failure, as it may outlast the errand.
+async fn find_and_open(model: ModelRef, file: String, id: ChunkId, shared: Arc<Shared>) -> Option<Location> {
+    let found = async {
+        let location = shared.store.locate(&model).await?;
+        shared.store.try_open(&location.path_of(&file)).await.map(|()| location)
+    };
+    let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
+    found.await.inspect_err(|error| stop_lending(&model, attempt.failed(error), &shared)).ok()
+}
+
+/// Runs one errand. `folder` remembers where the last one's version lies, unless the store failed it.
 pub async fn lend(
     connection: &mut Connection,
     folder: &mut Option<(ModelRef, Location)>,
@@ -151,11 +161,15 @@ pub async fn lend(
         let failed = |error| attempt.failed(&error);
         let known = match folder.take().filter(|(known, _)| *known == model) {
             Some(known) => known,
-            None => (model.clone(), shared.store.locate(&model).await.map_err(failed)?),
+            None => {
+                let check = find_and_open(model.clone(), file.clone(), id, shared.clone());
+                (model.clone(), shared.precheck.run(check).await.ok_or(None)?)
+            }
         };
-        let path = folder.insert(known).1.path_of(&file);
+        let path = known.1.path_of(&file);
         let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
         let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
+        *folder = Some(known);
         shared.troubles.handle_good_read();
         shared.counters.add(Count::LentBytes, len.into());
         Ok((VerifiedChunk::check(bytes, hash).map_err(|_| attempt.wrong_bytes(&path, offset))?, room))

@@ -1,0 +1,54 @@
+//! A chunk read that has begun must be waited for, or the chunk would be read twice. So a lender first checks that its
+//! store answers. Refusing an errand at that point reads nothing twice, and needs no proof that the store has failed.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Precheck {
+    /// One at a time, since each may leave a thread stuck in a hung mount.
+    turn: Arc<Semaphore>,
+    /// How long the last one that passed took. A slow store may be the only one that works, so patience grows to fit it.
+    took: Arc<Mutex<Duration>>,
+}
+
+impl Precheck {
+    pub fn new() -> Self {
+        Self { turn: Semaphore::new(1).into(), took: Arc::default() }
+    }
+
+    /// `None` if the check fails or is late. A late one still runs to its end.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        check: impl Future<Output = Option<T>> + Send + 'static,
+    ) -> Option<T> {
+        let (patience, took) = (PATIENCE + *self.took.lock() * 2, self.took.clone());
+        let in_turn = async {
+            let turn = self.turn.clone().acquire_owned().await;
+            let timed = async move {
+                let (_turn, began) = (turn, Instant::now());
+                check.await.inspect(|_| *took.lock() = began.elapsed())
+            };
+            tokio::spawn(timed).await.ok()?
+        };
+        timeout(patience, in_turn).await.ok()?
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_always_slow_is_refused_only_until_it_has_answered_once() {
+    let (precheck, delay) = (Precheck::new(), PATIENCE * 5);
+    let slow = || async move {
+        tokio::time::sleep(delay).await;
+        Some(())
+    };
+    assert_eq!(precheck.run(slow()).await, None);
+    tokio::time::sleep(delay).await;
+    assert_eq!(precheck.run(slow()).await, Some(()));
+}
