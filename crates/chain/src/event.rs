@@ -35,6 +35,10 @@ pub enum Event {
     /// The local cache or its readers changed, other than by a fetch.
     Stock(Stock),
     Message(ConnId, Message),
+    /// The other end's kernel has answered our call, which shows the round trip.
+    Reached(ConnId),
+    /// This agent's kernel refuses our calls, or has answered them for a second while the agent has not.
+    Stopped(Addr),
     /// The connection broke, or could not be made. Never sent after [`Action::Close`].
     Closed(ConnId),
     /// Exactly one answers each [`Action::Fetch`].

@@ -28,6 +28,34 @@ pub type Addr = std::net::SocketAddr;
 /// Time since some moment of the caller's choosing.
 pub type Time = std::time::Duration;
 
+/// A number as good as random, and the same in every build.
+fn lot(addr: Addr, salt: u64) -> u64 {
+    let ip = match addr.ip() {
+        std::net::IpAddr::V4(ip) => u64::from(ip.to_bits()),
+        std::net::IpAddr::V6(ip) => ip.to_bits() as u64 ^ (ip.to_bits() >> 64) as u64,
+    };
+    let mix = |hash: u64, word: u64| {
+        let product = u128::from(hash ^ word) * 0x9E37_79B9_7F4A_7C15;
+        product as u64 ^ (product >> 64) as u64
+    };
+    [ip, addr.port().into(), salt].into_iter().fold(1, mix)
+}
+
 const fn ms(count: u64) -> Time {
     Time::from_millis(count)
+}
+
+// SWITCHES
+fn ks() -> &'static std::collections::HashMap<String, f64> {
+    static K: std::sync::LazyLock<std::collections::HashMap<String, f64>> = std::sync::LazyLock::new(|| {
+        let all = std::env::var("K").unwrap_or_default();
+        all.split(['+', ',']).filter(|s| !s.is_empty()).map(|s| s.split_once('=').map_or((s.to_owned(), 1.0), |(a, b)| (a.to_owned(), b.parse().unwrap()))).collect()
+    });
+    &K
+}
+pub(crate) fn k(name: &str) -> bool {
+    !ks().is_empty() && ks().contains_key(name)
+}
+pub(crate) fn kv(name: &str, default: f64) -> f64 {
+    if ks().is_empty() { default } else { ks().get(name).copied().unwrap_or(default) }
 }

@@ -37,6 +37,8 @@ impl Node {
     pub const TICK: Time = ms(50);
     /// See [`Outcome::Failed`](crate::Outcome::Failed).
     pub const STALL: Time = timing::STALL;
+    /// Less silence than this is no reason to read a chunk again.
+    pub const PROOF: Time = timing::PROOF;
 
     pub fn new(config: Config, now: Time) -> Self {
         let lines = Lines::new(config.me, now);
@@ -87,9 +89,8 @@ impl Node {
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.record.burst = meter.record.burst.max(self.member.best_speed(self.lines.now) as u64);
-        meter.note_round_trip(self.lines.round_trip(), now);
-        if self.member.is_trickling() && self.lines.is_jammed() {
-            meter.note_jam(now);
+        if self.lines.is_choked && self.lines.is_jammed() {
+            meter.note_jam(self.lines.is_cut_off() && self.member.is_crawling(), now);
         }
         meter.read(version, now)
     }
@@ -107,7 +108,7 @@ impl Node {
         let step = self.lines.advance(now);
         // Others may have found us silent, and after twice as long may have written us off.
         if step > ANSWER {
-            self.member.handle_stop(step);
+            self.member.handle_stop(step, self.lines.now);
         }
         if step > ANSWER * 2 {
             self.member.handle_pause();
@@ -213,8 +214,10 @@ impl Node {
                 self.config.budget = budget;
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
+            Event::Reached(conn) => return lines.handle_reached(conn),
+            Event::Stopped(addr) => return lines.handle_stopped(addr),
             Event::Traffic(traffic) => {
-                lines.set_round_trip(traffic.round_trip);
+                (lines.is_choked, lines.is_aside) = (traffic.is_choked, traffic.is_jammed);
                 return self.member.handle_traffic(traffic, lines.now);
             }
             Event::Stock(stock) => self.member.handle_stock(stock, lines),
@@ -241,8 +244,8 @@ impl Node {
             None => lines.close(conn),
         }
         match message {
-            Some(Message::Ping(round)) => return lines.send(conn, Message::Pong(round)),
-            Some(Message::Pong(_)) => return,
+            Some(Message::Ping) => return lines.send(conn, Message::Pong),
+            Some(Message::Pong) => return,
             _ => {}
         }
         match role {
@@ -251,7 +254,7 @@ impl Node {
         }
         match (role, message, &mut self.domain, &mut self.fleet) {
             (Role::Intake, message, ..) => self.member.handle_upstream(conn, message, lines),
-            (Role::Probe, Some(Message::Present { .. }), ..) => self.member.handle_lender_answer(conn, lines),
+            (Role::Probe, Some(Message::Present), ..) => self.member.handle_lender_answer(conn, lines),
             (Role::Outlet, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
             (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
@@ -286,11 +289,11 @@ impl Node {
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             // A knock stays open until its election is over, and may be pinged meanwhile.
-            Message::Beat { .. } | Message::Ping(_) | Message::Pong(_) => {}
+            Message::Beat { .. } | Message::Ping | Message::Pong => {}
             Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
-            Message::Probe(_) if !self.member.is_aside() => lines.answer(conn),
-            Message::Knock { .. } => lines.answer(conn),
-            Message::Summon { level, planner, is_senior } => {
+            Message::Probe(_) if !self.member.is_aside() => lines.send(conn, Message::Present),
+            Message::Knock { .. } => lines.send(conn, Message::Present),
+            Message::Summon { level, planner, is_senior, .. } => {
                 let follower = match level {
                     Level::Domain => Some(&mut self.member.follower),
                     Level::Fleet => self.domain.as_mut().map(|domain| &mut domain.follower),
@@ -302,8 +305,9 @@ impl Node {
                 if (is_leading || level == Level::Fleet) && self.member.is_aside() {
                     lines.close(conn);
                 } else {
-                    lines.answer(conn);
+                    lines.send(conn, Message::Present);
                 }
+                self.member.is_sought |= level == Level::Fleet;
                 (self.member.is_enlisted, self.due.member) = (true, true);
             }
             Message::Join { level, .. } => {
@@ -337,14 +341,14 @@ mod tests {
             Time::ZERO,
         );
         let conn = node.accept(Time::ZERO);
-        for message in [Message::Knock { level: Level::Fleet, if_leading: false }, Message::Ping(7)] {
+        for message in [Message::Knock { level: Level::Fleet, if_leading: false }, Message::Ping] {
             node.handle(Time::ZERO, Event::Message(conn, message));
         }
         let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         assert!(
             matches!(
                 actions[..],
-                [Action::Send(_, Message::Present { .. }), Action::Send(_, Message::Pong(7))]
+                [Action::Send(_, Message::Present), Action::Send(_, Message::Pong)]
             ),
             "{actions:?}"
         );

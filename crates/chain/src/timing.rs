@@ -5,8 +5,12 @@ use crate::{Time, ms};
 /// Several round trips on a busy network, and less than TCP's first retry of a lost SYN. A peer that takes longer
 /// is gone around, which costs a reconnection if it was only late.
 pub const ANSWER: Time = ms(700);
-/// Allows for a few lost packets in a row. A peer this silent is given up, which may cost a second read of storage.
+/// Allows for a few lost packets in a row.
 pub const DEAD: Time = ms(2000);
+/// Distance and other people's queues explain round trips of two seconds, and this leaves a margin for jitter.
+pub const FARTHEST: Time = ms(2500);
+/// Promise 5 calls this much silence a failure. Nothing shorter lets a domain read a chunk again, but a kernel's word.
+pub const PROOF: Time = ms(5000);
 /// A fetch that gets no byte for this long has failed.
 pub const STALL: Time = ms(3000);
 /// No chunk for two stalls in a row, and the plan is no use to us.

@@ -1,7 +1,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::{Connection, Security, WireError, handshake};
 
@@ -24,11 +24,21 @@ impl Dialer {
 
     /// Has no timeout: only the caller knows how long this peer is worth waiting for.
     pub async fn dial(&self, peer: SocketAddr) -> Result<Connection, WireError> {
+        self.introduce(self.connect(peer).await?).await
+    }
+
+    /// The first half of [`Self::dial`], which only the peer's kernel takes part in.
+    pub async fn connect(&self, peer: SocketAddr) -> io::Result<TcpStream> {
         let socket = socket_for(peer)?;
         if let Some(source) = self.source.filter(|source| source.is_ipv4() == peer.is_ipv4()) {
             socket.bind(SocketAddr::new(source, 0))?;
         }
-        handshake::introduce(socket.connect(peer).await?, &self.security).await
+        socket.connect(peer).await
+    }
+
+    /// The second half, which its agent must answer.
+    pub async fn introduce(&self, tcp: TcpStream) -> Result<Connection, WireError> {
+        handshake::introduce(tcp, &self.security).await
     }
 }
 

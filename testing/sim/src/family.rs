@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use rayon::prelude::*;
 
 use crate::{
-    Scenario, crowded::draw_crowded, draw, draw::draw_wide, run, sites::draw_sited, uneven::draw_uneven,
+    Scenario, crowded::draw_crowded, delayed::draw_delayed, draw, draw::draw_wide, run, sites::draw_sited, uneven::draw_uneven,
     views::draw_views,
 };
 
@@ -27,11 +27,13 @@ pub enum Family {
     Sited,
     /// Roomy, with hosts that see storage or the time differently.
     Views,
+    /// Roomy, with long and jittery delays and no faults, so that every run is held to promise 5.
+    Delayed,
 }
 
 impl Family {
-    pub const ALL: [Self; 6] =
-        [Self::Roomy, Self::Crowded, Self::Wide, Self::Uneven, Self::Sited, Self::Views];
+    pub const ALL: [Self; 7] =
+        [Self::Roomy, Self::Crowded, Self::Wide, Self::Uneven, Self::Sited, Self::Views, Self::Delayed];
 
     pub fn draw(self, seed: u64) -> Scenario {
         match self {
@@ -41,6 +43,7 @@ impl Family {
             Self::Uneven => draw_uneven(seed),
             Self::Sited => draw_sited(seed),
             Self::Views => draw_views(seed),
+            Self::Delayed => draw_delayed(seed),
         }
     }
 

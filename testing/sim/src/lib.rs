@@ -6,6 +6,7 @@
 
 mod agenda;
 mod crowded;
+mod delayed;
 mod draw;
 mod family;
 mod link;

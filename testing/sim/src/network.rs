@@ -23,6 +23,7 @@ pub struct Network {
     sites: Sites,
     site_links: Vec<Duplex>,
     latency: Time,
+    far_hosts: Vec<Time>,
     storage: LinkId,
     storage_per_node: Vec<LinkId>,
     /// Each with the number of its strike, and which hosts are inside it.
@@ -68,6 +69,7 @@ impl Network {
             site_links: (0..fleet.sites.count()).map(|_| duplex(fleet.sites.link)).collect(),
             sites: fleet.sites.clone(),
             latency: fleet.latency,
+            far_hosts: fleet.far_hosts.clone(),
             storage: link(fleet.storage),
             storage_per_node: (0..fleet.hosts()).map(|_| link(fleet.storage_per_node)).collect(),
             small_first: fleet.small_first,
@@ -78,11 +80,18 @@ impl Network {
 
     pub fn carry(&mut self, from: HostId, to: HostId, payload: Payload, now: Time) -> Passage {
         let mut passage = self.queue(self.path(from, to), payload, now);
-        if !self.small_first && matches!(payload, Payload::Chunk(_)) {
-            let waits = self.path(to, from).into_iter().map(|link| self.links[link].wait(now));
-            passage.lag = waits.max().unwrap_or_default();
+        if matches!(payload, Payload::Chunk(_)) {
+            passage.lag = self.wait(to, from, now);
         }
         passage
+    }
+
+    /// How long a small packet would wait in queues.
+    pub fn wait(&self, from: HostId, to: HostId, now: Time) -> Time {
+        if self.small_first {
+            return Time::ZERO;
+        }
+        self.path(from, to).into_iter().map(|link| self.links[link].wait(now)).max().unwrap_or_default()
     }
 
     pub fn carry_from_storage(&mut self, to: HostId, payload: Payload, now: Time) -> Passage {
@@ -95,7 +104,8 @@ impl Network {
     /// One way, with empty queues.
     pub fn latency(&self, from: HostId, to: HostId) -> Time {
         let outermost = |host: HostId| self.sites.around(self.rack_of[host]).first();
-        self.latency + if outermost(from) == outermost(to) { Time::ZERO } else { self.sites.latency }
+        let far = |host| self.far_hosts.get(host).copied().unwrap_or_default();
+        self.latency + far(from).max(far(to)) + if outermost(from) == outermost(to) { Time::ZERO } else { self.sites.latency }
     }
 
     /// When the last byte is through, as the links stand. New shares and refunds move it.

@@ -200,6 +200,10 @@ impl World<'_> {
 
         let in_flight = self.manifests.iter().map(|m| 16.0 * f64::from(m.chunk_bytes())).sum::<f64>() / bytes;
         let needless_copies = self.report.needless_copies;
+        // A host that is this late is suspected, and others may then read or import what it holds.
+        if self.scenario.fleet.is_delayed() {
+            return;
+        }
         // Behind a cut or a liar, even a well host may be out of reach.
         let hides_hosts = self.scenario.has_fault(|fault| matches!(fault, Fault::Cut(_) | Fault::Corrupt(_)));
         if needless_copies > 1.0 + in_flight && !hides_hosts {

@@ -43,6 +43,10 @@ pub struct Fleet {
     pub storage_per_node: f64,
     /// One way, between any two hosts.
     pub latency: Time,
+    /// By host: what it adds to that. Those not listed add nothing.
+    pub far_hosts: Vec<Time>,
+    /// Now and then a host's messages are held up, for this long at most. That is no failure.
+    pub longest_hold: Time,
     pub storage_latency: Time,
     /// The fleet's storage budget.
     pub readers: u32,
@@ -225,6 +229,8 @@ impl Fleet {
             storage: 40e9 / scale,
             storage_per_node: 2e9 / scale,
             latency: Time::from_micros(200),
+            far_hosts: Vec::new(),
+            longest_hold: Time::ZERO,
             storage_latency: Time::from_millis(2),
             readers: 32,
             stealing: true,
@@ -241,6 +247,11 @@ impl Fleet {
         (self.queue, self.small_first) = (queue, small_first);
         self.window_bytes =
             (self.link * ((self.latency + self.sites.latency + queue) * 2).as_secs_f64()) as usize;
+    }
+
+    pub fn is_delayed(&self) -> bool {
+        let longest = self.far_hosts.iter().copied().fold(self.latency.max(self.longest_hold), Time::max);
+        longest >= Time::from_millis(200)
     }
 
     pub fn link_of(&self, host: HostId) -> f64 {

@@ -6,38 +6,64 @@
 use crate::{
     Time,
     talk::Message,
-    timing::{DEAD, IDLE_BEAT},
+    timing::{BEAT, FARTHEST, IDLE_BEAT},
 };
 
 const BEATS_PER_PING: u32 = 2;
 
 pub struct Liveness {
     heard: Time,
+    has_heard: bool,
     spoke: Time,
     our_beat: Time,
     their_beat: Time,
     pinged: Time,
     is_pong_due: bool,
     /// The worst recent one.
-    round_trip: Time,
+    round_trip: Option<Time>,
+    /// The best ever, which is distance and no queue.
+    least: Option<Time>,
+    /// When the last ping to be answered was sent, and how long that took.
+    last_ping: Option<(Time, Time)>,
 }
 
 impl Liveness {
     pub fn new(now: Time) -> Self {
-        let (our_beat, their_beat, round_trip) = (IDLE_BEAT, IDLE_BEAT, Time::ZERO);
-        Self { heard: now, spoke: now, our_beat, their_beat, pinged: now, is_pong_due: false, round_trip }
+        Self {
+            heard: now,
+            has_heard: false,
+            spoke: now,
+            our_beat: IDLE_BEAT,
+            their_beat: IDLE_BEAT,
+            pinged: now,
+            is_pong_due: false,
+            round_trip: None,
+            least: None,
+            last_ping: None,
+        }
+    }
+
+    pub fn handle_reached(&mut self, now: Time) {
+        (self.round_trip, self.heard) = (Some((now - self.heard).min(FARTHEST)), now);
     }
 
     pub fn handle_heard(&mut self, message: &Message, now: Time) {
-        self.heard = now;
+        (self.heard, self.has_heard) = (now, true);
         match *message {
             Message::Beat { every_ms } => self.their_beat = Time::from_millis(every_ms.into()),
-            // More than `DEAD` was a pause, and no queue.
-            Message::Pong(_) if std::mem::take(&mut self.is_pong_due) => {
-                self.round_trip = (now - self.pinged).min(DEAD).max(self.round_trip / 2);
+            Message::Pong if std::mem::take(&mut self.is_pong_due) => {
+                let took = now - self.pinged;
+                self.round_trip = Some(took.min(FARTHEST).max(self.round_trip.unwrap_or_default() / 2));
+                self.last_ping = Some((self.pinged, took));
             }
             _ => {}
         }
+    }
+
+    /// Call when our own link is clear, so that the last round trip was none of our making.
+    pub fn note_distance(&mut self) {
+        let last = self.last_ping.map(|(_, took)| took).or(self.round_trip);
+        self.least = self.least.into_iter().chain(last).min();
     }
 
     pub fn handle_spoke(&mut self, now: Time) {
@@ -46,16 +72,39 @@ impl Liveness {
 
     /// When their next word should have come, even after a lost packet.
     pub fn due(&self) -> Time {
-        self.heard + self.their_beat + self.round_trip * 3
+        self.heard + self.their_beat + self.round_trip.unwrap_or_default() * 3
     }
 
-    pub fn round_trip(&self) -> Time {
+    pub fn heard(&self) -> Time {
+        self.heard
+    }
+
+    pub fn round_trip(&self) -> Option<Time> {
         self.round_trip
     }
 
-    /// The round trip, or how long the next has taken so far.
+    pub fn least(&self) -> Option<Time> {
+        self.least
+    }
+
+    pub fn last_ping(&self) -> Option<(Time, Time)> {
+        self.last_ping
+    }
+
+    /// The last round trip, or how long the next has taken so far.
     pub fn delay(&self, now: Time) -> Time {
-        self.round_trip.max(if self.is_pong_due { now - self.pinged } else { Time::ZERO })
+        let last = self.last_ping.map_or(Time::ZERO, |(_, took)| took.min(FARTHEST));
+        last.max(if self.is_pong_due || self.round_trip.is_none() && !self.has_heard { now - self.pinged } else { Time::ZERO })
+    }
+
+    /// The part of the delay that distance and jitter do not explain.
+    pub fn queueing(&self, now: Time) -> Time {
+        self.delay(now).saturating_sub(self.least.unwrap_or(FARTHEST) * 2)
+    }
+
+    /// One at a time, and not until the handshake is over, which it would measure too.
+    pub fn ping(&mut self, now: Time) -> Option<Message> {
+        (self.has_heard && !std::mem::replace(&mut self.is_pong_due, true)).then(|| self.pinged = now).map(|()| Message::Ping)
     }
 
     pub fn their_beat(&self) -> Time {
@@ -68,10 +117,9 @@ impl Liveness {
     }
 
     /// What to send, if anything is due.
-    pub fn poll(&mut self, now: Time) -> Option<Message> {
-        if !self.is_pong_due && self.pinged + self.our_beat * BEATS_PER_PING <= now {
-            (self.pinged, self.is_pong_due) = (now, true);
-            return Some(Message::Ping(0));
+    pub fn poll(&mut self, is_anxious: bool, now: Time) -> Option<Message> {
+        if self.pinged + if is_anxious { BEAT } else { self.our_beat * BEATS_PER_PING } <= now && let Some(ping) = self.ping(now) {
+            return Some(ping);
         }
         (self.spoke + self.our_beat <= now).then(|| self.beat())
     }
@@ -89,11 +137,12 @@ mod tests {
     /// How long the other end may stay silent, after its pongs have taken these times.
     fn allowance(round_trips: &[u64]) -> Time {
         let (mut liveness, mut now) = (Liveness::new(Time::ZERO), Time::ZERO);
+        liveness.handle_heard(&Message::Present, now);
         for &took in round_trips {
             now += IDLE_BEAT * BEATS_PER_PING;
-            assert!(matches!(liveness.poll(now), Some(Message::Ping(_))));
+            assert!(matches!(liveness.poll(false, now), Some(Message::Ping)));
             now += ms(took);
-            liveness.handle_heard(&Message::Pong(0), now);
+            liveness.handle_heard(&Message::Pong, now);
         }
         liveness.due() - now
     }
@@ -107,6 +156,6 @@ mod tests {
 
     #[test]
     fn a_long_pause_earns_no_more_than_a_short_one() {
-        assert_eq!(allowance(&[60_000]), allowance(&[2000]));
+        assert_eq!(allowance(&[60_000]), allowance(&[2500]));
     }
 }

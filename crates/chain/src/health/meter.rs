@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{FALLEN, Rate, SLOW, Speed};
 use crate::{
     Addr, Time,
-    timing::{PENALTY, STALL},
+    timing::{BEAT, PENALTY, STALL},
 };
 
 /// Chunks count as sent when they are asked for, which can be in bursts. A record spans this many times longer than a rate.
@@ -31,9 +31,10 @@ pub struct Meter {
     sent: Rate,
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
     read_disk_at: Option<Time>,
-    jammed_at: Option<Time>,
-    /// The longest of late, and when it was seen.
-    round_trip: (Time, Time),
+    /// When it was last jammed, and whether it has fallen.
+    jammed: Option<(Time, bool)>,
+    /// When it last received more than a sliver of its record, or had nothing to receive.
+    flowed: Time,
 }
 
 /// How many bytes of chunks each byte on the wire carries.
@@ -70,12 +71,20 @@ pub struct Traffic {
     /// How far back those rates look.
     pub memory: Time,
     pub record: Record,
-    /// The longest that any of the agent's connections has lately seen.
-    pub round_trip: Time,
     /// It works at a sliver of its record, and no cap or disk explains that.
     pub is_trickling: bool,
-    /// It has lately trickled, with its own queue holding up messages.
+    /// It has work in one direction or the other, and is getting a sliver of its record through.
+    pub is_choked: bool,
+    /// It has lately been choked, with its own queue holding up messages.
     pub is_jammed: bool,
+    /// And for longer than any distance explains, which proves that it has fallen.
+    pub has_fallen: bool,
+}
+
+impl Traffic {
+    pub fn served_to(&self, peer: Addr) -> f64 {
+        self.served.iter().find(|(to, _)| *to == peer).map_or(0.0, |&(_, rate)| rate)
+    }
 }
 
 impl Meter {
@@ -139,14 +148,8 @@ impl Meter {
         self.read_disk_at = Some(now);
     }
 
-    pub(crate) fn note_round_trip(&mut self, round_trip: Time, now: Time) {
-        if round_trip >= self.round_trip.0 || self.round_trip.1 + STALL < now {
-            self.round_trip = (round_trip, now);
-        }
-    }
-
-    pub(crate) fn note_jam(&mut self, now: Time) {
-        self.jammed_at = Some(now);
+    pub(crate) fn note_jam(&mut self, has_fallen: bool, now: Time) {
+        self.jammed = Some((now, has_fallen || self.jammed.is_some_and(|(_, had)| had)));
     }
 
     pub(crate) fn read(&mut self, version: Digest, now: Time) -> Traffic {
@@ -166,7 +169,11 @@ impl Meter {
             || self.send_cap.is_some_and(|cap| sending > cap * FALLEN);
         let is_trickling = speed < record * FALLEN && !is_excused;
         // A lone chunk can look quick, and each return to planning costs an election. It takes a full rate.
-        self.jammed_at.take_if(|at| receiving.max(sending) > record * SLOW || *at + PENALTY < now);
+        self.jammed.take_if(|(at, _)| receiving > record * SLOW || (!is_receiving && sending > record * SLOW) || *at + PENALTY < now);
+        if self.inward.in_flight() == 0 || receiving > record * FALLEN * 2.0 {
+            self.flowed = now;
+        }
+        let is_starved = self.flowed + BEAT.max(memory) * 2 < now;
         Traffic {
             speed,
             capacity: self.send_cap.map_or(capacity, |cap| cap.min(capacity)),
@@ -176,9 +183,10 @@ impl Meter {
             in_flight: self.inward.in_flight(),
             memory,
             record: self.coded_record(),
-            round_trip: self.round_trip.0,
             is_trickling,
-            is_jammed: self.jammed_at.is_some(),
+            is_choked: is_starved || (is_trickling && (self.inward.in_flight() > 0 || sending > 0.0)),
+            is_jammed: self.jammed.is_some(),
+            has_fallen: self.jammed.is_some_and(|(_, has_fallen)| has_fallen),
         }
     }
 
@@ -241,7 +249,7 @@ mod tests {
         let mut meter = Meter::default();
         receive(&mut meter, 0, 10);
         receive(&mut meter, 10_000, 200);
-        meter.note_jam(ms(20_000));
+        meter.note_jam(false, ms(20_000));
         receive(&mut meter, 20_000, 200);
         assert!(meter.read(version(), ms(30_000)).is_jammed);
         receive(&mut meter, 30_000, 10);

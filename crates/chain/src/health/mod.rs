@@ -3,6 +3,7 @@
 mod backoff;
 mod liveness;
 mod meter;
+mod shortfall;
 mod speed;
 mod verdict;
 mod watchdog;
@@ -10,6 +11,7 @@ mod watchdog;
 pub use backoff::Backoff;
 pub use liveness::Liveness;
 pub use meter::{Meter, Record, Traffic};
+pub use shortfall::Shortfall;
 pub use speed::{Rate, Speed};
-pub use verdict::{FALLEN, Health, Jury, SLOW};
+pub use verdict::{FALLEN, Grade, Health, Jury, SLOW};
 pub use watchdog::Watchdog;

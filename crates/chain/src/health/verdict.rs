@@ -6,14 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Addr, talk::Gauge};
+use crate::{Addr, Time, ms, talk::{Gauge, Lines}, timing::BEAT};
 
 /// Under this share of the yardstick a link is slow, and under half of that it cannot pull its weight.
 pub const SLOW: f64 = 0.7;
 /// Promise 5 calls a twentieth a failure, and a tenth is just an older link. This lies between them.
 pub const FALLEN: f64 = 1.0 / 14.0;
-/// A verdict is shed only at this much more than earned it, so that it does not flap.
-const HYSTERESIS: f64 = 1.15;
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +27,7 @@ pub enum Health {
     /// Others cannot fetch from it. It is fed, and feeds nobody.
     Outcast,
     Silent,
-    /// Silent for so long that its chunks and its grant are given up.
+    /// Known to have stopped, or silent for so long that it counts as such. Its chunks and its grant are given up.
     Dead,
 }
 
@@ -47,14 +45,38 @@ impl Health {
     }
 }
 
+/// What one follower's gauges have earned it.
+#[derive(Clone, Copy, Default)]
+pub struct Grade {
+    health: Health,
+    /// Since when they have earned it another.
+    differs_since: Option<Time>,
+}
+
+impl Grade {
+    pub fn health(self) -> Health {
+        self.health
+    }
+
+    /// The grade changes once it has differed for as long as the finding asks.
+    pub fn update(&mut self, (health, after): (Health, Time), lines: &Lines) {
+        self.differs_since = (health != self.health).then(|| self.differs_since.unwrap_or(lines.now));
+        if self.differs_since.take_if(|since| lines.waited(*since) >= after).is_some() && !crate::k("off") {
+            self.health = health;
+        }
+    }
+}
+
 /// What all the gauges say, taken together.
 #[derive(Default)]
 pub struct Jury {
     /// Bytes a second: the most that any loader is receiving, and that any could.
     fastest: f64,
     potential: f64,
+    /// That of the loader with most left.
+    patience: Time,
     trickling: BTreeMap<Addr, bool>,
-    /// Those that a loader waits on in vain, and whether that loader trickles.
+    /// Those that a loader waits on in vain, and whether that loader is stalled.
     awaited: BTreeMap<Addr, bool>,
 }
 
@@ -68,63 +90,62 @@ impl Jury {
                 jury.fastest = jury.fastest.max(gauge.speed.min(gauge.receiving) as f64);
                 (has_loaders, is_anyone_starved) = (true, is_anyone_starved || !gauge.has_backlog);
                 jury.potential = jury.potential.max(gauge.potential as f64);
+                jury.patience = jury.patience.max(ms(gauge.patience_ms.into()));
                 if let Some(upstream) = gauge.waiting_on {
-                    *jury.awaited.entry(upstream).or_default() |= gauge.is_trickling;
+                    *jury.awaited.entry(upstream).or_default() |= gauge.is_stalled;
                 }
             }
         }
         // A loader that waits for a slow one's chunks shows no rate, just when it is most needed as a yardstick.
         *peak = if has_loaders { peak.max(jury.fastest) } else { 0.0 };
-        if is_anyone_starved {
+        if is_anyone_starved && !crate::k("nopeak") {
             jury.fastest = *peak;
         }
         jury
     }
 
-    pub fn grade(&self, addr: Addr, gauge: &Gauge, is_loading: bool, was: Health) -> Health {
-        let is_under = |yardstick: f64, verdict: Health| {
-            let stays = was >= verdict && was <= Health::Failed;
-            (gauge.speed as f64) < yardstick * SLOW * if stays { HYSTERESIS } else { 1.0 }
+    /// The health that this gauge earns, and for how long it must do so. The less is missing, the longer: a verdict
+    /// is passed once the link has cost the loaders their patience and half as much again.
+    pub fn grade(&self, addr: Addr, gauge: &Gauge, is_loading: bool, was: Health) -> (Health, Time) {
+        let yardstick = if is_loading { self.fastest } else { self.potential };
+        let share = gauge.speed as f64 / yardstick;
+        let health = match () {
+            _ if gauge.has_fallen => return (Health::Failed, Time::ZERO),
+            _ if self.has_failed(addr, gauge, was) => return (Health::Failed, BEAT * 2),
+            _ if is_loading => self.grade_loader(addr, gauge, share, was),
+            _ => self.grade_holder(addr, gauge, share, was),
         };
-        // With work waiting between two idle links, one of them has failed. It need not be known which.
+        (health, if health > was { self.patience.mul_f64(crate::kv("dwell", 1.0) / (1.0 - share)) } else { BEAT * 2 })
+    }
+
+    /// With work waiting between two idle links, one of them has failed, and it need not be known which. Nor can a
+    /// stalled loader blame an upstream that is known to be quicker. The verdict lasts for as long as the trickle.
+    fn has_failed(&self, addr: Addr, gauge: &Gauge, was: Health) -> bool {
         let is_upstream_idle = gauge.waiting_on.is_some_and(|to| self.trickling.get(&to) == Some(&true));
-        let has_failed = gauge.is_trickling && (is_upstream_idle || self.awaited.get(&addr) == Some(&true));
-        let was_slow = matches!(was, Health::Slow | Health::Failed);
+        let is_proven = (gauge.is_stalled && (is_upstream_idle || gauge.has_backlog))
+            || self.awaited.get(&addr) == Some(&true);
+        gauge.is_trickling && (gauge.speed as f64) < self.potential * SLOW && (is_proven || was == Health::Failed)
+    }
+
+    fn grade_loader(&self, addr: Addr, gauge: &Gauge, share: f64, was: Health) -> Health {
         // It knows that its own link is the limit. If it went ungraded, the mate who waits for it would take the blame.
         let is_in_the_way =
-            gauge.has_any_backlog && gauge.waiting_on.is_none() && self.awaited.contains_key(&addr);
-        let is_backlogged = gauge.has_backlog || is_in_the_way;
-        // Nobody waits on a loader for what it is still reading from storage, so its own backlog has to show that.
-        let has_collapsed = was_slow
-            && is_loading
-            && gauge.has_backlog
-            && (gauge.speed as f64) < gauge.record.link as f64 * FALLEN;
-
-        if (has_failed || has_collapsed || was == Health::Failed)
-            && gauge.is_trickling
-            && is_under(self.potential, Health::Failed)
-        {
-            Health::Failed
-        } else if !is_loading {
-            // An uplink that has never done better is as likely to hold back storage as the holder.
-            let is_usual = gauge.record.link.max(gauge.record.burst) as f64 >= self.potential * SLOW
-                && gauge.record.uplink > 0
-                && !is_under(gauge.record.uplink as f64, Health::Slow);
-            let is_wanted = was_slow || self.awaited.contains_key(&addr);
-            if is_wanted && is_under(self.potential, Health::Slow) && !is_usual {
-                Health::Slow
-            } else {
-                Health::Good
-            }
-        } else if !is_backlogged && was == Health::Good {
-            Health::Good
-        } else if is_under(self.fastest / 2.0, Health::Slow) {
-            Health::Slow
-        } else if is_under(self.fastest, Health::Halved) {
-            Health::Halved
-        } else {
-            Health::Good
+            !crate::k("noway") && gauge.has_any_backlog && gauge.waiting_on.is_none() && self.awaited.contains_key(&addr);
+        match () {
+            _ if !gauge.has_backlog && !is_in_the_way && was == Health::Good => Health::Good,
+            _ if share < SLOW / 2.0 => Health::Slow,
+            _ if share < SLOW => Health::Halved,
+            _ => Health::Good,
         }
+    }
+
+    fn grade_holder(&self, addr: Addr, gauge: &Gauge, share: f64, was: Health) -> Health {
+        // An uplink that has never done better is as likely to hold back storage as the holder.
+        let is_usual = gauge.record.link.max(gauge.record.burst) as f64 >= self.potential * SLOW
+            && gauge.record.uplink > 0
+            && gauge.speed as f64 >= gauge.record.uplink as f64 * SLOW;
+        let is_wanted = was >= Health::Slow || self.awaited.contains_key(&addr);
+        if is_wanted && share < SLOW && !is_usual { Health::Slow } else { Health::Good }
     }
 }
 
@@ -138,22 +159,34 @@ mod tests {
     }
 
     /// Loaders are those with a potential.
-    fn grades(gauges: &[Gauge]) -> Vec<Health> {
+    fn findings(gauges: &[Gauge], was: Health) -> Vec<(Health, Time)> {
         let all = || gauges.iter().enumerate().map(|(n, gauge)| (addr(n), gauge, gauge.potential > 0));
         let jury = Jury::new(all(), &mut 0.0);
-        all().map(|(addr, gauge, is_loading)| jury.grade(addr, gauge, is_loading, Health::Good)).collect()
+        all().map(|(addr, gauge, is_loading)| jury.grade(addr, gauge, is_loading, was)).collect()
+    }
+
+    fn grades(gauges: &[Gauge]) -> Vec<Health> {
+        findings(gauges, Health::Good).into_iter().map(|(health, _)| health).collect()
     }
 
     fn loader(speed: u64) -> Gauge {
-        Gauge { speed, receiving: speed, potential: 1000, has_backlog: true, ..Gauge::default() }
+        Gauge { speed, receiving: speed, potential: 1000, patience_ms: 600, has_backlog: true, ..Gauge::default() }
     }
 
     fn waiter(speed: u64) -> Gauge {
-        Gauge { waiting_on: Some(addr(0)), ..loader(speed) }
+        Gauge { waiting_on: Some(addr(0)), has_backlog: false, ..loader(speed) }
     }
 
     fn holder(speed: u64) -> Gauge {
         Gauge { speed, ..Gauge::default() }
+    }
+
+    fn trickling(gauge: Gauge) -> Gauge {
+        Gauge { is_trickling: true, ..gauge }
+    }
+
+    fn stalled(gauge: Gauge) -> Gauge {
+        Gauge { is_stalled: true, ..trickling(gauge) }
     }
 
     #[test]
@@ -178,10 +211,43 @@ mod tests {
     }
 
     #[test]
-    fn a_link_has_failed_only_if_both_its_ends_trickle() {
-        let trickling = |gauge| Gauge { is_trickling: true, ..gauge };
-        assert_eq!(grades(&[trickling(holder(50)), trickling(waiter(50))])[0], Health::Failed);
+    fn a_link_has_failed_only_if_both_its_ends_trickle_and_the_path_is_short() {
+        assert_eq!(grades(&[trickling(holder(50)), stalled(waiter(50))]), [Health::Failed; 2]);
+        assert_eq!(grades(&[trickling(holder(50)), trickling(waiter(50))]), [Health::Slow, Health::Good]);
         assert_eq!(grades(&[trickling(holder(50)), waiter(50)])[0], Health::Slow);
-        assert_eq!(grades(&[holder(1000), trickling(waiter(50))]), [Health::Good; 2]);
+        assert_eq!(grades(&[holder(1000), stalled(waiter(50))]), [Health::Good; 2]);
+    }
+
+    #[test]
+    fn every_change_of_a_loaders_grade_and_how_many_milliseconds_it_takes() {
+        use Health::{Failed, Good, Halved, Slow};
+        let starved = |speed| Gauge { has_backlog: false, ..loader(speed) };
+        for (was, gauge, expected) in [
+            (Good, loader(500), (Halved, 1800)),
+            (Good, loader(250), (Slow, 1200)),
+            (Good, stalled(loader(50)), (Failed, 500)),
+            (Halved, loader(0), (Slow, 900)),
+            (Halved, loader(800), (Good, 500)),
+            (Halved, starved(500), (Halved, 500)),
+            (Slow, trickling(loader(50)), (Slow, 500)),
+            (Slow, loader(500), (Halved, 500)),
+            (Failed, trickling(starved(50)), (Failed, 500)),
+            (Failed, loader(100), (Slow, 500)),
+            (Failed, loader(1000), (Good, 500)),
+        ] {
+            let (health, after) = findings(&[loader(1000), gauge], was)[1];
+            assert_eq!((health, (after.as_secs_f64() * 1e3).round() as u64), expected, "{was:?} {gauge:?}");
+        }
+    }
+
+    #[test]
+    fn a_grade_changes_only_if_the_finding_lasts() {
+        let (mut grade, mut lines) = (Grade::default(), Lines::new(addr(0), Time::ZERO));
+        for at in (0..=1100).step_by(50) {
+            assert_eq!(grade.health(), Health::Good);
+            lines.advance(ms(at));
+            grade.update((if (400..600).contains(&at) { Health::Good } else { Health::Slow }, ms(500)), &lines);
+        }
+        assert_eq!(grade.health(), Health::Slow);
     }
 }

@@ -182,6 +182,8 @@ impl Head {
             .chain(self.granted.iter())
             .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
+            // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
+            let use_lenders = use_lenders && (crate::k("nocap") || traffic.capacity == 0.0 || self.windows().map(Window::bytes).sum::<f64>() < traffic.capacity * GRANT.as_secs_f64());
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
                 break;
             };
@@ -197,7 +199,7 @@ impl Head {
         let speed = self.windows().map(|window| window.speed(now)).fold(0.0, f64::max);
         let enough = needs
             .chunks_in(GRANT, rate)
-            .max(needs.chunks_in(self.planner_delay, speed))
+            .max(if crate::k("nopdelay") { 0.0 } else { needs.chunks_in(self.planner_delay, speed) })
             .max(MIN_GRANT_CHUNKS);
         let is_rested =
             self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));

@@ -22,6 +22,8 @@ pub struct Member {
     pub follower: Follower,
     /// Summoned, and not yet dismissed.
     pub is_enlisted: bool,
+    /// Since then it has wanted the version, been summoned for the fleet, or lost a planner who may have been.
+    pub is_sought: bool,
     want: Want,
     since: Option<u64>,
     traffic: Traffic,
@@ -46,6 +48,7 @@ impl Member {
         Self {
             follower: Follower::new(Level::Domain),
             is_enlisted: false,
+            is_sought: false,
             want: Want::Nothing,
             since: None,
             traffic: Traffic::default(),
@@ -70,8 +73,8 @@ impl Member {
         self.traffic.is_jammed
     }
 
-    pub fn is_trickling(&self) -> bool {
-        self.traffic.is_trickling
+    pub fn is_crawling(&self) -> bool {
+        self.traffic.is_trickling || self.traffic.capacity < self.traffic.record.link as f64 * crate::health::FALLEN
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -84,7 +87,8 @@ impl Member {
     }
 
     pub fn handle_traffic(&mut self, traffic: Traffic, now: Time) {
-        self.outlet.share_upload(&traffic, now);
+        let running = self.load.as_ref().filter(|load| load.is_running);
+        self.outlet.watch(running.map(|load| load.needs.patience(&traffic)), &traffic, now);
         self.traffic = traffic;
     }
 
@@ -109,6 +113,7 @@ impl Member {
             self.since = Some(wall_ms);
         }
         self.is_enlisted |= want != Want::Nothing;
+        self.is_sought |= want != Want::Nothing;
         self.want = want;
         if self.load.is_none() {
             self.load = manifest.map(|manifest| Load::new(manifest, lines.now));
@@ -171,9 +176,12 @@ impl Member {
         }
     }
 
-    pub fn handle_stop(&mut self, length: Time) {
+    pub fn handle_stop(&mut self, length: Time, now: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
-        self.load.iter_mut().for_each(|load| load.watchdog.handle_stop());
+        if let Some(load) = &mut self.load {
+            load.watchdog.handle_stop();
+            load.intake.handle_setback(now);
+        }
     }
 
     /// Whether others have supplied us recently enough to be worth asking again.
@@ -240,15 +248,19 @@ impl Member {
             }
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
-        let Traffic { speed, receiving, record, is_trickling, .. } = self.traffic;
+        let Traffic { speed, receiving, record, is_trickling, has_fallen, .. } = self.traffic;
         let gauge = Gauge {
             speed: speed as u64,
             receiving: receiving as u64,
             record,
             is_trickling,
+            has_fallen,
             ..Gauge::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_gauge(gauge) };
+        if self.plan.is_slow {
+            load.intake.handle_setback(lines.now);
+        }
         load.tick(&self.traffic, lines);
         self.follower.set_gauge(if load.is_running {
             load.gauge(gauge, &self.traffic, lines)
@@ -265,6 +277,7 @@ impl Member {
     /// Does whatever the last events have made possible.
     pub fn poll(&mut self, directory: Option<&Directory>, lines: &mut Lines) {
         if let Some(directory) = directory.filter(|_| self.is_active()) {
+            self.is_sought |= mem::take(&mut self.follower.has_lost_planner);
             if self.follower.poll_election(directory, lines) {
                 let (have, permit) = self.load.as_mut().map_or_else(Default::default, |load| {
                     load.head.returned.clear();
@@ -324,6 +337,7 @@ impl Member {
             (Order::Dismiss, _) => {
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;
+                self.is_sought = self.is_enlisted;
                 self.blame.take_if(|_| !self.is_enlisted);
                 self.since = self.since.filter(|_| self.is_enlisted);
             }
@@ -402,7 +416,7 @@ impl Member {
         let can_lend = self.want == Want::Nothing && self.blame.is_none() && !self.is_aside();
         Standing {
             want: self.want,
-            site: Vec::new(),
+            is_bystander: !self.is_sought,
             since: self.since,
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),
             manifest_at: load.map(|_| lines.me),
@@ -415,10 +429,9 @@ impl Member {
                 _ => running.map_or(0, |load| load.head.own_failures()),
             },
             blame: Blame { by_any: is_blaming, by_all: has_no_hope, chunk },
-            accused: running.iter().flat_map(|l| l.intake.accused(lines.now)).map(|feed| feed.from).collect(),
+            accused: running.iter().flat_map(|l| l.intake.accused(lines)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.is_some(),
-            trapped: ChunkSet::default(),
-            slow: 0,
+            ..Standing::default()
         }
     }
 }

@@ -38,6 +38,9 @@ pub struct DomainPlanner {
     grew: Time,
     /// Granted chunks that a slow node holds, which we may read only if we never have.
     relief: ChunkSet,
+    /// Since the last tick. The fleet planner must hear why before we ask it for more.
+    has_declined: bool,
+    is_sought: bool,
     is_dismissed: bool,
 }
 
@@ -59,6 +62,8 @@ impl DomainPlanner {
             manifest_from: (Source::Storage, 0),
             grew: now,
             relief: ChunkSet::default(),
+            has_declined: false,
+            is_sought: false,
             is_dismissed: false,
         }
     }
@@ -67,6 +72,7 @@ impl DomainPlanner {
         let is_return = matches!(&message, Message::Report(report) if !report.returned.is_empty());
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
+            self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
         if is_return && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
@@ -90,6 +96,7 @@ impl DomainPlanner {
     ) -> bool {
         if is_tick {
             self.roster.tick(lines);
+            self.has_declined = false;
             if !self.relief.is_empty() {
                 self.relief = self.relief.common(&self.outstanding());
                 self.roster.is_dirty |= self.relief.is_empty();
@@ -97,8 +104,11 @@ impl DomainPlanner {
             self.follower.set_gauge(self.gauge());
             self.border.watch(&self.route, lines);
         }
-        // A summons that crossed a dismissal would start it all again.
-        if !self.roster.roll_call.is_over() || (is_tick && self.want() != Want::Nothing) {
+        // Bystanders who come after a dismissal must not start it all again.
+        self.is_sought |= self.roster.present().any(|entry| !entry.standing.is_bystander);
+        self.is_dismissed |= !self.is_sought && lines.waited_for_answer(self.born) > DEAD;
+        let roll_call = &self.roster.roll_call;
+        if self.is_sought && (!(roll_call.is_over() && roll_call.is_complete()) || (is_tick && self.want() != Want::Nothing)) {
             self.roster.call_roll(members, lines);
         }
         self.roster.recount();
@@ -111,7 +121,7 @@ impl DomainPlanner {
         // We join the fleet planner when our roll call is over, or after a while: longer for the slow than for the silent.
         let patience = if self.roster.roll_call.expects_more() { IDLE_BEAT } else { BEAT };
         let is_ready = self.roster.roll_call.is_over() || lines.waited(self.born) > patience;
-        if is_ready && self.follower.poll_election(directory, lines) {
+        if is_ready && self.is_sought && self.follower.poll_election(directory, lines) {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
             self.censuses.clear();
             self.follower.join(
@@ -184,10 +194,9 @@ impl DomainPlanner {
     fn replan(&mut self, lines: &mut Lines) {
         let mut route = self.route.clone();
         // We know only what our own domain has read, so another's lenders might read a trapped chunk twice.
-        route
-            .permit
-            .lenders
-            .retain(|lender| self.relief.is_empty() || self.roster.entries.contains_key(lender));
+        if !self.relief.is_empty() && self.storage_failures() == 0 && self.roster.unblamed().next().is_some() {
+            route.permit.lenders.retain(|lender| self.roster.entries.contains_key(lender));
+        }
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &route, &self.border));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
@@ -247,26 +256,34 @@ impl DomainPlanner {
 
     fn grant(&mut self, lines: &mut Lines) {
         let awaits_census = self.roster.awaits_census();
+        let offered = self.roster.ledger.pool.len();
+        let mut spent = self.roster.trapped();
+        spent.add_all(&self.relief);
+        if self.is_unsure() {
+            self.roster.ledger.pool.remove_all(&spent);
+        }
         let ledger = &mut self.roster.ledger;
-        let declined = self.relief.common(&self.roster.spent).common(&ledger.pool);
-        ledger.pool.remove_all(&declined);
-        self.follower.news.spent.add_all(&declined);
+        spent = spent.common(&self.roster.spent);
+        spent.add_all(&ledger.forgone());
+        self.follower.news.spent.add_all(&spent.common(&ledger.pool));
+        ledger.pool.remove_all(&spent);
+        self.has_declined |= ledger.pool.len() < offered;
         self.owed.take_if(|(count, until)| {
             *count -= ledger.pool.take_last(*count as usize).len() as u32;
             *count == 0 || *until < lines.now
         });
         let is_head = |addr: Addr| self.layout.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0);
-        if !self.layout.plans.keys().any(|&addr| is_head(addr)) {
+        if !self.layout.plans.keys().any(|&addr| is_head(addr)) || !self.roster.roll_call.is_complete() {
             ledger.pool.clear();
-        } else if self.roster.roll_call.is_over() && !awaits_census {
-            let held_back = permits::held_back(self.roster.entries.values(), is_head, ledger);
+        } else if !awaits_census {
+            let held_back = if crate::k("noheld") { Vec::new() } else { permits::held_back(self.roster.entries.values(), is_head, ledger) };
             let may_read = |addr| is_head(addr) && !held_back.contains(&addr);
             let held_by = |addr| {
                 self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone())
             };
             let orders = ledger.poll_orders(held_by, self.stealing, lines.now);
             // Asking for a head that is held back would never be satisfied, and would drain the fleet's pool.
-            self.follower.ask(ledger.demand(may_read).saturating_mul(2));
+            self.follower.ask(if self.has_declined { 0 } else { ledger.demand(may_read).saturating_mul(2) });
             orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));
         }
     }
@@ -304,6 +321,7 @@ impl DomainPlanner {
     fn outstanding(&self) -> ChunkSet {
         let mut outstanding = self.roster.ledger.granted();
         outstanding.add_all(&self.roster.ledger.pool);
+        outstanding.add_all(&self.roster.ledger.forgone());
         outstanding
     }
 

@@ -1,7 +1,7 @@
 //! The fleet planner orders domains into a ring, and shares one read of storage among them. It
 //! talks only to domain planners, and hears of chunks only in batches, as they leave storage.
 
-use std::{cmp::Reverse, collections::BTreeMap, mem};
+use std::{cmp::Reverse, collections::{BTreeMap, BTreeSet}, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
@@ -10,7 +10,7 @@ use super::{
         inquiry::{Hope, Inquiry, Missing},
         permits,
     },
-    roster::Roster,
+    roster::{Roster, entry::Entry},
     topology::{ring::Ring, sites},
 };
 use crate::{
@@ -29,9 +29,10 @@ pub struct FleetPlanner {
     pub roster: Roster,
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
-    lends_across_domains: bool,
-    /// Chunks under a census.
-    doubtful: ChunkSet,
+    /// Domains whose lenders have been given to another, and so may be reading any domain's grant.
+    lending: BTreeSet<Addr>,
+    /// Trapped chunks that were being read when we stopped waiting for them. Those domains may have read these.
+    forgone: ChunkSet,
     inquiry: Inquiry,
     last_wanted: Time,
 }
@@ -42,8 +43,8 @@ impl FleetPlanner {
             roster: Roster::new(Level::Fleet),
             stealing,
             routes: BTreeMap::new(),
-            lends_across_domains: false,
-            doubtful: ChunkSet::default(),
+            lending: BTreeSet::new(),
+            forgone: ChunkSet::default(),
             inquiry: Inquiry::default(),
             last_wanted: now,
         }
@@ -67,7 +68,7 @@ impl FleetPlanner {
             self.roster.tick(lines);
         }
         let is_wanted = self.roster.entries.values().any(|entry| entry.standing.want != Want::Nothing);
-        let was_calling = !self.roster.roll_call.is_over();
+        let was_calling = !self.roster.roll_call.is_over() || !self.roster.roll_call.is_complete();
         if is_wanted {
             self.last_wanted = lines.now;
             if is_tick || was_calling {
@@ -79,7 +80,7 @@ impl FleetPlanner {
             return false;
         }
         self.roster.recount();
-        self.poll_census(lines);
+        self.roster.take_census(lines);
         if !self.roster.roll_call.is_over() {
             return true;
         }
@@ -92,28 +93,40 @@ impl FleetPlanner {
             self.refill_pool();
             self.inquire(lines);
         }
-        let may_read = |addr| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0);
-        let Roster { entries, trapped, ledger, .. } = &mut self.roster;
+        self.grant(lines);
+        true
+    }
+
+    /// What may exist somewhere goes only to a domain that has never read it.
+    fn grant(&mut self, lines: &mut Lines) {
+        let is_complete = self.roster.roll_call.is_complete() && !self.roster.present().any(|entry| entry.standing.is_incomplete);
+        let mut trapped = if is_complete { self.roster.trapped() } else { ChunkSet::all(self.roster.chunk_count().unwrap_or(0)) };
+        let under_census = if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
+        let Roster { entries, ledger, .. } = &mut self.roster;
+        trapped.add_all(&ledger.forgone());
+        self.forgone = self.forgone.common(&trapped);
+        self.forgone.add_all(&ledger.forgone());
         let barred = |addr| {
-            let entry = entries.get(&addr).filter(|_| may_read(addr))?;
-            let mut barred = entry.declined.common(trapped);
+            let entry = entries.get(&addr).filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
+            let mut barred = if entry.standing.is_unsure { trapped.clone() } else { entry.declined.common(&trapped) };
             barred.add_all(&entry.have);
+            barred.add_all(&under_census);
+            barred.add_all(&entry.standing.forgone);
+            if self.lending.contains(&addr) {
+                barred.add_all(&self.forgone);
+            }
             Some(barred)
         };
         for (domain, order) in ledger.poll_orders(barred, self.stealing, lines.now) {
             let order = match order {
-                Order::Grant(chunks) if !chunks.is_disjoint(&self.roster.trapped) => {
-                    self.roster.order(domain, Order::Relieve(chunks.common(&self.roster.trapped)), lines);
-                    Order::Grant(chunks.without(&self.roster.trapped))
+                Order::Grant(chunks) if !chunks.is_disjoint(&trapped) => {
+                    self.roster.order(domain, Order::Relieve(chunks.common(&trapped)), lines);
+                    Order::Grant(chunks.without(&trapped))
                 }
                 order => order,
             };
             self.roster.order(domain, order, lines);
         }
-        if self.lends_across_domains {
-            self.roster.ledger.lent.add_all(&self.roster.ledger.granted());
-        }
-        true
     }
 
     /// Idle nodes that might read storage. Those of a domain where it is blamed come last.
@@ -162,19 +175,9 @@ impl FleetPlanner {
         blamed.or(lacking.min().filter(|_| !self.can_anyone_read())).map(Missing::Chunk)
     }
 
-    fn poll_census(&mut self, lines: &mut Lines) {
-        if let Some(lost) = self.roster.take_census(lines) {
-            self.roster.ledger.pool.remove_all(&lost);
-            self.doubtful.add_all(&lost);
-        } else if !self.roster.awaits_census() {
-            self.doubtful.clear();
-        }
-    }
-
     fn refill_pool(&mut self) {
         let mut pool = ChunkSet::all(self.roster.chunk_count().unwrap_or(0)).without(&self.roster.held);
         pool.remove_all(&self.roster.ledger.granted());
-        pool.remove_all(&self.doubtful);
         self.roster.ledger.pool = pool;
     }
 
@@ -184,8 +187,11 @@ impl FleetPlanner {
         let is_meshed = ring.is_meshed;
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
+        // A domain that has read under another planner may have read what we have granted since.
+        let is_blank = |entry: &Entry| entry.have.is_empty() && !self.roster.ledger.is_reading(entry.addr);
+        let may_lend = |entry: &&Entry| entry.is_loading() || is_blank(entry) || !self.can_anyone_read();
         let mut lending: Vec<_> =
-            self.roster.present().filter(|entry| entry.health == Health::Good).collect();
+            self.roster.present().filter(|entry| entry.health == Health::Good).filter(may_lend).collect();
         lending.sort_by_cached_key(|entry| {
             let nearest =
                 loaders.iter().take(budget.readers as usize).map(|to| sites::closeness(entry, to)).max();
@@ -203,9 +209,11 @@ impl FleetPlanner {
         // If every loader blames its storage, one of them still has to borrow.
         let mut permits =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
-        self.lends_across_domains = permits.iter().any(|(addr, permit)| {
-            permit.lenders.iter().any(|lender| !self.roster.entries[addr].standing.lenders.contains(lender))
-        });
+        let is_abroad = |home: &&Entry| {
+            let foreign = permits.iter().filter(|(addr, _)| **addr != home.addr);
+            foreign.flat_map(|(_, permit)| &permit.lenders).any(|lender| home.standing.lenders.contains(lender))
+        };
+        self.lending.extend(self.roster.present().filter(is_abroad).map(|home| home.addr));
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);
@@ -217,6 +225,7 @@ impl FleetPlanner {
             let crossings =
                 sources.map(|&from| (from, sites::crossings(&entries[&from], &entries[&addr]))).collect();
             let route = Route {
+                is_slow: entries[&addr].health > Health::Halved,
                 is_meshed,
                 primaries: upstreams.primaries,
                 standbys: upstreams.standbys,

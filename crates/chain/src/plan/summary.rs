@@ -20,9 +20,11 @@ impl DomainPlanner {
         let importers = || {
             self.layout.imports.iter().filter_map(|lane| Some(&self.roster.entries.get(&lane.addr)?.gauge))
         };
-        let is_awaited = |addr| all().any(|gauge| gauge.waiting_on == Some(addr));
-        let has_awaited_exit =
-            |domain: &Addr| self.border.exits_of(*domain).iter().any(|exit| is_awaited(exit.addr));
+        let waiters = |domain: Addr| {
+            let exits = self.border.exits_of(domain);
+            all().filter(move |gauge| exits.iter().any(|exit| gauge.waiting_on == Some(exit.addr)))
+        };
+        let waiting_on = self.route.primaries.iter().copied().find(|&from| waiters(from).next().is_some());
         let total = all().fold(0, |sum: u64, gauge| sum.saturating_add(gauge.speed));
         let record = Record {
             link: most(|gauge| gauge.record.link),
@@ -33,21 +35,30 @@ impl DomainPlanner {
         // A bystander with little on record never trickles, so it counts only towards the total.
         let mut involved = self.roster.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
         let is_excused = involved.any(|entry| entry.gauge.speed > 0 && !entry.gauge.is_trickling);
+        let is_trickling = (total as f64) < record.uplink as f64 * FALLEN && !is_excused;
         Gauge {
             speed: importers().map(|gauge| gauge.speed).max().unwrap_or(total),
             potential: most(|gauge| gauge.potential),
+            patience_ms: most(|gauge| gauge.patience_ms.into()) as u16,
             record,
-            is_trickling: (total as f64) < record.uplink as f64 * FALLEN && !is_excused,
+            is_trickling,
+            has_fallen: all().all(|gauge| gauge.has_fallen),
+            is_stalled: is_trickling && importers().any(|gauge| gauge.is_stalled),
             receiving: most(|gauge| gauge.receiving),
             has_backlog,
             has_any_backlog: has_backlog,
-            waiting_on: self.route.primaries.iter().copied().find(has_awaited_exit),
+            waiting_on,
         }
     }
 
     pub(super) fn storage_failures(&self) -> u32 {
         let readers = self.roster.unblamed().filter(|standing| standing.want == self.want());
         readers.map(|standing| standing.storage_failures).min().unwrap_or(0)
+    }
+
+    /// A lender says what it has read when it next speaks, and a census makes it speak.
+    pub(super) fn is_unsure(&self) -> bool {
+        !self.roster.awaits_census() && self.roster.unanswered().any(|entry| !entry.standing.lenders.is_empty())
     }
 
     fn blame(&self) -> Blame {
@@ -78,6 +89,7 @@ impl DomainPlanner {
         accused.dedup();
         Standing {
             want: self.want(),
+            is_bystander: false,
             site: site.into(),
             since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
@@ -89,6 +101,7 @@ impl DomainPlanner {
             lenders: self
                 .roster
                 .present()
+                .filter(|_| self.roster.roll_call.is_complete())
                 .filter(|entry| entry.standing.since.is_none() || !entry.is_complete())
                 .flat_map(|entry| entry.standing.lenders.clone())
                 .take(MAX_LENDERS)
@@ -102,7 +115,10 @@ impl DomainPlanner {
                 .present()
                 .filter(|entry| entry.is_loading() && entry.health > crate::Health::Good)
                 .count() as u32,
-            trapped: self.roster.trapped.clone(),
+            trapped: self.roster.trapped(),
+            forgone: self.roster.ledger.forgone(),
+            is_incomplete: !self.roster.roll_call.is_complete(),
+            is_unsure: self.is_unsure(),
         }
     }
 }

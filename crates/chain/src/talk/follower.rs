@@ -32,6 +32,7 @@ pub struct Follower {
     pub has_asked: bool,
     /// Whether to go back to the others, instead of giving up alone.
     pub may_appeal: bool,
+    pub has_lost_planner: bool,
 }
 
 impl Follower {
@@ -52,6 +53,7 @@ impl Follower {
             news: Report::default(),
             has_asked: false,
             may_appeal: false,
+            has_lost_planner: false,
         }
     }
 
@@ -70,7 +72,7 @@ impl Follower {
 
     /// Returns the message if it is our planner's.
     pub fn handle_message(&mut self, conn: ConnId, message: Message) -> Option<Message> {
-        if let (Some(election), Message::Present { .. }) = (&mut self.election, &message) {
+        if let (Some(election), Message::Present) = (&mut self.election, &message) {
             election.handle_answer(conn, true);
         }
         self.planner.filter(|&(_, line)| line == conn)?;
@@ -84,7 +86,7 @@ impl Follower {
     }
 
     pub fn handle_closed(&mut self, conn: ConnId) {
-        self.planner.take_if(|(_, line)| *line == conn);
+        self.has_lost_planner |= self.planner.take_if(|(_, line)| *line == conn).is_some();
         if let Some(election) = &mut self.election {
             election.handle_answer(conn, false);
         }
@@ -93,6 +95,7 @@ impl Follower {
     /// Groups merge under the more senior planner.
     pub fn handle_summon(&mut self, by: Addr, is_senior: bool, directory: &Directory, me: Addr) {
         let seniors = self.seniors(directory);
+        self.silent.remove(&by);
         if seniors.contains(&by) {
             // A junior summoner suggests that it cannot reach ours, or that seniority has changed.
             self.should_elect |= self.planner().is_some_and(|ours| ours != by && ours != seniors[0]);
@@ -107,6 +110,7 @@ impl Follower {
         // Chains keep running without a planner, so there is no hurry to replace one.
         if let Some((addr, conn)) = self.planner.take_if(|(_, conn)| lines.overdue(*conn) > IDLE_BEAT) {
             lines.close(conn);
+            self.has_lost_planner = true;
             self.shun(addr, lines.now);
         }
         let (seniors, is_alone) = (self.seniors(directory), self.is_alone());
@@ -119,7 +123,7 @@ impl Follower {
             // A senior that has long been silent is not knocked on in every election.
             let is_away = |addr: &Addr| {
                 self.silent.get(addr).is_some_and(|&(first, last)| {
-                    last - first > PENALTY / 2 && lines.now < last + retry_after(last - first)
+                    !crate::k("noaway") && last - first > PENALTY / 2 && lines.now < last + retry_after(last - first)
                 })
             };
             let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr) && !is_away(addr);
@@ -177,7 +181,7 @@ impl Follower {
             [gauge.speed, gauge.receiving, gauge.potential, gauge.record.link, gauge.record.uplink]
         };
         let flags =
-            |gauge: Gauge| (gauge.is_trickling, gauge.has_backlog, gauge.has_any_backlog, gauge.waiting_on);
+            |gauge: Gauge| (gauge.is_trickling, gauge.is_stalled, gauge.has_fallen, gauge.has_backlog, gauge.has_any_backlog, gauge.waiting_on);
         let has_moved =
             speeds(self.gauged).into_iter().zip(speeds(new)).any(|(old, new)| old.abs_diff(new) > old / 8);
         if has_moved || flags(self.gauged) != flags(new) {

@@ -9,7 +9,7 @@ use super::{Level, Message};
 use crate::{
     Action, Addr, Event, Node, Note, Time,
     health::Liveness,
-    timing::{BEAT, DEAD, IDLE_BEAT},
+    timing::{BEAT, DEAD, FARTHEST, IDLE_BEAT, PROOF},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,13 +31,21 @@ pub enum Role {
 
 pub struct Lines {
     pub me: Addr,
+    /// Our link is full and gets next to nothing through, so our round trips may be all of our own making.
+    pub is_choked: bool,
+    pub is_aside: bool,
     pub now: Time,
     outer_now: Time,
     /// Our worst recent lateness, fading.
     lag: Time,
-    /// The longest round trip that our agent has lately seen, and that it or any peer has. The second fades.
-    agents: Time,
+    /// The median over our connections, so that one bad link does not slow our judgement of the rest.
+    round_trip: Time,
+    /// The least that the median has ever been.
+    least: Time,
+    /// The longest to a planner that we follow, or that a summoner has told us of. It fades.
     reported: Time,
+    /// When a kernel last told us that each of these had stopped.
+    stopped: BTreeMap<Addr, Time>,
     next_id: u64,
     conns: BTreeMap<ConnId, Conn>,
     pub actions: VecDeque<Action>,
@@ -52,10 +60,17 @@ struct Conn {
     liveness: Liveness,
 }
 
+impl Conn {
+    /// Whether its delay says something of our own link. One that chunks flow beside may be the other end's.
+    fn is_witness(&self) -> bool {
+        self.twin.is_none() && matches!(self.role, Role::Planner(_) | Role::Follower(_))
+    }
+}
+
 impl Lines {
     pub fn new(me: Addr, outer_now: Time) -> Self {
-        let (conns, actions, inbox, lag, agents, reported) = Default::default();
-        Self { me, now: Time::ZERO, outer_now, lag, agents, reported, next_id: 0, conns, actions, inbox }
+        let (conns, actions, inbox, lag, round_trip, reported, stopped, now, next_id) = Default::default();
+        Self { me, least: FARTHEST, is_aside: false, is_choked: false, now, outer_now, lag, round_trip, reported, stopped, next_id, conns, actions, inbox }
     }
 
     /// Moves the clock, and returns the time since it last moved.
@@ -63,7 +78,7 @@ impl Lines {
         let step = outer_now.saturating_sub(self.outer_now);
         self.outer_now += step;
         self.now += step.min(BEAT);
-        self.reported = self.reported.saturating_sub(step.min(BEAT) / 8);
+        self.reported = self.reported.saturating_sub(step.min(BEAT) / 32);
         let faded = self.lag.saturating_sub(step.min(BEAT) / 8);
         self.lag = faded.max(step.saturating_sub(Node::TICK).min(BEAT * 2));
         step
@@ -79,39 +94,72 @@ impl Lines {
         self.conns.get(&id).map_or(Time::MAX, |conn| self.waited(conn.liveness.due()))
     }
 
-    /// The same for an answer on a new connection, which takes about four round trips. The queue may be at the far
-    /// end, where we have yet to measure it, so this goes by the longest that we or our peers have seen anywhere.
+    /// The same for an answer on a new connection, which takes about four round trips.
     pub fn waited_for_answer(&self, then: Time) -> Time {
-        self.waited(then).saturating_sub(self.round_trip().max(self.reported) * 4)
+        self.waited(then).saturating_sub(self.round_trip() * 4)
     }
 
-    /// The longest recent round trip to any peer.
+    /// What to expect of a peer that we have not measured.
     pub fn round_trip(&self) -> Time {
-        self.conns.values().map(|conn| conn.liveness.round_trip()).max().unwrap_or_default()
+        self.round_trip.max(self.reported)
     }
 
-    /// How long an answer on this connection takes at present.
+    /// The same, by our own connections alone.
+    pub fn typical_round_trip(&self) -> Time {
+        self.round_trip
+    }
+
+    /// The worst of late on this connection.
+    pub fn round_trip_of(&self, id: ConnId) -> Time {
+        self.conns.get(&id).and_then(|conn| conn.liveness.round_trip()).unwrap_or_default()
+    }
+
+    /// When the other end last spoke.
+    pub fn heard(&self, id: ConnId) -> Option<Time> {
+        self.conns.get(&id).map(|conn| conn.liveness.heard())
+    }
+
+    /// Pings now, unless a pong is due. Returns when the last to be answered was sent, and how long that took.
+    pub fn ping(&mut self, id: ConnId) -> Option<(Time, Time)> {
+        let liveness = &mut self.conns.get_mut(&id)?.liveness;
+        let (last, ping) = (liveness.last_ping(), liveness.ping(self.now));
+        ping.into_iter().for_each(|ping| self.send(id, ping));
+        last
+    }
+
+    pub fn handle_reached(&mut self, id: ConnId) {
+        self.conns.entry(id).and_modify(|conn| conn.liveness.handle_reached(self.now));
+    }
+
+    pub fn handle_stopped(&mut self, addr: Addr) {
+        self.stopped.insert(addr, self.now);
+    }
+
+    pub fn has_stopped(&self, addr: Addr, since: Time) -> bool {
+        self.stopped.get(&addr).is_some_and(|&at| at >= since)
+    }
+
+    pub fn queueing(&self, id: ConnId) -> Time {
+        self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.queueing(self.now))
+    }
+
     pub fn delay(&self, id: ConnId) -> Time {
         self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.delay(self.now))
     }
 
-    /// Of the agent as a whole.
-    pub fn set_round_trip(&mut self, round_trip: Time) {
-        self.agents = round_trip;
-        self.reported = self.reported.max(round_trip);
-    }
-
-    pub fn answer(&mut self, id: ConnId) {
-        let round_trip_ms = self.agents.as_millis().try_into().unwrap_or(u16::MAX);
-        self.send(id, Message::Present { round_trip_ms });
-    }
-
-    /// Whether most of our planners and followers, and at least two, are slow to answer. The queue is then at our own end.
+    /// Whether most of our peers, and at least two, have become slow to answer. The queue is then at our own end.
     pub fn is_jammed(&self) -> bool {
-        let is_witness =
-            |conn: &&Conn| conn.twin.is_none() && matches!(conn.role, Role::Planner(_) | Role::Follower(_));
-        let witnesses = || self.conns.values().filter(is_witness);
-        let late = witnesses().filter(|conn| self.waited(self.now - conn.liveness.delay(self.now)) > BEAT);
+        self.are_most_late(|conn| BEAT + conn.liveness.least().unwrap_or(self.least) * 2)
+    }
+
+    /// Whether they are later than distance explains.
+    pub fn is_cut_off(&self) -> bool {
+        self.are_most_late(|_| FARTHEST)
+    }
+
+    fn are_most_late(&self, by: impl Fn(&Conn) -> Time) -> bool {
+        let witnesses = || self.conns.values().filter(|conn| conn.is_witness());
+        let late = witnesses().filter(|conn| self.waited(self.now - conn.liveness.delay(self.now)) >= by(conn));
         late.count() > (witnesses().count() / 2).max(1)
     }
 
@@ -172,10 +220,15 @@ impl Lines {
     }
 
     pub fn handle_message(&mut self, id: ConnId, message: &Message) {
-        if let Message::Present { round_trip_ms } = *message {
+        if let Message::Summon { round_trip_ms, is_senior: true, .. } = *message {
             self.reported = self.reported.max(Time::from_millis(round_trip_ms.into()).min(DEAD));
         }
-        self.conns.entry(id).and_modify(|conn| conn.liveness.handle_heard(message, self.now));
+        let Some(conn) = self.conns.get_mut(&id) else { return };
+        conn.liveness.handle_heard(message, self.now);
+        // Distance is best measured before any chunks flow.
+        if matches!(message, Message::Join { .. }) {
+            self.ping(id);
+        }
     }
 
     pub fn their_beat(&self, id: ConnId) -> Time {
@@ -191,11 +244,22 @@ impl Lines {
     /// Beats where we have been quiet, and hangs up where they have: after a partition, a new connection is quicker
     /// than waiting out TCP's backoff.
     pub fn tick(&mut self) {
-        let due = self.conns.iter_mut().filter_map(|(&id, conn)| Some((id, conn.liveness.poll(self.now)?)));
+        if !self.is_choked {
+            self.conns.values_mut().for_each(|conn| conn.liveness.note_distance());
+        }
+        let due = self.conns.iter_mut().filter_map(|(&id, conn)| Some((id, conn.liveness.poll(self.is_choked && conn.is_witness(), self.now)?)));
         for (id, message) in Vec::from_iter(due) {
             self.send(id, message);
         }
-        let dead: Vec<_> = self.conns.keys().copied().filter(|&id| self.overdue(id) > DEAD * 2).collect();
+        let remote = self.conns.values().filter(|conn| conn.twin.is_none());
+        let mut all: Vec<_> = remote.filter_map(|conn| conn.liveness.round_trip()).collect();
+        if let Some(last) = all.len().checked_sub(1) {
+            self.round_trip = *all.select_nth_unstable(last / 2).1;
+            self.least = self.least.min(self.round_trip);
+        }
+        let to_planners = self.conns.values().filter(|conn| matches!(conn.role, Role::Follower(_)) && conn.liveness.last_ping().is_some());
+        self.reported = to_planners.filter_map(|conn| conn.liveness.least()).fold(self.reported, Time::max);
+        let dead: Vec<_> = self.conns.keys().copied().filter(|&id| self.overdue(id) + IDLE_BEAT > PROOF).collect();
         self.inbox.extend(dead.into_iter().map(Event::Closed));
     }
 
@@ -222,8 +286,8 @@ mod tests {
         (1..=100).any(|ticks| {
             let now = Node::TICK * ticks;
             lines.advance(now);
-            let pings = lines.conns.values_mut().filter_map(|conn| conn.liveness.poll(now));
-            if pings.filter(|message| matches!(message, Message::Ping(_))).count() > 0 && hang_up {
+            let pings = lines.conns.values_mut().filter_map(|conn| conn.liveness.poll(false, now));
+            if pings.filter(|message| matches!(message, Message::Ping)).count() > 0 && hang_up {
                 ids.into_iter().for_each(|id| lines.close(id));
             }
             lines.is_jammed()

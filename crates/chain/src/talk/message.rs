@@ -22,9 +22,9 @@ pub enum Message {
         every_ms: u16,
     },
 
-    /// Answered at once, with the same number.
-    Ping(u8),
-    Pong(u8),
+    /// Answered at once.
+    Ping,
+    Pong,
 
     /// To a candidate for planner. One that we do not know is asked only if it follows itself.
     Knock {
@@ -37,13 +37,13 @@ pub enum Message {
         planner: Addr,
         /// By its own directory.
         is_senior: bool,
+        /// Its usual one, which those who call it back should allow for.
+        round_trip_ms: u16,
     },
     /// To a lender that is late. The bytes are ballast, which a failed link is slow to carry.
     Probe(Vec<u8>),
-    /// Answers any of those three, with the longest round trip that the agent has lately seen.
-    Present {
-        round_trip_ms: u16,
-    },
+    /// Answers any of those three.
+    Present,
 
     /// From a follower, with all that a new planner needs to know of it.
     Join {
@@ -97,6 +97,8 @@ pub struct Lack {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub want: Want,
+    /// It has joined only because a planner of its own domain asked, and does not know of anyone who needs it.
+    pub is_bystander: bool,
     /// The sites that a domain lies in, outermost first. Empty for a member.
     pub site: Vec<String>,
     /// When it began to load. `None` for one that only holds.
@@ -120,8 +122,14 @@ pub struct Standing {
     pub accused: Vec<Addr>,
     /// It gets nothing from other domains.
     pub cut_off: bool,
-    /// Chunks that a slow member of a domain holds. They are reported as lost, and yet are not.
+    /// Chunks that a slow or silent member of a domain may have. They are reported as lost, and yet are not.
     pub trapped: ChunkSet,
+    /// Those of them that it may still be reading. They stay granted, and another domain may be granted them too.
+    pub forgone: ChunkSet,
+    /// The domain has yet to hear from all its members, and so may hold anything.
+    pub is_incomplete: bool,
+    /// The domain cannot tell what it has read, since it does not hear from one who may have lent.
+    pub is_unsure: bool,
 }
 
 /// Of a follower's nodes that want the version, whether their storage has refused it or served it wrong.
@@ -160,9 +168,15 @@ pub struct Gauge {
     pub receiving: u64,
     /// What a loader has reason to think that it could receive.
     pub potential: u64,
+    /// How much time a slow node may cost a loader before it is judged.
+    pub patience_ms: u16,
     pub record: Record,
     /// It is far below what it has carried.
     pub is_trickling: bool,
+    /// See [`Traffic::has_fallen`](crate::Traffic::has_fallen).
+    pub has_fallen: bool,
+    /// It trickles while an upstream has more for it, and distance does not explain that.
+    pub is_stalled: bool,
     /// Its upstreams have more for it than it can take.
     pub has_backlog: bool,
     /// The same, counting those in other domains.
@@ -177,7 +191,7 @@ pub enum Order {
     ManifestFrom(Source),
     /// Read these from storage. Nobody else will.
     Grant(ChunkSet),
-    /// The same, but these exist on a slow node, so read only those that your domain never has.
+    /// The same, but these may exist on a slow or silent node, so read only those that your domain never has.
     Relieve(ChunkSet),
     /// Return up to this many granted chunks whose reads have not begun.
     Revoke(u32),
@@ -206,6 +220,8 @@ pub enum Order {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub feeds: Vec<Feed>,
+    /// It or its domain has been judged slow.
+    pub is_slow: bool,
     pub permit: Permit,
 }
 
@@ -229,6 +245,11 @@ impl Feed {
     pub fn is_primary(self) -> bool {
         self.rank == 0
     }
+
+    /// Used only for what the chain leaves.
+    pub fn is_standby(self) -> bool {
+        self.rank > 0 && !self.is_meshed
+    }
 }
 
 /// A domain's place in the fleet. Domains go by their planners' addresses.
@@ -236,6 +257,7 @@ impl Feed {
 pub struct Route {
     pub primaries: Vec<Addr>,
     pub standbys: Vec<Addr>,
+    pub is_slow: bool,
     /// So many of the fleet's nodes are slow that every feed is used in full.
     pub is_meshed: bool,
     /// For each of those, how many sites a chunk enters on its way from there.

@@ -21,7 +21,7 @@ pub fn is_needed(standby: &Upstream, all: &[Upstream], traffic: &Traffic, now: T
         return false;
     }
     // A slow node in another domain pays back what it takes from our exit there.
-    if feed.distance > 0 && capacity < traffic.speed * SLOW {
+    if !crate::k("nopayback") && feed.distance > 0 && capacity < traffic.speed * SLOW {
         return true;
     }
     let mut alike =

@@ -1,7 +1,5 @@
 //! Fetching from upstreams: all that the primaries have, and from standbys what they can spare, if we are short.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::{
@@ -9,7 +7,7 @@ use super::{
     needs::Needs,
     order::Order,
     overdue::is_overdue,
-    upstream::Upstream,
+    upstream::{Trouble, Upstream},
     urgency::Urgency,
     window::Window,
 };
@@ -74,6 +72,10 @@ impl Intake {
     pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
         self.urgency.handle_hurry(conn, lacks, needs, now);
         self.has_news = true;
+    }
+
+    pub fn handle_setback(&mut self, now: Time) {
+        self.urgency.handle_setback(now);
     }
 
     pub fn handle_fetched(
@@ -142,7 +144,7 @@ impl Intake {
             let upstream = &self.upstreams[place];
             let spare = upstream.allowance().limit.unwrap_or(0) as f64;
             is_stopped[kind] |=
-                is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
+                !crate::k("nostopped") && is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -159,6 +161,7 @@ impl Intake {
     pub fn tick(
         &mut self,
         storage: (&Window, &ChunkSet),
+        is_trickling: bool,
         needs: &Needs,
         traffic: &Traffic,
         lines: &mut Lines,
@@ -178,7 +181,7 @@ impl Intake {
             };
             let is_late = self.is_late(upstream, storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
-            upstream.tick(needs, lines);
+            upstream.tick(is_trickling, traffic.record.link as f64, needs, lines);
             is_eager.into_iter().for_each(|is_eager| upstream.set_eager(is_eager, lines));
             if is_late {
                 upstream.abort(lines);
@@ -194,15 +197,15 @@ impl Intake {
         relays.map(|upstream| self.urgency.count(upstream.ready())).sum()
     }
 
-    /// Upstreams that have had more for us than we could take, for long enough to measure.
-    pub fn backlogged(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
-        self.long_backlogged(lines).map(Upstream::feed)
+    /// Upstreams that have more for us than we can take.
+    pub fn backlogged(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
+        self.upstreams.iter().filter(|upstream| upstream.is_backlogged(lines))
     }
 
     /// Whether one of them is in our own domain, and has a faster link than ours.
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
-        let is_ring = |up: &&Upstream| up.feed().distance == 0 && (up.is_primary() || up.feed().is_meshed);
-        self.long_backlogged(lines)
+        let is_ring = |up: &&Upstream| up.feed().distance == 0 && (up.feed().is_meshed || (up.is_primary() && (up.allowance().is_underused || crate::k("nounder"))));
+        self.backlogged(lines)
             .filter(is_ring)
             .any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
     }
@@ -224,13 +227,13 @@ impl Intake {
     }
 
     /// Upstreams from which nothing good has come for a while.
-    pub fn accused(&self, now: Time) -> impl Iterator<Item = Feed> {
-        self.faulty(now).map(Upstream::feed)
+    pub fn accused(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
+        self.faulty(lines).map(Upstream::feed)
     }
 
     /// Those of them that stop us: the chain itself, or a standby that has what we lack and spoils it.
-    pub fn culprits(&self, now: Time) -> impl Iterator<Item = Feed> {
-        self.faulty(now)
+    pub fn culprits(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
+        self.faulty(lines)
             .filter(|upstream| upstream.is_primary() || upstream.is_spoiling())
             .map(Upstream::feed)
     }
@@ -251,8 +254,11 @@ impl Intake {
         self.upstreams.iter().position(|upstream| upstream.feed().from == peer)
     }
 
-    fn faulty(&self, now: Time) -> impl Iterator<Item = &Upstream> {
-        let has_lasted = move |up: &&Upstream| up.fault().is_some_and(|(since, _)| now - since > DEAD);
+    /// A fault is noted after two seconds of silence at the earliest, so these have failed as promise 5 has it.
+    fn faulty(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
+        let has_lasted = |up: &&Upstream| {
+            up.fault().is_some_and(|(since, why)| lines.waited_for_answer(since) > if why == Trouble::Corrupt { DEAD } else { STALL })
+        };
         self.upstreams.iter().filter(|upstream| !upstream.is_retired()).filter(has_lasted)
     }
 
@@ -261,22 +267,16 @@ impl Intake {
         self.upstreams[place].fetch(chunk, needs, lines);
     }
 
-    fn long_backlogged(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
-        self.upstreams
-            .iter()
-            .filter(|up| up.backlogged().is_some_and(|since| lines.waited(since) >= BEAT * 2))
-    }
-
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
         let (feed, now) = (from.feed(), lines.now);
-        if from.ready().is_empty() || !from.is_paid_for(now) || !from.has_room(now) || !from.is_usable(lines)
+        if from.ready().is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines)
         {
             return None;
         }
         let others = || self.upstreams.iter().filter(|other| other.feed().from != feed.from);
         // With several links in use, each should carry what no other has.
         let mut rare = ChunkSet::default();
-        if feed.is_meshed || self.bypass.is_on() || feed.distance > 1 {
+        if !crate::k("norare") && (feed.is_meshed || self.bypass.is_on() || feed.distance > 1) {
             rare = from.ready().clone();
             others()
                 .filter(|other| !other.allowance().is_zero())
@@ -287,7 +287,7 @@ impl Intake {
         let chunk = match &needs.first {
             // Storage is read far ahead of the links, so what it has just given would put off what the reader needs.
             Some(first) => order.pick(from, [first].into_iter().chain(urgent)),
-            None => order.pick(from, [from.sole()].into_iter().chain(urgent).chain([&rare])),
+            None => order.pick(from, [from.sole()].into_iter().filter(|_| !crate::k("nosole")).chain(urgent).chain([&rare])),
         }?;
 
         // What a nearer upstream has must not cross a site's link.
@@ -298,19 +298,20 @@ impl Intake {
                 .any(|other| other.is_usable(lines) && other.ready().contains(chunk));
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
         let is_in_the_way =
-            self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
+            !crate::k("noinway") && self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
         (!is_at_hand && !is_in_the_way).then_some(chunk)
     }
 
     fn order(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Order {
         let is_shared = from.feed().is_meshed || (!from.is_primary() && from.left().is_none());
-        let lot = || BuildHasherDefault::<DefaultHasher>::default().hash_one((lines.me, needs.wanted.len()));
+        let lot = || crate::lot(lines.me, needs.wanted.len());
         match () {
             // A reader that takes files as they land is served from about the next second's worth.
             _ if is_shared && needs.first.is_some() => {
                 Order::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
             }
             _ if is_shared => Order::Random(lot()),
+            _ if !crate::k("noends") && self.urgency.lacks().next().is_some() && self.is_outpaced(traffic, lines) => if needs.first.is_some() { Order::Highest } else { Order::Newest },
             _ if needs.first.is_some() => Order::Lowest,
             _ => Order::Oldest,
         }
@@ -330,7 +331,7 @@ impl Intake {
             other.feed().from != from.feed().from && other.is_usable(lines) && other.can_serve(chunk, needs)
         };
         let storage = storage.1.contains(chunk).then_some(storage.0);
-        let left = needs.time_left(traffic.capacity.max(traffic.record.link as f64));
+        let left = needs.time_left(traffic);
         let mut others = self.upstreams.iter().filter(able).map(Upstream::window).chain(storage);
         others.any(|other| is_overdue(lines.waited(asked), from.window(), other, left, lines.now))
     }

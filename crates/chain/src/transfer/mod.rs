@@ -2,6 +2,7 @@
 //! many links there are, and going around a node is only a matter of asking someone else.
 
 mod bypass;
+mod drain;
 mod intake;
 mod needs;
 mod order;

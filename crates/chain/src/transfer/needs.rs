@@ -5,13 +5,10 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::window::Window;
-use crate::{Action, Source, Time, talk::Lines};
+use crate::{Action, Source, Time, Traffic, kv, talk::Lines, timing::{BEAT, IDLE_BEAT}};
 
 /// Chains' own delays put a node up to this share of a version behind another, or this many chunks.
 const LEVEL: (u32, u32) = (64, 8);
-/// A node that is behind puts off the first files, which stops an early reader altogether. So early loads wait for
-/// one that adds no more than this share to what they have left.
-const EARLY_PATIENCE: u32 = 8;
 
 pub struct Needs {
     pub manifest: Arc<Manifest>,
@@ -43,8 +40,7 @@ impl Needs {
     /// Whether a node with `left` chunks to go trails one with `other` by more than is worth waiting for.
     pub fn is_behind(&self, left: u32, other: u32) -> bool {
         let delays = (self.manifest.chunk_count() / LEVEL.0).max(LEVEL.1);
-        let patience = if self.first.is_some() { other / EARLY_PATIENCE } else { 0 };
-        left > other.saturating_add(delays.max(patience))
+        left > other.saturating_add(delays)
     }
 
     /// How many chunks move in this time, at so many bytes a second.
@@ -52,9 +48,15 @@ impl Needs {
         rate * time.as_secs_f64() / self.mean_chunk_bytes()
     }
 
-    /// How long the rest takes, at so many bytes a second.
-    pub fn time_left(&self, rate: f64) -> Time {
+    /// How long the rest takes on our link.
+    pub fn time_left(&self, traffic: &Traffic) -> Time {
+        let rate = traffic.capacity.max(traffic.record.link as f64);
         Time::try_from_secs_f64(f64::from(self.left()) * self.mean_chunk_bytes() / rate).unwrap_or(Time::MAX)
+    }
+
+    /// How much time a slow node may cost before anything is done about it: a hiccup, and a hundredth of what is left.
+    pub fn patience(&self, traffic: &Traffic) -> Time {
+        BEAT.mul_f64(kv("pat", 1.0)) + (self.time_left(traffic) / kv("pdiv", 100.0) as u32).min(IDLE_BEAT)
     }
 
     pub fn mean_chunk_bytes(&self) -> f64 {

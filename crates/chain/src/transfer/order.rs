@@ -10,6 +10,8 @@ pub enum Order {
     Oldest,
     /// For a reader that takes files as they land.
     Lowest,
+    Newest,
+    Highest,
     /// By this lot, so that nodes which share a source come to have different chunks to give each other.
     Random(u64),
 }
@@ -34,6 +36,8 @@ impl Order {
             Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),
             Self::Random(lot) => candidates.select((lot % candidates.len().max(1)) as u32),
             Self::Lowest => candidates.min(),
+            Self::Highest => candidates.iter().last(),
+            Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).iter().last(),
         }
     }
 }

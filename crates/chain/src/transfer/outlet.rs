@@ -11,7 +11,8 @@ use super::{
 };
 use crate::{
     Addr, Node, Time, Traffic,
-    health::Rate,
+    health::Shortfall,
+    k,
     talk::{ConnId, Feed, Lines, Message, Offer},
     timing::BEAT,
 };
@@ -19,14 +20,16 @@ use crate::{
 #[derive(Default)]
 pub struct Outlet {
     subscribers: BTreeMap<ConnId, Subscriber>,
+    /// Time that our primaries have lost, by taking less than we had for them.
+    shortfall: Shortfall,
+    /// They have lost enough for standbys to be let in.
+    is_open: bool,
     trial: Trial,
 }
 
 struct Subscriber {
     addr: Addr,
     feed: Feed,
-    /// A newcomer has no rate to show, and is taken to use its whole share until it has.
-    presumed: Rate,
     allowance: Allowance,
     /// Whether it is waiting for offers. If not, it hears from us once a beat.
     is_eager: bool,
@@ -48,11 +51,12 @@ impl Outlet {
     ) {
         let old = self.subscribers.get(&conn);
         let is_new_primary = feed.is_primary() && old.is_none_or(|old| !old.feed.is_primary());
-        let presumed = if is_new_primary { traffic.capacity * feed.lane.share() } else { 0.0 };
+        if is_new_primary && feed.lane.share() > 0.5 {
+            (self.shortfall, self.is_open) = Default::default();
+        }
         let subscriber = Subscriber {
             addr,
             feed,
-            presumed: Rate::starting_at(presumed, now),
             allowance: Allowance::NONE,
             is_eager: old.map_or(feed.is_primary(), |old| old.is_eager),
             unsent: feed.lane.select(useful),
@@ -63,12 +67,23 @@ impl Outlet {
         self.share_upload(traffic, now);
     }
 
-    pub fn share_upload(&mut self, traffic: &Traffic, now: Time) {
-        let claim = |subscriber: &Subscriber| {
-            let served = traffic.served.iter().find(|(to, _)| *to == subscriber.addr);
-            let rate = served.map_or(0.0, |&(_, rate)| rate) + subscriber.presumed.get(traffic.memory, now);
-            Claim { by: subscriber.addr, feed: subscriber.feed, rate }
-        };
+    /// Due every tick. `patience` is that of our own load, if we are loading.
+    pub fn watch(&mut self, patience: Option<Time>, traffic: &Traffic, now: Time) {
+        let standbys = self.subscribers.values().filter(|subscriber| subscriber.feed.is_standby());
+        let used = traffic.sending - standbys.map(|standby| traffic.served_to(standby.addr)).sum::<f64>();
+        // Every node sends one copy and receives one. So what we did not receive, nobody could have taken.
+        let supply = if patience.is_some() { traffic.receiving.min(traffic.capacity) } else { traffic.capacity };
+        let lost = self.shortfall.add(1.0 - (supply - used) / traffic.capacity.max(1.0), now);
+        if self.is_open && used > traffic.capacity * crate::kv("full", 0.9) {
+            (self.shortfall, self.is_open) = Default::default();
+        } else {
+            self.is_open = lost > patience.unwrap_or(BEAT).max(traffic.memory) && !k("off");
+        }
+        self.share_upload(traffic, now);
+    }
+
+    fn share_upload(&mut self, traffic: &Traffic, now: Time) {
+        let claim = |&Subscriber { addr, feed, .. }| Claim { by: addr, feed, rate: traffic.served_to(addr) };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
         let shares = |is_primary| {
             let claims = claims
@@ -79,8 +94,9 @@ impl Outlet {
         let (primaries, standby) = (shares(true).sum(), shares(false).fold(0.0, f64::max));
         let is_on_trial = self.trial.poll(primaries, standby, traffic.memory, now);
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
-            subscriber.allowance = subscriber.allowance.next(claim, &claims, traffic);
-            if is_on_trial && !claim.feed.is_primary() && !claim.feed.is_meshed {
+            subscriber.allowance = Allowance::of(claim, &claims, traffic);
+            subscriber.allowance.is_underused = self.is_open;
+            if claim.feed.is_standby() && ((is_on_trial && !crate::k("notrial")) || !self.is_open) {
                 subscriber.allowance.limit = Some(0);
             }
         }

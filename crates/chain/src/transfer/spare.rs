@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Traffic, health::SLOW, talk::Feed};
+use crate::{Addr, Traffic, talk::Feed};
 
 /// Rates are measured to about this share. Others are left that much more than they use, so that they can speed up.
 const NOISE: f64 = 0.05;
@@ -18,6 +18,8 @@ pub struct Allowance {
     pub limit: Option<u64>,
     /// What we could send in all.
     pub capacity: u64,
+    /// Our primaries have long taken less than we had for them.
+    pub is_underused: bool,
 }
 
 /// One downstream's use of our upload.
@@ -29,11 +31,11 @@ pub struct Claim {
 }
 
 impl Allowance {
-    pub const NONE: Self = Self { limit: Some(0), capacity: 0 };
-    pub const ALL: Self = Self { limit: None, capacity: 0 };
+    pub const NONE: Self = Self { limit: Some(0), capacity: 0, is_underused: false };
+    pub const ALL: Self = Self { limit: None, capacity: 0, is_underused: false };
 
-    /// What follows this allowance, now that the upload is used like this.
-    pub fn next(self, claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
+    /// What one claim is allowed, while the upload is used like this.
+    pub fn of(claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
         let Traffic { capacity, sending, .. } = *traffic;
         let precedence = |claim: &Claim| (claim.feed.rank, claim.feed.distance);
         // An importer is due its lane, and a little more to catch up. The rest of what it takes comes last.
@@ -48,14 +50,15 @@ impl Allowance {
         let spare = capacity - (other_versions + all.iter().map(claimed).sum::<f64>()) * (1.0 + NOISE);
         let limit = match claim.feed {
             Feed { is_meshed: true, .. } | Feed { rank: 0, distance: 0, .. } => None,
+            Feed { rank: 0, .. } if crate::k("nodue") => None,
             Feed { rank: 0, .. } => {
                 Some(spare.max(due(claim))).filter(|&limit| limit < capacity * (1.0 - NOISE))
             }
-            // A bypass begins only if those before it are clearly slow.
-            _ if self.is_zero() && spare < capacity * (1.0 - SLOW) => Some(0.0),
-            _ => Some(spare.max(0.0)),
+            _ if !crate::k("many") && all.iter().filter(|other| other.feed.is_standby() && precedence(other) < precedence(claim)).map(|other| other.rate).sum::<f64>() > capacity * 0.15 => Some(0.0),
+            _ if crate::k("nolane") => Some(spare.max(0.0)),
+            _ => Some(spare.min(due(claim)).max(0.0)),
         };
-        Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
+        Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64, is_underused: false }
     }
 
     pub fn is_zero(self) -> bool {
@@ -66,6 +69,7 @@ impl Allowance {
     pub fn differs_from(self, old: Self) -> bool {
         let has_moved = |new: u64, old: u64| new.abs_diff(old) as f64 > new.max(old) as f64 * NOISE * 2.0;
         match (self.limit, old.limit) {
+            _ if self.is_underused != old.is_underused && !self.is_zero() => true,
             (Some(0), Some(0)) => false,
             (Some(new), Some(old)) if has_moved(new, old) => true,
             (new, before) => new.is_some() != before.is_some() || has_moved(self.capacity, old.capacity),

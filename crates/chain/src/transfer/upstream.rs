@@ -4,7 +4,7 @@ use std::{collections::VecDeque, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{needs::Needs, spare::Allowance, window::Window};
+use super::{drain::Drain, needs::Needs, spare::Allowance, window::Window};
 use crate::{
     Action, Node, Outcome, Source, Time,
     health::Backoff,
@@ -58,6 +58,7 @@ pub struct Upstream {
     paid_until: Time,
     /// Since when it has always had more for us than we had room to ask for.
     backlogged: Option<Time>,
+    drain: Drain,
 
     backoff: Backoff,
     /// Fetches that we have given up on ourselves, which is no fault of its own.
@@ -83,6 +84,7 @@ impl Upstream {
             allowance: Allowance::NONE,
             paid_until: Time::ZERO,
             backlogged: None,
+            drain: Drain::Idle,
             backoff: Backoff::default(),
             aborted: ChunkSet::default(),
             fault: None,
@@ -134,11 +136,17 @@ impl Upstream {
         }
     }
 
-    pub fn tick(&mut self, needs: &Needs, lines: &mut Lines) {
-        self.window.set_conditions(lines.round_trip(), self.feed.is_meshed);
+    /// `is_trickling` if our node gets next to nothing, from anywhere.
+    pub fn tick(&mut self, is_trickling: bool, record: f64, needs: &Needs, lines: &mut Lines) {
+        let round_trip = self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
+        self.window.set_conditions(round_trip, record, self.feed.is_meshed);
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
-        let is_backlogged = !self.ready.is_empty() && !self.window.is_empty() && self.paid_until <= lines.now;
+        let is_busy = !self.window.is_empty() || self.drain.is_on();
+        let is_backlogged = !self.ready.is_empty() && is_busy && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
+        if let Some(conn) = self.conn {
+            self.drain.tick(is_trickling && self.is_backlogged(lines), conn, lines);
+        }
         match self.conn {
             None if !self.is_retired => self.subscribe(needs, lines),
             Some(conn) if lines.overdue(conn) >= IDLE_BEAT => {
@@ -222,7 +230,7 @@ impl Upstream {
     }
 
     /// Oldest first. They may hold chunks that are no longer ready.
-    pub fn batches(&self) -> impl Iterator<Item = &ChunkSet> {
+    pub fn batches(&self) -> impl DoubleEndedIterator<Item = &ChunkSet> {
         self.batches.iter().map(|(_, batch)| batch)
     }
 
@@ -246,8 +254,14 @@ impl Upstream {
         if is_quiet || self.fault.is_some() { 0.0 } else { self.allowance.capacity as f64 }
     }
 
-    pub fn backlogged(&self) -> Option<Time> {
-        self.backlogged
+    /// Whether it has had more for us than we could take, for long enough to measure.
+    pub fn is_backlogged(&self, lines: &Lines) -> bool {
+        self.backlogged.is_some_and(|since| lines.waited(since) >= BEAT * 2)
+    }
+
+    /// Whether the link between us is known to have fallen.
+    pub fn has_fallen(&self) -> bool {
+        self.drain == Drain::Fallen
     }
 
     pub fn fault(&self) -> Option<(Time, Trouble)> {
@@ -271,9 +285,9 @@ impl Upstream {
         !self.backoff.is_resting(lines.now) && self.conn.is_some_and(|conn| lines.overdue(conn) < IDLE_BEAT)
     }
 
-    /// Whether its allowance covers another fetch.
-    pub fn is_paid_for(&self, now: Time) -> bool {
-        self.allowance.limit.is_none_or(|limit| limit > 0 && self.paid_until <= now)
+    /// Whether its allowance covers another fetch, and we are not letting its queue drain.
+    pub fn may_fetch(&self, now: Time) -> bool {
+        !self.drain.is_on() && self.allowance.limit.is_none_or(|limit| limit > 0 && self.paid_until <= now)
     }
 
     /// A link in a ring has a chunk on its way, and its share of one more. In a mesh, other links fill the gaps.

@@ -4,6 +4,10 @@
 //! first moment. Those ahead of it say what they lack, and it fetches that before what only it
 //! lacks. The word is passed up until it reaches a node that is not behind. A latecomer thus joins
 //! the chunks that are flowing now, and goes back for the rest when those above it have finished.
+//!
+//! That puts off its first files, which stops an early reader altogether. So an early load gives way only after a
+//! setback of its own. One that was merely kept waiting stays in order, since the others would wait no longer for it
+//! than it must itself.
 
 use std::collections::BTreeMap;
 
@@ -13,14 +17,19 @@ use super::needs::Needs;
 use crate::{
     Time,
     talk::{ConnId, Lack},
-    timing::IDLE_BEAT,
+    timing::{IDLE_BEAT, STALL},
+    kv,
 };
 
 /// Bounds a message. The least urgent are merged into one.
 const MAX_LACKS: usize = 12;
+/// An early load gives way once it is behind by this share of the version. Others wait for a node that is not.
+const EARLY_SHARE: u32 = 10;
 
 #[derive(Default)]
 pub struct Urgency {
+    /// When it last began, woke, was judged slow or gave way.
+    setback: Option<Time>,
     heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
     /// Of nodes well ahead of us, most urgent first.
     lacks: Vec<Lack>,
@@ -32,15 +41,30 @@ impl Urgency {
         self.refresh(needs, now);
     }
 
+    pub fn handle_setback(&mut self, now: Time) {
+        self.setback = Some(now);
+    }
+
     pub fn refresh(&mut self, needs: &Needs, now: Time) {
         self.heard.retain(|_, (at, _)| now < *at + IDLE_BEAT);
         let mut heard: Vec<_> = self.heard.values().flat_map(|(_, lacks)| lacks).collect();
-        heard.retain(|lack| needs.is_behind(needs.left(), lack.left));
+        let least = match (&needs.first, self.setback) {
+            (None, _) => 0,
+            (Some(_), Some(at)) if now < at + STALL => needs.manifest.chunk_count() / kv("late", EARLY_SHARE.into()) as u32,
+            (Some(_), _) => u32::MAX,
+        };
+        // Once it has begun to give way, it has chunks to go back for in any case.
+        let least = if self.lacks.is_empty() { least } else { 0 };
+        heard.retain(|lack| needs.is_behind(needs.left(), lack.left) && needs.left() - lack.left >= least);
+        if !heard.is_empty() {
+            self.setback = Some(now);
+        }
         heard.sort_by_key(|lack| lack.left);
         self.lacks.clear();
         for lack in heard {
             let chunks = lack.chunks.common(&needs.wanted);
-            let is_full = self.lacks.len() >= MAX_LACKS;
+            // Early readers need the lowest chunk first, whoever lacks it.
+            let is_full = self.lacks.len() >= if needs.first.is_some() { 1 } else { MAX_LACKS };
             match self.lacks.last_mut() {
                 Some(last) if is_full || !needs.is_behind(lack.left, last.left) => {
                     last.chunks.add_all(&chunks)
@@ -54,7 +78,8 @@ impl Urgency {
     /// What those ahead of an upstream with `left` to go, ourselves included, are waiting for it to have.
     pub fn pass_on(&self, left: u32, awaited: impl FnOnce() -> ChunkSet, needs: &Needs) -> Vec<Lack> {
         let theirs = self.lacks.iter().map(|lack| (lack.left, &lack.chunks));
-        let all = theirs.chain([(needs.left(), &needs.wanted)]);
+        let is_putting_off = needs.first.is_some() && !self.lacks.is_empty();
+        let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
         let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };
         let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: chunks.common(&awaited) });

@@ -27,6 +27,8 @@ pub struct Window {
     landed_bytes: u64,
     /// How long small messages wait in queues, as our requests then do too.
     queueing: Time,
+    /// What keeps a link from trickling at that round trip.
+    least_bytes: f64,
     /// One of many that share our link, and so it keeps only a fraction of the usual queue.
     is_one_of_many: bool,
     /// The quickest that a whole chunk has come.
@@ -49,13 +51,14 @@ impl Window {
 
     /// The bytes in flight that sustain this speed.
     pub fn bytes_for(&self, speed: f64) -> f64 {
-        let slack = speed * SLACK.as_secs_f64()
-            + (speed * (self.queueing * 2).as_secs_f64()).min(self.speed.chunk_bytes() * MAX_QUEUEING_CHUNKS);
+        let slack = speed * SLACK.as_secs_f64() * crate::kv("slack", 1.0)
+            + (crate::kv("q", 1.0) * speed * (self.queueing * 2).as_secs_f64()).min(self.least_bytes.max(self.speed.chunk_bytes() * MAX_QUEUEING_CHUNKS));
         let share = if self.is_one_of_many { MESH_WIDTH as f64 } else { 1.0 };
         speed * self.fastest.unwrap_or_default().as_secs_f64() + slack / share
     }
 
-    pub fn set_conditions(&mut self, queueing: Time, is_one_of_many: bool) {
+    pub fn set_conditions(&mut self, queueing: Time, record: f64, is_one_of_many: bool) {
+        self.least_bytes = if crate::k("nofloor") || queueing >= crate::timing::FARTHEST { 0.0 } else { record * crate::health::FALLEN * 1.5 * queueing.as_secs_f64() };
         (self.queueing, self.is_one_of_many) = (queueing, is_one_of_many);
     }
 

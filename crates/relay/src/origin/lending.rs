@@ -3,7 +3,7 @@
 
 use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use chainload_chain::{Event, Failure};
+use chainload_chain::{Event, Failure, Node};
 use chainload_model::{ChunkId, Digest, Manifest, ModelRef, VerifiedChunk};
 use chainload_store::Location;
 use chainload_wire::{Connection, frame};
@@ -27,8 +27,6 @@ pub const BUFFER_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: usize = 16 << 10;
 const STILL_READING: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
-/// Allows for one lost SYN.
-const CALL: Duration = Duration::from_millis(1500);
 
 #[derive(Serialize, Deserialize)]
 struct Errand {
@@ -69,7 +67,7 @@ impl Lenders {
         let idle = self.0.lock().get_mut(&lender).and_then(Vec::pop);
         let mut connection = match idle {
             Some(connection) => connection,
-            None => step(shared.call(lender, &Hello::Lend)).await?,
+            None => shared.call(lender, &Hello::Lend).await?,
         };
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
         let takes_coding = shared.config.coding && coding::may_decode(len as usize);
@@ -87,7 +85,7 @@ impl Lenders {
         };
         step(frame::write(&mut connection, &errand)).await?;
         loop {
-            match step(frame::read(&mut connection, MAX_FRAME_BYTES)).await? {
+            match tokio::time::timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await?? {
                 Reply::StillReading => continue,
                 Reply::Read => receive(&mut connection, lender, job, false, shared).await?,
                 Reply::ReadCoded => receive(&mut connection, lender, job, true, shared).await?,
@@ -115,7 +113,7 @@ async fn receive(
         if error.kind() != io::ErrorKind::TimedOut || stalls > MAX_STALLS {
             return Err(error);
         }
-        tokio::time::timeout(CALL, shared.call(lender, &Hello::Lend)).await??;
+        shared.call(lender, &Hello::Lend).await?;
         tracing::debug!(%lender, "a lent chunk has stalled, but its lender is there");
     }
     shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());

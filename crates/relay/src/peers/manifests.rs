@@ -45,7 +45,7 @@ async fn manifest_from_peer(
     version: Digest,
     shared: &Shared,
 ) -> io::Result<Manifest> {
-    let mut connection = step(shared.call(peer, hello)).await?;
+    let mut connection = shared.call(peer, hello).await?;
     let len = step(connection.read_u32_le()).await?.min(Manifest::MAX_ENCODED_BYTES as u32);
     let (mut body, mut bytes) = (connection.take(len.into()), Vec::new());
     while step(body.read_buf(&mut bytes)).await? > 0 {}

@@ -25,7 +25,7 @@ use crate::{
     coding::{self, Decoder},
     peers::{
         alarm::Alarm,
-        protocol::{Hello, Request, step},
+        protocol::{Hello, Request},
     },
     session::job::Job,
     threads,
@@ -137,7 +137,7 @@ async fn stream(
     queue: &Queue,
     shared: &Shared,
 ) -> io::Result<()> {
-    let connection = step(shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk })).await?;
+    let connection = shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk }).await?;
     let mut decoder = Decoder::new(Alarm::new(&connection)?);
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();

@@ -4,7 +4,6 @@ use std::{future::Future, io, net::SocketAddr, sync::Arc};
 
 use chainload_chain::Node;
 use chainload_model::{ChunkId, Digest, ModelRef};
-use chainload_wire::{Connection, WireError, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::Shared;
@@ -59,25 +58,12 @@ impl Shared {
         let shared = self.clone();
         tokio::spawn(async move {
             for _ in 0..TRIES_TO_TELL {
-                if step(shared.call(peer, &Hello::Rotten(version, chunk))).await.is_ok() {
+                if shared.call(peer, &Hello::Rotten(version, chunk)).await.is_ok() {
                     return;
                 }
                 tokio::time::sleep(Node::STALL).await;
             }
         });
-    }
-
-    pub(crate) async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
-        let mut connection = self.dialer.dial(peer).await.map_err(|error| match error {
-            WireError::Io(error) => error,
-            refusal => {
-                self.troubles.note_refusal(peer, &refusal);
-                io::Error::other(refusal)
-            }
-        })?;
-        self.troubles.handle_good_call(peer);
-        frame::write(&mut connection, hello).await?;
-        Ok(connection)
     }
 }
 

@@ -23,6 +23,7 @@ use chainload_registry::{Peer, View};
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
+    peers::call::Sign,
     Count, RelayError, Shared, Supplier, TransferStatus,
     origin::{restorer::Restorer, storage::Origin},
     peers::{manifests::fetch_manifest, pipe::Pipe, protocol::Hello},
@@ -282,7 +283,14 @@ impl Session {
         let (shared, inbox, version) = (self.shared.clone(), self.inbox.clone(), self.status.version);
         match action {
             Action::Open(conn, peer) => {
-                let connect = async move { shared.call(peer, &Hello::Control(version)).await };
+                let tell = inbox.clone();
+                let tell = move |sign| {
+                    _ = tell.send(Input::Event(match sign {
+                        Sign::Reached => Event::Reached(conn),
+                        Sign::Stopped => Event::Stopped(peer),
+                    }));
+                };
+                let connect = async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
                 self.controls.insert(conn, Control::start(conn, connect, inbox, self.shared.clone()));
             }
             Action::Send(conn, message) => {

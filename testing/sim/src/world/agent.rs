@@ -19,6 +19,8 @@ pub struct Host {
     /// Counts the agent's deaths.
     pub life: u32,
     pub pauses: u32,
+    /// Since when it has not run, while it is paused.
+    pub paused_at: Time,
     pub parked: Vec<Task>,
     /// Each with the number of its step.
     pub faults: Vec<(usize, Fault)>,

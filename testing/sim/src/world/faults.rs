@@ -95,6 +95,9 @@ impl World<'_> {
         };
         if !self.end_pause(step, id) && self.hosts[id].is_running {
             self.hosts[id].off_turns.push(step);
+            if self.hosts[id].pauses == 0 {
+                self.hosts[id].paused_at = self.agenda.now;
+            }
             self.hosts[id].pauses += 1;
         }
         if let Fault::Flap(longest) | Fault::Starve(longest) = fault {

@@ -10,7 +10,7 @@ mod streams;
 
 use std::{mem, net::IpAddr, sync::Arc};
 
-use chainload_chain::{Addr, Event, Failure};
+use chainload_chain::{Addr, ConnId, Event, Failure};
 use chainload_model::Manifest;
 use rustc_hash::FxHashMap;
 
@@ -24,7 +24,7 @@ use crate::{
     network::Network, promises::Account, registry::Registry,
 };
 
-/// Nodes have this long to fall idle after the last load.
+/// Nodes have this long to fall idle after the last load. Where round trips take seconds, they have four times as long.
 const WIND_DOWN: Time = ms(20_000);
 /// Only a fleet that keeps losing what it gains takes this long.
 const FOREVER: Time = ms(3_600_000);
@@ -89,6 +89,14 @@ pub enum Task {
     Connection {
         number: u64,
         side: usize,
+    },
+    /// The kernel of `to` has had time to answer a call, or after that its agent has.
+    Dialled {
+        model: ModelId,
+        number: u64,
+        id: ConnId,
+        to: HostId,
+        has_waited: bool,
     },
     Stream(u64),
     /// Its storage has failed it on another's errand, by one bad chunk or altogether.
@@ -217,7 +225,7 @@ impl<'a> World<'a> {
         } else if !self.strikes.is_empty() {
             self.strikes.clone().into_iter().for_each(|(step, _)| self.recover(step));
             self.last_waited = now;
-        } else if self.last_waited + WIND_DOWN < now {
+        } else if self.last_waited + WIND_DOWN * if self.scenario.fleet.is_delayed() { 4 } else { 1 } < now {
             self.violate("going idle", format!("these are still busy: {:?}", self.busy_nodes()));
         } else {
             return self.busy_nodes().is_empty();
@@ -236,6 +244,7 @@ impl<'a> World<'a> {
             Task::Cache => self.poll_cache(host, None),
             Task::View => self.adopt_view(host),
             Task::Connection { number, side } => self.poll_connection(number, side),
+            Task::Dialled { .. } => self.hear_kernel(host, task),
             Task::Stream(number) => self.poll_stream(number),
             Task::LendingFailed(model, chunk) if self.hosts[host].is_running => {
                 let failure = match chunk {

@@ -3,7 +3,7 @@
 //! A chunk is in the pool or granted to one reader, never both. A steal only asks the victim to
 //! return chunks that it has not begun; they reach the thief through the pool. So nothing is read twice.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
@@ -15,8 +15,6 @@ const MEMORY: f64 = 1.5;
 #[derive(Default)]
 pub struct Ledger {
     pub pool: ChunkSet,
-    /// Granted chunks that a lender in another domain may be reading.
-    pub lent: ChunkSet,
     /// Granted before any others.
     pub first: ChunkSet,
     readers: BTreeMap<Addr, Reader>,
@@ -26,6 +24,8 @@ pub struct Ledger {
 #[derive(Default)]
 struct Reader {
     granted: ChunkSet,
+    /// Granted too, but not waited for.
+    forgone: ChunkSet,
     asked: u32,
     /// Chunks read, and seconds spent holding a grant. Both fade.
     landed: f64,
@@ -55,20 +55,32 @@ impl Ledger {
 
     /// Returns what the reader may or may not have read.
     pub fn forget(&mut self, reader: Addr) -> ChunkSet {
-        self.readers.remove(&reader).map(|reader| reader.granted).unwrap_or_default()
+        let granted = self.cancel(reader);
+        self.readers.remove(&reader);
+        granted
     }
 
-    /// Stops counting on a reader's grant, and returns it.
+    /// Forgets a reader's grant, and returns it.
     pub fn cancel(&mut self, reader: Addr) -> ChunkSet {
-        self.readers.get_mut(&reader).map(|reader| std::mem::take(&mut reader.granted)).unwrap_or_default()
+        self.forgo(reader, &ChunkSet::default());
+        self.readers.get_mut(&reader).map(|reader| mem::take(&mut reader.granted)).unwrap_or_default()
     }
 
-    /// The same, for the part that no other domain may be reading for it.
-    pub fn forgo(&mut self, reader: Addr) -> ChunkSet {
+    /// Stops waiting for these of a reader's grant, though it may yet read them, and waits for all the rest.
+    /// Returns what is forgone.
+    pub fn forgo(&mut self, reader: Addr, chunks: &ChunkSet) -> ChunkSet {
         let Some(reader) = self.readers.get_mut(&reader) else { return ChunkSet::default() };
-        let forgone = reader.granted.without(&self.lent);
-        reader.granted.remove_all(&forgone);
-        forgone
+        reader.granted.add_all(&reader.forgone);
+        reader.forgone = reader.granted.common(chunks);
+        reader.granted.remove_all(chunks);
+        self.pool.remove_all(&reader.granted);
+        reader.forgone.clone()
+    }
+
+    pub fn forgone(&self) -> ChunkSet {
+        let mut all = ChunkSet::default();
+        self.readers.values().for_each(|reader| all.add_all(&reader.forgone));
+        all
     }
 
     pub fn is_reading(&self, reader: Addr) -> bool {
@@ -86,6 +98,8 @@ impl Ledger {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
         reader.landed += reader.granted.intersection_len(landed) as f64;
         reader.granted.remove_all(landed);
+        reader.forgone.remove_all(landed);
+        reader.forgone.remove_all(returned);
         let returned = returned.common(&reader.granted);
         reader.granted.remove_all(&returned);
         self.pool.add_all(&returned);
@@ -109,7 +123,7 @@ impl Ledger {
         may_steal: bool,
         now: Time,
     ) -> Vec<(Addr, Order)> {
-        let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
+        let elapsed = (now - mem::replace(&mut self.updated, now)).as_secs_f64();
         let fade = (-elapsed / MEMORY).exp();
         let (mut orders, mut thieves) = (Vec::new(), Vec::new());
         let mut askers = Vec::new();
@@ -205,11 +219,13 @@ mod tests {
     }
 
     #[test]
-    fn chunks_that_another_domain_may_be_reading_are_not_forgone() {
-        let (reader, mut ledger) =
-            ("10.0.0.1:1".parse().unwrap(), Ledger { lent: (0..5).collect(), ..Ledger::default() });
+    fn a_forgone_grant_is_remembered_and_what_is_left_of_it_can_be_restored() {
+        let (reader, mut ledger) = ("10.0.0.1:1".parse().unwrap(), Ledger::default());
         ledger.adopt(reader, (0..20).collect());
-        assert_eq!(ledger.forgo(reader), (5..20).collect());
-        assert_eq!(ledger.granted(), (0..5).collect());
+        assert_eq!(ledger.forgo(reader, &(0..30).collect()), (0..20).collect());
+        ledger.update(reader, &(0..5).collect(), &(15..20).collect(), 0);
+        assert_eq!((ledger.granted(), ledger.forgone()), (ChunkSet::default(), (5..15).collect()));
+        ledger.forgo(reader, &ChunkSet::default());
+        assert_eq!((ledger.granted(), ledger.forgone()), ((5..15).collect(), ChunkSet::default()));
     }
 }

@@ -1,34 +1,32 @@
 //! What a planner knows of one follower.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use chainload_model::ChunkSet;
 
 use crate::{
-    Addr, Time, Want,
-    health::Health,
+    Addr, Time, Want, lot,
+    health::{Grade, Health},
     talk::{ConnId, Gauge, Standing},
 };
 
 pub struct Entry {
     pub addr: Addr,
     pub conn: ConnId,
-    pub closed_at: Option<Time>,
+    pub is_closed: bool,
+    /// When it last spoke.
+    pub heard: Time,
     pub standing: Standing,
     pub have: ChunkSet,
     pub gauge: Gauge,
-    /// The speed that it is graded on.
-    pub managed: u64,
     /// What its gauge alone earns it.
-    pub grade: Health,
-    /// Since when its gauge has earned it another.
-    pub regraded: Option<Time>,
+    pub grade: Grade,
+    /// It is so late with its answers that nothing waits for them. That proves no failure.
+    pub is_suspect: bool,
     pub health: Health,
     pub is_seed: bool,
     pub outcast_until: Option<Time>,
     /// Whether the others can count on getting its chunks.
     pub is_counted: bool,
-    /// What it held or was reading when it was found slow. Storage may be quicker for these.
+    /// What it held or was reading when it was found slow or suspect. Storage may be quicker for these.
     pub trapped: ChunkSet,
     /// Trapped chunks that it has declined to read.
     pub declined: ChunkSet,
@@ -51,7 +49,7 @@ impl Entry {
 
     /// A number as good as random, but the same for every planner.
     pub fn lot(&self) -> u64 {
-        BuildHasherDefault::<DefaultHasher>::default().hash_one(self.addr)
+        lot(self.addr, 0)
     }
 
     pub fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {

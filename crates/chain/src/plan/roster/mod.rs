@@ -12,7 +12,7 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 use self::{entry::Entry, herald::Herald, roll_call::RollCall};
 use crate::{
     Addr, Note, Source, Want,
-    health::Health,
+    health::{Grade, Health},
     plan::grants::ledger::Ledger,
     talk::{ConnId, Gauge, Level, Lines, Message, Order, Report, Role, Standing},
 };
@@ -29,8 +29,10 @@ pub struct Roster {
     pub held: ChunkSet,
     /// What has dropped out of `held` or out of a grant, until the planner takes it.
     pub lost: ChunkSet,
-    /// What slow followers hold, or may be reading. It is in `held` only if another has it too.
-    pub trapped: ChunkSet,
+    /// What slow and suspect followers hold, or may be reading. It is in `held` only if another has it too.
+    trapped: ChunkSet,
+    /// Chunks under a census that someone has yet to answer.
+    queried: ChunkSet,
     /// What the members of a domain have read from storage.
     pub spent: ChunkSet,
     pub ledger: Ledger,
@@ -53,6 +55,7 @@ impl Roster {
             held: ChunkSet::default(),
             lost: ChunkSet::default(),
             trapped: ChunkSet::default(),
+            queried: ChunkSet::default(),
             spent: ChunkSet::default(),
             ledger: Ledger::default(),
             roll_call: RollCall::new(level),
@@ -96,18 +99,20 @@ impl Roster {
             {
                 let outcast_until = self.remove(addr, lines).and_then(|old| old.outcast_until);
                 self.ledger.adopt(addr, permit);
+                self.ledger.forgo(addr, &standing.forgone);
                 self.by_conn.insert(conn, addr);
                 self.spent.add_all(&spent);
+                self.ledger.first.add_all(&standing.first);
                 let entry = Entry {
                     addr,
                     conn,
-                    closed_at: None,
+                    is_closed: false,
+                    heard: lines.now,
                     standing: *standing,
                     have,
                     gauge: Gauge::default(),
-                    managed: 0,
-                    grade: Health::Good,
-                    regraded: None,
+                    grade: Grade::default(),
+                    is_suspect: false,
                     health: Health::Good,
                     is_seed: false,
                     outcast_until,
@@ -121,7 +126,7 @@ impl Roster {
                 return Some(addr);
             }
             Message::Report(report) => self.handle_report(conn, *report, lines),
-            Message::Present { .. } => self.roll_call.handle_answer(conn, true, lines),
+            Message::Present => self.roll_call.handle_answer(conn, true, lines),
             _ => {}
         }
         None
@@ -130,7 +135,10 @@ impl Roster {
     pub fn handle_closed(&mut self, conn: ConnId, lines: &mut Lines) {
         self.roll_call.handle_answer(conn, false, lines);
         if let Some(entry) = self.by_conn.remove(&conn).and_then(|addr| self.entries.get_mut(&addr)) {
-            (entry.closed_at, entry.health, self.is_dirty) = (Some(lines.now), Health::Silent, true);
+            (entry.is_closed, entry.health, self.is_dirty) = (true, Health::Silent, true);
+            if entry.addr == lines.me {
+                self.roll_call.reopen();
+            }
         }
     }
 
@@ -142,8 +150,9 @@ impl Roster {
     }
 
     pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
-        let has_joined = |addr: &Addr| self.entries.get(addr).is_some_and(|entry| entry.closed_at.is_none());
-        let absent: Vec<_> = known.iter().copied().filter(|addr| !has_joined(addr)).collect();
+        let is_absent = |addr: &&Addr| self.entries.get(addr).is_none_or(|entry| entry.health == Health::Silent);
+        let unlisted = self.entries.keys().filter(is_absent).filter(|addr| !known.contains(addr));
+        let absent: Vec<_> = known.iter().filter(is_absent).chain(unlisted).copied().collect();
         self.roll_call.poll(&absent, known, lines);
     }
 
@@ -169,14 +178,36 @@ impl Roster {
 
     /// Gains are reported late or not at all, so ask before calling a chunk lost. Returns what it asked about.
     pub fn take_census(&mut self, lines: &mut Lines) -> Option<ChunkSet> {
+        if !self.queried.is_empty() && self.unanswered().next().is_none() {
+            (self.queried, self.is_dirty) = (ChunkSet::default(), true);
+        }
         let lost = Some(mem::take(&mut self.lost).without(&self.held)).filter(|lost| !lost.is_empty())?;
         self.tell_all(&Message::Order(Order::Census(lost.clone())), lines);
         self.entries.values_mut().for_each(|entry| entry.unanswered_censuses += 1);
+        self.queried.add_all(&lost);
+        self.is_dirty = true;
         Some(lost)
     }
 
+    /// Those who owe an answer to a census.
+    pub fn unanswered(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(|entry| entry.unanswered_censuses > 0 && entry.health != Health::Failed)
+    }
+
+    /// Whether any of them is worth waiting for.
     pub fn awaits_census(&self) -> bool {
-        self.present().any(|entry| entry.unanswered_censuses > 0 && entry.health != Health::Failed)
+        self.unanswered().any(|entry| entry.health != Health::Silent && !entry.is_suspect)
+    }
+
+    pub fn queried(&self) -> &ChunkSet {
+        &self.queried
+    }
+
+    /// Chunks that may exist on a follower that has not failed, whether or not `held` has them.
+    pub fn trapped(&self) -> ChunkSet {
+        let mut trapped = self.trapped.clone();
+        trapped.add_all(&self.queried);
+        trapped
     }
 
     pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
@@ -219,12 +250,19 @@ impl Roster {
         let was = kind(entry);
         if !entry.is_counted {
             // Only news counts: a loss starts a census, which an outcast answers with what it has.
-            self.lost.add_all(&report.gained.without(&entry.have).without(&self.held));
+            let news = report.gained.without(&entry.have).without(&self.held);
+            // Both ends of a failed link are judged so. A census for each chunk that crosses it would never end.
+            let is_failed = entry.health == Health::Failed;
+            self.lost.add_all(&if is_failed { news.common(&self.ledger.granted()) } else { news });
         }
         entry.have.add_all(&report.gained);
         entry.have.remove_all(&report.lost);
         entry.unanswered_censuses = entry.unanswered_censuses.saturating_sub(report.answers);
         entry.trapped.remove_all(&report.lost);
+        if !entry.trapped.is_disjoint(&report.returned) {
+            entry.trapped.remove_all(&report.returned.without(&entry.have));
+            (self.must_recount, self.is_dirty) = (true, true);
+        }
         match (self.level, report.spent.intersection_len(&self.spent)) {
             (Level::Fleet, _) => entry.declined.add_all(&report.spent),
             (Level::Domain, 0) => {}
@@ -239,6 +277,9 @@ impl Roster {
             self.ledger.first.add_all(&standing.first);
             self.must_recount |= (&standing.restoring, &standing.trapped)
                 != (&entry.standing.restoring, &entry.standing.trapped);
+            if standing.forgone != entry.standing.forgone && entry.trapped.is_empty() {
+                self.lost.add_all(&self.ledger.forgo(entry.addr, &standing.forgone));
+            }
             entry.standing = standing;
         }
         let has_begun = entry.is_loading() && !was_loading;

@@ -2,12 +2,14 @@
 
 use std::{collections::BTreeMap, mem};
 
+use chainload_model::{ChunkSet, MAX_CHUNKS};
+
 use super::{Roster, entry::Entry};
 use crate::{
     Addr, Note, Time, Want,
     health::{Health, Jury},
-    talk::{Gauge, Level, Lines},
-    timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY},
+    talk::{Level, Lines},
+    timing::{ANSWER, BEAT, IDLE_BEAT, PENALTY},
 };
 
 /// Beats slow down with each so many followers, so that a planner hears about 100 a second at most.
@@ -24,29 +26,26 @@ impl Roster {
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {
-            let late = entry.closed_at.map_or_else(|| lines.overdue(entry.conn), |at| lines.waited(at));
-            // Once storage helps, less is asked of a slow holder. What counts is what it managed alone.
-            let is_relieved = entry.grade == Health::Slow && !entry.is_loading();
-            entry.managed = entry.gauge.speed.max(if is_relieved { entry.managed } else { 0 });
-            let grade = jury.grade(
-                entry.addr,
-                &Gauge { speed: entry.managed, ..entry.gauge },
-                entry.is_loading(),
-                entry.grade,
-            );
-            // A node that a bypass has squeezed recovers within this time.
-            entry.regraded = (grade != entry.grade).then(|| entry.regraded.unwrap_or(lines.now));
-            if entry.regraded.is_some_and(|since| lines.waited(since) >= BEAT * 2) {
-                entry.grade = grade;
-            }
+            entry.heard = lines.heard(entry.conn).unwrap_or(entry.heard);
+            let finding = jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade.health());
+            entry.grade.update(finding, lines);
+            let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
+            let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
+            let late = lines.waited_for_answer(lines.now - delay);
+            // A link that trickles answers late again as soon as it has work.
+            let is_suspect = late > IDLE_BEAT || (entry.gauge.is_trickling && (entry.is_suspect || late > BEAT) && !crate::k("nostick"));
             let health = match () {
-                _ if late > DEAD => Health::Dead,
-                _ if late > ANSWER - BEAT || entry.closed_at.is_some() => Health::Silent,
+                _ if is_silent && late > IDLE_BEAT && self.roll_call.has_failed(entry.addr, entry.heard, lines) => Health::Dead,
+                _ if is_silent && (entry.is_closed || entry.grade.health() != Health::Failed) => Health::Silent,
                 _ if entry.outcast_until.is_some() => Health::Outcast,
-                _ => entry.grade,
+                _ if is_suspect => entry.grade.health().max(Health::Slow),
+                _ => entry.grade.health(),
             };
-            if mem::replace(&mut entry.health, health) != health {
+            if health != entry.health {
                 lines.note(Note::Judged { level: self.level, peer: entry.addr, verdict: health });
+            }
+            if (health, is_suspect) != (entry.health, entry.is_suspect) {
+                (entry.health, entry.is_suspect) = (health, is_suspect);
                 changed.push(entry.addr);
             }
             let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
@@ -60,21 +59,24 @@ impl Roster {
         self.is_dirty = true;
         let Some(entry) = self.entries.get_mut(&addr) else { return };
         let was = (entry.is_counted, mem::take(&mut entry.trapped));
+        // A slow member has read little that is not on its way round.
+        let is_trap = entry.health == Health::Slow && (self.level == Level::Fleet || !entry.is_loading());
         match entry.health {
             Health::Dead => return drop(self.remove(addr, lines)),
-            Health::Silent => entry.trapped = was.1.clone(),
             Health::Failed | Health::Outcast => {
                 entry.is_counted = false;
                 self.lost.add_all(&self.ledger.cancel(addr));
             }
-            // A slow member has read little that is not on its way round. Its domain could not read that again anyway.
-            Health::Slow if self.level == Level::Fleet || !entry.is_loading() => {
-                let forgone = self.ledger.forgo(addr);
-                self.lost.add_all(&forgone);
-                (entry.is_counted, entry.trapped) = (true, forgone);
+            Health::Silent if !entry.is_suspect || !entry.is_counted => entry.trapped = was.1.clone(),
+            _ if is_trap || entry.is_suspect => {
+                (entry.is_counted, entry.trapped) = (true, self.ledger.forgo(addr, &ChunkSet::all(MAX_CHUNKS)));
+                self.lost.add_all(&entry.trapped);
                 entry.trapped.add_all(&entry.have);
             }
-            _ => entry.is_counted = true,
+            _ => {
+                entry.is_counted = true;
+                self.ledger.forgo(addr, &entry.standing.forgone);
+            }
         }
         self.must_recount |= (entry.is_counted, &entry.trapped) != (was.0, &was.1);
     }

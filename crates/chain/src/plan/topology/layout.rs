@@ -45,7 +45,7 @@ impl Layout {
 
         let mut exits = choose_exits(&ring, &upstreams);
         // A lone exit's upload is partly spent on its slow rack-mates, so they stand by to make that up.
-        if let [only] = exits[..] {
+        if let [only] = exits[..] && !crate::k("nohelpers") {
             let slow = ring
                 .loaders()
                 .into_iter()
@@ -67,7 +67,7 @@ impl Layout {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
             let mut feeds = Vec::new();
             // An outcast relays nothing in return, so everyone bears a share of feeding it.
-            if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 {
+            if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 && !crate::k("nofeeders") {
                 feeds.extend(
                     feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }),
                 );
@@ -82,7 +82,8 @@ impl Layout {
                 feed.is_meshed =
                     if feed.distance == 0 { ring.is_meshed } else { route.is_meshed && feed.distance == 1 };
             }
-            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
+            let is_slow = route.is_slow || roster.entries[&addr].health > Health::Good;
+            plans.insert(addr, Plan { feeds, is_slow, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
     }
@@ -108,7 +109,7 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
         }
         _ if (has_latecomers || !ring.seeds.is_empty()) && tails().next().is_some() => tails().collect(),
         // One that has fallen far behind would hold up its lane, whatever its verdict.
-        _ => all().filter(is_level).collect(),
+        _ => all().filter(|e| crate::k("nolevel") || is_level(e)).collect(),
     })
 }
 

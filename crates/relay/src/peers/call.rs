@@ -1,0 +1,79 @@
+//! Calling another agent, and what its kernel gives away meanwhile.
+//!
+//! Silence may be a queue or a long way. But a kernel that refuses a call has no agent behind it, and one that answers
+//! two calls a second apart, while its agent answers neither, has one that is not running.
+
+use std::{future::pending, io, net::SocketAddr, time::Duration};
+
+use chainload_chain::Node;
+use chainload_wire::{Connection, WireError, frame};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Shared,
+    peers::protocol::{Hello, step},
+};
+
+/// Promise 5 calls a process failed once it has not run for this long.
+const STOPPED: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sign {
+    Reached,
+    Stopped,
+}
+
+impl Shared {
+    /// Gives up on a peer that stalls, with an allowance for how far it is.
+    pub(crate) async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
+        self.call_and_watch(peer, hello, |_| {}).await
+    }
+
+    pub(crate) async fn call_and_watch(
+        &self,
+        peer: SocketAddr,
+        hello: &Hello,
+        tell: impl Fn(Sign),
+    ) -> io::Result<Connection> {
+        let began = Instant::now();
+        let tcp = step(self.dialer.connect(peer)).await.inspect_err(|error| {
+            if error.kind() == io::ErrorKind::ConnectionRefused {
+                tell(Sign::Stopped);
+            }
+        })?;
+        tell(Sign::Reached);
+        // A handshake takes two round trips with TLS, and a lost packet as many again.
+        let allowance = began.elapsed() * 4;
+        let watch = async {
+            run_for(STOPPED + allowance).await;
+            if self.dialer.connect(peer).await.is_ok() {
+                run_for(Node::TICK).await;
+                tell(Sign::Stopped);
+            }
+            pending().await
+        };
+        let introduced = tokio::select! {
+            biased;
+            introduced = timeout(Node::STALL + allowance, self.dialer.introduce(tcp)) => introduced?,
+            never = watch => never,
+        };
+        let mut connection = introduced.map_err(|error| match error {
+            WireError::Io(error) => error,
+            refusal => {
+                self.troubles.note_refusal(peer, &refusal);
+                tell(Sign::Stopped);
+                io::Error::other(refusal)
+            }
+        })?;
+        self.troubles.handle_good_call(peer);
+        frame::write(&mut connection, hello).await?;
+        Ok(connection)
+    }
+}
+
+/// Sleeps in steps, so that a stall of our own, or of a machine that we share, counts for little.
+async fn run_for(time: Duration) {
+    for _ in 0..time.div_duration_f32(Node::TICK).ceil() as u32 {
+        sleep(Node::TICK).await;
+    }
+}
