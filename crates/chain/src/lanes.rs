@@ -16,7 +16,6 @@ pub struct Lane {
 
 impl Lane {
     pub const ALL: Self = Self { start: 0, end: CIRCLE };
-    pub const NONE: Self = Self { start: 0, end: 0 };
 
     /// Adjacent lanes of equal width that cover the circle.
     pub fn split(count: usize) -> Vec<Self> {

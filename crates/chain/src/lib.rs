@@ -45,17 +45,10 @@ const fn ms(count: u64) -> Time {
     Time::from_millis(count)
 }
 
-// SWITCHES
-fn ks() -> &'static std::collections::HashMap<String, f64> {
-    static K: std::sync::LazyLock<std::collections::HashMap<String, f64>> = std::sync::LazyLock::new(|| {
-        let all = std::env::var("K").unwrap_or_default();
-        all.split(['+', ',']).filter(|s| !s.is_empty()).map(|s| s.split_once('=').map_or((s.to_owned(), 1.0), |(a, b)| (a.to_owned(), b.parse().unwrap()))).collect()
-    });
-    &K
-}
-pub(crate) fn k(name: &str) -> bool {
-    !ks().is_empty() && ks().contains_key(name)
-}
-pub(crate) fn kv(name: &str, default: f64) -> f64 {
-    if ks().is_empty() { default } else { ks().get(name).copied().unwrap_or(default) }
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_lot_never_changes() {
+        assert_eq!(super::lot(([10, 0, 0, 1], 7400).into(), 0), 0);
+    }
 }

@@ -346,10 +346,7 @@ mod tests {
         }
         let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         assert!(
-            matches!(
-                actions[..],
-                [Action::Send(_, Message::Present), Action::Send(_, Message::Pong)]
-            ),
+            matches!(actions[..], [Action::Send(_, Message::Present), Action::Send(_, Message::Pong)]),
             "{actions:?}"
         );
     }

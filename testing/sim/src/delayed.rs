@@ -25,6 +25,8 @@ pub fn draw_delayed(seed: u64) -> Scenario {
         fleet.window_bytes = (fleet.link * 4.0) as usize;
     }
     let mut scenario = populate(rng, seed, fleet);
-    scenario.script.retain(|(_, step)| !matches!(step, Step::Strike(_, fault, _) if !matches!(fault, Fault::Starve(_))));
+    scenario
+        .script
+        .retain(|(_, step)| !matches!(step, Step::Strike(_, fault, _) if !matches!(fault, Fault::Starve(_))));
     scenario
 }

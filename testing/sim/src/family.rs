@@ -9,8 +9,8 @@ use clap::ValueEnum;
 use rayon::prelude::*;
 
 use crate::{
-    Scenario, crowded::draw_crowded, delayed::draw_delayed, draw, draw::draw_wide, run, sites::draw_sited, uneven::draw_uneven,
-    views::draw_views,
+    Scenario, crowded::draw_crowded, delayed::draw_delayed, draw, draw::draw_wide, run, sites::draw_sited,
+    uneven::draw_uneven, views::draw_views,
 };
 
 #[derive(Clone, Copy, Debug, ValueEnum)]

@@ -105,7 +105,9 @@ impl Network {
     pub fn latency(&self, from: HostId, to: HostId) -> Time {
         let outermost = |host: HostId| self.sites.around(self.rack_of[host]).first();
         let far = |host| self.far_hosts.get(host).copied().unwrap_or_default();
-        self.latency + far(from).max(far(to)) + if outermost(from) == outermost(to) { Time::ZERO } else { self.sites.latency }
+        self.latency
+            + far(from).max(far(to))
+            + if outermost(from) == outermost(to) { Time::ZERO } else { self.sites.latency }
     }
 
     /// When the last byte is through, as the links stand. New shares and refunds move it.

@@ -94,7 +94,11 @@ impl Liveness {
     /// The last round trip, or how long the next has taken so far.
     pub fn delay(&self, now: Time) -> Time {
         let last = self.last_ping.map_or(Time::ZERO, |(_, took)| took.min(FARTHEST));
-        last.max(if self.is_pong_due || self.round_trip.is_none() && !self.has_heard { now - self.pinged } else { Time::ZERO })
+        last.max(if self.is_pong_due || self.round_trip.is_none() && !self.has_heard {
+            now - self.pinged
+        } else {
+            Time::ZERO
+        })
     }
 
     /// The part of the delay that distance and jitter do not explain.
@@ -104,7 +108,9 @@ impl Liveness {
 
     /// One at a time, and not until the handshake is over, which it would measure too.
     pub fn ping(&mut self, now: Time) -> Option<Message> {
-        (self.has_heard && !std::mem::replace(&mut self.is_pong_due, true)).then(|| self.pinged = now).map(|()| Message::Ping)
+        (self.has_heard && !std::mem::replace(&mut self.is_pong_due, true))
+            .then(|| self.pinged = now)
+            .map(|()| Message::Ping)
     }
 
     pub fn their_beat(&self) -> Time {
@@ -118,7 +124,9 @@ impl Liveness {
 
     /// What to send, if anything is due.
     pub fn poll(&mut self, is_anxious: bool, now: Time) -> Option<Message> {
-        if self.pinged + if is_anxious { BEAT } else { self.our_beat * BEATS_PER_PING } <= now && let Some(ping) = self.ping(now) {
+        if self.pinged + if is_anxious { BEAT } else { self.our_beat * BEATS_PER_PING } <= now
+            && let Some(ping) = self.ping(now)
+        {
             return Some(ping);
         }
         (self.spoke + self.our_beat <= now).then(|| self.beat())

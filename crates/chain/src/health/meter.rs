@@ -169,7 +169,9 @@ impl Meter {
             || self.send_cap.is_some_and(|cap| sending > cap * FALLEN);
         let is_trickling = speed < record * FALLEN && !is_excused;
         // A lone chunk can look quick, and each return to planning costs an election. It takes a full rate.
-        self.jammed.take_if(|(at, _)| receiving > record * SLOW || (!is_receiving && sending > record * SLOW) || *at + PENALTY < now);
+        self.jammed.take_if(|(at, _)| {
+            receiving > record * SLOW || (!is_receiving && sending > record * SLOW) || *at + PENALTY < now
+        });
         if self.inward.in_flight() == 0 || receiving > record * FALLEN * 2.0 {
             self.flowed = now;
         }

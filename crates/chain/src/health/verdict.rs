@@ -6,7 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Addr, Time, ms, talk::{Gauge, Lines}, timing::BEAT};
+use crate::{
+    Addr, Time, ms,
+    talk::{Gauge, Lines},
+    timing::BEAT,
+};
 
 /// Under this share of the yardstick a link is slow, and under half of that it cannot pull its weight.
 pub const SLOW: f64 = 0.7;
@@ -61,7 +65,7 @@ impl Grade {
     /// The grade changes once it has differed for as long as the finding asks.
     pub fn update(&mut self, (health, after): (Health, Time), lines: &Lines) {
         self.differs_since = (health != self.health).then(|| self.differs_since.unwrap_or(lines.now));
-        if self.differs_since.take_if(|since| lines.waited(*since) >= after).is_some() && !crate::k("off") {
+        if self.differs_since.take_if(|since| lines.waited(*since) >= after).is_some() {
             self.health = health;
         }
     }
@@ -98,14 +102,14 @@ impl Jury {
         }
         // A loader that waits for a slow one's chunks shows no rate, just when it is most needed as a yardstick.
         *peak = if has_loaders { peak.max(jury.fastest) } else { 0.0 };
-        if is_anyone_starved && !crate::k("nopeak") {
+        if is_anyone_starved {
             jury.fastest = *peak;
         }
         jury
     }
 
     /// The health that this gauge earns, and for how long it must do so. The less is missing, the longer: a verdict
-    /// is passed once the link has cost the loaders their patience and half as much again.
+    /// is passed once the link has cost the loaders their patience.
     pub fn grade(&self, addr: Addr, gauge: &Gauge, is_loading: bool, was: Health) -> (Health, Time) {
         let yardstick = if is_loading { self.fastest } else { self.potential };
         let share = gauge.speed as f64 / yardstick;
@@ -115,7 +119,7 @@ impl Jury {
             _ if is_loading => self.grade_loader(addr, gauge, share, was),
             _ => self.grade_holder(addr, gauge, share, was),
         };
-        (health, if health > was { self.patience.mul_f64(crate::kv("dwell", 1.0) / (1.0 - share)) } else { BEAT * 2 })
+        (health, if health > was { self.patience.div_f64(1.0 - share) } else { BEAT * 2 })
     }
 
     /// With work waiting between two idle links, one of them has failed, and it need not be known which. Nor can a
@@ -124,13 +128,15 @@ impl Jury {
         let is_upstream_idle = gauge.waiting_on.is_some_and(|to| self.trickling.get(&to) == Some(&true));
         let is_proven = (gauge.is_stalled && (is_upstream_idle || gauge.has_backlog))
             || self.awaited.get(&addr) == Some(&true);
-        gauge.is_trickling && (gauge.speed as f64) < self.potential * SLOW && (is_proven || was == Health::Failed)
+        gauge.is_trickling
+            && (gauge.speed as f64) < self.potential * SLOW
+            && (is_proven || was == Health::Failed)
     }
 
     fn grade_loader(&self, addr: Addr, gauge: &Gauge, share: f64, was: Health) -> Health {
         // It knows that its own link is the limit. If it went ungraded, the mate who waits for it would take the blame.
         let is_in_the_way =
-            !crate::k("noway") && gauge.has_any_backlog && gauge.waiting_on.is_none() && self.awaited.contains_key(&addr);
+            gauge.has_any_backlog && gauge.waiting_on.is_none() && self.awaited.contains_key(&addr);
         match () {
             _ if !gauge.has_backlog && !is_in_the_way && was == Health::Good => Health::Good,
             _ if share < SLOW / 2.0 => Health::Slow,
@@ -170,7 +176,14 @@ mod tests {
     }
 
     fn loader(speed: u64) -> Gauge {
-        Gauge { speed, receiving: speed, potential: 1000, patience_ms: 600, has_backlog: true, ..Gauge::default() }
+        Gauge {
+            speed,
+            receiving: speed,
+            potential: 1000,
+            patience_ms: 600,
+            has_backlog: true,
+            ..Gauge::default()
+        }
     }
 
     fn waiter(speed: u64) -> Gauge {
@@ -223,10 +236,11 @@ mod tests {
         use Health::{Failed, Good, Halved, Slow};
         let starved = |speed| Gauge { has_backlog: false, ..loader(speed) };
         for (was, gauge, expected) in [
-            (Good, loader(500), (Halved, 1800)),
-            (Good, loader(250), (Slow, 1200)),
+            (Good, loader(500), (Halved, 1200)),
+            (Good, loader(250), (Slow, 800)),
             (Good, stalled(loader(50)), (Failed, 500)),
-            (Halved, loader(0), (Slow, 900)),
+            (Good, Gauge { has_fallen: true, ..loader(1000) }, (Failed, 0)),
+            (Halved, loader(0), (Slow, 600)),
             (Halved, loader(800), (Good, 500)),
             (Halved, starved(500), (Halved, 500)),
             (Slow, trickling(loader(50)), (Slow, 500)),
@@ -246,7 +260,10 @@ mod tests {
         for at in (0..=1100).step_by(50) {
             assert_eq!(grade.health(), Health::Good);
             lines.advance(ms(at));
-            grade.update((if (400..600).contains(&at) { Health::Good } else { Health::Slow }, ms(500)), &lines);
+            grade.update(
+                (if (400..600).contains(&at) { Health::Good } else { Health::Slow }, ms(500)),
+                &lines,
+            );
         }
         assert_eq!(grade.health(), Health::Slow);
     }

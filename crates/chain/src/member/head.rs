@@ -37,8 +37,6 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
-    /// How long a grant takes to come.
-    pub planner_delay: Time,
     /// Since when we have always had more to read than room to.
     backlogged: Option<Time>,
 }
@@ -66,7 +64,6 @@ impl Default for Head {
             doubted,
             only_borrows: false,
             checked: None,
-            planner_delay: Time::ZERO,
             backlogged: None,
         }
     }
@@ -183,7 +180,8 @@ impl Head {
             .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
             // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
-            let use_lenders = use_lenders && (crate::k("nocap") || traffic.capacity == 0.0 || self.windows().map(Window::bytes).sum::<f64>() < traffic.capacity * GRANT.as_secs_f64());
+            let seconds_asked = self.windows().map(Window::bytes).sum::<f64>() / traffic.capacity;
+            let use_lenders = use_lenders && (traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64());
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
                 break;
             };
@@ -195,12 +193,7 @@ impl Head {
                 channel.paid_until = channel.paid_until.max(now.saturating_sub(RETRY)) + cost;
             }
         }
-        // A planner that is slow to answer lowers our rate, so the wait for it is covered at full speed.
-        let speed = self.windows().map(|window| window.speed(now)).fold(0.0, f64::max);
-        let enough = needs
-            .chunks_in(GRANT, rate)
-            .max(if crate::k("nopdelay") { 0.0 } else { needs.chunks_in(self.planner_delay, speed) })
-            .max(MIN_GRANT_CHUNKS);
+        let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS);
         let is_rested =
             self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));
         let is_busy = self.windows().any(|window| !window.is_empty());

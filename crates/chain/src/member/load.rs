@@ -128,7 +128,7 @@ impl Load {
         let mut ask = 0;
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
-        if backlog <= read_ahead || (self.needs.first.is_some() && !crate::k("noreadon")) {
+        if backlog <= read_ahead || self.needs.first.is_some() {
             ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
             self.head.windows().flat_map(Window::chunks).for_each(|(chunk, _)| self.intake.withdraw(chunk));
         }
@@ -138,21 +138,27 @@ impl Load {
     }
 
     pub fn tick(&mut self, traffic: &Traffic, lines: &mut Lines) {
-        if self.intake.is_crawling(lines.now) && !crate::k("nocrawling") {
+        if self.intake.is_crawling(lines.now) {
             self.watchdog = Watchdog::new(lines.now);
         }
         if self.is_running && self.watchdog.should_ask_again(lines.now) {
             self.intake.ask_again(&self.needs, lines);
         }
         self.head.probe_lenders(self.is_running, lines);
-        self.intake.tick(self.head.own_reads(), self.is_trickling(traffic, lines.now), &self.needs, traffic, lines);
+        self.intake.tick(
+            self.head.own_reads(),
+            self.is_trickling(traffic, lines.now),
+            &self.needs,
+            traffic,
+            lines,
+        );
         if self.intake.can_replace(self.head.own_reads().0, &self.needs, lines) {
             self.head.abandon_reads(lines);
         }
 
         let sources = self.intake.backlogged(lines).count() + usize::from(self.head.is_backlogged(lines));
         self.ceiling = self.ceiling.filter(|ceiling| traffic.speed * SLOW < *ceiling);
-        if sources > 1 && !crate::k("noceiling") {
+        if sources > 1 {
             self.ceiling = Some(traffic.speed);
         }
     }
@@ -167,7 +173,8 @@ impl Load {
         Gauge {
             potential: potential as u64,
             patience_ms: self.needs.patience(traffic).as_millis() as u16,
-            has_backlog: self.intake.is_outpaced(traffic, lines),
+            has_backlog: self.intake.is_outpaced(traffic, lines)
+                || (is_at_ceiling && self.intake.backlogged(lines).count() > 1),
             has_any_backlog: awaited.is_some(),
             waiting_on: awaited.filter(|_| !is_at_ceiling).map(|upstream| upstream.feed().from),
             is_trickling: self.is_trickling(traffic, lines.now),
@@ -179,7 +186,8 @@ impl Load {
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.
     pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
         let culprits = self.intake.culprits(lines).map(|feed| feed.distance == 0);
-        let in_domain = culprits.max().filter(|_| lines.waited_for_answer(self.watchdog.progressed()) > STUCK)?;
+        let in_domain =
+            culprits.max().filter(|_| lines.waited_for_answer(self.watchdog.progressed()) > STUCK)?;
         self.watchdog = Watchdog::new(lines.now);
         Some(in_domain)
     }
@@ -191,7 +199,7 @@ impl Load {
     /// A node with no record may still have seen one upstream do far better than all of them together.
     fn is_trickling(&self, traffic: &Traffic, now: Time) -> bool {
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
-        traffic.is_trickling || (is_alone && !crate::k("noshown") && traffic.speed < self.intake.best_speed(now) * FALLEN)
+        traffic.is_trickling || (is_alone && traffic.speed < self.intake.best_speed(now) * FALLEN)
     }
 
     fn windows(&self) -> impl Iterator<Item = &Window> {

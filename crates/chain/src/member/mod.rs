@@ -13,6 +13,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use self::{blame::OwnBlame, load::Load, seeker::Seeker};
 use crate::{
     Action, Directory, Failure, Note, Outcome, Source, Status, Stock, Time, Traffic, Want,
+    health::FALLEN,
     talk::{Blame, ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
     timing::PENALTY,
     transfer::Outlet,
@@ -73,8 +74,9 @@ impl Member {
         self.traffic.is_jammed
     }
 
+    /// Whether our link works at a sliver of its record, even if what is asked of it does not show that.
     pub fn is_crawling(&self) -> bool {
-        self.traffic.is_trickling || self.traffic.capacity < self.traffic.record.link as f64 * crate::health::FALLEN
+        self.traffic.is_trickling || self.traffic.capacity < self.traffic.record.link as f64 * FALLEN
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -292,7 +294,6 @@ impl Member {
         }
         if let Some(load) = &mut self.load {
             load.head.only_borrows = self.blame.is_some();
-            load.head.planner_delay = self.follower.delay(lines);
             self.follower.ask(load.pump(&self.traffic, lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.outlet.flush(load.is_running.then(|| load.needs.left()), lines);

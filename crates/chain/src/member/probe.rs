@@ -32,7 +32,11 @@ impl Probe {
 
     /// Knocks while the lender is late. One that hangs up has stood aside, and gives no answer either.
     pub fn has_failed(&mut self, lender: Addr, is_late: bool, lines: &mut Lines) -> bool {
-        if let Some(conn) = self.knock.take_if(|_| !is_late || lines.waited_for_answer(self.knocked) > PROOF * 2 || lines.has_stopped(lender, self.knocked)) {
+        if let Some(conn) = self.knock.take_if(|_| {
+            !is_late
+                || lines.waited_for_answer(self.knocked) > PROOF * 2
+                || lines.has_stopped(lender, self.knocked)
+        }) {
             lines.close(conn);
             return is_late;
         }

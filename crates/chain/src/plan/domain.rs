@@ -108,7 +108,10 @@ impl DomainPlanner {
         self.is_sought |= self.roster.present().any(|entry| !entry.standing.is_bystander);
         self.is_dismissed |= !self.is_sought && lines.waited_for_answer(self.born) > DEAD;
         let roll_call = &self.roster.roll_call;
-        if self.is_sought && (!(roll_call.is_over() && roll_call.is_complete()) || (is_tick && self.want() != Want::Nothing)) {
+        if self.is_sought
+            && (!(roll_call.is_over() && roll_call.is_complete())
+                || (is_tick && self.want() != Want::Nothing))
+        {
             self.roster.call_roll(members, lines);
         }
         self.roster.recount();
@@ -194,7 +197,8 @@ impl DomainPlanner {
     fn replan(&mut self, lines: &mut Lines) {
         let mut route = self.route.clone();
         // We know only what our own domain has read, so another's lenders might read a trapped chunk twice.
-        if !self.relief.is_empty() && self.storage_failures() == 0 && self.roster.unblamed().next().is_some() {
+        if !self.relief.is_empty() && self.storage_failures() == 0 && self.roster.unblamed().next().is_some()
+        {
             route.permit.lenders.retain(|lender| self.roster.entries.contains_key(lender));
         }
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &route, &self.border));
@@ -276,7 +280,7 @@ impl DomainPlanner {
         if !self.layout.plans.keys().any(|&addr| is_head(addr)) || !self.roster.roll_call.is_complete() {
             ledger.pool.clear();
         } else if !awaits_census {
-            let held_back = if crate::k("noheld") { Vec::new() } else { permits::held_back(self.roster.entries.values(), is_head, ledger) };
+            let held_back = permits::held_back(self.roster.entries.values(), is_head, ledger);
             let may_read = |addr| is_head(addr) && !held_back.contains(&addr);
             let held_by = |addr| {
                 self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone())

@@ -1,7 +1,11 @@
 //! The fleet planner orders domains into a ring, and shares one read of storage among them. It
 //! talks only to domain planners, and hears of chunks only in batches, as they leave storage.
 
-use std::{cmp::Reverse, collections::{BTreeMap, BTreeSet}, mem};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
@@ -99,16 +103,25 @@ impl FleetPlanner {
 
     /// What may exist somewhere goes only to a domain that has never read it.
     fn grant(&mut self, lines: &mut Lines) {
-        let is_complete = self.roster.roll_call.is_complete() && !self.roster.present().any(|entry| entry.standing.is_incomplete);
-        let mut trapped = if is_complete { self.roster.trapped() } else { ChunkSet::all(self.roster.chunk_count().unwrap_or(0)) };
-        let under_census = if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
+        let is_complete = self.roster.roll_call.is_complete()
+            && !self.roster.present().any(|entry| entry.standing.is_incomplete);
+        let mut trapped = if is_complete {
+            self.roster.trapped()
+        } else {
+            ChunkSet::all(self.roster.chunk_count().unwrap_or(0))
+        };
+        let under_census =
+            if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
         let Roster { entries, ledger, .. } = &mut self.roster;
         trapped.add_all(&ledger.forgone());
         self.forgone = self.forgone.common(&trapped);
         self.forgone.add_all(&ledger.forgone());
         let barred = |addr| {
-            let entry = entries.get(&addr).filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
-            let mut barred = if entry.standing.is_unsure { trapped.clone() } else { entry.declined.common(&trapped) };
+            let entry = entries
+                .get(&addr)
+                .filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
+            let mut barred =
+                if entry.standing.is_unsure { trapped.clone() } else { entry.declined.common(&trapped) };
             barred.add_all(&entry.have);
             barred.add_all(&under_census);
             barred.add_all(&entry.standing.forgone);
@@ -211,7 +224,9 @@ impl FleetPlanner {
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
         let is_abroad = |home: &&Entry| {
             let foreign = permits.iter().filter(|(addr, _)| **addr != home.addr);
-            foreign.flat_map(|(_, permit)| &permit.lenders).any(|lender| home.standing.lenders.contains(lender))
+            foreign
+                .flat_map(|(_, permit)| &permit.lenders)
+                .any(|lender| home.standing.lenders.contains(lender))
         };
         self.lending.extend(self.roster.present().filter(is_abroad).map(|home| home.addr));
 

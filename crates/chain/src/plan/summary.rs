@@ -58,7 +58,8 @@ impl DomainPlanner {
 
     /// A lender says what it has read when it next speaks, and a census makes it speak.
     pub(super) fn is_unsure(&self) -> bool {
-        !self.roster.awaits_census() && self.roster.unanswered().any(|entry| !entry.standing.lenders.is_empty())
+        !self.roster.awaits_census()
+            && self.roster.unanswered().any(|entry| !entry.standing.lenders.is_empty())
     }
 
     fn blame(&self) -> Blame {

@@ -16,8 +16,6 @@ pub struct Follower {
     election: Option<Election>,
     should_elect: bool,
     elected: Time,
-    /// Seniors that have left our knocks unanswered: from when, and until when.
-    silent: BTreeMap<Addr, (Time, Time)>,
     /// Planners that went silent: how often, and until when they may not stand.
     lost: BTreeMap<Addr, (u32, Time)>,
     /// A planner that knows us for its junior, though we do not know it.
@@ -43,7 +41,6 @@ impl Follower {
             election: None,
             should_elect: false,
             elected: Time::ZERO,
-            silent: BTreeMap::new(),
             lost: BTreeMap::new(),
             stranger: None,
             alone_until: None,
@@ -59,11 +56,6 @@ impl Follower {
 
     pub fn planner(&self) -> Option<Addr> {
         self.planner.map(|(addr, _)| addr)
-    }
-
-    /// How long our planner takes to answer.
-    pub fn delay(&self, lines: &Lines) -> Time {
-        self.planner.map_or(Time::ZERO, |(_, conn)| lines.delay(conn))
     }
 
     pub fn is_alone(&self) -> bool {
@@ -95,7 +87,6 @@ impl Follower {
     /// Groups merge under the more senior planner.
     pub fn handle_summon(&mut self, by: Addr, is_senior: bool, directory: &Directory, me: Addr) {
         let seniors = self.seniors(directory);
-        self.silent.remove(&by);
         if seniors.contains(&by) {
             // A junior summoner suggests that it cannot reach ours, or that seniority has changed.
             self.should_elect |= self.planner().is_some_and(|ours| ours != by && ours != seniors[0]);
@@ -120,13 +111,7 @@ impl Follower {
             is_makeshift && self.election.is_none() && self.elected + retry_after(Time::ZERO) < lines.now;
         if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
             let is_shunned = |addr: &Addr| self.lost.get(addr).is_some_and(|&(_, until)| lines.now <= until);
-            // A senior that has long been silent is not knocked on in every election.
-            let is_away = |addr: &Addr| {
-                self.silent.get(addr).is_some_and(|&(first, last)| {
-                    !crate::k("noaway") && last - first > PENALTY / 2 && lines.now < last + retry_after(last - first)
-                })
-            };
-            let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr) && !is_away(addr);
+            let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr);
             self.stranger = self.stranger.filter(|addr| may_stand(addr) && !seniors.contains(addr));
             let seniors = seniors.iter().copied().filter(may_stand);
             self.election = Some(Election::new(self.level, self.stranger, seniors, lines));
@@ -134,13 +119,11 @@ impl Follower {
         let Some((winner, conn)) = self.election.as_mut().and_then(|e| e.poll_winner(lines)) else {
             return false;
         };
-        for addr in self.election.take().iter().flat_map(|election| election.passed_over(winner)) {
-            if self.planner() == Some(addr) {
-                self.shun(addr, lines.now);
-            }
-            self.silent.entry(addr).or_insert((lines.now, lines.now)).1 = lines.now;
+        if let (Some(election), Some(planner)) = (self.election.take(), self.planner())
+            && election.passed_over(winner).any(|addr| addr == planner)
+        {
+            self.shun(planner, lines.now);
         }
-        self.silent.remove(&winner);
         self.elected = lines.now;
         self.stranger.take_if(|stranger| *stranger != winner && !self.should_elect);
         if self.planner() == Some(winner) {
@@ -180,8 +163,16 @@ impl Follower {
         let speeds = |gauge: Gauge| {
             [gauge.speed, gauge.receiving, gauge.potential, gauge.record.link, gauge.record.uplink]
         };
-        let flags =
-            |gauge: Gauge| (gauge.is_trickling, gauge.is_stalled, gauge.has_fallen, gauge.has_backlog, gauge.has_any_backlog, gauge.waiting_on);
+        let flags = |gauge: Gauge| {
+            (
+                gauge.is_trickling,
+                gauge.is_stalled,
+                gauge.has_fallen,
+                gauge.has_backlog,
+                gauge.has_any_backlog,
+                gauge.waiting_on,
+            )
+        };
         let has_moved =
             speeds(self.gauged).into_iter().zip(speeds(new)).any(|(old, new)| old.abs_diff(new) > old / 8);
         if has_moved || flags(self.gauged) != flags(new) {

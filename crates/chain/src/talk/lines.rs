@@ -70,7 +70,22 @@ impl Conn {
 impl Lines {
     pub fn new(me: Addr, outer_now: Time) -> Self {
         let (conns, actions, inbox, lag, round_trip, reported, stopped, now, next_id) = Default::default();
-        Self { me, least: FARTHEST, is_aside: false, is_choked: false, now, outer_now, lag, round_trip, reported, stopped, next_id, conns, actions, inbox }
+        Self {
+            me,
+            least: FARTHEST,
+            is_aside: false,
+            is_choked: false,
+            now,
+            outer_now,
+            lag,
+            round_trip,
+            reported,
+            stopped,
+            next_id,
+            conns,
+            actions,
+            inbox,
+        }
     }
 
     /// Moves the clock, and returns the time since it last moved.
@@ -159,7 +174,8 @@ impl Lines {
 
     fn are_most_late(&self, by: impl Fn(&Conn) -> Time) -> bool {
         let witnesses = || self.conns.values().filter(|conn| conn.is_witness());
-        let late = witnesses().filter(|conn| self.waited(self.now - conn.liveness.delay(self.now)) >= by(conn));
+        let late =
+            witnesses().filter(|conn| self.waited(self.now - conn.liveness.delay(self.now)) >= by(conn));
         late.count() > (witnesses().count() / 2).max(1)
     }
 
@@ -247,7 +263,9 @@ impl Lines {
         if !self.is_choked {
             self.conns.values_mut().for_each(|conn| conn.liveness.note_distance());
         }
-        let due = self.conns.iter_mut().filter_map(|(&id, conn)| Some((id, conn.liveness.poll(self.is_choked && conn.is_witness(), self.now)?)));
+        let due = self.conns.iter_mut().filter_map(|(&id, conn)| {
+            Some((id, conn.liveness.poll(self.is_choked && conn.is_witness(), self.now)?))
+        });
         for (id, message) in Vec::from_iter(due) {
             self.send(id, message);
         }
@@ -257,9 +275,13 @@ impl Lines {
             self.round_trip = *all.select_nth_unstable(last / 2).1;
             self.least = self.least.min(self.round_trip);
         }
-        let to_planners = self.conns.values().filter(|conn| matches!(conn.role, Role::Follower(_)) && conn.liveness.last_ping().is_some());
+        let to_planners = self
+            .conns
+            .values()
+            .filter(|conn| matches!(conn.role, Role::Follower(_)) && conn.liveness.last_ping().is_some());
         self.reported = to_planners.filter_map(|conn| conn.liveness.least()).fold(self.reported, Time::max);
-        let dead: Vec<_> = self.conns.keys().copied().filter(|&id| self.overdue(id) + IDLE_BEAT > PROOF).collect();
+        let dead: Vec<_> =
+            self.conns.keys().copied().filter(|&id| self.overdue(id) + IDLE_BEAT > PROOF).collect();
         self.inbox.extend(dead.into_iter().map(Event::Closed));
     }
 

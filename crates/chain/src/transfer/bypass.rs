@@ -21,7 +21,7 @@ pub fn is_needed(standby: &Upstream, all: &[Upstream], traffic: &Traffic, now: T
         return false;
     }
     // A slow node in another domain pays back what it takes from our exit there.
-    if !crate::k("nopayback") && feed.distance > 0 && capacity < traffic.speed * SLOW {
+    if feed.distance > 0 && capacity < traffic.speed * SLOW {
         return true;
     }
     let mut alike =
@@ -84,7 +84,7 @@ mod tests {
         let all = [(0, 0, primary), (1, distance, 1000)].map(|(rank, distance, capacity)| {
             let mut upstream =
                 Upstream::new(Feed { distance, ..Feed::in_ring(([10, 0, 0, rank], 1).into(), rank) });
-            let allowance = Allowance { limit: None, capacity };
+            let allowance = Allowance { capacity, ..Allowance::ALL };
             let offer =
                 Offer { chunks: ChunkSet::all(1), sole: ChunkSet::default(), left: Some(9), allowance };
             upstream.handle_message(Message::Offer(offer), &Needs::of_chunks(10), Time::ZERO);

@@ -31,7 +31,9 @@ impl Drain {
             Self::Idle | Self::Far(_) => Self::Draining(lines.now),
             Self::Draining(since) => match lines.ping(conn) {
                 _ if lines.waited(lines.now - lines.delay(conn)) > PROOF => Self::Fallen,
-                Some((sent, took)) if sent >= since && took < SLACK && lines.waited(since) > Time::ZERO => Self::Fallen,
+                Some((sent, took)) if sent >= since && took < SLACK && lines.waited(since) > Time::ZERO => {
+                    Self::Fallen
+                }
                 Some((sent, _)) if sent >= since + STALL => Self::Far(lines.now + PENALTY),
                 _ => *self,
             },

@@ -144,7 +144,7 @@ impl Intake {
             let upstream = &self.upstreams[place];
             let spare = upstream.allowance().limit.unwrap_or(0) as f64;
             is_stopped[kind] |=
-                !crate::k("nostopped") && is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
+                is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -202,12 +202,13 @@ impl Intake {
         self.upstreams.iter().filter(|upstream| upstream.is_backlogged(lines))
     }
 
-    /// Whether one of them is in our own domain, and has a faster link than ours.
+    /// Whether one of them is in our own domain, has a faster link than ours, and is not using it.
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
-        let is_ring = |up: &&Upstream| up.feed().distance == 0 && (up.feed().is_meshed || (up.is_primary() && (up.allowance().is_underused || crate::k("nounder"))));
-        self.backlogged(lines)
-            .filter(is_ring)
-            .any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
+        let is_ring = |up: &&Upstream| {
+            up.feed().distance == 0
+                && (up.feed().is_meshed || (up.is_primary() && up.allowance().is_underused))
+        };
+        self.backlogged(lines).filter(is_ring).any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -257,7 +258,9 @@ impl Intake {
     /// A fault is noted after two seconds of silence at the earliest, so these have failed as promise 5 has it.
     fn faulty(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
         let has_lasted = |up: &&Upstream| {
-            up.fault().is_some_and(|(since, why)| lines.waited_for_answer(since) > if why == Trouble::Corrupt { DEAD } else { STALL })
+            up.fault().is_some_and(|(since, why)| {
+                lines.waited_for_answer(since) > if why == Trouble::Corrupt { DEAD } else { STALL }
+            })
         };
         self.upstreams.iter().filter(|upstream| !upstream.is_retired()).filter(has_lasted)
     }
@@ -269,14 +272,13 @@ impl Intake {
 
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
         let (feed, now) = (from.feed(), lines.now);
-        if from.ready().is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines)
-        {
+        if from.ready().is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines) {
             return None;
         }
         let others = || self.upstreams.iter().filter(|other| other.feed().from != feed.from);
         // With several links in use, each should carry what no other has.
         let mut rare = ChunkSet::default();
-        if !crate::k("norare") && (feed.is_meshed || self.bypass.is_on() || feed.distance > 1) {
+        if feed.is_meshed || self.bypass.is_on() || feed.distance > 1 {
             rare = from.ready().clone();
             others()
                 .filter(|other| !other.allowance().is_zero())
@@ -287,7 +289,7 @@ impl Intake {
         let chunk = match &needs.first {
             // Storage is read far ahead of the links, so what it has just given would put off what the reader needs.
             Some(first) => order.pick(from, [first].into_iter().chain(urgent)),
-            None => order.pick(from, [from.sole()].into_iter().filter(|_| !crate::k("nosole")).chain(urgent).chain([&rare])),
+            None => order.pick(from, [from.sole()].into_iter().chain(urgent).chain([&rare])),
         }?;
 
         // What a nearer upstream has must not cross a site's link.
@@ -298,7 +300,7 @@ impl Intake {
                 .any(|other| other.is_usable(lines) && other.ready().contains(chunk));
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
         let is_in_the_way =
-            !crate::k("noinway") && self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
+            self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
         (!is_at_hand && !is_in_the_way).then_some(chunk)
     }
 
@@ -311,7 +313,10 @@ impl Intake {
                 Order::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
             }
             _ if is_shared => Order::Random(lot()),
-            _ if !crate::k("noends") && self.urgency.lacks().next().is_some() && self.is_outpaced(traffic, lines) => if needs.first.is_some() { Order::Highest } else { Order::Newest },
+            // The node that goes around us starts at the old end, so what we relay is not what it has fetched already.
+            _ if self.urgency.is_giving_way() && self.is_outpaced(traffic, lines) => {
+                if needs.first.is_some() { Order::Highest } else { Order::Newest }
+            }
             _ if needs.first.is_some() => Order::Lowest,
             _ => Order::Oldest,
         }
@@ -387,7 +392,7 @@ mod tests {
         let feeds: Vec<_> = (1..=count).map(|rank| Feed::in_ring(addr(rank), rank)).collect();
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut intake, allowance) =
-            (Intake::default(), Allowance { limit: Some(spare), capacity: 1_000_000 });
+            (Intake::default(), Allowance { limit: Some(spare), capacity: 1_000_000, ..Allowance::ALL });
         intake.set_feeds(&feeds, &needs, &mut lines);
         for feed in feeds {
             let all = Offer { chunks: ChunkSet::all(100), sole: ChunkSet::default(), left: None, allowance };

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::window::Window;
-use crate::{Action, Source, Time, Traffic, kv, talk::Lines, timing::{BEAT, IDLE_BEAT}};
+use crate::{
+    Action, Source, Time, Traffic,
+    talk::Lines,
+    timing::{BEAT, IDLE_BEAT},
+};
 
 /// Chains' own delays put a node up to this share of a version behind another, or this many chunks.
 const LEVEL: (u32, u32) = (64, 8);
@@ -56,7 +60,7 @@ impl Needs {
 
     /// How much time a slow node may cost before anything is done about it: a hiccup, and a hundredth of what is left.
     pub fn patience(&self, traffic: &Traffic) -> Time {
-        BEAT.mul_f64(kv("pat", 1.0)) + (self.time_left(traffic) / kv("pdiv", 100.0) as u32).min(IDLE_BEAT)
+        BEAT + (self.time_left(traffic) / 100).min(IDLE_BEAT)
     }
 
     pub fn mean_chunk_bytes(&self) -> f64 {

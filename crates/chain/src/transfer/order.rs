@@ -10,6 +10,7 @@ pub enum Order {
     Oldest,
     /// For a reader that takes files as they land.
     Lowest,
+    /// The opposites of those two, for a slow node.
     Newest,
     Highest,
     /// By this lot, so that nodes which share a source come to have different chunks to give each other.
@@ -36,8 +37,8 @@ impl Order {
             Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),
             Self::Random(lot) => candidates.select((lot % candidates.len().max(1)) as u32),
             Self::Lowest => candidates.min(),
-            Self::Highest => candidates.iter().last(),
-            Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).iter().last(),
+            Self::Highest => candidates.max(),
+            Self::Newest => from.batches().rev().find_map(overlap).as_ref().unwrap_or(candidates).max(),
         }
     }
 }
@@ -68,8 +69,8 @@ mod tests {
 
     #[test]
     fn each_order_starts_at_its_own_end() {
-        let orders = [Order::Oldest, Order::Lowest, Order::Random(37)];
-        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 0, 7]);
+        let orders = [Order::Oldest, Order::Lowest, Order::Newest, Order::Highest, Order::Random(37)];
+        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 0, 19, 29, 7]);
     }
 
     #[test]

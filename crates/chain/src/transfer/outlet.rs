@@ -12,10 +12,12 @@ use super::{
 use crate::{
     Addr, Node, Time, Traffic,
     health::Shortfall,
-    k,
     talk::{ConnId, Feed, Lines, Message, Offer},
     timing::BEAT,
 };
+
+/// Once primaries use this share of our upload again, standbys must wait for a new shortfall.
+const FULL: f64 = 0.9;
 
 #[derive(Default)]
 pub struct Outlet {
@@ -72,12 +74,13 @@ impl Outlet {
         let standbys = self.subscribers.values().filter(|subscriber| subscriber.feed.is_standby());
         let used = traffic.sending - standbys.map(|standby| traffic.served_to(standby.addr)).sum::<f64>();
         // Every node sends one copy and receives one. So what we did not receive, nobody could have taken.
-        let supply = if patience.is_some() { traffic.receiving.min(traffic.capacity) } else { traffic.capacity };
+        let supply =
+            if patience.is_some() { traffic.receiving.min(traffic.capacity) } else { traffic.capacity };
         let lost = self.shortfall.add(1.0 - (supply - used) / traffic.capacity.max(1.0), now);
-        if self.is_open && used > traffic.capacity * crate::kv("full", 0.9) {
+        if self.is_open && used > traffic.capacity * FULL {
             (self.shortfall, self.is_open) = Default::default();
         } else {
-            self.is_open = lost > patience.unwrap_or(BEAT).max(traffic.memory) && !k("off");
+            self.is_open = lost > patience.unwrap_or(BEAT).max(traffic.memory);
         }
         self.share_upload(traffic, now);
     }
@@ -96,7 +99,7 @@ impl Outlet {
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = Allowance::of(claim, &claims, traffic);
             subscriber.allowance.is_underused = self.is_open;
-            if claim.feed.is_standby() && ((is_on_trial && !crate::k("notrial")) || !self.is_open) {
+            if claim.feed.is_standby() && (is_on_trial || !self.is_open) {
                 subscriber.allowance.limit = Some(0);
             }
         }
@@ -157,5 +160,41 @@ impl Subscriber {
         self.allowance.is_zero() != told.is_zero()
             || (has_chunks && !is_loading)
             || (is_due && (has_chunks || self.allowance.differs_from(told)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    /// The milliseconds at which a standby is allowed anything, while we receive and our successor takes these rates of 1,000.
+    fn allowed(rates: impl Fn(u64) -> (f64, f64)) -> Vec<u64> {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (mut outlet, idle) = (Outlet::default(), Traffic { capacity: 1000.0, ..Traffic::default() });
+        for rank in [0, 1] {
+            let feed = Feed::in_ring(addr(9), rank);
+            outlet.subscribe(ConnId(rank.into()), addr(rank), feed, &ChunkSet::default(), &idle, Time::ZERO);
+        }
+        let is_allowed = |&at: &u64| {
+            let (receiving, sending) = rates(at);
+            let traffic = Traffic { receiving, sending, served: vec![(addr(0), sending)], ..idle.clone() };
+            outlet.watch(Some(ms(500)), &traffic, ms(at));
+            !outlet.subscribers[&ConnId(1)].allowance.is_zero()
+        };
+        (0..10_000).step_by(50).filter(is_allowed).collect()
+    }
+
+    #[test]
+    fn a_gap_in_our_own_supply_or_a_little_to_spare_lets_no_standby_in() {
+        assert_eq!(allowed(|_| (100.0, 100.0)), []);
+        assert_eq!(allowed(|_| (1000.0, 860.0)), []);
+    }
+
+    #[test]
+    fn standbys_come_in_once_the_successor_has_cost_our_patience_and_must_wait_again_after_it_recovers() {
+        let is_stopped = |at| at < 1000 || (2000..2400).contains(&at);
+        let allowed = allowed(|at| (1000.0, if is_stopped(at) { 0.0 } else { 1000.0 }));
+        assert_eq!((allowed.first(), allowed.last()), (Some(&600), Some(&950)));
     }
 }

@@ -50,12 +50,10 @@ impl Allowance {
         let spare = capacity - (other_versions + all.iter().map(claimed).sum::<f64>()) * (1.0 + NOISE);
         let limit = match claim.feed {
             Feed { is_meshed: true, .. } | Feed { rank: 0, distance: 0, .. } => None,
-            Feed { rank: 0, .. } if crate::k("nodue") => None,
             Feed { rank: 0, .. } => {
                 Some(spare.max(due(claim))).filter(|&limit| limit < capacity * (1.0 - NOISE))
             }
-            _ if !crate::k("many") && all.iter().filter(|other| other.feed.is_standby() && precedence(other) < precedence(claim)).map(|other| other.rate).sum::<f64>() > capacity * 0.15 => Some(0.0),
-            _ if crate::k("nolane") => Some(spare.max(0.0)),
+            // Many importers may stand by at once, and each needs only its lane.
             _ => Some(spare.min(due(claim)).max(0.0)),
         };
         Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64, is_underused: false }
@@ -83,7 +81,7 @@ mod tests {
     use crate::lanes::Lane;
 
     /// The limits of a successor, an importer of a quarter, and two standbys, when they take these rates of 1,000.
-    fn limits(was: Allowance, rates: [f64; 4], other_versions: f64) -> Vec<Option<u64>> {
+    fn limits(rates: [f64; 4], other_versions: f64) -> Vec<Option<u64>> {
         let quarter = Lane::split(4)[0];
         let feeds = [(0, 0, Lane::ALL), (0, 1, quarter), (1, 0, Lane::ALL), (2, 0, Lane::ALL)];
         let claim = |(n, (rank, distance, lane)): (usize, (u8, u8, Lane))| {
@@ -94,34 +92,22 @@ mod tests {
         let served = claims.iter().map(|claim| (claim.by, claim.rate)).collect();
         let sending = other_versions + rates.iter().sum::<f64>();
         let traffic = Traffic { capacity: 1000.0, sending, served, ..Traffic::default() };
-        claims.iter().map(|claim| was.next(claim, &claims, &traffic).limit).collect()
+        claims.iter().map(|claim| Allowance::of(claim, &claims, &traffic).limit).collect()
     }
 
     #[test]
     fn nothing_is_spare_in_a_healthy_ring() {
-        assert_eq!(
-            limits(Allowance::ALL, [750.0, 250.0, 0.0, 0.0], 0.0),
-            [None, Some(275), Some(0), Some(0)]
-        );
+        assert_eq!(limits([750.0, 250.0, 0.0, 0.0], 0.0), [None, Some(275), Some(0), Some(0)]);
     }
 
     #[test]
     fn what_a_slow_successor_leaves_goes_to_the_nearest_who_wants_it() {
-        assert_eq!(limits(Allowance::NONE, [150.0, 250.0, 0.0, 0.0], 0.0)[2..], [Some(580), Some(580)]);
-        assert_eq!(limits(Allowance::ALL, [150.0, 250.0, 580.0, 0.0], 0.0)[2..], [Some(580), Some(0)]);
-    }
-
-    #[test]
-    fn a_little_to_spare_keeps_a_bypass_going_and_does_not_start_one() {
-        assert_eq!(limits(Allowance::ALL, [550.0, 250.0, 0.0, 0.0], 0.0)[2], Some(160));
-        assert_eq!(limits(Allowance::NONE, [550.0, 250.0, 0.0, 0.0], 0.0)[2], Some(0));
+        assert_eq!(limits([150.0, 250.0, 0.0, 0.0], 0.0)[2..], [Some(580), Some(580)]);
+        assert_eq!(limits([150.0, 250.0, 580.0, 0.0], 0.0)[2..], [Some(580), Some(0)]);
     }
 
     #[test]
     fn other_versions_come_before_standbys() {
-        assert_eq!(
-            limits(Allowance::ALL, [150.0, 250.0, 0.0, 0.0], 600.0),
-            [None, Some(275), Some(0), Some(0)]
-        );
+        assert_eq!(limits([150.0, 250.0, 0.0, 0.0], 600.0), [None, Some(275), Some(0), Some(0)]);
     }
 }

@@ -138,7 +138,8 @@ impl Upstream {
 
     /// `is_trickling` if our node gets next to nothing, from anywhere.
     pub fn tick(&mut self, is_trickling: bool, record: f64, needs: &Needs, lines: &mut Lines) {
-        let round_trip = self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
+        let round_trip =
+            self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
         self.window.set_conditions(round_trip, record, self.feed.is_meshed);
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_busy = !self.window.is_empty() || self.drain.is_on();

@@ -5,9 +5,8 @@
 //! lacks. The word is passed up until it reaches a node that is not behind. A latecomer thus joins
 //! the chunks that are flowing now, and goes back for the rest when those above it have finished.
 //!
-//! That puts off its first files, which stops an early reader altogether. So an early load gives way only after a
-//! setback of its own. One that was merely kept waiting stays in order, since the others would wait no longer for it
-//! than it must itself.
+//! That puts off its first files, which stops an early reader altogether. So an early load gives way only when it is far
+//! behind. One that was merely kept waiting stays in order, since the others wait no longer for it than it must itself.
 
 use std::collections::BTreeMap;
 
@@ -18,13 +17,13 @@ use crate::{
     Time,
     talk::{ConnId, Lack},
     timing::{IDLE_BEAT, STALL},
-    kv,
 };
 
 /// Bounds a message. The least urgent are merged into one.
 const MAX_LACKS: usize = 12;
-/// An early load gives way once it is behind by this share of the version. Others wait for a node that is not.
-const EARLY_SHARE: u32 = 10;
+/// An early load gives way once it is behind by one of these shares of the version: the first after a setback of its
+/// own, and the second whatever the cause.
+const EARLY_SHARES: (u32, u32) = (10, 5);
 
 #[derive(Default)]
 pub struct Urgency {
@@ -48,13 +47,12 @@ impl Urgency {
     pub fn refresh(&mut self, needs: &Needs, now: Time) {
         self.heard.retain(|_, (at, _)| now < *at + IDLE_BEAT);
         let mut heard: Vec<_> = self.heard.values().flat_map(|(_, lacks)| lacks).collect();
-        let least = match (&needs.first, self.setback) {
-            (None, _) => 0,
-            (Some(_), Some(at)) if now < at + STALL => needs.manifest.chunk_count() / kv("late", EARLY_SHARE.into()) as u32,
-            (Some(_), _) => u32::MAX,
+        let has_setback = self.setback.is_some_and(|at| now < at + STALL);
+        let least = match () {
+            // Once it has begun to give way, it has chunks to go back for in any case.
+            _ if needs.first.is_none() || self.is_giving_way() => 0,
+            _ => needs.manifest.chunk_count() / if has_setback { EARLY_SHARES.0 } else { EARLY_SHARES.1 },
         };
-        // Once it has begun to give way, it has chunks to go back for in any case.
-        let least = if self.lacks.is_empty() { least } else { 0 };
         heard.retain(|lack| needs.is_behind(needs.left(), lack.left) && needs.left() - lack.left >= least);
         if !heard.is_empty() {
             self.setback = Some(now);
@@ -78,12 +76,16 @@ impl Urgency {
     /// What those ahead of an upstream with `left` to go, ourselves included, are waiting for it to have.
     pub fn pass_on(&self, left: u32, awaited: impl FnOnce() -> ChunkSet, needs: &Needs) -> Vec<Lack> {
         let theirs = self.lacks.iter().map(|lack| (lack.left, &lack.chunks));
-        let is_putting_off = needs.first.is_some() && !self.lacks.is_empty();
+        let is_putting_off = needs.first.is_some() && self.is_giving_way();
         let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
         let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };
         let lacks = ahead.map(|(left, chunks)| Lack { left, chunks: chunks.common(&awaited) });
         lacks.filter(|lack| !lack.chunks.is_empty()).collect()
+    }
+
+    pub fn is_giving_way(&self) -> bool {
+        !self.lacks.is_empty()
     }
 
     /// Most urgent first.
@@ -98,7 +100,7 @@ impl Urgency {
 
     /// Whether others are waiting on us, and none of them for this chunk.
     pub fn can_wait(&self, chunk: ChunkId) -> bool {
-        !self.lacks.is_empty() && !self.lacks().any(|lack| lack.contains(chunk))
+        self.is_giving_way() && !self.lacks().any(|lack| lack.contains(chunk))
     }
 }
 
@@ -119,6 +121,19 @@ mod tests {
         let urgency = hurried(&[(100, 100..200), (20, 180..200), (198, 2..200)], &needs);
         assert_eq!(Vec::from_iter(urgency.lacks().map(|lack| lack.min())), [Some(180), Some(100)]);
         assert!(urgency.can_wait(50) && !urgency.can_wait(150));
+    }
+
+    #[test]
+    fn an_early_load_gives_way_only_if_far_behind_and_sooner_after_a_setback() {
+        let needs = Needs { first: Some(ChunkSet::default()), ..Needs::of_chunks(200) };
+        let gives_way = |behind: u32, has_setback: bool| {
+            let mut urgency = Urgency { setback: has_setback.then_some(Time::ZERO), ..Urgency::default() };
+            let lack = Lack { left: 200 - behind, chunks: (behind..200).collect() };
+            urgency.handle_hurry(ConnId(1), vec![lack], &needs, Time::ZERO);
+            urgency.is_giving_way()
+        };
+        assert_eq!([15, 30, 50].map(|behind| gives_way(behind, true)), [false, true, true]);
+        assert_eq!([15, 30, 50].map(|behind| gives_way(behind, false)), [false, false, true]);
     }
 
     #[test]

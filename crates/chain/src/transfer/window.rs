@@ -6,9 +6,10 @@ use chainload_model::ChunkId;
 
 use crate::{
     Time,
-    health::{Rate, Speed},
+    health::{FALLEN, Rate, Speed},
     ms,
     plan::MESH_WIDTH,
+    timing::FARTHEST,
 };
 
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
@@ -51,14 +52,16 @@ impl Window {
 
     /// The bytes in flight that sustain this speed.
     pub fn bytes_for(&self, speed: f64) -> f64 {
-        let slack = speed * SLACK.as_secs_f64() * crate::kv("slack", 1.0)
-            + (crate::kv("q", 1.0) * speed * (self.queueing * 2).as_secs_f64()).min(self.least_bytes.max(self.speed.chunk_bytes() * MAX_QUEUEING_CHUNKS));
+        let slack = speed * SLACK.as_secs_f64()
+            + (speed * (self.queueing * 2).as_secs_f64())
+                .min(self.least_bytes.max(self.speed.chunk_bytes() * MAX_QUEUEING_CHUNKS));
         let share = if self.is_one_of_many { MESH_WIDTH as f64 } else { 1.0 };
         speed * self.fastest.unwrap_or_default().as_secs_f64() + slack / share
     }
 
     pub fn set_conditions(&mut self, queueing: Time, record: f64, is_one_of_many: bool) {
-        self.least_bytes = if crate::k("nofloor") || queueing >= crate::timing::FARTHEST { 0.0 } else { record * crate::health::FALLEN * 1.5 * queueing.as_secs_f64() };
+        self.least_bytes =
+            if queueing < FARTHEST { record * FALLEN * 1.5 * queueing.as_secs_f64() } else { 0.0 };
         (self.queueing, self.is_one_of_many) = (queueing, is_one_of_many);
     }
 

@@ -23,9 +23,9 @@ use chainload_registry::{Peer, View};
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
-    peers::call::Sign,
     Count, RelayError, Shared, Supplier, TransferStatus,
     origin::{restorer::Restorer, storage::Origin},
+    peers::call::Sign,
     peers::{manifests::fetch_manifest, pipe::Pipe, protocol::Hello},
     session::{
         control::Control,
@@ -290,7 +290,8 @@ impl Session {
                         Sign::Stopped => Event::Stopped(peer),
                     }));
                 };
-                let connect = async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
+                let connect =
+                    async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
                 self.controls.insert(conn, Control::start(conn, connect, inbox, self.shared.clone()));
             }
             Action::Send(conn, message) => {

@@ -48,7 +48,8 @@ impl World<'_> {
         self.connections.insert(number, Connection { model, ends, was_abandoned: false });
         self.transfer(host, model).connections.insert(id, (number, 0));
         let round_trip = self.round_trip(host, to);
-        self.agenda.after(round_trip, Due::Agent(host, Task::Dialled { model, number, id, to, has_waited: false }));
+        self.agenda
+            .after(round_trip, Due::Agent(host, Task::Dialled { model, number, id, to, has_waited: false }));
     }
 
     /// What the kernel of `to` makes known: that it is there, and a second later whether its agent has run.
@@ -60,31 +61,37 @@ impl World<'_> {
             return;
         }
         let (callee, wait) = (&self.hosts[to], ms(1000) + self.round_trip(host, to) * 4);
-        if !callee.is_running || (has_waited && callee.pauses > 0 && callee.paused_at + wait <= self.agenda.now) {
+        if !callee.is_running
+            || (has_waited && callee.pauses > 0 && callee.paused_at + wait <= self.agenda.now)
+        {
             self.tell(host, model, Event::Stopped(addr_of(to)));
         } else if is_open && !has_waited {
             if callee.pauses > 0 {
-                self.agenda.after(wait, Due::Agent(host, Task::Dialled { model, number, id, to, has_waited: true }));
+                self.agenda
+                    .after(wait, Due::Agent(host, Task::Dialled { model, number, id, to, has_waited: true }));
             }
             self.tell(host, model, Event::Reached(id));
         }
     }
 
     fn round_trip(&self, from: HostId, to: HostId) -> Time {
-        let wait = self.network.wait(from, to, self.agenda.now) + self.network.wait(to, from, self.agenda.now);
+        let wait =
+            self.network.wait(from, to, self.agenda.now) + self.network.wait(to, from, self.agenda.now);
         self.network.latency(from, to) * 2 + wait + self.held_for(from).max(self.held_for(to))
     }
 
     /// In one period of five, a host's packets are held up for a while, as when TCP backs off behind a full queue.
     fn held_for(&self, host: HostId) -> Time {
         const PERIOD_MS: u64 = 10_000;
-        let (longest, now) = (self.scenario.fleet.longest_hold.as_millis() as u64, self.agenda.now.as_millis() as u64);
+        let (longest, now) =
+            (self.scenario.fleet.longest_hold.as_millis() as u64, self.agenda.now.as_millis() as u64);
         if longest == 0 {
             return Time::ZERO;
         }
         // Holds begin together, or two in a row would be a silence of more than five seconds.
         let period = self.scenario.seed << 32 ^ (now / PERIOD_MS);
-        let from = now / PERIOD_MS * PERIOD_MS + fastrand::Rng::with_seed(period).u64(2000..PERIOD_MS - longest);
+        let from =
+            now / PERIOD_MS * PERIOD_MS + fastrand::Rng::with_seed(period).u64(2000..PERIOD_MS - longest);
         let rng = &mut fastrand::Rng::with_seed(period ^ (host as u64 + 1) << 20);
         let until = from + rng.u64(..longest);
         if rng.u8(..5) == 0 && now >= from { ms(until.saturating_sub(now)) } else { Time::ZERO }
@@ -184,7 +191,8 @@ impl World<'_> {
 
     fn post(&mut self, number: u64, side: usize, sent: Time, message: Option<Message>) {
         let [from, to] = self.connection(number).ends.each_ref().map(|end| end.host);
-        let (latency, jitter) = (self.network.latency(from, to), self.up_to(self.scenario.fleet.latency.min(MAX_JITTER)));
+        let (latency, jitter) =
+            (self.network.latency(from, to), self.up_to(self.scenario.fleet.latency.min(MAX_JITTER)));
         let sent = sent.max(self.agenda.now + self.held_for(from).max(self.held_for(to)));
         let end = self.end(number, side);
         let handshake = if end.state == State::Unaccepted { latency * 4 } else { Time::ZERO };

@@ -3,8 +3,9 @@
 use chainload_model::ChunkSet;
 
 use crate::{
-    Addr, Time, Want, lot,
+    Addr, Time, Want,
     health::{Grade, Health},
+    lot,
     talk::{ConnId, Gauge, Standing},
 };
 

@@ -150,7 +150,8 @@ impl Roster {
     }
 
     pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
-        let is_absent = |addr: &&Addr| self.entries.get(addr).is_none_or(|entry| entry.health == Health::Silent);
+        let is_absent =
+            |addr: &&Addr| self.entries.get(addr).is_none_or(|entry| entry.health == Health::Silent);
         let unlisted = self.entries.keys().filter(is_absent).filter(|addr| !known.contains(addr));
         let absent: Vec<_> = known.iter().filter(is_absent).chain(unlisted).copied().collect();
         self.roll_call.poll(&absent, known, lines);

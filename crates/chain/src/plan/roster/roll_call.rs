@@ -98,7 +98,8 @@ impl RollCall {
             }
             let is_senior =
                 by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
-            let round_trip_ms = if lines.is_aside { 0 } else { lines.typical_round_trip().as_millis() as u16 };
+            let round_trip_ms =
+                if lines.is_aside { 0 } else { lines.typical_round_trip().as_millis() as u16 };
             let summon = Message::Summon { level: self.level, planner: lines.me, is_senior, round_trip_ms };
             let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);
             let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
@@ -106,7 +107,9 @@ impl RollCall {
         }
         self.is_complete |= self.absent.iter().all(|(&addr, call)| {
             // One that answers at once follows another planner, and may be keeping away from us for a while.
-            let is_elsewhere = call.is_present == Some(true) && call.round_trip < BEAT && lines.waited(call.first_at) < PENALTY * 3 / 4;
+            let is_elsewhere = call.is_present == Some(true)
+                && call.round_trip < BEAT
+                && lines.waited(call.first_at) < PENALTY * 3 / 4;
             !is_elsewhere && self.has_failed(addr, call.first_at, lines)
         });
         // Missing a domain only costs a second copy, so the fleet planner is less patient.

@@ -33,10 +33,18 @@ impl Roster {
             let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
             let late = lines.waited_for_answer(lines.now - delay);
             // A link that trickles answers late again as soon as it has work.
-            let is_suspect = late > IDLE_BEAT || (entry.gauge.is_trickling && (entry.is_suspect || late > BEAT) && !crate::k("nostick"));
+            let is_suspect =
+                late > IDLE_BEAT || (entry.gauge.is_trickling && (entry.is_suspect || late > BEAT));
             let health = match () {
-                _ if is_silent && late > IDLE_BEAT && self.roll_call.has_failed(entry.addr, entry.heard, lines) => Health::Dead,
-                _ if is_silent && (entry.is_closed || entry.grade.health() != Health::Failed) => Health::Silent,
+                _ if is_silent
+                    && late > IDLE_BEAT
+                    && self.roll_call.has_failed(entry.addr, entry.heard, lines) =>
+                {
+                    Health::Dead
+                }
+                _ if is_silent && (entry.is_closed || entry.grade.health() != Health::Failed) => {
+                    Health::Silent
+                }
                 _ if entry.outcast_until.is_some() => Health::Outcast,
                 _ if is_suspect => entry.grade.health().max(Health::Slow),
                 _ => entry.grade.health(),
@@ -69,7 +77,8 @@ impl Roster {
             }
             Health::Silent if !entry.is_suspect || !entry.is_counted => entry.trapped = was.1.clone(),
             _ if is_trap || entry.is_suspect => {
-                (entry.is_counted, entry.trapped) = (true, self.ledger.forgo(addr, &ChunkSet::all(MAX_CHUNKS)));
+                (entry.is_counted, entry.trapped) =
+                    (true, self.ledger.forgo(addr, &ChunkSet::all(MAX_CHUNKS)));
                 self.lost.add_all(&entry.trapped);
                 entry.trapped.add_all(&entry.have);
             }

@@ -31,10 +31,7 @@ impl Border {
     }
 
     pub fn unreachable(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
-        self.upstream
-            .iter()
-            .filter(|(_, n)| lines.waited_for_answer(n.heard) > PROOF)
-            .map(|(&addr, _)| addr)
+        self.upstream.iter().filter(|(_, n)| lines.waited_for_answer(n.heard) > PROOF).map(|(&addr, _)| addr)
     }
 
     /// Returns whether an upstream domain's exits have changed.
@@ -62,7 +59,13 @@ impl Border {
             gone.conn.into_iter().for_each(|conn| lines.close(conn));
         }
         for &addr in domains() {
-            let new = Neighbour { conn: None, dialled: None, has_answered: false, heard: lines.now, exits: Vec::new() };
+            let new = Neighbour {
+                conn: None,
+                dialled: None,
+                has_answered: false,
+                heard: lines.now,
+                exits: Vec::new(),
+            };
             let neighbour = self.upstream.entry(addr).or_insert(new);
             let heard = neighbour.conn.and_then(|conn| lines.heard(conn)).filter(|_| neighbour.has_answered);
             neighbour.heard = heard.unwrap_or(neighbour.heard);

@@ -43,19 +43,7 @@ impl Layout {
         let importers = ring.loaders().into_iter().filter(|entry| must_retry || !entry.standing.cut_off);
         let imports = deal_lanes(importers.collect());
 
-        let mut exits = choose_exits(&ring, &upstreams);
-        // A lone exit's upload is partly spent on its slow rack-mates, so they stand by to make that up.
-        if let [only] = exits[..] && !crate::k("nohelpers") {
-            let slow = ring
-                .loaders()
-                .into_iter()
-                .filter(|entry| entry.addr != only.addr && entry.health <= Health::Slow);
-            exits.extend(
-                slow.filter(|entry| entry.health > Health::Good)
-                    .take(MAX_LANES)
-                    .map(|entry| Exit { addr: entry.addr, lane: Lane::NONE }),
-            );
-        }
+        let exits = choose_exits(&ring, &upstreams);
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
@@ -67,7 +55,7 @@ impl Layout {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
             let mut feeds = Vec::new();
             // An outcast relays nothing in return, so everyone bears a share of feeding it.
-            if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 && !crate::k("nofeeders") {
+            if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 {
                 feeds.extend(
                     feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }),
                 );
@@ -108,8 +96,7 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
             tails().filter(|e| e.is_complete()).collect()
         }
         _ if (has_latecomers || !ring.seeds.is_empty()) && tails().next().is_some() => tails().collect(),
-        // One that has fallen far behind would hold up its lane, whatever its verdict.
-        _ => all().filter(|e| crate::k("nolevel") || is_level(e)).collect(),
+        _ => all().collect(),
     })
 }
 
@@ -138,9 +125,7 @@ fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Rout
     }
     // Where no other domain has a lane, the next node in its exit's ring has it too.
     for &domain in &route.primaries {
-        let (helpers, exits): (Vec<Exit>, Vec<_>) =
-            border.exits_of(domain).iter().partition(|exit| exit.lane == Lane::NONE);
-        helpers.iter().for_each(|helper| add_exit(1, domain, helper.addr, Lane::ALL));
+        let exits = border.exits_of(domain);
         for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
             // If that is a primary already, it cannot stand by as well, so it takes over.
             add_exit(if accused.contains(&exit.addr) { 0 } else { 2 }, domain, next.addr, exit.lane);

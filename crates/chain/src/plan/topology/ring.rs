@@ -45,7 +45,9 @@ impl<'a> Ring<'a> {
                 ring.places.push(entry);
             } else if entry.is_complete() && entry.is_able() {
                 ring.seeds.push(entry);
-            } else if !(entry.have.is_empty() && entry.standing.trapped.is_empty()) && entry.health != Health::Outcast {
+            } else if !(entry.have.is_empty() && entry.standing.trapped.is_empty())
+                && entry.health != Health::Outcast
+            {
                 ring.partial.push(entry);
             }
         }
@@ -106,22 +108,13 @@ impl<'a> Ring<'a> {
             slow += u64::from(if entry.health > Health::Good { nodes } else { entry.standing.slow });
             all += u64::from(nodes);
         }
-        slow * crate::kv("mesh", MESH_FROM as f64) as u64 > all && slow >= crate::kv("meshmin", 0.0) as u64
+        slow * MESH_FROM > all
     }
 
     fn before(&self, place: usize) -> Upstreams {
         let (after, before) = (&self.places[place + 1..], &self.places[..place]);
         let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Outcast);
-        let first = back.next();
-        let mut primaries: Vec<_> = first.iter().map(|entry| entry.addr).collect();
-        let worst = if crate::k("leafhalf") { Health::Good } else { Health::Halved };
-        if crate::k("leaf") && !self.is_meshed && self.places[place].health <= worst && first.is_some_and(|first| first.health > worst) {
-            let mut rest = back.clone();
-            if let Some(able) = rest.find(|entry| entry.health <= worst) {
-                primaries.push(able.addr);
-                back = rest;
-            }
-        }
+        let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
         // A slow node's link is thinned out by each stream, so it gets few, and serves only its neighbours.
         let is_slow = |entry: &Entry| entry.health > Health::Good;
         // But a mesh is shared out by the stream, so a node that was misjudged needs enough to earn a better verdict.
