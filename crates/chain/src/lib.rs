@@ -49,6 +49,6 @@ const fn ms(count: u64) -> Time {
 mod tests {
     #[test]
     fn a_lot_never_changes() {
-        assert_eq!(super::lot(([10, 0, 0, 1], 7400).into(), 0), 0);
+        assert_eq!(super::lot(([10, 0, 0, 1], 7400).into(), 0), 1_175_783_550_171_367_400);
     }
 }

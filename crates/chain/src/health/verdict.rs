@@ -108,6 +108,10 @@ impl Jury {
         jury
     }
 
+    pub fn is_awaited(&self, addr: Addr) -> bool {
+        self.awaited.contains_key(&addr)
+    }
+
     /// The health that this gauge earns, and for how long it must do so. The less is missing, the longer: a verdict
     /// is passed once the link has cost the loaders their patience.
     pub fn grade(&self, addr: Addr, gauge: &Gauge, is_loading: bool, was: Health) -> (Health, Time) {
@@ -135,8 +139,7 @@ impl Jury {
 
     fn grade_loader(&self, addr: Addr, gauge: &Gauge, share: f64, was: Health) -> Health {
         // It knows that its own link is the limit. If it went ungraded, the mate who waits for it would take the blame.
-        let is_in_the_way =
-            gauge.has_any_backlog && gauge.waiting_on.is_none() && self.awaited.contains_key(&addr);
+        let is_in_the_way = gauge.has_any_backlog && gauge.waiting_on.is_none() && self.is_awaited(addr);
         match () {
             _ if !gauge.has_backlog && !is_in_the_way && was == Health::Good => Health::Good,
             _ if share < SLOW / 2.0 => Health::Slow,
@@ -150,7 +153,7 @@ impl Jury {
         let is_usual = gauge.record.link.max(gauge.record.burst) as f64 >= self.potential * SLOW
             && gauge.record.uplink > 0
             && gauge.speed as f64 >= gauge.record.uplink as f64 * SLOW;
-        let is_wanted = was >= Health::Slow || self.awaited.contains_key(&addr);
+        let is_wanted = was >= Health::Slow || self.is_awaited(addr);
         if is_wanted && share < SLOW && !is_usual { Health::Slow } else { Health::Good }
     }
 }

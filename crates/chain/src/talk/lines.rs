@@ -305,6 +305,11 @@ mod tests {
     fn is_jammed_after_silence(hang_up: bool) -> bool {
         let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
         let ids = [Role::Planner(Level::Domain); 2].map(|role| lines.add(role));
+        for conn in lines.conns.values_mut() {
+            conn.liveness.handle_reached(Time::ZERO);
+            conn.liveness.handle_heard(&Message::Pong, Time::ZERO);
+            conn.liveness.note_distance();
+        }
         (1..=100).any(|ticks| {
             let now = Node::TICK * ticks;
             lines.advance(now);

@@ -48,11 +48,15 @@ impl Allowance {
         };
         let other_versions = sending - traffic.served.iter().map(|(_, rate)| rate).sum::<f64>();
         let spare = capacity - (other_versions + all.iter().map(claimed).sum::<f64>()) * (1.0 + NOISE);
+        let earlier_standbys =
+            all.iter().filter(|other| other.feed.is_standby() && precedence(other) < precedence(claim));
         let limit = match claim.feed {
             Feed { is_meshed: true, .. } | Feed { rank: 0, distance: 0, .. } => None,
             Feed { rank: 0, .. } => {
                 Some(spare.max(due(claim))).filter(|&limit| limit < capacity * (1.0 - NOISE))
             }
+            // TCP shares a link equally, so a standby that has company cannot show that it would take it all.
+            _ if earlier_standbys.map(|other| other.rate).sum::<f64>() > capacity * NOISE * 3.0 => Some(0.0),
             // Many importers may stand by at once, and each needs only its lane.
             _ => Some(spare.min(due(claim)).max(0.0)),
         };
@@ -104,6 +108,7 @@ mod tests {
     fn what_a_slow_successor_leaves_goes_to_the_nearest_who_wants_it() {
         assert_eq!(limits([150.0, 250.0, 0.0, 0.0], 0.0)[2..], [Some(580), Some(580)]);
         assert_eq!(limits([150.0, 250.0, 580.0, 0.0], 0.0)[2..], [Some(580), Some(0)]);
+        assert_eq!(limits([150.0, 250.0, 290.0, 290.0], 0.0)[2..], [Some(580), Some(0)]);
     }
 
     #[test]

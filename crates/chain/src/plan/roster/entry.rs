@@ -18,6 +18,8 @@ pub struct Entry {
     pub standing: Standing,
     pub have: ChunkSet,
     pub gauge: Gauge,
+    /// Its speed when it last had all the work that it could take.
+    pub tested_speed: u64,
     /// What its gauge alone earns it.
     pub grade: Grade,
     /// It is so late with its answers that nothing waits for them. That proves no failure.

@@ -104,6 +104,7 @@ impl Roster {
                 self.spent.add_all(&spent);
                 self.ledger.first.add_all(&standing.first);
                 let entry = Entry {
+                    tested_speed: 0,
                     addr,
                     conn,
                     is_closed: false,

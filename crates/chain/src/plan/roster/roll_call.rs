@@ -83,6 +83,9 @@ impl RollCall {
             call.round_trip = call.round_trip.max(lines.round_trip_of(call.conn));
             is_current
         });
+        let me = lines.me;
+        let is_junior =
+            |addr| by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == me);
         for &addr in absent {
             let last = self.absent.get(&addr);
             // One that has answered and not joined may have had a late dismissal from its last planner.
@@ -96,18 +99,18 @@ impl RollCall {
             if last.is_some_and(|call| lines.role(call.conn).is_some() || lines.now < call.at + gap(call)) {
                 continue;
             }
-            let is_senior =
-                by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
             let round_trip_ms =
                 if lines.is_aside { 0 } else { lines.typical_round_trip().as_millis() as u16 };
-            let summon = Message::Summon { level: self.level, planner: lines.me, is_senior, round_trip_ms };
+            let summon =
+                Message::Summon { level: self.level, planner: me, is_senior: is_junior(addr), round_trip_ms };
             let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);
             let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
             self.absent.insert(addr, last.map_or(first, |&last| Call { conn, at, ..last }));
         }
         self.is_complete |= self.absent.iter().all(|(&addr, call)| {
-            // One that answers at once follows another planner, and may be keeping away from us for a while.
+            // A junior that answers at once follows another planner, and may be keeping away from us for a while.
             let is_elsewhere = call.is_present == Some(true)
+                && is_junior(addr)
                 && call.round_trip < BEAT
                 && lines.waited(call.first_at) < PENALTY * 3 / 4;
             !is_elsewhere && self.has_failed(addr, call.first_at, lines)

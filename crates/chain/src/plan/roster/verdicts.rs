@@ -8,7 +8,7 @@ use super::{Roster, entry::Entry};
 use crate::{
     Addr, Note, Time, Want,
     health::{Health, Jury},
-    talk::{Level, Lines},
+    talk::{Gauge, Level, Lines},
     timing::{ANSWER, BEAT, IDLE_BEAT, PENALTY},
 };
 
@@ -27,7 +27,12 @@ impl Roster {
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).unwrap_or(entry.heard);
-            let finding = jury.grade(entry.addr, &entry.gauge, entry.is_loading(), entry.grade.health());
+            // A link that nobody waits for shows what is asked of it, and not what it can do.
+            if entry.is_loading() || jury.is_awaited(entry.addr) {
+                entry.tested_speed = entry.gauge.speed;
+            }
+            let gauge = Gauge { speed: entry.gauge.speed.max(entry.tested_speed), ..entry.gauge };
+            let finding = jury.grade(entry.addr, &gauge, entry.is_loading(), entry.grade.health());
             entry.grade.update(finding, lines);
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
             let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
