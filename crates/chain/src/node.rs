@@ -91,6 +91,9 @@ impl Node {
         meter.record.burst = meter.record.burst.max(self.member.best_speed(self.lines.now) as u64);
         if self.lines.is_choked && self.lines.is_jammed() {
             meter.note_jam(self.lines.is_cut_off() && self.member.is_crawling(), now);
+        } else if self.is_leading(Level::Domain) && self.member.is_aside() {
+            // We stood aside, and nobody took over. If our mates have done the same, we would all stay apart.
+            meter.end_jam_if_idle();
         }
         meter.read(version, now)
     }

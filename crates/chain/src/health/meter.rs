@@ -152,6 +152,10 @@ impl Meter {
         self.jammed = Some((now, has_fallen || self.jammed.is_some_and(|(_, had)| had)));
     }
 
+    pub(crate) fn end_jam_if_idle(&mut self) {
+        self.jammed.take_if(|(_, has_fallen)| !*has_fallen && self.inward.in_flight() == 0);
+    }
+
     pub(crate) fn read(&mut self, version: Digest, now: Time) -> Traffic {
         let memory = self.memory(now);
         self.served.retain(|_, (_, at)| now < *at + memory * RECORD_SPANS);

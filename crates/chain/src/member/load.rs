@@ -170,13 +170,18 @@ impl Load {
         let awaited = self.intake.backlogged(lines).min_by_key(|upstream| !upstream.has_fallen());
         // Far below our ceiling, the limit is no longer known to be ours.
         let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
+        // Our requests queue behind what we send.
+        let is_sending_flat_out =
+            traffic.sending >= potential * SLOW && traffic.sending * SLOW > traffic.receiving;
         Gauge {
             potential: potential as u64,
             patience_ms: self.needs.patience(traffic).as_millis() as u16,
             has_backlog: self.intake.is_outpaced(traffic, lines)
                 || (is_at_ceiling && self.intake.backlogged(lines).count() > 1),
             has_any_backlog: awaited.is_some(),
-            waiting_on: awaited.filter(|_| !is_at_ceiling).map(|upstream| upstream.feed().from),
+            waiting_on: awaited
+                .filter(|_| !is_at_ceiling && !is_sending_flat_out)
+                .map(|upstream| upstream.feed().from),
             is_trickling: self.is_trickling(traffic, lines.now),
             is_stalled: awaited.is_some_and(|upstream| upstream.has_fallen()),
             ..own

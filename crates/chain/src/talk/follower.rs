@@ -110,7 +110,12 @@ impl Follower {
         self.should_elect |=
             is_makeshift && self.election.is_none() && self.elected + retry_after(Time::ZERO) < lines.now;
         if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
-            let is_shunned = |addr: &Addr| self.lost.get(addr).is_some_and(|&(_, until)| lines.now <= until);
+            // One that has been lost more than once stays out for as long as it keeps stopping.
+            let is_shunned = |&addr: &Addr| {
+                self.lost.get(&addr).is_some_and(|&(times, until)| {
+                    lines.now <= until || (times > 1 && lines.has_lately_stopped(addr))
+                })
+            };
             let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr);
             self.stranger = self.stranger.filter(|addr| may_stand(addr) && !seniors.contains(addr));
             let seniors = seniors.iter().copied().filter(may_stand);

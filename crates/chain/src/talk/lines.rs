@@ -9,7 +9,7 @@ use super::{Level, Message};
 use crate::{
     Action, Addr, Event, Node, Note, Time,
     health::Liveness,
-    timing::{BEAT, DEAD, FARTHEST, IDLE_BEAT, PROOF},
+    timing::{BEAT, DEAD, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +33,7 @@ pub struct Lines {
     pub me: Addr,
     /// Our link is full and gets next to nothing through, so our round trips may be all of our own making.
     pub is_choked: bool,
+    /// It was lately jammed, so what others say may be held up in our own queue.
     pub is_aside: bool,
     pub now: Time,
     outer_now: Time,
@@ -152,6 +153,10 @@ impl Lines {
 
     pub fn has_stopped(&self, addr: Addr, since: Time) -> bool {
         self.stopped.get(&addr).is_some_and(|&at| at >= since)
+    }
+
+    pub fn has_lately_stopped(&self, addr: Addr) -> bool {
+        self.has_stopped(addr, self.now.saturating_sub(PENALTY))
     }
 
     pub fn queueing(&self, id: ConnId) -> Time {

@@ -83,9 +83,6 @@ impl RollCall {
             call.round_trip = call.round_trip.max(lines.round_trip_of(call.conn));
             is_current
         });
-        let me = lines.me;
-        let is_junior =
-            |addr| by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == me);
         for &addr in absent {
             let last = self.absent.get(&addr);
             // One that has answered and not joined may have had a late dismissal from its last planner.
@@ -101,19 +98,20 @@ impl RollCall {
             }
             let round_trip_ms =
                 if lines.is_aside { 0 } else { lines.typical_round_trip().as_millis() as u16 };
-            let summon =
-                Message::Summon { level: self.level, planner: me, is_senior: is_junior(addr), round_trip_ms };
+            let is_senior =
+                by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
+            let summon = Message::Summon { level: self.level, planner: lines.me, is_senior, round_trip_ms };
             let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);
             let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
             self.absent.insert(addr, last.map_or(first, |&last| Call { conn, at, ..last }));
         }
         self.is_complete |= self.absent.iter().all(|(&addr, call)| {
-            // A junior that answers at once follows another planner, and may be keeping away from us for a while.
+            // One that answers at once follows another planner, and may be keeping away from us for a while.
             let is_elsewhere = call.is_present == Some(true)
-                && is_junior(addr)
                 && call.round_trip < BEAT
                 && lines.waited(call.first_at) < PENALTY * 3 / 4;
-            !is_elsewhere && self.has_failed(addr, call.first_at, lines)
+            // One that has lately stopped may do so again, and is not worth that wait.
+            lines.has_lately_stopped(addr) || (!is_elsewhere && self.has_failed(addr, call.first_at, lines))
         });
         // Missing a domain only costs a second copy, so the fleet planner is less patient.
         // A domain whose planner refuses us has lost it, and its deputy is about to call.
