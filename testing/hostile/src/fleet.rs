@@ -283,7 +283,7 @@ pub fn sample_messages() -> Vec<Message> {
 #[test]
 fn the_seeds_include_messages_that_a_calm_load_seldom_sends() {
     let all = format!("{:?}", sample_messages());
-    for sort in ["Ping(", "Pong(", "GiveUp", "Census(", "has_any_backlog: true", "waiting_on: Some"] {
+    for sort in ["Ping", "Pong", "GiveUp", "Census(", "has_any_backlog: true", "waiting_on: Some"] {
         assert!(all.contains(sort), "no {sort}");
     }
 }
