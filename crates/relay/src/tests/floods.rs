@@ -36,10 +36,15 @@ async fn join(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     ours
 }
 
+fn pings(count: u64) -> Vec<u8> {
+    let mut pings = Vec::new();
+    (0..count).for_each(|_| frame::encode(&Message::Ping, &mut pings));
+    pings
+}
+
 /// Ends when the relay hangs up.
 async fn flood(mut to: impl AsyncWrite + Unpin) {
-    let mut pings = Vec::new();
-    (0..=u8::MAX).for_each(|round| frame::encode(&Message::Ping(round), &mut pings));
+    let pings = pings(256);
     while to.write_all(&pings).await.is_ok() {}
 }
 
@@ -67,26 +72,27 @@ async fn a_peer_that_floods_and_never_reads_fills_no_queue_and_is_hung_up_on() {
 
 #[tokio::test]
 async fn a_peer_that_reads_late_gets_every_answer() {
+    const PINGS: u64 = 1 << 18;
     let dir = TempDir::new().unwrap();
     let relay = relay(dir.path());
-    let (reader, writer) = tokio::io::split(join(&relay, u16::MAX).await);
+    let (reader, mut writer) = tokio::io::split(join(&relay, u16::MAX).await);
+    let ask = async { writer.write_all(&pings(PINGS)).await.expect("it was hung up on") };
     let catch_up = async {
         let (mut reader, mut heard) = (BufReader::new(reader), 0);
         while heard == 0 || heard < relay.counters.get(Count::ControlMessagesReceived) {
             heard = relay.counters.get(Count::ControlMessagesReceived);
             sleep(Duration::from_millis(500)).await;
         }
+        assert!(2 * heard <= PINGS, "it heard {heard} pings before any answer was read");
         let mut answered = 0;
-        while answered < 2 * heard {
-            if let Message::Pong(round) = frame::read(&mut reader, 1 << 10).await.unwrap() {
-                assert_eq!(round, answered as u8);
+        while answered < PINGS {
+            if let Message::Pong = frame::read(&mut reader, 1 << 10).await.unwrap() {
                 answered += 1;
             }
         }
     };
     tokio::select! {
-        caught_up = timeout(MINUTE, catch_up) => caught_up.unwrap(),
-        () = flood(writer) => panic!("it was hung up on"),
+        caught_up = timeout(MINUTE, async { tokio::join!(ask, catch_up).1 }) => caught_up.unwrap(),
         () = watch_backlog(&relay) => {}
     }
 }
