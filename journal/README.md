@@ -8,7 +8,9 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [between-domains](between-domains.md): Domains form a ring, which beat two kinds of tree, and 32 heads read storage.
 - [sites](sites.md): Sites are rings within rings, so that one copy enters each.
 - [latecomers](latecomers.md): A latecomer first fetches what those ahead of it lack.
-- [slow-links](slow-links.md): How slow links are handled now: spare upload, verdicts, and a mesh where many are slow.
+- [slow-links](slow-links.md): How slow links are handled: spare upload, verdicts, and a mesh where many are slow.
+- [patience](patience.md): Those rules wait until a link has cost real time, so a healthy fleet is left alone.
+- [proof-of-failure](proof-of-failure.md): On suspicion another domain reads a chunk, and the same domain only on proof.
 - [old-detectors](old-detectors.md): What each of the 38 earlier mechanisms bought, when switched off.
 - [bypass](bypass.md) (history): Five earlier ways to go around a slow node.
 - [crawling-nodes](crawling-nodes.md) (history): Four bugs by which a crawling node stalled its neighbours.

@@ -1,0 +1,79 @@
+# Patience: leaving a healthy fleet alone
+
+**Decision.** Nobody is bypassed or judged until a link has cost the load more time than its *patience*: a quarter of a second,
+plus a hundredth of the time that the load has left.
+
+## The problem
+
+At 0de7aac the median of 400 servers was serving after about 85 s, and the slowest after up to 95 s, or 106 s over many racks. A healthy
+fleet logged hundreds of bypasses and verdicts in each run. With the defence switched off, the same fleets took 84 to 88 s.
+
+The rules reacted to a *rate*, over about a tenth of a second. Any hiccup is a low rate. A bypass then took upload from a healthy
+successor, which made that one look slow too.
+
+## What we built
+
+- **Count time lost, and not rates** (`health/shortfall.rs`). It is a CUSUM: the share of our upload that the successor leaves unused is
+  added up, less a tolerance, and drains again. A dead stop is noticed after about one patience, half speed after three, and 90% never.
+- **The sender decides.** Standbys get nothing until that sum passes its patience. Only the sender can tell a slow successor from a
+  gap in its own supply. A standby is held to its lane, so dozens of importers cannot swamp one sender.
+- **Verdicts wait too,** for the patience divided by the share that is missing. `Jury::grade` is three short functions and a table of
+  transitions in its test. Hysteresis went, since the wait does its job.
+- **A slow node fetches from the other end.** It and the node that goes around it used to fetch the same chunks, so its upload was wasted.
+- **An early load stays in order.** It puts off its first files for others only when it is a tenth of the version behind after a setback of
+  its own, or a fifth for any reason.
+
+## Old against new
+
+Real agents on kernel-shaped links. The figure is the slowest healthy node, in seconds, and each is one run. These were taken while the
+rules were being settled; [the benchmarks](../docs/benchmarks.md) have the final code's. Old and new were not alternated.
+
+| | 0de7aac | patient | goal |
+| --- | --- | --- | --- |
+| 400 nodes on one machine, whole racks, to serving | 86 to 95 | 84.6 | 86 |
+| the same over 150 racks | 101 to 106 | 86.6, 86.8, 87.5 | 88 |
+| the same with FP8 | 97 | 87.6 | 89 |
+| the same with slow, frozen and killed nodes | 92 to 95 | 84.7 | 90 |
+| bypasses and verdicts in a healthy fleet of 400 | hundreds | 1 to 11, and 0 or 1 | next to none |
+| 96 nodes on 8 cores, whole racks, to serving | 89.0 | 86.0 | |
+| the same with faults, five seeds | | 85.0 to 86.3 | |
+| half of 48 nodes at half speed, for the fast ones | 15.7 | **16.2 to 17.9** | 15.6 |
+| a third at quarter speed, behind plain queues | | **19.7 to 21.3** | 18.5 |
+| loads that trickle into racks with thin uplinks | | **22.7 to 25.1** | 20 |
+| a link that collapses, in small fleets | up to 15 | **3 to 12** | 6 |
+
+Patience is not free. Where nodes really are slow from the start, the fast ones now pay for it once: a mixed fleet is about a second worse.
+Remembering verdicts from the last load would avoid that, and is not built.
+
+## Options that lost
+
+The commit "Try patient rules and proofs of failure, with their rivals behind switches" has them all, and "Remove the rules that lost,
+and the switches that compared them" takes them out. Figures in floors are simulated.
+
+| option | result |
+| --- | --- |
+| Make a slow node a leaf, and join the ring around it | No gain over letting it relay from the other end (1.26 floors to 1.05, or 1.56 to 1.07 with `--early`). |
+| Never mesh | Half of the nodes at half speed took 1.74 floors. |
+| Mesh once a tenth are slow, as before | Two faulty nodes in a rack set it off, and it loses early loads their order: 50.7 s against 40.5. A fifth costs one slow rack 1.31 floors against 1.10. |
+| Smaller windows, so that queues stay short | Worse on real links: 55 to 61 s to the last early byte, against 47. |
+| More slack before a node counts as behind | Worse across sites. |
+| Heads of early loads stop reading when far ahead | No difference at 400 nodes (86.6 s against 87.5). |
+
+## What each deleted rule had bought
+
+Switching off any of these moved no simulated shape by more than 2%, and no real run that we could see.
+
+- Slow rack-mates standing by for a rack's lone exit.
+- Keeping nodes that have fallen behind from being exits.
+- Larger grants while the planner is slow to answer.
+- Hysteresis on verdicts, and on starting a bypass. The wait replaced both.
+
+We kept the others because they were dear to lose. Without grading a loader that is in its mate's way, for one, a tenth-speed node costs 3.0 floors.
+
+## Wrong guesses
+
+- **"A rule that buys nothing in the simulator can go."** We deleted the rule that lets only one rank of standby in at a time. On real links, three
+  of four bad nights then took 95 to 104 s. TCP gives three standbys a third each, so the nearest never shows that it could use it all, and each
+  relays too little to free the next. The simulator does not fall into that. The rule is back, with a test.
+- **"A holder's speed can be read at any time."** Once judged slow it was asked for nothing, so it stayed slow. It is now judged by when it last had work.
+- **"Patience will make the core smaller."** It has 7,233 lines, up from 6,608. [Proofs of failure](proof-of-failure.md) added more than this removed.
