@@ -79,7 +79,9 @@ fn runs_that_want_overlapping_sets_in_opposite_orders_all_finish() -> Result<()>
 fn a_version_has_one_path_in_every_tier_and_after_every_reload() -> Result<()> {
     let tiers = Tiers { accel: 1_500_000, ram: 3_000_000, disk: 0 };
     let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
-    let [model, other] = ["llama", "other"].map(|name| cluster.publish(name, Shape::of(1_000_000)).unwrap());
+    let model = cluster.publish("llama", Shape::of(1_000_000))?;
+    // Larger by more than files are rounded up, so that the model always fits in the space that this one leaves.
+    let other = cluster.publish("other", Shape::of(1_050_000))?;
     let path = |flags: &[&str]| {
         printed(&cluster, 0, &[&["run", &model.reference], flags, &["--", "echo", "{}"]].concat())
     };
