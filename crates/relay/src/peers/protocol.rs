@@ -19,7 +19,7 @@ const TRIES_TO_TELL: u32 = 5;
 pub enum Hello {
     /// Frames of [`chainload_chain::Message`], both ways.
     Control(Digest),
-    /// [`Request`]s of four bytes one way, and the chunks the other, in order: see `coding`.
+    /// `Request`s of four bytes one way, and the chunks the other, in order: see `coding`.
     /// A chunk that cannot be served ends the connection. A bulk stream gets a thread at each end.
     Chunks { version: Digest, by: SocketAddr, is_bulk: bool },
     /// Answered by a length of four bytes, and the manifest.
