@@ -548,3 +548,38 @@ The earlier runs found these too. None came up at 26a19de, but a seed does not f
 Four failures were the new stretches' own, and were corrected between the runs. **Nobody else has reviewed these corrections.** A frozen early reader
 took a made-up signal for SIGTERM. An early reader that was stopped before it could report was not judged as stopped. The limit on descriptors could
 strike before the agent's program had loaded. And one way in which Rust aborts for want of memory was counted as a panic.
+
+## Far links, short stalls and an upgrade
+
+A third checker, again without reading the implementation, added [three stretches](../testing/checker/README.md#one-seed) for promise 5's new
+list of failures and for upgrading: `delays`, `stalls` and `upgrade`. No existing limit or excuse was changed. **The last run is not clean.**
+
+| build | what ran, once each | faults | loads | stretches that failed |
+| --- | --- | --: | --: | --- |
+| 97330a5, before the patient rules | all 22 stretches on seed 2003 | 216 | 4,907 | 3 of 22 |
+| "Let one standby at a time take what is spare", before it was rebased as 5aadb5f | all 22 on seed 2010; `crawl`, `uneven`, `delays` and `stalls` on 1010 | 235 | 4,895 | **6 of 26** |
+
+The second had 16 clusters at a time on 16 shared cores, at a load average of 17 to 43; the longest stall that the rig saw was 0.3 s.
+It lacks f80b3ab and 1512181. No reader saw a wrong byte or a mix, no lease or cap was broken, and every planted lie was caught.
+`uneven` passed on both seeds, and `combinations` and `upgrade` on their one.
+
+| cases with a repeated read | before (seeds 2001-2003) | after |
+| --- | --: | --: |
+| `delays` | 17 of 18, with up to 740 reads | 1 of 12 |
+| `stalls` | 9 of 27 | 1 of 18 |
+
+These breaches were found. `check BINARY --apart --only STRETCH --seeds SEED` draws the same cases, though not the same timing.
+
+- **Promise 5, on far links** (`delays`, 1010). With all nodes 1.2 s away, a rack of one logged that "the planner's peers cannot be reached",
+  and read 6 chunks again.
+- **Promise 5, beside competing flows** (`stalls`, 1010). A rack read 133 chunks twice, while two nodes of other racks were flooded and 0.8 s away.
+- **A load took over 120 s** (`delays`, 2010). All nodes moved 1.8 s away in the middle of it. One was at 96% when its time ran out, and five others took 66 to 107 s.
+- **A site that was cut off read 3.6 copies** (`sites`, 2010), where 1.5 are allowed. It read 1.0 before, on another seed.
+- **A crawling node holds up a healthy one** (`crawl`, both seeds). 8 of 40 loads took over 10 s, the median 4.7 s and the worst 33.5 s. It was 4 of 20 before.
+
+The judge is stricter than promise 5 in one way: it excuses no repeat in a calm stretch, even if the machine stalled for a second, or a flooded
+link kept a node silent for 5 s. It cannot see such a silence, so the second breach may have had one. `crawl`'s 10 s were set when a bad node was to cost 1 s.
+
+Two mistakes were the new stretches' own, and were corrected before these runs; nobody else has reviewed that. The delay line's bridge answered ARP for storage, so
+that traffic was delayed only one way; the line's own check caught it. And competing flows ran for all of a load's 120 s, in which it crept on at a sixtieth
+of its link and was called stuck. They now end after 30 s. The draft of that case is in the 9 of 27 for two seeds.
