@@ -48,6 +48,8 @@ def tap(name):
 
 def main(name):
     inner, outer = tap(f"{name}-in"), tap(f"{name}-out")
+    for end in ("in", "out"):  # A frame written to a device that is down is an error.
+        subprocess.run(["ip", "link", "set", f"{name}-{end}", "up"], check=True)
     print(flush=True)
     rng, orders = random.Random(name), open(0, "rb", buffering=0)
     settings, stalled_until, redraw_at = {"addresses": [], "round_trip": 0, "jitter": 0}, 0, 0

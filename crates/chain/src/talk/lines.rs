@@ -179,9 +179,11 @@ impl Lines {
 
     fn are_most_late(&self, by: impl Fn(&Conn) -> Time) -> bool {
         let witnesses = || self.conns.values().filter(|conn| conn.is_witness());
-        let late =
-            witnesses().filter(|conn| self.waited(self.now - conn.liveness.delay(self.now)) >= by(conn));
-        late.count() > (witnesses().count() / 2).max(1)
+        let is_late = |conn: &&Conn| self.waited(self.now - conn.liveness.delay(self.now)) >= by(conn);
+        // Our own queue would spare nobody. If one gets through, the others are far away or cut off.
+        let is_any_prompt = witnesses()
+            .any(|conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 2);
+        !is_any_prompt && witnesses().filter(is_late).count() > (witnesses().count() / 2).max(1)
     }
 
     pub fn add(&mut self, role: Role) -> ConnId {
@@ -324,6 +326,19 @@ mod tests {
             }
             lines.is_jammed()
         })
+    }
+
+    #[test]
+    fn one_prompt_peer_shows_that_the_queue_is_not_ours() {
+        let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
+        let ids = [Role::Planner(Level::Domain); 4].map(|role| lines.add(role));
+        (1..=200).for_each(|ticks| _ = lines.advance(Node::TICK * ticks));
+        assert!(lines.is_jammed());
+        let (near, now) = (&mut lines.conns.get_mut(&ids[0]).unwrap().liveness, lines.now);
+        near.handle_heard(&Message::Present, now);
+        near.ping(now);
+        near.handle_heard(&Message::Pong, now);
+        assert!(!lines.is_jammed());
     }
 
     #[test]
