@@ -192,6 +192,12 @@ mod tests {
     }
 
     #[test]
+    fn a_little_to_spare_keeps_a_bypass_going() {
+        let allowed = allowed(|at| (1000.0, if at < 1000 { 0.0 } else { 860.0 }));
+        assert_eq!(allowed, Vec::from_iter((600..10_000).step_by(50)));
+    }
+
+    #[test]
     fn standbys_come_in_once_the_successor_has_cost_our_patience_and_must_wait_again_after_it_recovers() {
         let is_stopped = |at| at < 1000 || (2000..2400).contains(&at);
         let allowed = allowed(|at| (1000.0, if is_stopped(at) { 0.0 } else { 1000.0 }));

@@ -112,6 +112,11 @@ mod tests {
     }
 
     #[test]
+    fn even_a_little_to_spare_is_given_away() {
+        assert_eq!(limits([550.0, 250.0, 0.0, 0.0], 0.0)[2], Some(160));
+    }
+
+    #[test]
     fn other_versions_come_before_standbys() {
         assert_eq!(limits([150.0, 250.0, 0.0, 0.0], 600.0), [None, Some(275), Some(0), Some(0)]);
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem};
 
-use chainload_chain::{ConnId, Event, Message};
+use chainload_chain::{ConnId, Event, Message, Node};
 
 use super::{Due, Task, World, addr_of};
 use crate::{HostId, ModelId, Time, ms, network::Payload};
@@ -21,6 +21,8 @@ pub struct Connection {
     ends: [End; 2],
     /// The dialler gave up well before it was accepted, and has had no answer since.
     was_abandoned: bool,
+    /// When the dialler hung up.
+    hung_up: Option<Time>,
 }
 
 struct End {
@@ -45,7 +47,7 @@ impl World<'_> {
             |host, state, retry| End { host, state, inbound: VecDeque::new(), is_scheduled: false, retry };
         let ends = [end(host, State::Open(id), FIRST_RETRY), end(to, State::Unaccepted, FIRST_SYN_RETRY)];
         let number = self.next_number();
-        self.connections.insert(number, Connection { model, ends, was_abandoned: false });
+        self.connections.insert(number, Connection { model, ends, was_abandoned: false, hung_up: None });
         self.transfer(host, model).connections.insert(id, (number, 0));
         let round_trip = self.round_trip(host, to);
         self.agenda
@@ -60,7 +62,12 @@ impl World<'_> {
         if !self.network.connects(host, to) || self.is_powerless(to) {
             return;
         }
-        let (callee, wait) = (&self.hosts[to], ms(1000) + self.round_trip(host, to) * 4);
+        let hung_up = self.connections.get(&number).and_then(|connection| connection.hung_up);
+        if hung_up.is_some_and(|at| at + FAREWELL < self.agenda.now) {
+            return;
+        }
+        // Four round trips for the handshake, and one for the second call.
+        let (callee, wait) = (&self.hosts[to], ms(1000) + self.round_trip(host, to) * 5 + Node::TICK);
         if !callee.is_running
             || (has_waited && callee.pauses > 0 && callee.paused_at + wait <= self.agenda.now)
         {
@@ -119,6 +126,9 @@ impl World<'_> {
     /// Without notice, the other end finds out only by being reset when it next speaks.
     pub(super) fn close(&mut self, number: u64, side: usize, with_notice: bool) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
+        if side == 0 {
+            connection.hung_up.get_or_insert(self.agenda.now);
+        }
         connection.ends[side].state = State::Closed;
         connection.ends[side].inbound.clear();
         let other = &mut connection.ends[1 - side];
