@@ -68,3 +68,25 @@ Two checks had lost something and are tightened. **One is still looser than at f
 | When a thread codes (9a2bb6f) | A busy thread with a core to itself now codes. | A new rule, and not a new excuse. Decoding is held to the old verdicts, though one stretch is 90% busy where it was 80%. |
 
 The cache's other commits changed only names and signatures in its tests.
+
+## A third review, of the patient rules
+
+By someone who wrote none of it, from 97330a5 to "Record the check of far links, short stalls and an upgrade".
+Three checks are tightened. **The new `delayed` family is excused from two rules that it breaks.** No older family draws a delay
+that earns its excuses, and their seeds, workloads and limits are unchanged.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| "No stampede" and "crossing once" | Not judged if hosts are 200 ms late or more. | **Weaker than in other families, and kept, because the system fails them.** Without the excuse 5 of 200 seeds fail (11, 12, 105, 108, 171), with up to 2.7 copies read that peers held and 1.7 through an uplink. Promise 5 is still judged. |
+| Going idle | Delayed fleets had 80 s, not 20. | **Tightened to 40 s,** which is still weaker. At 20 s, seeds 369 and 413 of 1,000 fail. |
+| The simulated kernel | It now tells a caller that an agent has stopped, in every family. | **It was kinder than a real one, and is tightened.** It spoke a round trip and a tick too soon, and even to a caller that had hung up over a second before. All 7,000 seeds still pass. It is still never wrong, whereas a real call whose handshake alone loses packets could be. |
+| `a_little_to_spare_keeps_a_bypass_going_and_does_not_start_one` | Deleted, as the rule moved to the outlet. Only its second half was tested there. | **First half restored,** in `spare.rs` with the old figure and in `outlet.rs`. The rule itself changed: a fifth to spare now starts a bypass if it lasts, and 14% never does. |
+| Verdicts | A failed link needs a stalled waiter, and a waiter has no backlog. | A new rule, tested more strictly. Both ends' grades are asserted, the old input is kept with its new answer, and twelve changes of grade are timed. |
+| Forgoing a grant | The test that lent chunks are not forgone went with `Ledger::lent`. | Its successor tests the new rule as strictly. The old purpose is now guarded only in the simulator, by promise 5 and `a_lender_does_not_read_again_what_it_read_for_a_slow_rack`. |
+| A long pause earns no more than a short one | The short one is 2.5 s, not 2. | Looser by as much as the cap rose, so that round trips of 2 s fit under it. It still fails without a cap. |
+| A jam after silence | The lines first learn their distance. | The same assertions, on a narrower case. Silence before any measurement no longer shows a jam so soon, and no unit test covers it. |
+| The window | Nothing since the second review. | Still looser by one chunk. |
+| A late reader gets every answer | Pings have no number, so a fixed count is sent and answered. | As strict on loss. Order no longer means anything, and it newly asserts that the relay stopped reading. |
+| The fuzzer's seeds, the snapshot, a node's first answers | They follow the new messages. | As strict. No other message's name contains `Ping` or `Pong`. |
+| One path in every tier | The model in the way is 5% larger. | As strict, with the same assertions. Random sizes sometimes left no room for the move, and waiting was then right. |
+| "Review the checks that changed since 0de7aac" | A full disk, and a limit on `slowest`. | Stricter: it only adds. So do the new tests of tampering, hung mounts and unread logs. |
