@@ -17,7 +17,7 @@ successor, which made that one look slow too.
   added up, less a tolerance, and drains again. A dead stop is noticed after about one patience, half speed after three, and 90% never.
 - **The sender decides.** Standbys get nothing until that sum passes its patience. Only the sender can tell a slow successor from a
   gap in its own supply. A standby is held to its lane, so dozens of importers cannot swamp one sender.
-- **Verdicts wait too,** for the patience divided by the share that is missing. `Jury::grade` is three short functions and a table of
+- **Verdicts wait too,** for the patience divided by the share that is missing. `OutlierDetector::grade` is three short functions and a table of
   transitions in its test. Hysteresis went, since the wait does its job.
 - **A slow node fetches from the other end.** It and the node that goes around it used to fetch the same chunks, so its upload was wasted.
 - **An early load stays in order.** It puts off its first files for others only when it is a tenth of the version behind after a setback of

@@ -40,7 +40,7 @@ reads granted. That is what keeps two planners in one domain from both reading.
   Two mates that were both jammed then stayed apart for good (`uneven` seed 24), so a node that stood aside in vain comes back once its link is idle.
 - A node took its own link for jammed when most of its peers were late. In a site that was cut off, that was true of everyone, so all declined to plan and the
   site read 3.6 copies. One prompt peer now clears a node.
-- Pinging a late peer more often crowded out the beats by which a neighbouring domain was known to be alive, and healthy domains were cast out.
+- Pinging a late peer more often crowded out the heartbeats by which a neighbouring domain was known to be alive, and healthy domains were quarantined.
 
 ## What is left
 

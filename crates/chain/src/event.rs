@@ -33,7 +33,7 @@ pub enum Event {
     /// Due before every tick.
     Traffic(Traffic),
     /// The local cache or its readers changed, other than by a fetch.
-    Stock(Stock),
+    Inventory(Inventory),
     Message(ConnId, Message),
     /// The other end's kernel has answered our call, which shows the round trip.
     Reached(ConnId),
@@ -43,9 +43,9 @@ pub enum Event {
     Closed(ConnId),
     /// Exactly one answers each [`Action::Fetch`].
     Fetched(Source, ChunkId, Outcome),
-    /// One of [`Stock::restoring`] has landed, from our own disk.
+    /// One of [`Inventory::restoring`] has landed, from our own disk.
     Restored(ChunkId),
-    /// With a failure if our own storage gave one. Success arrives as [`Event::Stock`].
+    /// With a failure if our own storage gave one. Success arrives as [`Event::Inventory`].
     ManifestFailed(Option<Failure>),
     /// Our own storage gave this when we read it for another node.
     LendingFailed(Failure),
@@ -72,7 +72,7 @@ impl Directory {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Stock {
+pub struct Inventory {
     pub manifest: Option<Arc<Manifest>>,
     /// What peers can fetch from us. While we want chunks, what the load already has.
     pub have: ChunkSet,
@@ -142,7 +142,7 @@ pub enum Action {
     Abort(Source),
     /// Replaces any earlier manifest fetch.
     FetchManifest(Source),
-    /// Our own storage gave this, and no other node can help. Answer with a [`Stock`] that wants nothing.
+    /// Our own storage gave this, and no other node can help. Answer with an [`Inventory`] that wants nothing.
     Fail(Failure),
     Note(Note),
 }

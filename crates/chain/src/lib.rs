@@ -15,11 +15,11 @@ mod talk;
 mod timing;
 mod transfer;
 
-pub use event::{Action, Budget, Config, Directory, Event, Failure, Note, Outcome, Source, Stock, Want};
-pub use health::{Health, Meter, Record, Traffic};
+pub use event::{Action, Budget, Config, Directory, Event, Failure, Inventory, Note, Outcome, Source, Want};
+pub use health::{Health, Meter, PeakRates, Traffic};
 pub use node::Node;
 pub use status::{Status, UpstreamStatus};
-pub use talk::{ConnId, Level, Message, Order, Report, Standing};
+pub use talk::{Command, ConnId, FollowerState, Level, Message, Report};
 pub use transfer::{Trouble, WINDOW_SLACK};
 
 /// Where an agent listens, which is also its identity in a plan.

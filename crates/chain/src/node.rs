@@ -88,7 +88,7 @@ impl Node {
 
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
-        meter.record.burst = meter.record.burst.max(self.member.best_speed(self.lines.now) as u64);
+        meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
         if self.lines.is_choked && self.lines.is_jammed() {
             meter.note_jam(self.lines.is_cut_off() && self.member.is_crawling(), now);
         } else if self.is_leading(Level::Domain) && self.member.is_aside() {
@@ -223,7 +223,7 @@ impl Node {
                 (lines.is_choked, lines.is_aside) = (traffic.is_choked, traffic.is_jammed);
                 return self.member.handle_traffic(traffic, lines.now);
             }
-            Event::Stock(stock) => self.member.handle_stock(stock, lines),
+            Event::Inventory(inventory) => self.member.handle_inventory(inventory, lines),
             Event::Fetched(source, chunk, outcome) => {
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }
@@ -252,13 +252,13 @@ impl Node {
             _ => {}
         }
         match role {
-            Role::Intake | Role::Outlet | Role::Follower(Level::Domain) => self.due.member = true,
-            _ => self.due.planners |= !matches!(message, Some(Message::Beat { .. })),
+            Role::Downloader | Role::Uploader | Role::Follower(Level::Domain) => self.due.member = true,
+            _ => self.due.planners |= !matches!(message, Some(Message::Heartbeat { .. })),
         }
         match (role, message, &mut self.domain, &mut self.fleet) {
-            (Role::Intake, message, ..) => self.member.handle_upstream(conn, message, lines),
+            (Role::Downloader, message, ..) => self.member.handle_upstream(conn, message, lines),
             (Role::Probe, Some(Message::Present), ..) => self.member.handle_lender_answer(conn, lines),
-            (Role::Outlet, message, ..) => self.member.handle_downstream(conn, message, lines),
+            (Role::Uploader, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
             (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
             (Role::Planner(Level::Domain), Some(m), Some(domain), _) => domain.handle_member(conn, m, lines),
@@ -292,7 +292,7 @@ impl Node {
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             // A knock stays open until its election is over, and may be pinged meanwhile.
-            Message::Beat { .. } | Message::Ping | Message::Pong => {}
+            Message::Heartbeat { .. } | Message::Ping | Message::Pong => {}
             Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
             Message::Probe(_) if !self.member.is_aside() => lines.send(conn, Message::Present),
             Message::Knock { .. } => lines.send(conn, Message::Present),
@@ -325,7 +325,7 @@ impl Node {
                 lines.set_role(conn, Role::Planner(level));
             }
             Message::WatchExits if self.domain.is_some() => lines.set_role(conn, Role::Border),
-            Message::Subscribe { .. } => lines.set_role(conn, Role::Outlet),
+            Message::Subscribe { .. } => lines.set_role(conn, Role::Uploader),
             _ => lines.close(conn),
         }
     }

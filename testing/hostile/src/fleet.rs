@@ -10,7 +10,8 @@ use std::{
 };
 
 use chainload_chain::{
-    Action, Addr, Budget, Config, ConnId, Directory, Event, Message, Node, Outcome, Source, Stock, Time, Want,
+    Action, Addr, Budget, Config, ConnId, Directory, Event, Inventory, Message, Node, Outcome, Source, Time,
+    Want,
 };
 use chainload_model::{ChunkId, Manifest};
 use serde::{Deserialize, Serialize};
@@ -54,7 +55,7 @@ struct Fleet {
     scene: Scene,
     now: Time,
     manifest: Arc<Manifest>,
-    nodes: Vec<(Node, Stock)>,
+    nodes: Vec<(Node, Inventory)>,
     /// Each open connection's other end. A forger's has none.
     ends: BTreeMap<(usize, ConnId), Option<(usize, ConnId)>>,
     /// What arrives at the next tick.
@@ -79,16 +80,17 @@ impl Fleet {
         for node in 0..NODES {
             let budget = Budget { readers: 4, bytes_per_second: None };
             let want = if node < scene.loaders { Want::Manifest } else { Want::Nothing };
-            let stock = Stock { want, wall_ms: node as u64, ..Stock::default() };
+            let inventory = Inventory { want, wall_ms: node as u64, ..Inventory::default() };
             let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
             let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)], site: Vec::new() });
-            underway.extend([(node, Event::Directory(directory)), (node, Event::Stock(stock.clone()))]);
+            underway
+                .extend([(node, Event::Directory(directory)), (node, Event::Inventory(inventory.clone()))]);
             nodes.push((
                 Node::new(
                     Config { me: addr(node), stealing: true, budget, spent: Default::default() },
                     Time::ZERO,
                 ),
-                stock,
+                inventory,
             ));
         }
         let (ends, overdue, heard) = Default::default();
@@ -102,7 +104,7 @@ impl Fleet {
             fleet.underway.extend((0..NODES).map(|node| (node, Event::Tick)));
             for (node, event) in std::mem::take(&mut fleet.underway) {
                 if forgeries.is_empty() || cfg!(test) {
-                    fleet.record(tick, node, &event);
+                    fleet.peaks(tick, node, &event);
                 }
                 fleet.deliver(node, event);
             }
@@ -116,7 +118,7 @@ impl Fleet {
         self.ends.keys().filter(|(at, _)| *at == node).map(|&(_, conn)| conn).collect()
     }
 
-    fn record(&mut self, tick: u8, node: usize, event: &Event) {
+    fn peaks(&mut self, tick: u8, node: usize, event: &Event) {
         if let Event::Message(conn, message) = event {
             let line = self.lines(node).iter().position(|line| line == conn).map(|line| line as u8);
             self.heard.push(Forgery { tick, node: node as u8, line, message: Some(message.clone()) });
@@ -138,16 +140,16 @@ impl Fleet {
     }
 
     fn deliver(&mut self, node: usize, mut event: Event) {
-        let stock = &mut self.nodes[node].1;
+        let inventory = &mut self.nodes[node].1;
         match &mut event {
             Event::Closed(conn) if !self.ends.contains_key(&(node, *conn)) => return,
             Event::Fetched(_, chunk, Outcome::Landed) => {
-                stock.have.insert(*chunk);
-                if stock.have.len() == u64::from(self.manifest.chunk_count()) {
+                inventory.have.insert(*chunk);
+                if inventory.have.len() == u64::from(self.manifest.chunk_count()) {
                     self.restock(node, Want::Nothing);
                 }
             }
-            Event::Stock(told) => *told = stock.clone(),
+            Event::Inventory(told) => *told = inventory.clone(),
             _ => {}
         }
         self.nodes[node].0.handle(self.now, event);
@@ -160,7 +162,7 @@ impl Fleet {
 
     fn restock(&mut self, node: usize, want: Want) {
         self.nodes[node].1.want = want;
-        self.underway.push_back((node, Event::Stock(Stock::default())));
+        self.underway.push_back((node, Event::Inventory(Inventory::default())));
     }
 
     fn carry_out(&mut self, node: usize, action: Action) {
@@ -216,7 +218,7 @@ impl Fleet {
     fn is_loaded(&self) -> bool {
         self.nodes[..self.scene.loaders]
             .iter()
-            .all(|(_, stock)| stock.have.len() == u64::from(self.manifest.chunk_count()))
+            .all(|(_, inventory)| inventory.have.len() == u64::from(self.manifest.chunk_count()))
     }
 }
 
@@ -232,15 +234,15 @@ impl Scene {
         !forgeries.is_empty()
     }
 
-    /// Two of each sort of message in an honest load. The first bytes of a message tell its sort, as does a gauge.
+    /// Two of each sort of message in an honest load. The first bytes of a message tell its sort, as do link stats.
     fn honest_forgeries(self) -> Vec<Forgery> {
         let (fleet, mut counts) = (Fleet::run(self, &[]), BTreeMap::new());
         assert!(fleet.is_loaded() || !self.lenders_deliver, "an honest fleet finishes");
         let is_wanted = |forgery: &Forgery| {
             let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
-            let has_gauge =
-                matches!(&forgery.message, Some(Message::Report(report)) if report.gauge.is_some());
-            let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), has_gauge)).or_insert(0);
+            let has_stats =
+                matches!(&forgery.message, Some(Message::Report(report)) if report.stats.is_some());
+            let count = counts.entry((bytes[..bytes.len().min(3)].to_vec(), has_stats)).or_insert(0);
             *count += 1;
             *count <= 2
         };
@@ -261,12 +263,12 @@ impl Scene {
         self.honest_forgeries().into_iter().chain(self.blank_forgeries()).chain(self.complaints())
     }
 
-    /// These links never queue. So here are the honest gauges again, as from a node that another keeps waiting.
+    /// These links never queue. So here are the honest stats again, as from a node that another keeps waiting.
     fn complaints(self) -> impl Iterator<Item = Forgery> {
         self.honest_forgeries().into_iter().filter_map(|mut forgery| {
             let Some(Message::Report(report)) = &mut forgery.message else { return None };
-            let gauge = report.gauge.as_mut()?;
-            (gauge.has_backlog, gauge.has_any_backlog, gauge.waiting_on) = (true, true, Some(addr(0)));
+            let stats = report.stats.as_mut()?;
+            (stats.has_backlog, stats.has_any_backlog, stats.waiting_on) = (true, true, Some(addr(0)));
             Some(forgery)
         })
     }
@@ -289,12 +291,12 @@ fn the_seeds_include_messages_that_a_calm_load_seldom_sends() {
 }
 
 #[test]
-fn the_seeds_have_every_message_and_order() {
+fn the_seeds_have_every_message_and_command() {
     use crate::sorts::assert_every_variant;
     let messages = || CALM.forgeries().filter_map(|forgery| forgery.message);
-    let order = |message| if let Message::Order(order) = message { Some(order) } else { None };
+    let command = |message| if let Message::Command(command) = message { Some(command) } else { None };
     assert_every_variant(messages());
-    assert_every_variant(messages().filter_map(order));
+    assert_every_variant(messages().filter_map(command));
 }
 
 #[test]

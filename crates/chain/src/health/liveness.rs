@@ -50,7 +50,7 @@ impl Liveness {
     pub fn handle_heard(&mut self, message: &Message, now: Time) {
         (self.heard, self.has_heard) = (now, true);
         match *message {
-            Message::Beat { every_ms } => self.their_beat = Time::from_millis(every_ms.into()),
+            Message::Heartbeat { every_ms } => self.their_beat = Time::from_millis(every_ms.into()),
             Message::Pong if std::mem::take(&mut self.is_pong_due) => {
                 let took = now - self.pinged;
                 self.round_trip = Some(took.min(FARTHEST).max(self.round_trip.unwrap_or_default() / 2));
@@ -133,7 +133,7 @@ impl Liveness {
     }
 
     fn beat(&self) -> Message {
-        Message::Beat { every_ms: self.our_beat.as_millis().try_into().unwrap_or(u16::MAX) }
+        Message::Heartbeat { every_ms: self.our_beat.as_millis().try_into().unwrap_or(u16::MAX) }
     }
 }
 

@@ -11,13 +11,14 @@ use crate::{
     timing::{BEAT, PENALTY, STALL},
 };
 
-/// Chunks count as sent when they are asked for, which can be in bursts. A record spans this many times longer than a rate.
-const RECORD_SPANS: u32 = 16;
+/// Chunks count as sent when they are asked for, which can be in bursts.
+/// A peak rate spans this many times longer than a rate.
+const PEAK_SPANS: u32 = 16;
 
 #[derive(Default)]
 pub struct Meter {
     /// In bytes on the wire, so that it holds whether or not the next version can be coded.
-    pub record: Record,
+    pub peaks: PeakRates,
     gain: Gain,
     /// An operator's limit on sending, in bytes a second.
     send_cap: Option<f64>,
@@ -33,7 +34,7 @@ pub struct Meter {
     read_disk_at: Option<Time>,
     /// When it was last jammed, and whether it has fallen.
     jammed: Option<(Time, bool)>,
-    /// When it last received more than a sliver of its record, or had nothing to receive.
+    /// When it last received more than a sliver of its peak rate, or had nothing to receive.
     flowed: Time,
 }
 
@@ -47,7 +48,7 @@ struct Gain {
 
 /// The most bytes a second that an agent has seen sustained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Record {
+pub struct PeakRates {
     pub link: u64,
     /// From outside its domain.
     pub uplink: u64,
@@ -70,10 +71,10 @@ pub struct Traffic {
     pub in_flight: u64,
     /// How far back those rates look.
     pub memory: Time,
-    pub record: Record,
-    /// It works at a sliver of its record, and no cap or disk explains that.
+    pub peaks: PeakRates,
+    /// It works at a sliver of its peak rate, and no cap or disk explains that.
     pub is_trickling: bool,
-    /// It has work in one direction or the other, and is getting a sliver of its record through.
+    /// It has work in one direction or the other, and is getting a sliver of its peak rate through.
     pub is_choked: bool,
     /// It has lately been choked, with its own queue holding up messages.
     pub is_jammed: bool,
@@ -109,7 +110,7 @@ impl Meter {
             self.received.add(bytes, self.memory(now), now);
             // A shaper passes a lone chunk in a flash, and a bunch flatters a rate. The lesser is safe from both.
             let sustained = self.inward.get(now).min(self.received.get(self.memory(now), now));
-            self.beat_record(sustained, self.from_afar.get(now).min(sustained));
+            self.raise_peaks(sustained, self.from_afar.get(now).min(sustained));
         }
     }
 
@@ -117,22 +118,22 @@ impl Meter {
     pub fn serve(&mut self, version: Digest, to: Addr, bytes: u32, now: Time) {
         match self.last_served.replace((bytes, now)) {
             Some((last, at)) if now < at + STALL => self.outward.end(last, true, now),
-            _ => self.outward = Speed::presumed(self.coded_record().link as f64, bytes),
+            _ => self.outward = Speed::presumed(self.coded_peaks().link as f64, bytes),
         }
         self.outward.begin(bytes, now);
         let memory = self.memory(now);
         let (rate, at) = self.served.entry((version, to)).or_default();
         rate.add(bytes, memory, now);
         *at = now;
-        self.sent.add(bytes, memory * RECORD_SPANS, now);
-        let sustained = self.sent.get(memory * RECORD_SPANS, now).min(self.outward.get(now));
-        self.beat_record(sustained, 0.0);
+        self.sent.add(bytes, memory * PEAK_SPANS, now);
+        let sustained = self.sent.get(memory * PEAK_SPANS, now).min(self.outward.get(now));
+        self.raise_peaks(sustained, 0.0);
     }
 
     /// All the bytes of chunks that have come and gone, and what they took on the wire.
     pub fn note_totals(&mut self, raw: u64, wire: u64) {
         let (raw_before, wire_before) = *self.gain.totals.get_or_insert((raw, wire));
-        if (raw - raw_before) as f64 > self.chunk_bytes() * f64::from(RECORD_SPANS) {
+        if (raw - raw_before) as f64 > self.chunk_bytes() * f64::from(PEAK_SPANS) {
             let value = (raw - raw_before) as f64 / (wire - wire_before).max(1) as f64;
             self.gain = Gain { value: Some(value.max(1.0)), totals: Some((raw, wire)) };
         }
@@ -158,25 +159,25 @@ impl Meter {
 
     pub(crate) fn read(&mut self, version: Digest, now: Time) -> Traffic {
         let memory = self.memory(now);
-        self.served.retain(|_, (_, at)| now < *at + memory * RECORD_SPANS);
+        self.served.retain(|_, (_, at)| now < *at + memory * PEAK_SPANS);
         let rates = self.served.iter().map(|(&key, (rate, _))| (key, rate.get(memory, now)));
         let sending = rates.clone().map(|(_, rate)| rate).sum::<f64>();
-        let (receiving, record) = (self.received.get(memory, now), self.coded_record().link as f64);
+        let (receiving, peak) = (self.received.get(memory, now), self.coded_peaks().link as f64);
 
         // Links are as fast one way as the other, and while we receive, that is the fresher evidence.
         let is_receiving = self.inward.in_flight() > 0 || receiving > self.inward.get(now) * FALLEN;
         let inward = if is_receiving { self.inward.get(now) } else { 0.0 };
-        let capacity = if inward > 0.0 { inward } else { record.max(sending) };
+        let capacity = if inward > 0.0 { inward } else { peak.max(sending) };
         let speed = inward.max(self.outward.get(now));
 
         let is_excused = self.read_disk_at.is_some_and(|at| now < at + STALL)
             || self.send_cap.is_some_and(|cap| sending > cap * FALLEN);
-        let is_trickling = speed < record * FALLEN && !is_excused;
+        let is_trickling = speed < peak * FALLEN && !is_excused;
         // A lone chunk can look quick, and each return to planning costs an election. It takes a full rate.
         self.jammed.take_if(|(at, _)| {
-            receiving > record * SLOW || (!is_receiving && sending > record * SLOW) || *at + PENALTY < now
+            receiving > peak * SLOW || (!is_receiving && sending > peak * SLOW) || *at + PENALTY < now
         });
-        if self.inward.in_flight() == 0 || receiving > record * FALLEN * 2.0 {
+        if self.inward.in_flight() == 0 || receiving > peak * FALLEN * 2.0 {
             self.flowed = now;
         }
         let is_starved = self.flowed + BEAT.max(memory) * 2 < now;
@@ -188,7 +189,7 @@ impl Meter {
             served: rates.filter(|((of, _), _)| *of == version).map(|((_, to), rate)| (to, rate)).collect(),
             in_flight: self.inward.in_flight(),
             memory,
-            record: self.coded_record(),
+            peaks: self.coded_peaks(),
             is_trickling,
             is_choked: is_starved || (is_trickling && (self.inward.in_flight() > 0 || sending > 0.0)),
             is_jammed: self.jammed.is_some(),
@@ -197,23 +198,23 @@ impl Meter {
     }
 
     fn memory(&self, now: Time) -> Time {
-        Rate::memory(self.chunk_bytes(), self.inward.get(now).max(self.record.link as f64))
+        Rate::memory(self.chunk_bytes(), self.inward.get(now).max(self.peaks.link as f64))
     }
 
     fn chunk_bytes(&self) -> f64 {
         self.inward.chunk_bytes().max(self.outward.chunk_bytes())
     }
 
-    fn beat_record(&mut self, link: f64, uplink: f64) {
+    fn raise_peaks(&mut self, link: f64, uplink: f64) {
         let Some(gain) = self.gain.value.or(self.gain.totals.is_none().then_some(1.0)) else { return };
-        self.record.link = self.record.link.max((link / gain) as u64);
-        self.record.uplink = self.record.uplink.max((uplink / gain) as u64);
+        self.peaks.link = self.peaks.link.max((link / gain) as u64);
+        self.peaks.uplink = self.peaks.uplink.max((uplink / gain) as u64);
     }
 
-    /// The record, in bytes of the chunks that are flowing now.
-    fn coded_record(&self) -> Record {
+    /// The peak rates, in bytes of the chunks that are flowing now.
+    fn coded_peaks(&self) -> PeakRates {
         let coded = |wire: u64| (wire as f64 * self.gain.value.unwrap_or(1.0)) as u64;
-        Record { link: coded(self.record.link), uplink: coded(self.record.uplink), burst: self.record.burst }
+        PeakRates { link: coded(self.peaks.link), uplink: coded(self.peaks.uplink), burst: self.peaks.burst }
     }
 }
 
@@ -238,7 +239,7 @@ mod tests {
     }
 
     #[test]
-    fn a_link_trickles_at_a_twentieth_of_its_record_and_not_at_a_tenth() {
+    fn a_link_trickles_at_a_twentieth_of_its_peak_and_not_at_a_tenth() {
         let mut meter = Meter::default();
         assert!(!receive(&mut meter, 0, 10));
         assert!(!receive(&mut meter, 10_000, 100));
@@ -266,7 +267,7 @@ mod tests {
     fn a_disk_explains_a_trickle() {
         for is_from_disk in [false, true] {
             let mut meter =
-                Meter { record: Record { link: 1_000_000, ..Record::default() }, ..Meter::default() };
+                Meter { peaks: PeakRates { link: 1_000_000, ..PeakRates::default() }, ..Meter::default() };
             for at in (0..100).map(|n| ms(n * 100)) {
                 meter.serve(version(), ([10, 0, 0, 1], 1).into(), 1000, at);
                 if is_from_disk {
@@ -278,9 +279,10 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_of_requests_sets_no_record() {
-        let mut meter = Meter { record: Record { link: 100_000, ..Record::default() }, ..Meter::default() };
+    fn a_burst_of_requests_sets_no_peak() {
+        let mut meter =
+            Meter { peaks: PeakRates { link: 100_000, ..PeakRates::default() }, ..Meter::default() };
         (0..32).for_each(|peer| meter.serve(version(), ([10, 0, 0, peer], 1).into(), 1000, ms(0)));
-        assert_eq!(meter.record.link, 100_000);
+        assert_eq!(meter.peaks.link, 100_000);
     }
 }

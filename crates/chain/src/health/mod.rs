@@ -5,13 +5,13 @@ mod liveness;
 mod meter;
 mod shortfall;
 mod speed;
+mod stall_detector;
 mod verdict;
-mod watchdog;
 
 pub use backoff::Backoff;
 pub use liveness::Liveness;
-pub use meter::{Meter, Record, Traffic};
+pub use meter::{Meter, PeakRates, Traffic};
 pub use shortfall::Shortfall;
 pub use speed::{Rate, Speed};
-pub use verdict::{FALLEN, Grade, Health, Jury, SLOW};
-pub use watchdog::Watchdog;
+pub use stall_detector::StallDetector;
+pub use verdict::{FALLEN, Grade, Health, OutlierDetector, SLOW};

@@ -1,4 +1,4 @@
-//! How a planner grades its followers' links, from the gauges that they report.
+//! How a planner grades its followers' links, from the stats that they report.
 //!
 //! A link is judged only while it has more work than it gets through. A loader is compared with the fastest loader,
 //! and a holder with what the loaders could take. Being slow is no failure, and never lets a domain read a chunk twice.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use crate::{
     Addr, Time, ms,
-    talk::{Gauge, Lines},
+    talk::{Lines, LinkStats},
     timing::BEAT,
 };
 
@@ -29,7 +29,7 @@ pub enum Health {
     /// The same, but any domain may.
     Failed,
     /// Others cannot fetch from it. It is fed, and feeds nobody.
-    Outcast,
+    Quarantined,
     Silent,
     /// Known to have stopped, or silent for so long that it counts as such. Its chunks and its grant are given up.
     Dead,
@@ -42,14 +42,14 @@ impl Health {
             Self::Halved => "at half speed",
             Self::Slow => "slow",
             Self::Failed => "all but stopped",
-            Self::Outcast => "unreachable or corrupt",
+            Self::Quarantined => "unreachable or corrupt",
             Self::Silent => "silent",
             Self::Dead => "written off",
         }
     }
 }
 
-/// What one follower's gauges have earned it.
+/// What one follower's stats have earned it.
 #[derive(Clone, Copy, Default)]
 pub struct Grade {
     health: Health,
@@ -71,9 +71,9 @@ impl Grade {
     }
 }
 
-/// What all the gauges say, taken together.
+/// What all the stats say, taken together.
 #[derive(Default)]
-pub struct Jury {
+pub struct OutlierDetector {
     /// Bytes a second: the most that any loader is receiving, and that any could.
     fastest: f64,
     potential: f64,
@@ -84,75 +84,75 @@ pub struct Jury {
     awaited: BTreeMap<Addr, bool>,
 }
 
-impl Jury {
-    /// Each follower comes with whether it is loading. `peak` carries the fastest rate from one jury to the next.
-    pub fn new<'a>(followers: impl Iterator<Item = (Addr, &'a Gauge, bool)>, peak: &mut f64) -> Self {
-        let (mut jury, mut has_loaders, mut is_anyone_starved) = (Self::default(), false, false);
-        for (addr, gauge, is_loading) in followers {
-            jury.trickling.insert(addr, gauge.is_trickling);
+impl OutlierDetector {
+    /// Each follower comes with whether it is loading. `peak` carries the fastest rate from one detector to the next.
+    pub fn new<'a>(followers: impl Iterator<Item = (Addr, &'a LinkStats, bool)>, peak: &mut f64) -> Self {
+        let (mut detector, mut has_loaders, mut is_anyone_starved) = (Self::default(), false, false);
+        for (addr, stats, is_loading) in followers {
+            detector.trickling.insert(addr, stats.is_trickling);
             if is_loading {
-                jury.fastest = jury.fastest.max(gauge.speed.min(gauge.receiving) as f64);
-                (has_loaders, is_anyone_starved) = (true, is_anyone_starved || !gauge.has_backlog);
-                jury.potential = jury.potential.max(gauge.potential as f64);
-                jury.patience = jury.patience.max(ms(gauge.patience_ms.into()));
-                if let Some(upstream) = gauge.waiting_on {
-                    *jury.awaited.entry(upstream).or_default() |= gauge.is_stalled;
+                detector.fastest = detector.fastest.max(stats.speed.min(stats.receiving) as f64);
+                (has_loaders, is_anyone_starved) = (true, is_anyone_starved || !stats.has_backlog);
+                detector.potential = detector.potential.max(stats.potential as f64);
+                detector.patience = detector.patience.max(ms(stats.patience_ms.into()));
+                if let Some(upstream) = stats.waiting_on {
+                    *detector.awaited.entry(upstream).or_default() |= stats.is_stalled;
                 }
             }
         }
         // A loader that waits for a slow one's chunks shows no rate, just when it is most needed as a yardstick.
-        *peak = if has_loaders { peak.max(jury.fastest) } else { 0.0 };
+        *peak = if has_loaders { peak.max(detector.fastest) } else { 0.0 };
         if is_anyone_starved {
-            jury.fastest = *peak;
+            detector.fastest = *peak;
         }
-        jury
+        detector
     }
 
     pub fn is_awaited(&self, addr: Addr) -> bool {
         self.awaited.contains_key(&addr)
     }
 
-    /// The health that this gauge earns, and for how long it must do so. The less is missing, the longer: a verdict
+    /// The health that these stats earn, and for how long they must do so. The less is missing, the longer: a verdict
     /// is passed once the link has cost the loaders their patience.
-    pub fn grade(&self, addr: Addr, gauge: &Gauge, is_loading: bool, was: Health) -> (Health, Time) {
+    pub fn grade(&self, addr: Addr, stats: &LinkStats, is_loading: bool, was: Health) -> (Health, Time) {
         let yardstick = if is_loading { self.fastest } else { self.potential };
-        let share = gauge.speed as f64 / yardstick;
+        let share = stats.speed as f64 / yardstick;
         let health = match () {
-            _ if gauge.has_fallen => return (Health::Failed, Time::ZERO),
-            _ if self.has_failed(addr, gauge, was) => return (Health::Failed, BEAT * 2),
-            _ if is_loading => self.grade_loader(addr, gauge, share, was),
-            _ => self.grade_holder(addr, gauge, share, was),
+            _ if stats.has_fallen => return (Health::Failed, Time::ZERO),
+            _ if self.has_failed(addr, stats, was) => return (Health::Failed, BEAT * 2),
+            _ if is_loading => self.grade_loader(addr, stats, share, was),
+            _ => self.grade_holder(addr, stats, share, was),
         };
         (health, if health > was { self.patience.div_f64(1.0 - share) } else { BEAT * 2 })
     }
 
     /// With work waiting between two idle links, one of them has failed, and it need not be known which. Nor can a
     /// stalled loader blame an upstream that is known to be quicker. The verdict lasts for as long as the trickle.
-    fn has_failed(&self, addr: Addr, gauge: &Gauge, was: Health) -> bool {
-        let is_upstream_idle = gauge.waiting_on.is_some_and(|to| self.trickling.get(&to) == Some(&true));
-        let is_proven = (gauge.is_stalled && (is_upstream_idle || gauge.has_backlog))
+    fn has_failed(&self, addr: Addr, stats: &LinkStats, was: Health) -> bool {
+        let is_upstream_idle = stats.waiting_on.is_some_and(|to| self.trickling.get(&to) == Some(&true));
+        let is_proven = (stats.is_stalled && (is_upstream_idle || stats.has_backlog))
             || self.awaited.get(&addr) == Some(&true);
-        gauge.is_trickling
-            && (gauge.speed as f64) < self.potential * SLOW
+        stats.is_trickling
+            && (stats.speed as f64) < self.potential * SLOW
             && (is_proven || was == Health::Failed)
     }
 
-    fn grade_loader(&self, addr: Addr, gauge: &Gauge, share: f64, was: Health) -> Health {
+    fn grade_loader(&self, addr: Addr, stats: &LinkStats, share: f64, was: Health) -> Health {
         // It knows that its own link is the limit. If it went ungraded, the mate who waits for it would take the blame.
-        let is_in_the_way = gauge.has_any_backlog && gauge.waiting_on.is_none() && self.is_awaited(addr);
+        let is_in_the_way = stats.has_any_backlog && stats.waiting_on.is_none() && self.is_awaited(addr);
         match () {
-            _ if !gauge.has_backlog && !is_in_the_way && was == Health::Good => Health::Good,
+            _ if !stats.has_backlog && !is_in_the_way && was == Health::Good => Health::Good,
             _ if share < SLOW / 2.0 => Health::Slow,
             _ if share < SLOW => Health::Halved,
             _ => Health::Good,
         }
     }
 
-    fn grade_holder(&self, addr: Addr, gauge: &Gauge, share: f64, was: Health) -> Health {
+    fn grade_holder(&self, addr: Addr, stats: &LinkStats, share: f64, was: Health) -> Health {
         // An uplink that has never done better is as likely to hold back storage as the holder.
-        let is_usual = gauge.record.link.max(gauge.record.burst) as f64 >= self.potential * SLOW
-            && gauge.record.uplink > 0
-            && gauge.speed as f64 >= gauge.record.uplink as f64 * SLOW;
+        let is_usual = stats.peaks.link.max(stats.peaks.burst) as f64 >= self.potential * SLOW
+            && stats.peaks.uplink > 0
+            && stats.speed as f64 >= stats.peaks.uplink as f64 * SLOW;
         let is_wanted = was >= Health::Slow || self.is_awaited(addr);
         if is_wanted && share < SLOW && !is_usual { Health::Slow } else { Health::Good }
     }
@@ -161,53 +161,53 @@ impl Jury {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Record;
+    use crate::PeakRates;
 
     fn addr(number: usize) -> Addr {
         ([10, 0, 0, 1], number as u16).into()
     }
 
     /// Loaders are those with a potential.
-    fn findings(gauges: &[Gauge], was: Health) -> Vec<(Health, Time)> {
-        let all = || gauges.iter().enumerate().map(|(n, gauge)| (addr(n), gauge, gauge.potential > 0));
-        let jury = Jury::new(all(), &mut 0.0);
-        all().map(|(addr, gauge, is_loading)| jury.grade(addr, gauge, is_loading, was)).collect()
+    fn findings(stats: &[LinkStats], was: Health) -> Vec<(Health, Time)> {
+        let all = || stats.iter().enumerate().map(|(n, stats)| (addr(n), stats, stats.potential > 0));
+        let detector = OutlierDetector::new(all(), &mut 0.0);
+        all().map(|(addr, stats, is_loading)| detector.grade(addr, stats, is_loading, was)).collect()
     }
 
-    fn grades(gauges: &[Gauge]) -> Vec<Health> {
-        findings(gauges, Health::Good).into_iter().map(|(health, _)| health).collect()
+    fn grades(stats: &[LinkStats]) -> Vec<Health> {
+        findings(stats, Health::Good).into_iter().map(|(health, _)| health).collect()
     }
 
-    fn loader(speed: u64) -> Gauge {
-        Gauge {
+    fn loader(speed: u64) -> LinkStats {
+        LinkStats {
             speed,
             receiving: speed,
             potential: 1000,
             patience_ms: 600,
             has_backlog: true,
-            ..Gauge::default()
+            ..LinkStats::default()
         }
     }
 
-    fn waiter(speed: u64) -> Gauge {
-        Gauge { waiting_on: Some(addr(0)), has_backlog: false, ..loader(speed) }
+    fn waiter(speed: u64) -> LinkStats {
+        LinkStats { waiting_on: Some(addr(0)), has_backlog: false, ..loader(speed) }
     }
 
-    fn holder(speed: u64) -> Gauge {
-        Gauge { speed, ..Gauge::default() }
+    fn holder(speed: u64) -> LinkStats {
+        LinkStats { speed, ..LinkStats::default() }
     }
 
-    fn trickling(gauge: Gauge) -> Gauge {
-        Gauge { is_trickling: true, ..gauge }
+    fn trickling(stats: LinkStats) -> LinkStats {
+        LinkStats { is_trickling: true, ..stats }
     }
 
-    fn stalled(gauge: Gauge) -> Gauge {
-        Gauge { is_stalled: true, ..trickling(gauge) }
+    fn stalled(stats: LinkStats) -> LinkStats {
+        LinkStats { is_stalled: true, ..trickling(stats) }
     }
 
     #[test]
     fn loaders_are_graded_against_the_fastest_unless_they_are_short_of_work() {
-        let starved = Gauge { has_backlog: false, ..loader(100) };
+        let starved = LinkStats { has_backlog: false, ..loader(100) };
         let expected = [Health::Good, Health::Good, Health::Halved, Health::Slow, Health::Good];
         assert_eq!(grades(&[loader(1000), loader(800), loader(500), loader(10), starved]), expected);
     }
@@ -216,12 +216,12 @@ mod tests {
     fn a_holder_is_slow_only_if_a_loader_waits_and_could_go_faster() {
         assert_eq!(grades(&[holder(500), waiter(500)])[0], Health::Slow);
         assert_eq!(grades(&[holder(500), loader(500)])[0], Health::Good);
-        assert_eq!(grades(&[holder(500), Gauge { potential: 500, ..waiter(500) }])[0], Health::Good);
+        assert_eq!(grades(&[holder(500), LinkStats { potential: 500, ..waiter(500) }])[0], Health::Good);
     }
 
     #[test]
     fn an_uplink_that_was_always_narrow_is_not_slow() {
-        let behind = |uplink| Gauge { record: Record { link: 1000, uplink, burst: 0 }, ..holder(100) };
+        let behind = |uplink| LinkStats { peaks: PeakRates { link: 1000, uplink, burst: 0 }, ..holder(100) };
         assert_eq!(grades(&[behind(100), waiter(100)])[0], Health::Good);
         assert_eq!(grades(&[behind(1000), waiter(100)])[0], Health::Slow);
     }
@@ -237,12 +237,12 @@ mod tests {
     #[test]
     fn every_change_of_a_loaders_grade_and_how_many_milliseconds_it_takes() {
         use Health::{Failed, Good, Halved, Slow};
-        let starved = |speed| Gauge { has_backlog: false, ..loader(speed) };
-        for (was, gauge, expected) in [
+        let starved = |speed| LinkStats { has_backlog: false, ..loader(speed) };
+        for (was, stats, expected) in [
             (Good, loader(500), (Halved, 1200)),
             (Good, loader(250), (Slow, 800)),
             (Good, stalled(loader(50)), (Failed, 500)),
-            (Good, Gauge { has_fallen: true, ..loader(1000) }, (Failed, 0)),
+            (Good, LinkStats { has_fallen: true, ..loader(1000) }, (Failed, 0)),
             (Halved, loader(0), (Slow, 600)),
             (Halved, loader(800), (Good, 500)),
             (Halved, starved(500), (Halved, 500)),
@@ -252,8 +252,8 @@ mod tests {
             (Failed, loader(100), (Slow, 500)),
             (Failed, loader(1000), (Good, 500)),
         ] {
-            let (health, after) = findings(&[loader(1000), gauge], was)[1];
-            assert_eq!((health, (after.as_secs_f64() * 1e3).round() as u64), expected, "{was:?} {gauge:?}");
+            let (health, after) = findings(&[loader(1000), stats], was)[1];
+            assert_eq!((health, (after.as_secs_f64() * 1e3).round() as u64), expected, "{was:?} {stats:?}");
         }
     }
 

@@ -7,11 +7,11 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use super::head::Head;
 use crate::{
     Failure, Outcome, Source, Time, Traffic,
-    health::{FALLEN, SLOW, Watchdog},
+    health::{FALLEN, SLOW, StallDetector},
     ms,
-    talk::{Gauge, Lines, Plan},
+    talk::{Lines, LinkStats, Plan},
     timing::STUCK,
-    transfer::{Intake, Needs, Window},
+    transfer::{Downloader, Needs, Window},
 };
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
@@ -21,23 +21,23 @@ const READ_AHEAD: Time = ms(400);
 
 pub struct Load {
     pub needs: Needs,
-    pub intake: Intake,
+    pub downloader: Downloader,
     pub head: Head,
     pub is_running: bool,
-    pub watchdog: Watchdog,
+    pub stall_detector: StallDetector,
     /// Bytes a second that we received while two sources both had more for us. That is our own link's limit.
     ceiling: Option<f64>,
 }
 
 impl Load {
     pub fn new(manifest: Arc<Manifest>, now: Time) -> Self {
-        let (needs, watchdog) = (Needs::new(manifest), Watchdog::new(now));
+        let (needs, stall_detector) = (Needs::new(manifest), StallDetector::new(now));
         Self {
             needs,
-            intake: Intake::default(),
+            downloader: Downloader::default(),
             head: Head::default(),
             is_running: false,
-            watchdog,
+            stall_detector,
             ceiling: None,
         }
     }
@@ -48,9 +48,9 @@ impl Load {
         needs.have = have;
         needs.wanted = ChunkSet::all(needs.manifest.chunk_count()).without(&needs.have);
         needs.wanted.remove_all(&in_flight);
-        self.watchdog = Watchdog::new(lines.now);
+        self.stall_detector = StallDetector::new(lines.now);
         if !self.is_running {
-            self.intake.handle_setback(lines.now);
+            self.downloader.handle_setback(lines.now);
         }
         self.stop(lines);
         self.is_running = should_run && !self.needs.is_complete();
@@ -58,7 +58,7 @@ impl Load {
 
     pub fn follow(&mut self, plan: &Plan, lines: &mut Lines) {
         if self.is_running {
-            self.intake.set_feeds(&plan.feeds, &self.needs, lines);
+            self.downloader.set_feeds(&plan.feeds, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
         }
     }
@@ -67,17 +67,17 @@ impl Load {
     pub fn cover(&mut self, chunks: ChunkSet, replace: bool) {
         if replace {
             self.needs.covered = chunks;
-            self.intake.review(&self.needs);
+            self.downloader.review(&self.needs);
         } else {
             self.needs.covered.add_all(&chunks);
-            self.intake.cover(&chunks);
+            self.downloader.cover(&chunks);
         }
     }
 
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.
     pub fn stop(&mut self, lines: &mut Lines) {
         (self.is_running, self.ceiling) = (false, None);
-        self.intake.set_feeds(&[], &self.needs, lines);
+        self.downloader.set_feeds(&[], &self.needs, lines);
         self.head.stop();
     }
 
@@ -93,14 +93,14 @@ impl Load {
     ) -> Option<Failure> {
         let mut failure = None;
         match source {
-            Source::Peer(peer) => self.intake.handle_fetched(peer, chunk, outcome, traffic, lines.now),
+            Source::Peer(peer) => self.downloader.handle_fetched(peer, chunk, outcome, traffic, lines.now),
             _ => failure = self.head.handle_fetched((source, chunk, outcome), traffic.memory, lines.now),
         }
         if *outcome == Outcome::Landed {
             self.land(chunk, lines);
         } else if !self.needs.have.contains(chunk) {
             self.needs.wanted.insert(chunk);
-            self.intake.retry(chunk, &self.needs);
+            self.downloader.retry(chunk, &self.needs);
         }
         if !self.is_running {
             self.stop(lines);
@@ -112,8 +112,8 @@ impl Load {
     pub fn land(&mut self, chunk: ChunkId, lines: &mut Lines) {
         self.needs.have.insert(chunk);
         self.needs.wanted.remove(chunk);
-        self.intake.withdraw(chunk);
-        self.watchdog = Watchdog::new(lines.now);
+        self.downloader.withdraw(chunk);
+        self.stall_detector = StallDetector::new(lines.now);
         if self.needs.is_complete() {
             self.stop(lines);
         }
@@ -124,60 +124,63 @@ impl Load {
         if !self.is_running {
             return 0;
         }
-        let backlog = self.intake.backlog(lines) as f64;
+        let backlog = self.downloader.backlog(lines) as f64;
         let mut ask = 0;
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
         if backlog <= read_ahead || self.needs.first.is_some() {
             ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
-            self.head.windows().flat_map(Window::chunks).for_each(|(chunk, _)| self.intake.withdraw(chunk));
+            self.head
+                .windows()
+                .flat_map(Window::chunks)
+                .for_each(|(chunk, _)| self.downloader.withdraw(chunk));
         }
-        self.intake.pump(&mut self.needs, traffic, lines);
-        self.intake.poll_hurry(&self.needs, lines);
+        self.downloader.pump(&mut self.needs, traffic, lines);
+        self.downloader.poll_hurry(&self.needs, lines);
         ask
     }
 
     pub fn tick(&mut self, traffic: &Traffic, lines: &mut Lines) {
-        if self.intake.is_crawling(lines.now) {
-            self.watchdog = Watchdog::new(lines.now);
+        if self.downloader.is_crawling(lines.now) {
+            self.stall_detector = StallDetector::new(lines.now);
         }
-        if self.is_running && self.watchdog.should_ask_again(lines.now) {
-            self.intake.ask_again(&self.needs, lines);
+        if self.is_running && self.stall_detector.should_ask_again(lines.now) {
+            self.downloader.ask_again(&self.needs, lines);
         }
         self.head.probe_lenders(self.is_running, lines);
-        self.intake.tick(
+        self.downloader.tick(
             self.head.own_reads(),
             self.is_trickling(traffic, lines.now),
             &self.needs,
             traffic,
             lines,
         );
-        if self.intake.can_replace(self.head.own_reads().0, &self.needs, lines) {
+        if self.downloader.can_replace(self.head.own_reads().0, &self.needs, lines) {
             self.head.abandon_reads(lines);
         }
 
-        let sources = self.intake.backlogged(lines).count() + usize::from(self.head.is_backlogged(lines));
+        let sources = self.downloader.backlogged(lines).count() + usize::from(self.head.is_backlogged(lines));
         self.ceiling = self.ceiling.filter(|ceiling| traffic.speed * SLOW < *ceiling);
         if sources > 1 {
             self.ceiling = Some(traffic.speed);
         }
     }
 
-    /// Adds what a loader knows to the agent's own gauge.
-    pub fn gauge(&self, own: Gauge, traffic: &Traffic, lines: &Lines) -> Gauge {
-        let shown = self.intake.best_speed(lines.now);
-        let potential = self.ceiling.unwrap_or(shown.max(traffic.record.link as f64)).max(traffic.speed);
-        let awaited = self.intake.backlogged(lines).min_by_key(|upstream| !upstream.has_fallen());
+    /// Adds what a loader knows to the agent's own link stats.
+    pub fn stats(&self, own: LinkStats, traffic: &Traffic, lines: &Lines) -> LinkStats {
+        let shown = self.downloader.best_speed(lines.now);
+        let potential = self.ceiling.unwrap_or(shown.max(traffic.peaks.link as f64)).max(traffic.speed);
+        let awaited = self.downloader.backlogged(lines).min_by_key(|upstream| !upstream.has_fallen());
         // Far below our ceiling, the limit is no longer known to be ours.
         let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
         // Our requests queue behind what we send.
         let is_sending_flat_out =
             traffic.sending >= potential * SLOW && traffic.sending * SLOW > traffic.receiving;
-        Gauge {
+        LinkStats {
             potential: potential as u64,
             patience_ms: self.needs.patience(traffic).as_millis() as u16,
-            has_backlog: self.intake.is_outpaced(traffic, lines)
-                || (is_at_ceiling && self.intake.backlogged(lines).count() > 1),
+            has_backlog: self.downloader.is_outpaced(traffic, lines)
+                || (is_at_ceiling && self.downloader.backlogged(lines).count() > 1),
             has_any_backlog: awaited.is_some(),
             waiting_on: awaited
                 .filter(|_| !is_at_ceiling && !is_sending_flat_out)
@@ -190,10 +193,10 @@ impl Load {
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.
     pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
-        let culprits = self.intake.culprits(lines).map(|feed| feed.distance == 0);
+        let culprits = self.downloader.culprits(lines).map(|feed| feed.distance == 0);
         let in_domain =
-            culprits.max().filter(|_| lines.waited_for_answer(self.watchdog.progressed()) > STUCK)?;
-        self.watchdog = Watchdog::new(lines.now);
+            culprits.max().filter(|_| lines.waited_for_answer(self.stall_detector.progressed()) > STUCK)?;
+        self.stall_detector = StallDetector::new(lines.now);
         Some(in_domain)
     }
 
@@ -201,13 +204,13 @@ impl Load {
         self.windows().map(|window| window.rate(traffic.memory, now)).sum()
     }
 
-    /// A node with no record may still have seen one upstream do far better than all of them together.
+    /// A node with no peak rate may still have seen one upstream do far better than all of them together.
     fn is_trickling(&self, traffic: &Traffic, now: Time) -> bool {
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
-        traffic.is_trickling || (is_alone && traffic.speed < self.intake.best_speed(now) * FALLEN)
+        traffic.is_trickling || (is_alone && traffic.speed < self.downloader.best_speed(now) * FALLEN)
     }
 
     fn windows(&self) -> impl Iterator<Item = &Window> {
-        self.intake.windows().chain(self.head.windows())
+        self.downloader.windows().chain(self.head.windows())
     }
 }

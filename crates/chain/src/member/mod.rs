@@ -3,20 +3,20 @@
 mod blame;
 mod head;
 mod load;
+mod manifest_fetcher;
 mod probe;
-mod seeker;
 
 use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use self::{blame::OwnBlame, load::Load, seeker::Seeker};
+use self::{blame::OwnBlame, load::Load, manifest_fetcher::ManifestFetcher};
 use crate::{
-    Action, Directory, Failure, Note, Outcome, Source, Status, Stock, Time, Traffic, Want,
+    Action, Directory, Failure, Inventory, Note, Outcome, Source, Status, Time, Traffic, Want,
     health::FALLEN,
-    talk::{Blame, ConnId, Follower, Gauge, Level, Lines, Message, Order, Plan, Standing},
+    talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
     timing::PENALTY,
-    transfer::Outlet,
+    transfer::Uploader,
 };
 
 pub struct Member {
@@ -31,9 +31,9 @@ pub struct Member {
     /// What this agent has ever read from storage, for itself or for others.
     spent: ChunkSet,
     load: Option<Load>,
-    outlet: Outlet,
+    uploader: Uploader,
     plan: Plan,
-    seeker: Seeker,
+    manifest_fetcher: ManifestFetcher,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
     blame: Option<OwnBlame>,
     /// The last chunk that we were asked to check. A lender takes one more turn for each.
@@ -55,9 +55,9 @@ impl Member {
             traffic: Traffic::default(),
             spent,
             load: None,
-            outlet: Outlet::default(),
+            uploader: Uploader::default(),
             plan: Plan::default(),
-            seeker: Seeker::default(),
+            manifest_fetcher: ManifestFetcher::default(),
             blame: None,
             checked: None,
             gained_at: None,
@@ -74,14 +74,14 @@ impl Member {
         self.traffic.is_jammed
     }
 
-    /// Whether our link works at a sliver of its record, even if what is asked of it does not show that.
+    /// Whether our link works at a sliver of its peak rate, even if what is asked of it does not show that.
     pub fn is_crawling(&self) -> bool {
-        self.traffic.is_trickling || self.traffic.capacity < self.traffic.record.link as f64 * FALLEN
+        self.traffic.is_trickling || self.traffic.capacity < self.traffic.peaks.link as f64 * FALLEN
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
     pub fn best_speed(&self, now: Time) -> f64 {
-        self.load.as_ref().map_or(0.0, |load| load.intake.best_speed(now))
+        self.load.as_ref().map_or(0.0, |load| load.downloader.best_speed(now))
     }
 
     pub fn spent(&self) -> &ChunkSet {
@@ -90,7 +90,7 @@ impl Member {
 
     pub fn handle_traffic(&mut self, traffic: Traffic, now: Time) {
         let running = self.load.as_ref().filter(|load| load.is_running);
-        self.outlet.watch(running.map(|load| load.needs.patience(&traffic)), &traffic, now);
+        self.uploader.watch(running.map(|load| load.needs.patience(&traffic)), &traffic, now);
         self.traffic = traffic;
     }
 
@@ -103,13 +103,13 @@ impl Member {
         }
     }
 
-    pub fn handle_stock(&mut self, stock: Stock, lines: &mut Lines) {
-        let Stock { manifest, have, restoring, want, first, wall_ms } = stock;
+    pub fn handle_inventory(&mut self, inventory: Inventory, lines: &mut Lines) {
+        let Inventory { manifest, have, restoring, want, first, wall_ms } = inventory;
         if want > self.want {
             self.blame = None;
         }
         if want == Want::Manifest && self.want != Want::Manifest {
-            self.seeker = Seeker::new(lines.now);
+            self.manifest_fetcher = ManifestFetcher::new(lines.now);
         }
         if want == Want::Chunks && self.want != Want::Chunks {
             self.since = Some(wall_ms);
@@ -123,9 +123,9 @@ impl Member {
         let Some(load) = &mut self.load else { return };
         let (gained, lost) = (have.without(&load.needs.have), load.needs.have.without(&have));
         if !lost.is_empty() {
-            self.outlet.hang_up(lines);
+            self.uploader.hang_up(lines);
         }
-        gained.iter().for_each(|chunk| self.outlet.offer(chunk, false));
+        gained.iter().for_each(|chunk| self.uploader.offer(chunk, false));
         let news = &mut self.follower.news;
         news.lost.remove_all(&gained);
         news.gained.add_all(&gained);
@@ -165,7 +165,7 @@ impl Member {
     }
 
     pub fn handle_manifest_failed(&mut self, failure: Option<Failure>, lines: &mut Lines) {
-        self.seeker.handle_failed(failure.is_some(), lines.now);
+        self.manifest_fetcher.handle_failed(failure.is_some(), lines.now);
         if let Some(failure) = failure.filter(|_| self.want == Want::Manifest) {
             self.blame_storage(failure, lines);
         }
@@ -181,8 +181,8 @@ impl Member {
     pub fn handle_stop(&mut self, length: Time, now: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         if let Some(load) = &mut self.load {
-            load.watchdog.handle_stop();
-            load.intake.handle_setback(now);
+            load.stall_detector.handle_stop();
+            load.downloader.handle_setback(now);
         }
     }
 
@@ -193,7 +193,7 @@ impl Member {
 
     pub fn is_flapping(&self, lines: &Lines) -> bool {
         self.load.as_ref().is_some_and(|load| {
-            load.is_running && !load.is_fetching() && load.watchdog.is_flapping(lines.now)
+            load.is_running && !load.is_fetching() && load.stall_detector.is_flapping(lines.now)
         })
     }
 
@@ -205,14 +205,14 @@ impl Member {
     }
 
     pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message) {
-            self.obey(order, lines);
+        if let Some(Message::Command(command)) = self.follower.handle_message(conn, message) {
+            self.obey(command, lines);
         }
     }
 
     pub fn handle_upstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
         if let Some(load) = &mut self.load {
-            load.intake.handle_message(conn, message, &load.needs, lines);
+            load.downloader.handle_message(conn, message, &load.needs, lines);
         }
     }
 
@@ -222,15 +222,22 @@ impl Member {
 
     pub fn handle_downstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {
         match message {
-            None => self.outlet.handle_closed(conn),
+            None => self.uploader.handle_closed(conn),
             Some(Message::Subscribe { by, feed, have }) => {
                 let useful = self.load.as_ref().map(|load| load.needs.have.without(&have));
-                self.outlet.subscribe(conn, by, feed, &useful.unwrap_or_default(), &self.traffic, lines.now);
+                self.uploader.subscribe(
+                    conn,
+                    by,
+                    feed,
+                    &useful.unwrap_or_default(),
+                    &self.traffic,
+                    lines.now,
+                );
             }
-            Some(Message::Eager(is_eager)) => self.outlet.set_eager(conn, is_eager),
+            Some(Message::Eager(is_eager)) => self.uploader.set_eager(conn, is_eager),
             Some(Message::Hurry(lacks)) => {
                 if let Some(load) = &mut self.load {
-                    load.intake.handle_hurry(conn, lacks, &load.needs, lines.now);
+                    load.downloader.handle_hurry(conn, lacks, &load.needs, lines.now);
                 }
             }
             Some(_) => {}
@@ -239,35 +246,35 @@ impl Member {
 
     pub fn tick(&mut self, lines: &mut Lines) {
         if self.want == Want::Manifest {
-            self.seeker.tick(lines);
+            self.manifest_fetcher.tick(lines);
         }
 
         if self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now)) {
             match self.want {
-                // A seeker has kept trying its own storage, and no peer has been able to help.
-                Want::Manifest => self.obey(Order::GiveUp, lines),
+                // A manifest fetcher has kept trying its own storage, and no peer has been able to help.
+                Want::Manifest => self.obey(Command::GiveUp, lines),
                 _ => self.blame = None,
             }
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
-        let Traffic { speed, receiving, record, is_trickling, has_fallen, .. } = self.traffic;
-        let gauge = Gauge {
+        let Traffic { speed, receiving, peaks, is_trickling, has_fallen, .. } = self.traffic;
+        let stats = LinkStats {
             speed: speed as u64,
             receiving: receiving as u64,
-            record,
+            peaks,
             is_trickling,
             has_fallen,
-            ..Gauge::default()
+            ..LinkStats::default()
         };
-        let Some(load) = &mut self.load else { return self.follower.set_gauge(gauge) };
+        let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
         if self.plan.is_slow {
-            load.intake.handle_setback(lines.now);
+            load.downloader.handle_setback(lines.now);
         }
         load.tick(&self.traffic, lines);
-        self.follower.set_gauge(if load.is_running {
-            load.gauge(gauge, &self.traffic, lines)
+        self.follower.set_stats(if load.is_running {
+            load.stats(stats, &self.traffic, lines)
         } else {
-            gauge
+            stats
         });
         match load.poll_stuck(lines) {
             Some(true) => self.follower.secede(lines),
@@ -287,7 +294,7 @@ impl Member {
                 });
                 // To leave unbidden would look like a death, and our chunks would be written off.
                 self.is_enlisted = true;
-                self.follower.join(self.standing(lines), [have, permit, self.spent.clone()], lines);
+                self.follower.join(self.state(lines), [have, permit, self.spent.clone()], lines);
             }
         } else {
             self.follower.leave(lines);
@@ -296,15 +303,15 @@ impl Member {
             load.head.only_borrows = self.blame.is_some();
             self.follower.ask(load.pump(&self.traffic, lines));
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
-            self.outlet.flush(load.is_running.then(|| load.needs.left()), lines);
+            self.uploader.flush(load.is_running.then(|| load.needs.left()), lines);
         }
-        self.follower.set_standing(self.standing(lines));
+        self.follower.set_state(self.state(lines));
         self.follower.poll_report(lines);
     }
 
     pub fn status(&self, now: Time) -> Status {
         let load = self.load.as_ref().filter(|load| load.is_running);
-        let upstreams = load.map(|load| load.intake.status(&self.traffic, now)).unwrap_or_default();
+        let upstreams = load.map(|load| load.downloader.status(&self.traffic, now)).unwrap_or_default();
         let waiting_for = match (self.want, load) {
             (Want::Nothing, _) => None,
             (_, Some(load)) if load.head.is_unanswered(now) => Some("storage to answer"),
@@ -329,31 +336,31 @@ impl Member {
         }
     }
 
-    fn obey(&mut self, order: Order, lines: &mut Lines) {
-        match (order, &mut self.load) {
-            (Order::ManifestFrom(source), None) if self.want == Want::Manifest => {
-                self.seeker.fetch(source, lines);
+    fn obey(&mut self, command: Command, lines: &mut Lines) {
+        match (command, &mut self.load) {
+            (Command::ManifestFrom(source), None) if self.want == Want::Manifest => {
+                self.manifest_fetcher.fetch(source, lines);
             }
-            (Order::Census(_), _) => self.follower.news.answers += 1,
-            (Order::Dismiss, _) => {
+            (Command::Census(_), _) => self.follower.news.answers += 1,
+            (Command::Dismiss, _) => {
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;
                 self.is_sought = self.is_enlisted;
                 self.blame.take_if(|_| !self.is_enlisted);
                 self.since = self.since.filter(|_| self.is_enlisted);
             }
-            (Order::Plan(plan), load) => {
+            (Command::Plan(plan), load) => {
                 load.iter_mut().for_each(|load| load.follow(&plan, lines));
                 self.plan = plan;
             }
-            (Order::Grant(chunks), Some(load)) => {
+            (Command::Grant(chunks), Some(load)) => {
                 self.follower.has_asked = false;
                 load.head.grant(&chunks.common(&ChunkSet::all(load.needs.manifest.chunk_count())));
                 if !load.is_running {
                     load.head.give_back(usize::MAX);
                 }
             }
-            (Order::Check(chunk), Some(load)) if load.is_running => {
+            (Command::Check(chunk), Some(load)) if load.is_running => {
                 // Those with no blame have the first try, which is usually enough.
                 let is_repeated = self.checked.replace(chunk) == Some(chunk);
                 if load.needs.wanted.contains(chunk) {
@@ -363,29 +370,29 @@ impl Member {
                     }
                 }
             }
-            (Order::Check(chunk), _) if self.checked != Some(chunk) => {
+            (Command::Check(chunk), _) if self.checked != Some(chunk) => {
                 self.checked = Some(chunk);
                 self.blame.take_if(|blame| blame.spares(chunk));
             }
-            (Order::GiveUp, load) => {
+            (Command::GiveUp, load) => {
                 let Some(blame) = self.blame.take().filter(|_| self.want != Want::Nothing) else { return };
                 // With the blame gone, we read again.
                 let Some(failure) = blame.into_verdict(lines.now) else {
-                    return self.seeker = Seeker::new(lines.now);
+                    return self.manifest_fetcher = ManifestFetcher::new(lines.now);
                 };
                 load.iter_mut().for_each(|load| load.stop(lines));
                 self.want = Want::Nothing;
                 lines.act(Action::Fail(failure));
             }
-            (Order::Revoke(count), Some(load)) => load.head.give_back(count as usize),
-            (Order::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
+            (Command::Revoke(count), Some(load)) => load.head.give_back(count as usize),
+            (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
         }
     }
 
     /// Tells subscribers and the planner of a chunk that has landed.
     fn announce(&mut self, chunk: ChunkId, is_sole: bool) {
-        self.outlet.offer(chunk, is_sole);
+        self.uploader.offer(chunk, is_sole);
         self.follower.news.gained.insert(chunk);
         self.follower.news.lost.remove(chunk);
         if self.load.as_ref().is_some_and(|load| !load.is_running) {
@@ -403,7 +410,7 @@ impl Member {
         }
     }
 
-    fn standing(&self, lines: &Lines) -> Standing {
+    fn state(&self, lines: &Lines) -> FollowerState {
         let load = self.load.as_ref();
         let running = load.filter(|load| load.is_running);
         let is_blaming = self.blame.is_some() && self.want != Want::Nothing;
@@ -415,7 +422,7 @@ impl Member {
             _ => None,
         };
         let can_lend = self.want == Want::Nothing && self.blame.is_none() && !self.is_aside();
-        Standing {
+        FollowerState {
             want: self.want,
             is_bystander: !self.is_sought,
             since: self.since,
@@ -426,13 +433,13 @@ impl Member {
             loaders: u32::from(running.is_some() && !is_blaming),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
             storage_failures: match self.want {
-                Want::Manifest => self.seeker.failures(),
+                Want::Manifest => self.manifest_fetcher.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),
             },
             blame: Blame { by_any: is_blaming, by_all: has_no_hope, chunk },
-            accused: running.iter().flat_map(|l| l.intake.accused(lines)).map(|feed| feed.from).collect(),
+            accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.is_some(),
-            ..Standing::default()
+            ..FollowerState::default()
         }
     }
 }

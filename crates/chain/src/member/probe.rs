@@ -18,12 +18,12 @@ pub struct Probe {
     knock: Option<ConnId>,
     knocked: Time,
     /// The most bytes a second that it has delivered.
-    record: f64,
+    peak: f64,
 }
 
 impl Probe {
     pub fn note_speed(&mut self, speed: f64) {
-        self.record = self.record.max(speed);
+        self.peak = self.peak.max(speed);
     }
 
     pub fn handle_answer(&mut self, conn: ConnId, lines: &mut Lines) {
@@ -41,7 +41,7 @@ impl Probe {
             return is_late;
         }
         if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
-            let bytes = (self.record * FALLEN * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
+            let bytes = (self.peak * FALLEN * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
             let knock = Message::Probe(vec![0; bytes as usize]);
             (self.knock, self.knocked) = (Some(lines.open(Role::Probe, lender, knock)), lines.now);
         }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Addr, Directory, Source, Time, Want,
-    talk::{ConnId, Follower, Level, Lines, Message, Order, Role, Route},
+    talk::{Command, ConnId, Follower, Level, Lines, Message, Role, Route},
     timing::{BEAT, DEAD, IDLE_BEAT, STUCK},
 };
 
@@ -76,13 +76,13 @@ impl DomainPlanner {
         }
         if is_return && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
-            self.roster.ledger.pool.clear();
+            self.roster.grants.pool.clear();
         }
     }
 
     pub fn handle_fleet(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Some(Message::Order(order)) = self.follower.handle_message(conn, message) {
-            self.obey(order, lines);
+        if let Some(Message::Command(command)) = self.follower.handle_message(conn, message) {
+            self.obey(command, lines);
         }
     }
 
@@ -101,11 +101,11 @@ impl DomainPlanner {
                 self.relief = self.relief.common(&self.outstanding());
                 self.roster.is_dirty |= self.relief.is_empty();
             }
-            self.follower.set_gauge(self.gauge());
+            self.follower.set_stats(self.stats());
             self.border.watch(&self.route, lines);
         }
         // Bystanders who come after a dismissal must not start it all again.
-        self.is_sought |= self.roster.present().any(|entry| !entry.standing.is_bystander);
+        self.is_sought |= self.roster.present().any(|entry| !entry.state.is_bystander);
         self.is_dismissed |= !self.is_sought && lines.waited_for_answer(self.born) > DEAD;
         let roll_call = &self.roster.roll_call;
         if self.is_sought
@@ -128,7 +128,7 @@ impl DomainPlanner {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
             self.censuses.clear();
             self.follower.join(
-                self.standing(&directory.site, lines),
+                self.state(&directory.site, lines),
                 [self.fleet_credit.clone(), self.fleet_grant.clone(), ChunkSet::default()],
                 lines,
             );
@@ -145,52 +145,52 @@ impl DomainPlanner {
         }
         if is_dirty || is_tick || self.roster.is_dirty {
             self.roster.spread_manifest(self.manifest_from, lines);
-            let standing = self.standing(&directory.site, lines);
-            self.secede_if_stuck(&standing.accused, lines);
-            self.follower.set_standing(standing);
+            let state = self.state(&directory.site, lines);
+            self.secede_if_stuck(&state.accused, lines);
+            self.follower.set_state(state);
         }
         self.settle_with_fleet();
         self.follower.poll_report(lines);
         true
     }
 
-    fn obey(&mut self, order: Order, lines: &mut Lines) {
-        match order {
-            Order::Route(route) => {
+    fn obey(&mut self, command: Command, lines: &mut Lines) {
+        match command {
+            Command::Route(route) => {
                 (self.route, self.roster.is_dirty) = (route, true);
                 self.border.watch(&self.route, lines);
             }
-            Order::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
-            Order::Relieve(chunks) => {
-                self.obey(Order::Grant(chunks.clone()), lines);
+            Command::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
+            Command::Relieve(chunks) => {
+                self.obey(Command::Grant(chunks.clone()), lines);
                 self.roster.is_dirty |= self.relief.is_empty();
                 self.relief.add_all(&chunks);
             }
-            Order::Grant(chunks) => {
+            Command::Grant(chunks) => {
                 self.relief.remove_all(&chunks);
                 self.roster.recount();
                 self.follower.has_asked = false;
                 self.fleet_grant.add_all(&chunks);
-                let unread = chunks.without(&self.roster.held).without(&self.roster.ledger.granted());
-                self.roster.ledger.pool.add_all(&unread);
+                let unread = chunks.without(&self.roster.held).without(&self.roster.grants.granted());
+                self.roster.grants.pool.add_all(&unread);
             }
-            Order::Revoke(count) => {
-                let short = count - self.roster.ledger.pool.take_last(count as usize).len() as u32;
-                if let Some((head, order)) = self.roster.ledger.reclaim(short, lines.now) {
-                    self.roster.order(head, order, lines);
+            Command::Revoke(count) => {
+                let short = count - self.roster.grants.pool.take_last(count as usize).len() as u32;
+                if let Some((head, command)) = self.roster.grants.reclaim(short, lines.now) {
+                    self.roster.command(head, command, lines);
                     self.owed = Some((short, lines.now + BEAT));
                 }
             }
-            Order::Census(chunks) => {
+            Command::Census(chunks) => {
                 self.roster.lost.add_all(&chunks);
                 self.censuses.push(chunks);
             }
-            Order::Dismiss => {
+            Command::Dismiss => {
                 self.follower.leave(lines);
                 self.is_dismissed = true;
             }
-            Order::Check(_) | Order::GiveUp => self.roster.tell_all(&Message::Order(order), lines),
-            Order::Plan(_) | Order::Covered { .. } => {}
+            Command::Check(_) | Command::GiveUp => self.roster.tell_all(&Message::Command(command), lines),
+            Command::Plan(_) | Command::Covered { .. } => {}
         }
     }
 
@@ -207,13 +207,13 @@ impl DomainPlanner {
         for import in &self.layout.imports {
             if has_shrunk || !old.imports.contains(import) || !old.plans.contains_key(&import.addr) {
                 let chunks = import.lane.select(&covered.without(&self.roster.entries[&import.addr].have));
-                self.roster.order(import.addr, Order::Covered { chunks, replace: true }, lines);
+                self.roster.command(import.addr, Command::Covered { chunks, replace: true }, lines);
             }
         }
         self.announce_covered(lines);
         for (&addr, plan) in self.layout.plans.iter().filter(|(addr, plan)| old.plans.get(addr) != Some(plan))
         {
-            self.roster.order(addr, Order::Plan(plan.clone()), lines);
+            self.roster.command(addr, Command::Plan(plan.clone()), lines);
         }
         self.border.publish(self.layout.exits.clone(), lines);
     }
@@ -237,7 +237,7 @@ impl DomainPlanner {
         for import in self.layout.imports.iter().filter(|_| !self.route.primaries.is_empty()) {
             let chunks = import.lane.select(&new.without(&self.roster.entries[&import.addr].have));
             if !chunks.is_empty() {
-                self.roster.order(import.addr, Order::Covered { chunks, replace: false }, lines);
+                self.roster.command(import.addr, Command::Covered { chunks, replace: false }, lines);
             }
         }
     }
@@ -260,35 +260,35 @@ impl DomainPlanner {
 
     fn grant(&mut self, lines: &mut Lines) {
         let awaits_census = self.roster.awaits_census();
-        let offered = self.roster.ledger.pool.len();
+        let offered = self.roster.grants.pool.len();
         let mut spent = self.roster.trapped();
         spent.add_all(&self.relief);
         if self.is_unsure() {
-            self.roster.ledger.pool.remove_all(&spent);
+            self.roster.grants.pool.remove_all(&spent);
         }
-        let ledger = &mut self.roster.ledger;
+        let grants = &mut self.roster.grants;
         spent = spent.common(&self.roster.spent);
-        spent.add_all(&ledger.forgone());
-        self.follower.news.spent.add_all(&spent.common(&ledger.pool));
-        ledger.pool.remove_all(&spent);
-        self.has_declined |= ledger.pool.len() < offered;
+        spent.add_all(&grants.forgone());
+        self.follower.news.spent.add_all(&spent.common(&grants.pool));
+        grants.pool.remove_all(&spent);
+        self.has_declined |= grants.pool.len() < offered;
         self.owed.take_if(|(count, until)| {
-            *count -= ledger.pool.take_last(*count as usize).len() as u32;
+            *count -= grants.pool.take_last(*count as usize).len() as u32;
             *count == 0 || *until < lines.now
         });
         let is_head = |addr: Addr| self.layout.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0);
         if !self.layout.plans.keys().any(|&addr| is_head(addr)) || !self.roster.roll_call.is_complete() {
-            ledger.pool.clear();
+            grants.pool.clear();
         } else if !awaits_census {
-            let held_back = permits::held_back(self.roster.entries.values(), is_head, ledger);
+            let held_back = permits::held_back(self.roster.entries.values(), is_head, grants);
             let may_read = |addr| is_head(addr) && !held_back.contains(&addr);
             let held_by = |addr| {
                 self.roster.entries.get(&addr).filter(|_| may_read(addr)).map(|entry| entry.have.clone())
             };
-            let orders = ledger.poll_orders(held_by, self.stealing, lines.now);
+            let commands = grants.poll_commands(held_by, self.stealing, lines.now);
             // Asking for a head that is held back would never be satisfied, and would drain the fleet's pool.
-            self.follower.ask(if self.has_declined { 0 } else { ledger.demand(may_read).saturating_mul(2) });
-            orders.into_iter().for_each(|(head, order)| self.roster.order(head, order, lines));
+            self.follower.ask(if self.has_declined { 0 } else { grants.demand(may_read).saturating_mul(2) });
+            commands.into_iter().for_each(|(head, command)| self.roster.command(head, command, lines));
         }
     }
 
@@ -323,9 +323,9 @@ impl DomainPlanner {
     }
 
     fn outstanding(&self) -> ChunkSet {
-        let mut outstanding = self.roster.ledger.granted();
-        outstanding.add_all(&self.roster.ledger.pool);
-        outstanding.add_all(&self.roster.ledger.forgone());
+        let mut outstanding = self.roster.grants.granted();
+        outstanding.add_all(&self.roster.grants.pool);
+        outstanding.add_all(&self.roster.grants.forgone());
         outstanding
     }
 
@@ -351,12 +351,12 @@ mod tests {
     #[test]
     fn the_fleet_hears_of_a_loss_only_once_no_member_may_be_reading_the_chunk() {
         let (mut planner, head) = (DomainPlanner::new(true, Time::ZERO), ([10, 0, 0, 1], 1).into());
-        planner.roster.ledger.adopt(head, (0..3).collect());
+        planner.roster.grants.adopt(head, (0..3).collect());
         planner.fleet_credit = (0..10).collect();
         planner.settle_with_fleet();
         assert_eq!(planner.follower.news.lost, (3..10).collect());
 
-        planner.roster.ledger.forget(head);
+        planner.roster.grants.forget(head);
         planner.settle_with_fleet();
         assert_eq!(planner.follower.news.lost, (0..10).collect());
     }

@@ -21,7 +21,7 @@ use crate::{
     Addr, Budget, Source, Time, Want,
     health::Health,
     ms,
-    talk::{ConnId, Level, Lines, Message, Order, Permit, Route},
+    talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
 };
 
 /// Everyone stays in touch this long after the last load, in case another follows.
@@ -71,7 +71,7 @@ impl FleetPlanner {
         if is_tick {
             self.roster.tick(lines);
         }
-        let is_wanted = self.roster.entries.values().any(|entry| entry.standing.want != Want::Nothing);
+        let is_wanted = self.roster.entries.values().any(|entry| entry.state.want != Want::Nothing);
         let was_calling = !self.roster.roll_call.is_over() || !self.roster.roll_call.is_complete();
         if is_wanted {
             self.last_wanted = lines.now;
@@ -104,7 +104,7 @@ impl FleetPlanner {
     /// What may exist somewhere goes only to a domain that has never read it.
     fn grant(&mut self, lines: &mut Lines) {
         let is_complete = self.roster.roll_call.is_complete()
-            && !self.roster.present().any(|entry| entry.standing.is_incomplete);
+            && !self.roster.present().any(|entry| entry.state.is_incomplete);
         let mut trapped = if is_complete {
             self.roster.trapped()
         } else {
@@ -112,39 +112,39 @@ impl FleetPlanner {
         };
         let under_census =
             if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
-        let Roster { entries, ledger, .. } = &mut self.roster;
-        trapped.add_all(&ledger.forgone());
+        let Roster { entries, grants, .. } = &mut self.roster;
+        trapped.add_all(&grants.forgone());
         self.forgone = self.forgone.common(&trapped);
-        self.forgone.add_all(&ledger.forgone());
+        self.forgone.add_all(&grants.forgone());
         let barred = |addr| {
             let entry = entries
                 .get(&addr)
                 .filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
             let mut barred =
-                if entry.standing.is_unsure { trapped.clone() } else { entry.declined.common(&trapped) };
+                if entry.state.is_unsure { trapped.clone() } else { entry.declined.common(&trapped) };
             barred.add_all(&entry.have);
             barred.add_all(&under_census);
-            barred.add_all(&entry.standing.forgone);
+            barred.add_all(&entry.state.forgone);
             if self.lending.contains(&addr) {
                 barred.add_all(&self.forgone);
             }
             Some(barred)
         };
-        for (domain, order) in ledger.poll_orders(barred, self.stealing, lines.now) {
-            let order = match order {
-                Order::Grant(chunks) if !chunks.is_disjoint(&trapped) => {
-                    self.roster.order(domain, Order::Relieve(chunks.common(&trapped)), lines);
-                    Order::Grant(chunks.without(&trapped))
+        for (domain, command) in grants.poll_commands(barred, self.stealing, lines.now) {
+            let command = match command {
+                Command::Grant(chunks) if !chunks.is_disjoint(&trapped) => {
+                    self.roster.command(domain, Command::Relieve(chunks.common(&trapped)), lines);
+                    Command::Grant(chunks.without(&trapped))
                 }
-                order => order,
+                command => command,
             };
-            self.roster.order(domain, order, lines);
+            self.roster.command(domain, command, lines);
         }
     }
 
     /// Idle nodes that might read storage. Those of a domain where it is blamed come last.
     fn lenders(&self) -> impl Iterator<Item = Addr> {
-        let mut domains: Vec<_> = self.roster.present().map(|entry| &entry.standing).collect();
+        let mut domains: Vec<_> = self.roster.present().map(|entry| &entry.state).collect();
         domains.sort_by_key(|domain| domain.blame.by_any);
         domains.into_iter().flat_map(|domain| domain.lenders.iter().copied())
     }
@@ -154,7 +154,7 @@ impl FleetPlanner {
         self.roster.unblamed().any(|domain| domain.storage_failures == 0)
     }
 
-    /// Where seekers get a manifest that no node has, and how many may go there at once.
+    /// Where fetchers get a manifest that no node has, and how many may go there at once.
     fn manifest_source(&self, budget: Budget) -> (Source, usize) {
         match self.lenders().next() {
             Some(lender) if !self.can_anyone_read() => (Source::Lender(lender), 1),
@@ -168,14 +168,14 @@ impl FleetPlanner {
             (None, Some(_)) => Hope::Lenders,
             (None, None) => Hope::Nobody,
         };
-        if let Some(order) = self.inquiry.poll(self.missing(), hope, lines.now) {
-            self.roster.tell_all(&Message::Order(order), lines);
+        if let Some(command) = self.inquiry.poll(self.missing(), hope, lines.now) {
+            self.roster.tell_all(&Message::Command(command), lines);
         }
     }
 
     /// What those who blame their storage are stuck on.
     fn missing(&self) -> Option<Missing> {
-        let domains = || self.roster.present().map(|entry| &entry.standing);
+        let domains = || self.roster.present().map(|entry| &entry.state);
         if !domains().any(|domain| domain.blame.by_any) || self.roster.awaits_census() {
             return None;
         }
@@ -190,8 +190,8 @@ impl FleetPlanner {
 
     fn refill_pool(&mut self) {
         let mut pool = ChunkSet::all(self.roster.chunk_count().unwrap_or(0)).without(&self.roster.held);
-        pool.remove_all(&self.roster.ledger.granted());
-        self.roster.ledger.pool = pool;
+        pool.remove_all(&self.roster.grants.granted());
+        self.roster.grants.pool = pool;
     }
 
     fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
@@ -199,23 +199,23 @@ impl FleetPlanner {
         let loaders = ring.loaders();
         let is_meshed = ring.is_meshed;
         let heads =
-            loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.standing.loaders)).min(budget.readers);
+            loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget.readers);
         // A domain that has read under another planner may have read what we have granted since.
-        let is_blank = |entry: &Entry| entry.have.is_empty() && !self.roster.ledger.is_reading(entry.addr);
+        let is_blank = |entry: &Entry| entry.have.is_empty() && !self.roster.grants.is_reading(entry.addr);
         let may_lend = |entry: &&Entry| entry.is_loading() || is_blank(entry) || !self.can_anyone_read();
         let mut lending: Vec<_> =
             self.roster.present().filter(|entry| entry.health == Health::Good).filter(may_lend).collect();
         lending.sort_by_cached_key(|entry| {
             let nearest =
                 loaders.iter().take(budget.readers as usize).map(|to| sites::closeness(entry, to)).max();
-            (entry.standing.blame.by_any, !entry.is_loading(), Reverse(nearest))
+            (entry.state.blame.by_any, !entry.is_loading(), Reverse(nearest))
         });
         // Lenders in other domains cost uplink, so they only make up half of the budget.
         let near: usize =
-            lending.iter().filter(|entry| entry.is_loading()).map(|entry| entry.standing.lenders.len()).sum();
+            lending.iter().filter(|entry| entry.is_loading()).map(|entry| entry.state.lenders.len()).sum();
         let room = (budget.readers - heads) as usize;
         let count = near.max((budget.readers / 2).saturating_sub(heads) as usize).min(room);
-        let lenders = lending.iter().flat_map(|entry| &entry.standing.lenders).copied();
+        let lenders = lending.iter().flat_map(|entry| &entry.state.lenders).copied();
         let lenders: Vec<_> = lenders.take(count).collect();
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
@@ -224,9 +224,7 @@ impl FleetPlanner {
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
         let is_abroad = |home: &&Entry| {
             let foreign = permits.iter().filter(|(addr, _)| **addr != home.addr);
-            foreign
-                .flat_map(|(_, permit)| &permit.lenders)
-                .any(|lender| home.standing.lenders.contains(lender))
+            foreign.flat_map(|(_, permit)| &permit.lenders).any(|lender| home.state.lenders.contains(lender))
         };
         self.lending.extend(self.roster.present().filter(is_abroad).map(|home| home.addr));
 
@@ -248,12 +246,12 @@ impl FleetPlanner {
                 permit,
             };
             if old.get(&addr) != Some(&route) {
-                self.roster.order(addr, Order::Route(route.clone()), lines);
+                self.roster.command(addr, Command::Route(route.clone()), lines);
             }
             self.routes.insert(addr, route);
         }
         for &addr in old.keys().filter(|addr| !self.routes.contains_key(addr)) {
-            self.roster.order(addr, Order::Route(Route::default()), lines);
+            self.roster.command(addr, Command::Route(Route::default()), lines);
         }
     }
 }

@@ -4,9 +4,9 @@ use chainload_model::ChunkSet;
 
 use super::domain::DomainPlanner;
 use crate::{
-    Addr, Record, Want,
+    Addr, PeakRates, Want,
     health::FALLEN,
-    talk::{Blame, Gauge, Lines, Standing},
+    talk::{Blame, FollowerState, Lines, LinkStats},
 };
 
 /// Enough to fill a link, when each lends a sixteenth of one.
@@ -14,37 +14,37 @@ const MAX_LENDERS: usize = 16;
 
 impl DomainPlanner {
     /// A loading domain is as fast as its fastest importer, and one that only holds as all its members together.
-    pub(super) fn gauge(&self) -> Gauge {
-        let all = || self.roster.present().map(|entry| &entry.gauge);
-        let most = |of: fn(&Gauge) -> u64| all().map(of).max().unwrap_or(0);
+    pub(super) fn stats(&self) -> LinkStats {
+        let all = || self.roster.present().map(|entry| &entry.stats);
+        let most = |of: fn(&LinkStats) -> u64| all().map(of).max().unwrap_or(0);
         let importers = || {
-            self.layout.imports.iter().filter_map(|lane| Some(&self.roster.entries.get(&lane.addr)?.gauge))
+            self.layout.imports.iter().filter_map(|lane| Some(&self.roster.entries.get(&lane.addr)?.stats))
         };
         let waiters = |domain: Addr| {
             let exits = self.border.exits_of(domain);
-            all().filter(move |gauge| exits.iter().any(|exit| gauge.waiting_on == Some(exit.addr)))
+            all().filter(move |stats| exits.iter().any(|exit| stats.waiting_on == Some(exit.addr)))
         };
         let waiting_on = self.route.primaries.iter().copied().find(|&from| waiters(from).next().is_some());
-        let total = all().fold(0, |sum: u64, gauge| sum.saturating_add(gauge.speed));
-        let record = Record {
-            link: most(|gauge| gauge.record.link),
-            uplink: most(|gauge| gauge.record.uplink),
-            burst: most(|gauge| gauge.record.burst),
+        let total = all().fold(0, |sum: u64, stats| sum.saturating_add(stats.speed));
+        let peaks = PeakRates {
+            link: most(|stats| stats.peaks.link),
+            uplink: most(|stats| stats.peaks.uplink),
+            burst: most(|stats| stats.peaks.burst),
         };
-        let has_backlog = importers().filter(|gauge| gauge.has_any_backlog).count() * 2 > importers().count();
-        // A bystander with little on record never trickles, so it counts only towards the total.
+        let has_backlog = importers().filter(|stats| stats.has_any_backlog).count() * 2 > importers().count();
+        // A bystander with low peak rates never trickles, so it counts only towards the total.
         let mut involved = self.roster.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
-        let is_excused = involved.any(|entry| entry.gauge.speed > 0 && !entry.gauge.is_trickling);
-        let is_trickling = (total as f64) < record.uplink as f64 * FALLEN && !is_excused;
-        Gauge {
-            speed: importers().map(|gauge| gauge.speed).max().unwrap_or(total),
-            potential: most(|gauge| gauge.potential),
-            patience_ms: most(|gauge| gauge.patience_ms.into()) as u16,
-            record,
+        let is_excused = involved.any(|entry| entry.stats.speed > 0 && !entry.stats.is_trickling);
+        let is_trickling = (total as f64) < peaks.uplink as f64 * FALLEN && !is_excused;
+        LinkStats {
+            speed: importers().map(|stats| stats.speed).max().unwrap_or(total),
+            potential: most(|stats| stats.potential),
+            patience_ms: most(|stats| stats.patience_ms.into()) as u16,
+            peaks,
             is_trickling,
-            has_fallen: all().all(|gauge| gauge.has_fallen),
-            is_stalled: is_trickling && importers().any(|gauge| gauge.is_stalled),
-            receiving: most(|gauge| gauge.receiving),
+            has_fallen: all().all(|stats| stats.has_fallen),
+            is_stalled: is_trickling && importers().any(|stats| stats.is_stalled),
+            receiving: most(|stats| stats.receiving),
             has_backlog,
             has_any_backlog: has_backlog,
             waiting_on,
@@ -52,18 +52,17 @@ impl DomainPlanner {
     }
 
     pub(super) fn storage_failures(&self) -> u32 {
-        let readers = self.roster.unblamed().filter(|standing| standing.want == self.want());
-        readers.map(|standing| standing.storage_failures).min().unwrap_or(0)
+        let readers = self.roster.unblamed().filter(|state| state.want == self.want());
+        readers.map(|state| state.storage_failures).min().unwrap_or(0)
     }
 
     /// A lender says what it has read when it next speaks, and a census makes it speak.
     pub(super) fn is_unsure(&self) -> bool {
-        !self.roster.awaits_census()
-            && self.roster.unanswered().any(|entry| !entry.standing.lenders.is_empty())
+        !self.roster.awaits_census() && self.roster.unanswered().any(|entry| !entry.state.lenders.is_empty())
     }
 
     fn blame(&self) -> Blame {
-        let blames = || self.roster.present().map(|entry| entry.standing.blame);
+        let blames = || self.roster.present().map(|entry| entry.state.blame);
         let by_any = blames().any(|blame| blame.by_any);
         Blame {
             by_any,
@@ -73,13 +72,13 @@ impl DomainPlanner {
     }
 
     pub(super) fn want(&self) -> Want {
-        self.roster.present().map(|entry| entry.standing.want).max().unwrap_or_default()
+        self.roster.present().map(|entry| entry.state.want).max().unwrap_or_default()
     }
 
-    pub(super) fn standing(&self, site: &[String], lines: &Lines) -> Standing {
-        let members = || self.roster.present().map(|entry| &entry.standing);
-        let loaders = || members().filter(|standing| standing.want == Want::Chunks);
-        let accuses = |addr| loaders().any(|standing| standing.accused.contains(&addr));
+    pub(super) fn state(&self, site: &[String], lines: &Lines) -> FollowerState {
+        let members = || self.roster.present().map(|entry| &entry.state);
+        let loaders = || members().filter(|state| state.want == Want::Chunks);
+        let accuses = |addr| loaders().any(|state| state.accused.contains(&addr));
         let is_faulty = |domain: &Addr| {
             let exits = self.border.exits_of(*domain);
             !exits.is_empty() && exits.iter().all(|exit| accuses(exit.addr))
@@ -88,23 +87,23 @@ impl DomainPlanner {
         let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
         accused.sort();
         accused.dedup();
-        Standing {
+        FollowerState {
             want: self.want(),
             is_bystander: false,
             site: site.into(),
             since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
-            manifest_at: members().find_map(|standing| standing.manifest_at),
+            manifest_at: members().find_map(|state| state.manifest_at),
             // These reach the fleet planner as chunks that we hold.
             restoring: ChunkSet::default(),
-            first: self.roster.ledger.first.clone(),
-            loaders: loaders().filter(|standing| standing.loaders > 0).count() as u32,
+            first: self.roster.grants.first.clone(),
+            loaders: loaders().filter(|state| state.loaders > 0).count() as u32,
             lenders: self
                 .roster
                 .present()
                 .filter(|_| self.roster.roll_call.is_complete())
-                .filter(|entry| entry.standing.since.is_none() || !entry.is_complete())
-                .flat_map(|entry| entry.standing.lenders.clone())
+                .filter(|entry| entry.state.since.is_none() || !entry.is_complete())
+                .flat_map(|entry| entry.state.lenders.clone())
                 .take(MAX_LENDERS)
                 .collect(),
             storage_failures: self.storage_failures(),
@@ -117,7 +116,7 @@ impl DomainPlanner {
                 .filter(|entry| entry.is_loading() && entry.health > crate::Health::Good)
                 .count() as u32,
             trapped: self.roster.trapped(),
-            forgone: self.roster.ledger.forgone(),
+            forgone: self.roster.grants.forgone(),
             is_incomplete: !self.roster.roll_call.is_complete(),
             is_unsure: self.is_unsure(),
         }

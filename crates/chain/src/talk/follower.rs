@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
-use super::{ConnId, Gauge, Level, Lines, Message, Order, Report, Standing, election::Election, retry_after};
+use super::{
+    Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, election::Election, retry_after,
+};
 use crate::{
     Addr, Directory, Note, Time,
     timing::{IDLE_BEAT, PENALTY},
@@ -21,8 +23,8 @@ pub struct Follower {
     /// A planner that knows us for its junior, though we do not know it.
     stranger: Option<Addr>,
     alone_until: Option<Time>,
-    told: Standing,
-    gauged: Gauge,
+    told: FollowerState,
+    reported_stats: LinkStats,
     reported: Time,
     /// Builds up until the next report.
     pub news: Report,
@@ -44,8 +46,8 @@ impl Follower {
             lost: BTreeMap::new(),
             stranger: None,
             alone_until: None,
-            told: Standing::default(),
-            gauged: Gauge::default(),
+            told: FollowerState::default(),
+            reported_stats: LinkStats::default(),
             reported: Time::ZERO,
             news: Report::default(),
             has_asked: false,
@@ -69,7 +71,7 @@ impl Follower {
         }
         self.planner.filter(|&(_, line)| line == conn)?;
         // A planner that hears nobody else cannot know that nobody can help.
-        let is_given_up = self.is_alone() && matches!(message, Message::Order(Order::GiveUp));
+        let is_given_up = self.is_alone() && matches!(message, Message::Command(Command::GiveUp));
         if is_given_up && self.may_appeal {
             (self.alone_until, self.should_elect) = (None, true);
             return None;
@@ -143,11 +145,11 @@ impl Follower {
         true
     }
 
-    pub fn join(&mut self, standing: Standing, [have, permit, spent]: [ChunkSet; 3], lines: &mut Lines) {
-        (self.news, self.has_asked, self.told) = (Report::default(), false, standing.clone());
-        self.gauged = Gauge::default();
-        let (level, follower, standing) = (self.level, lines.me, standing.into());
-        self.send(Message::Join { level, follower, standing, have, permit, spent }, lines);
+    pub fn join(&mut self, state: FollowerState, [have, permit, spent]: [ChunkSet; 3], lines: &mut Lines) {
+        (self.news, self.has_asked, self.told) = (Report::default(), false, state.clone());
+        self.reported_stats = LinkStats::default();
+        let (level, follower, state) = (self.level, lines.me, state.into());
+        self.send(Message::Join { level, follower, state, have, permit, spent }, lines);
     }
 
     pub fn ask(&mut self, chunks: u32) {
@@ -156,42 +158,43 @@ impl Follower {
         }
     }
 
-    pub fn set_standing(&mut self, standing: Standing) {
-        if standing != self.told {
-            self.news.standing = Some(standing.clone());
-            self.told = standing;
+    pub fn set_state(&mut self, state: FollowerState) {
+        if state != self.told {
+            self.news.state = Some(state.clone());
+            self.told = state;
         }
     }
 
     /// Speeds are news only when they have moved by an eighth.
-    pub fn set_gauge(&mut self, new: Gauge) {
-        let speeds = |gauge: Gauge| {
-            [gauge.speed, gauge.receiving, gauge.potential, gauge.record.link, gauge.record.uplink]
+    pub fn set_stats(&mut self, new: LinkStats) {
+        let speeds = |stats: LinkStats| {
+            [stats.speed, stats.receiving, stats.potential, stats.peaks.link, stats.peaks.uplink]
         };
-        let flags = |gauge: Gauge| {
+        let flags = |stats: LinkStats| {
             (
-                gauge.is_trickling,
-                gauge.is_stalled,
-                gauge.has_fallen,
-                gauge.has_backlog,
-                gauge.has_any_backlog,
-                gauge.waiting_on,
+                stats.is_trickling,
+                stats.is_stalled,
+                stats.has_fallen,
+                stats.has_backlog,
+                stats.has_any_backlog,
+                stats.waiting_on,
             )
         };
-        let has_moved =
-            speeds(self.gauged).into_iter().zip(speeds(new)).any(|(old, new)| old.abs_diff(new) > old / 8);
-        if has_moved || flags(self.gauged) != flags(new) {
-            (self.gauged, self.news.gauge) = (new, Some(new));
+        let has_moved = speeds(self.reported_stats)
+            .into_iter()
+            .zip(speeds(new))
+            .any(|(old, new)| old.abs_diff(new) > old / 8);
+        if has_moved || flags(self.reported_stats) != flags(new) {
+            (self.reported_stats, self.news.stats) = (new, Some(new));
         }
     }
 
-    /// Sends what a planner must act on at once, and other news in place of a beat.
+    /// Sends what a planner must act on at once, and other news in place of a heartbeat.
     pub fn poll_report(&mut self, lines: &mut Lines) {
         let Some((_, conn)) = self.planner else { return };
         let (news, beat) = (&self.news, lines.their_beat(conn));
         lines.set_beat(conn, beat);
-        let is_urgent =
-            news.standing.is_some() || news.ask > 0 || news.answers > 0 || !news.returned.is_empty();
+        let is_urgent = news.state.is_some() || news.ask > 0 || news.answers > 0 || !news.returned.is_empty();
         let is_due = self.reported + beat * 3 / 4 <= lines.now && *news != Report::default();
         if is_urgent || is_due {
             self.reported = lines.now;

@@ -20,8 +20,8 @@ pub struct ConnId(pub u64);
 pub enum Role {
     /// Accepted, and its conversation is not yet known.
     New,
-    Intake,
-    Outlet,
+    Downloader,
+    Uploader,
     Follower(Level),
     Planner(Level),
     Border,
@@ -264,8 +264,8 @@ impl Lines {
         }
     }
 
-    /// Beats where we have been quiet, and hangs up where they have: after a partition, a new connection is quicker
-    /// than waiting out TCP's backoff.
+    /// Sends heartbeats where we have been quiet, and hangs up where they have: after a partition, a new connection
+    /// is quicker than waiting out TCP's backoff.
     pub fn tick(&mut self) {
         if !self.is_choked {
             self.conns.values_mut().for_each(|conn| conn.liveness.note_distance());

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Record, Source, Want, lanes::Lane, transfer::Allowance};
+use crate::{Addr, PeakRates, Source, Want, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub enum Level {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// "You will hear from me at least this often."
-    Beat {
+    Heartbeat {
         every_ms: u16,
     },
 
@@ -49,14 +49,14 @@ pub enum Message {
     Join {
         level: Level,
         follower: Addr,
-        standing: Box<Standing>,
+        state: Box<FollowerState>,
         have: ChunkSet,
         permit: ChunkSet,
         /// See [`Report::spent`].
         spent: ChunkSet,
     },
     Report(Box<Report>),
-    Order(Order),
+    Command(Command),
 
     /// From a domain planner, to the planner of a domain that feeds it.
     WatchExits,
@@ -95,7 +95,7 @@ pub struct Lack {
 
 /// The slowly changing facts about a follower.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct FollowerState {
     pub want: Want,
     /// It has joined only because a planner of its own domain asked, and does not know of anyone who needs it.
     pub is_bystander: bool,
@@ -107,7 +107,7 @@ pub struct Standing {
     pub manifest_at: Option<Addr>,
     /// What its own disk is bringing it, which nobody need read from storage.
     pub restoring: ChunkSet,
-    /// What a reader that starts early needs before the rest, as in [`Stock::first`](crate::Stock::first).
+    /// What a reader that starts early needs before the rest, as in [`Inventory::first`](crate::Inventory::first).
     pub first: ChunkSet,
     /// Loading nodes that do not blame their storage, and so can read it.
     pub loaders: u32,
@@ -144,8 +144,8 @@ pub struct Blame {
 /// What has changed since a follower last spoke.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    pub standing: Option<Standing>,
-    pub gauge: Option<Gauge>,
+    pub state: Option<FollowerState>,
+    pub stats: Option<LinkStats>,
     pub gained: ChunkSet,
     /// Applies after `gained`: a chunk that came and went is in both, which settles its grant.
     pub lost: ChunkSet,
@@ -162,7 +162,7 @@ pub struct Report {
 
 /// How a follower's link is doing, for all versions together. Speeds are bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Gauge {
+pub struct LinkStats {
     /// While it has work.
     pub speed: u64,
     pub receiving: u64,
@@ -170,7 +170,7 @@ pub struct Gauge {
     pub potential: u64,
     /// How much time a slow node may cost a loader before it is judged.
     pub patience_ms: u16,
-    pub record: Record,
+    pub peaks: PeakRates,
     /// It is far below what it has carried.
     pub is_trickling: bool,
     /// See [`Traffic::has_fallen`](crate::Traffic::has_fallen).
@@ -187,7 +187,7 @@ pub struct Gauge {
 
 /// From a planner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
+pub enum Command {
     ManifestFrom(Source),
     /// Read these from storage. Nobody else will.
     Grant(ChunkSet),

@@ -8,7 +8,8 @@ mod message;
 pub use follower::Follower;
 pub use lines::{ConnId, Lines, Role};
 pub use message::{
-    Blame, Exit, Feed, Gauge, Lack, Level, Message, Offer, Order, Permit, Plan, Report, Route, Standing,
+    Blame, Command, Exit, Feed, FollowerState, Lack, Level, LinkStats, Message, Offer, Permit, Plan, Report,
+    Route,
 };
 
 use crate::{

@@ -2,21 +2,21 @@
 //! many links there are, and going around a node is only a matter of asking someone else.
 
 mod bypass;
+mod downloader;
 mod drain;
-mod intake;
 mod needs;
-mod order;
-mod outlet;
 mod overdue;
+mod picker;
 mod spare;
 mod trial;
+mod uploader;
 mod upstream;
 mod urgency;
 mod window;
 
-pub use intake::Intake;
+pub use downloader::Downloader;
 pub use needs::Needs;
-pub use outlet::Outlet;
 pub use spare::Allowance;
+pub use uploader::Uploader;
 pub use upstream::Trouble;
 pub use window::{SLACK as WINDOW_SLACK, Window};

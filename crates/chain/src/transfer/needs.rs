@@ -54,7 +54,7 @@ impl Needs {
 
     /// How long the rest takes on our link.
     pub fn time_left(&self, traffic: &Traffic) -> Time {
-        let rate = traffic.capacity.max(traffic.record.link as f64);
+        let rate = traffic.capacity.max(traffic.peaks.link as f64);
         Time::try_from_secs_f64(f64::from(self.left()) * self.mean_chunk_bytes() / rate).unwrap_or(Time::MAX)
     }
 

@@ -137,10 +137,10 @@ impl Upstream {
     }
 
     /// `is_trickling` if our node gets next to nothing, from anywhere.
-    pub fn tick(&mut self, is_trickling: bool, record: f64, needs: &Needs, lines: &mut Lines) {
+    pub fn tick(&mut self, is_trickling: bool, peak: f64, needs: &Needs, lines: &mut Lines) {
         let round_trip =
             self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
-        self.window.set_conditions(round_trip, record, self.feed.is_meshed);
+        self.window.set_conditions(round_trip, peak, self.feed.is_meshed);
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_busy = !self.window.is_empty() || self.drain.is_on();
         let is_backlogged = !self.ready.is_empty() && is_busy && self.paid_until <= lines.now;
@@ -316,7 +316,7 @@ impl Upstream {
             Some(conn) => lines.send(conn, subscribe),
             None if self.backoff.is_resting(lines.now) => return,
             None => {
-                self.conn = Some(lines.open(Role::Intake, self.feed.from, subscribe));
+                self.conn = Some(lines.open(Role::Downloader, self.feed.from, subscribe));
                 self.is_eager = self.feed.is_primary();
             }
         }

@@ -59,9 +59,9 @@ impl Window {
         speed * self.fastest.unwrap_or_default().as_secs_f64() + slack / share
     }
 
-    pub fn set_conditions(&mut self, queueing: Time, record: f64, is_one_of_many: bool) {
+    pub fn set_conditions(&mut self, queueing: Time, peak: f64, is_one_of_many: bool) {
         self.least_bytes =
-            if queueing < FARTHEST { record * FALLEN * 1.5 * queueing.as_secs_f64() } else { 0.0 };
+            if queueing < FARTHEST { peak * FALLEN * 1.5 * queueing.as_secs_f64() } else { 0.0 };
         (self.queueing, self.is_one_of_many) = (queueing, is_one_of_many);
     }
 

@@ -16,7 +16,7 @@ use std::{
 
 use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Node, Outcome, Source, Status, Stock, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Inventory, Node, Outcome, Source, Status, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
@@ -35,7 +35,7 @@ use crate::{
     },
 };
 
-/// Status, budget and idle stock are refreshed five times a second.
+/// Status, budget and idle inventory are refreshed five times a second.
 const CHORE_TICKS: u32 = 4;
 
 /// What the rest of the agent sees of a session.
@@ -268,7 +268,7 @@ impl Session {
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let is_in_order = self.shared.in_order.lock().contains(&version);
         let first = self.manifest.as_deref().filter(|_| is_in_order).map(Manifest::chunks_besides_weights);
-        self.tell(Event::Stock(Stock {
+        self.tell(Event::Inventory(Inventory {
             manifest: self.manifest.clone(),
             have: self.have.clone(),
             restoring,

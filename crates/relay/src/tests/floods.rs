@@ -27,10 +27,10 @@ async fn join(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     let (ours, theirs) = tokio::join!(relay.dialer.dial(follower), listener.accept());
     set_socket_send_buffer_size(theirs.tcp(), 16 << 10).unwrap();
     session::send(relay, Digest::of(b""), Input::Accepted(theirs));
-    let (mut ours, (standing, have, permit)) = (ours.unwrap(), Default::default());
+    let (mut ours, (state, have, permit)) = (ours.unwrap(), Default::default());
     let join =
-        Message::Join { level: Level::Domain, follower, standing, have, permit, spent: Default::default() };
-    for message in [join, Message::Beat { every_ms }] {
+        Message::Join { level: Level::Domain, follower, state, have, permit, spent: Default::default() };
+    for message in [join, Message::Heartbeat { every_ms }] {
         frame::write(&mut ours, &message).await.unwrap();
     }
     ours

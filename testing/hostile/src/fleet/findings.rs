@@ -1,6 +1,6 @@
 //! What fuzzing has found here, as typed messages. Saved bytes would mean something else whenever `Message` changed.
 
-use chainload_chain::{Level, Order, Report, Standing};
+use chainload_chain::{Command, FollowerState, Level, Report};
 use chainload_model::ChunkSet;
 
 use super::*;
@@ -10,10 +10,10 @@ const TICKS_TRIED: std::ops::Range<u8> = 0..30;
 const ABSENT_CHUNKS: u32 = 2_000_000;
 
 /// A loader that does not exist joins node 0, which plans for its domain and for the fleet.
-fn join(tick: u8, level: Level, follower: usize, standing: Standing, permit: ChunkSet) -> Forgery {
-    let standing = Box::new(Standing { want: Want::Chunks, since: Some(0), loaders: 1, ..standing });
+fn join(tick: u8, level: Level, follower: usize, state: FollowerState, permit: ChunkSet) -> Forgery {
+    let state = Box::new(FollowerState { want: Want::Chunks, since: Some(0), loaders: 1, ..state });
     let (follower, (have, spent)) = (addr(follower), Default::default());
-    let message = Some(Message::Join { level, follower, standing, have, permit, spent });
+    let message = Some(Message::Join { level, follower, state, have, permit, spent });
     Forgery { tick, node: 0, line: None, message }
 }
 
@@ -22,9 +22,9 @@ fn ticks_and_lines() -> impl Iterator<Item = (u8, Option<u8>)> {
     TICKS_TRIED.flat_map(|tick| (0..12).map(move |line| (tick, Some(line))))
 }
 
-fn orders(fleet: &Fleet) -> impl Iterator<Item = &Order> {
+fn commands(fleet: &Fleet) -> impl Iterator<Item = &Command> {
     fleet.heard.iter().filter_map(|heard| match &heard.message {
-        Some(Message::Order(order)) => Some(order),
+        Some(Message::Command(command)) => Some(command),
         _ => None,
     })
 }
@@ -32,15 +32,18 @@ fn orders(fleet: &Fleet) -> impl Iterator<Item = &Order> {
 #[track_caller]
 fn assert_grants_only_what_exists(fleet: &Fleet) {
     let all = ChunkSet::all(fleet.manifest.chunk_count());
-    for order in orders(fleet) {
-        assert!(!matches!(order, Order::Grant(chunks) if !chunks.without(&all).is_empty()), "{order:?}");
+    for command in commands(fleet) {
+        assert!(
+            !matches!(command, Command::Grant(chunks) if !chunks.without(&all).is_empty()),
+            "{command:?}"
+        );
     }
 }
 
 #[test]
 fn a_planner_does_not_pass_on_a_grant_of_absent_chunks() {
     for (tick, line) in ticks_and_lines() {
-        let message = Some(Message::Order(Order::Grant(ChunkSet::all(ABSENT_CHUNKS))));
+        let message = Some(Message::Command(Command::Grant(ChunkSet::all(ABSENT_CHUNKS))));
         assert_grants_only_what_exists(&Fleet::run(CALM, &[Forgery { tick, node: 3, line, message }]));
     }
 }
@@ -51,19 +54,19 @@ fn a_planner_does_not_grant_absent_chunks_that_a_follower_claimed_to_be_reading(
         let mut report = Box::<Report>::default();
         report.returned = ChunkSet::all(ABSENT_CHUNKS);
         let giving_back = Forgery { tick, node: 0, line, message: Some(Message::Report(report)) };
-        let claim = join(tick, Level::Domain, NODES, Standing::default(), ChunkSet::all(ABSENT_CHUNKS));
+        let claim = join(tick, Level::Domain, NODES, FollowerState::default(), ChunkSet::all(ABSENT_CHUNKS));
         assert_grants_only_what_exists(&Fleet::run(CALM, &[claim, giving_back]));
     }
 }
 
-/// An outcast's answer once counted as a loss, which began the next census.
+/// A quarantined domain's answer once counted as a loss, which began the next census.
 #[test]
-fn a_fleet_planner_that_casts_out_a_domain_ends_its_census() {
+fn a_fleet_planner_that_quarantines_a_domain_ends_its_census() {
     let censuses = |tick, accused| {
-        let standing = Standing { accused: vec![addr(accused)], ..Standing::default() };
+        let state = FollowerState { accused: vec![addr(accused)], ..FollowerState::default() };
         let accusers =
-            [NODES, NODES + 1].map(|it| join(tick, Level::Fleet, it, standing.clone(), ChunkSet::default()));
-        orders(&Fleet::run(CALM, &accusers)).filter(|order| matches!(order, Order::Census(_))).count()
+            [NODES, NODES + 1].map(|it| join(tick, Level::Fleet, it, state.clone(), ChunkSet::default()));
+        commands(&Fleet::run(CALM, &accusers)).filter(|command| matches!(command, Command::Census(_))).count()
     };
     let most = TICKS_TRIED.flat_map(|tick| [0, 3].map(|accused| censuses(tick, accused))).max();
     // One for each tick would be endless too.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Meter, Node, Note, Record, Source, Stock,
-    Traffic, Want,
+    Action, Budget, Config, ConnId, Directory, Event, Failure, Inventory, Meter, Node, Note, PeakRates,
+    Source, Traffic, Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -117,8 +117,8 @@ impl World<'_> {
         let first = self.rng.u32(..count);
         let fleet = &self.scenario.fleet;
         let (link, uplink) = (fleet.link_of(host), fleet.uplink_of(fleet.rack_of(host)));
-        self.hosts[host].meter.record =
-            Record { link: link as u64, uplink: link.min(uplink) as u64, burst: 0 };
+        self.hosts[host].meter.peaks =
+            PeakRates { link: link as u64, uplink: link.min(uplink) as u64, burst: 0 };
         let copy = &mut self.hosts[host].copies[model];
         copy.has_manifest = true;
         for chunk in (0..(f64::from(count) * share) as u32).map(|n| (first + n) % count) {
@@ -150,19 +150,19 @@ impl World<'_> {
             self.report.waits.push(Wait { host, model, took, ingested, was_struck });
         }
         let is_queued = copy.asked.is_some() && copy.has_manifest && !copy.is_admitted;
-        self.tell_stock(host, model);
+        self.tell_inventory(host, model);
         if is_queued {
             let delay = self.up_to(ms(20));
             self.agenda.after(delay, Due::Agent(host, Task::Admit(model)));
         }
     }
 
-    pub(super) fn tell_stock(&mut self, host: HostId, model: ModelId) {
+    pub(super) fn tell_inventory(&mut self, host: HostId, model: ModelId) {
         let copy = &self.hosts[host].copies[model];
         if copy.transfer.is_some() {
-            let stock = self.stock(host, model);
-            self.hosts[host].copies[model].failures_seen.retain(|_| stock.want != Want::Nothing);
-            self.tell(host, model, Event::Stock(stock));
+            let inventory = self.inventory(host, model);
+            self.hosts[host].copies[model].failures_seen.retain(|_| inventory.want != Want::Nothing);
+            self.tell(host, model, Event::Inventory(inventory));
         } else if copy.asked.is_some() {
             self.wake(host, model);
         }
@@ -207,7 +207,7 @@ impl World<'_> {
             let spent = self.hosts[host].copies[model].spent.clone();
             let mut node =
                 Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget, spent }, now);
-            node.handle(now, Event::Stock(self.stock(host, model)));
+            node.handle(now, Event::Inventory(self.inventory(host, model)));
             if let Some(view) = self.hosts[host].view.clone().filter(|_| self.hosts[host].has_view) {
                 node.handle(now, Event::Directory(view));
             }
@@ -269,7 +269,7 @@ impl World<'_> {
 
     /// Gives the node an event, and carries out what it decides.
     pub(super) fn tell(&mut self, host: HostId, model: ModelId, event: Event) {
-        if !matches!(event, Event::Tick | Event::Traffic(_) | Event::Stock(_)) {
+        if !matches!(event, Event::Tick | Event::Traffic(_) | Event::Inventory(_)) {
             self.trace(|| format!("h{host} m{model} <- {event:?}"));
         }
         let now = self.agenda.now;
@@ -308,7 +308,7 @@ impl World<'_> {
         (copy.asked, copy.is_admitted) = (None, false);
     }
 
-    fn stock(&self, host: HostId, model: ModelId) -> Stock {
+    fn inventory(&self, host: HostId, model: ModelId) -> Inventory {
         let copy = &self.hosts[host].copies[model];
         let want = match copy.asked {
             Some(_) if !copy.has_manifest => Want::Manifest,
@@ -321,7 +321,7 @@ impl World<'_> {
         let manifest = copy.has_manifest.then(|| self.manifests[model].clone());
         let wall_ms = (self.agenda.now + ahead).as_millis() as u64;
         let first = self.scenario.ingest.map(|_| ChunkSet::default());
-        Stock { manifest, have: copy.have.clone(), want, first, wall_ms, ..Stock::default() }
+        Inventory { manifest, have: copy.have.clone(), want, first, wall_ms, ..Inventory::default() }
     }
 }
 

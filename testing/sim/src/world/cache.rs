@@ -123,7 +123,7 @@ impl World<'_> {
         self.check_memory(host);
         for other in 0..self.manifests.len() {
             if self.take_stock(host, other) || model == Some(other) {
-                self.tell_stock(host, other);
+                self.tell_inventory(host, other);
             }
         }
 

@@ -10,7 +10,7 @@ use chainload_model::ChunkId;
 
 use crate::{
     Time, ms,
-    talk::Order,
+    talk::Command,
     timing::{BEAT, IDLE_BEAT, STALL},
 };
 
@@ -44,32 +44,32 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    /// Returns an order for every node.
-    pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Order> {
+    /// Returns a command for every node.
+    pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Command> {
         let known = self.missing.filter(|&(known, _)| Some(known) == missing);
         self.checked.take_if(|_| known.is_none());
         self.missing = known.or(missing.map(|missing| (missing, now)));
         let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
         let asked = if missing == Missing::Manifest { Some(since) } else { self.checked };
-        let order = match (missing, hope, now - since) {
+        let command = match (missing, hope, now - since) {
             // In a mass restart, the node that can help may be a moment later than the one that needs it.
-            (_, Hope::Nobody, _) if asked.is_some_and(|at| at + BEAT * 6 <= now) => Order::GiveUp,
-            (_, _, waited) if waited >= PATIENCE => Order::GiveUp,
+            (_, Hope::Nobody, _) if asked.is_some_and(|at| at + BEAT * 6 <= now) => Command::GiveUp,
+            (_, _, waited) if waited >= PATIENCE => Command::GiveUp,
             // As after every mistyped digest.
-            (Missing::Manifest, Hope::Lenders, waited) if waited >= STALL => Order::GiveUp,
+            (Missing::Manifest, Hope::Lenders, waited) if waited >= STALL => Command::GiveUp,
             // A returned chunk waits for the next grant, and heads ask for one every second.
             (Missing::Chunk(chunk), _, waited) if waited >= IDLE_BEAT || hope == Hope::Nobody => {
                 self.checked.get_or_insert(now);
-                Order::Check(chunk)
+                Command::Check(chunk)
             }
             _ => return None,
         };
-        if matches!(order, Order::GiveUp) {
+        if matches!(command, Command::GiveUp) {
             self.missing = None;
         }
-        // Orders are repeated for those who arrive meanwhile.
+        // Commands are repeated for those who arrive meanwhile.
         self.quiet_until = now + BEAT * 2;
-        Some(order)
+        Some(command)
     }
 }
 
@@ -77,8 +77,8 @@ impl Inquiry {
 mod tests {
     use super::*;
 
-    /// The first order that comes, and after how many milliseconds.
-    fn first_order(missing: impl Fn(u64) -> Option<Missing>, hope: Hope) -> Option<(u64, String)> {
+    /// The first command that comes, and after how many milliseconds.
+    fn first_command(missing: impl Fn(u64) -> Option<Missing>, hope: Hope) -> Option<(u64, String)> {
         let mut inquiry = Inquiry::default();
         let poll = |at| Some((at, format!("{:?}", inquiry.poll(missing(at), hope, ms(at))?)));
         (0..60_000).step_by(50).find_map(poll)
@@ -87,28 +87,31 @@ mod tests {
     #[test]
     fn loads_are_given_up_soon_only_if_nobody_is_left_to_try() {
         let chunk = |_| Some(Missing::Chunk(7));
-        assert_eq!(first_order(|_| Some(Missing::Manifest), Hope::Nobody), Some((1500, "GiveUp".into())));
-        assert_eq!(first_order(chunk, Hope::Nobody), Some((0, "Check(7)".into())));
-        assert_eq!(first_order(chunk, Hope::Lenders), Some((1000, "Check(7)".into())));
-        assert_eq!(first_order(chunk, Hope::Loaders), Some((1000, "Check(7)".into())));
-        assert_eq!(first_order(|_| None, Hope::Nobody), None);
+        assert_eq!(first_command(|_| Some(Missing::Manifest), Hope::Nobody), Some((1500, "GiveUp".into())));
+        assert_eq!(first_command(chunk, Hope::Nobody), Some((0, "Check(7)".into())));
+        assert_eq!(first_command(chunk, Hope::Lenders), Some((1000, "Check(7)".into())));
+        assert_eq!(first_command(chunk, Hope::Loaders), Some((1000, "Check(7)".into())));
+        assert_eq!(first_command(|_| None, Hope::Nobody), None);
     }
 
     #[test]
     fn a_chunk_is_given_up_soon_after_everyone_has_tried_it() {
         let mut inquiry = Inquiry::default();
         let mut poll = |at| inquiry.poll(Some(Missing::Chunk(7)), Hope::Nobody, ms(at));
-        assert_eq!((0..60_000).step_by(50).find(|&at| matches!(poll(at), Some(Order::GiveUp))), Some(1500));
+        assert_eq!((0..60_000).step_by(50).find(|&at| matches!(poll(at), Some(Command::GiveUp))), Some(1500));
     }
 
     #[test]
-    fn nothing_is_ordered_while_others_keep_supplying_what_is_missing() {
+    fn nothing_is_commanded_while_others_keep_supplying_what_is_missing() {
         let moving_on = |at| Some(Missing::Chunk(at as u32 / 900));
-        assert_eq!(first_order(moving_on, Hope::Loaders), None);
+        assert_eq!(first_command(moving_on, Hope::Loaders), None);
     }
 
     #[test]
     fn a_loader_that_never_reaches_storage_does_not_hold_up_the_rest_for_ever() {
-        assert_eq!(first_order(|_| Some(Missing::Manifest), Hope::Loaders), Some((10_000, "GiveUp".into())));
+        assert_eq!(
+            first_command(|_| Some(Missing::Manifest), Hope::Loaders),
+            Some((10_000, "GiveUp".into()))
+        );
     }
 }

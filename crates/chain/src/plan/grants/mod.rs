@@ -1,5 +1,5 @@
 //! Who reads what from storage: permits, grants, stealing, and the inquiry when a chunk cannot be read.
 
 pub mod inquiry;
-pub mod ledger;
 pub mod permits;
+pub mod table;

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::ledger::Ledger;
+use super::table::GrantTable;
 use crate::{
     Addr,
     health::Health,
@@ -19,15 +19,15 @@ const UNABLE: u32 = 3;
 /// Deals `whole` among `loaders`, one reader at a time.
 pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeMap<Addr, Permit> {
     // One that blames its storage can still read through lenders, which is worth it only if all do.
-    let has_unblamed = loaders.iter().any(|entry| entry.standing.loaders > 0);
-    let readers = |entry: &Entry| if has_unblamed { entry.standing.loaders } else { 1 };
+    let has_unblamed = loaders.iter().any(|entry| entry.state.loaders > 0);
+    let readers = |entry: &Entry| if has_unblamed { entry.state.loaders } else { 1 };
     loaders.retain(|entry| readers(entry) > 0);
-    let able = loaders.iter().filter(|entry| entry.standing.storage_failures < UNABLE);
+    let able = loaders.iter().filter(|entry| entry.state.storage_failures < UNABLE);
     let best = able.map(|entry| entry.health.max(Health::Halved)).min();
     loaders.retain(|entry| best.is_none_or(|best| entry.health <= best));
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
-    loaders.sort_by_cached_key(|entry| (entry.standing.storage_failures, entry.lot()));
+    loaders.sort_by_cached_key(|entry| (entry.state.storage_failures, entry.lot()));
 
     let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
     let mut permits = vec![empty; loaders.len()];
@@ -40,7 +40,7 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
     let with_heads = permits.iter().take_while(|permit| permit.heads > 0).count();
     // Each lender goes to the nearest head, so that what it reads crosses no link for nothing.
     for lender in &whole.lenders {
-        let home = roster.entries.values().find(|entry| entry.standing.lenders.contains(lender));
+        let home = roster.entries.values().find(|entry| entry.state.lenders.contains(lender));
         let distance = |to: &Entry| Reverse(home.map(|home| (home.addr == to.addr, closeness(home, to))));
         if let Some(n) = (0..with_heads).min_by_key(|&n| (distance(loaders[n]), permits[n].lenders.len())) {
             permits[n].lenders.push(*lender);
@@ -54,9 +54,9 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
 pub fn held_back<'a>(
     entries: impl Iterator<Item = &'a Entry> + Clone,
     is_head: impl Fn(Addr) -> bool,
-    ledger: &Ledger,
+    grants: &GrantTable,
 ) -> Vec<Addr> {
-    let leaving = entries.clone().filter(|e| e.is_able() && !is_head(e.addr) && ledger.is_reading(e.addr));
-    let new = entries.map(|entry| entry.addr).filter(|&addr| is_head(addr) && !ledger.is_reading(addr));
+    let leaving = entries.clone().filter(|e| e.is_able() && !is_head(e.addr) && grants.is_reading(e.addr));
+    let new = entries.map(|entry| entry.addr).filter(|&addr| is_head(addr) && !grants.is_reading(addr));
     new.take(leaving.count()).collect()
 }

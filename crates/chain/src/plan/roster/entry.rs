@@ -6,7 +6,7 @@ use crate::{
     Addr, Time, Want,
     health::{Grade, Health},
     lot,
-    talk::{ConnId, Gauge, Standing},
+    talk::{ConnId, FollowerState, LinkStats},
 };
 
 pub struct Entry {
@@ -15,18 +15,18 @@ pub struct Entry {
     pub is_closed: bool,
     /// When it last spoke.
     pub heard: Time,
-    pub standing: Standing,
+    pub state: FollowerState,
     pub have: ChunkSet,
-    pub gauge: Gauge,
+    pub stats: LinkStats,
     /// Its speed when it last had all the work that it could take.
     pub tested_speed: u64,
-    /// What its gauge alone earns it.
+    /// What its link stats alone earn it.
     pub grade: Grade,
     /// It is so late with its answers that nothing waits for them. That proves no failure.
     pub is_suspect: bool,
     pub health: Health,
     pub is_seed: bool,
-    pub outcast_until: Option<Time>,
+    pub quarantined_until: Option<Time>,
     /// Whether the others can count on getting its chunks.
     pub is_counted: bool,
     /// What it held or was reading when it was found slow or suspect. Storage may be quicker for these.
@@ -38,11 +38,11 @@ pub struct Entry {
 
 impl Entry {
     pub fn is_loading(&self) -> bool {
-        self.standing.want == Want::Chunks
+        self.state.want == Want::Chunks
     }
 
     pub fn is_complete(&self) -> bool {
-        self.standing.chunk_count.is_some_and(|count| self.have.len() >= count.into())
+        self.state.chunk_count.is_some_and(|count| self.have.len() >= count.into())
     }
 
     /// At no less than about half speed, and within reach.

@@ -1,7 +1,7 @@
 //! The upper end of the conversation with followers: what each holds, and how far it is counted on.
 
 pub mod entry;
-mod herald;
+mod manifest_scheduler;
 mod roll_call;
 mod verdicts;
 
@@ -9,12 +9,12 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
-use self::{entry::Entry, herald::Herald, roll_call::RollCall};
+use self::{entry::Entry, manifest_scheduler::ManifestScheduler, roll_call::RollCall};
 use crate::{
     Addr, Note, Source, Want,
     health::{Grade, Health},
-    plan::grants::ledger::Ledger,
-    talk::{ConnId, Gauge, Level, Lines, Message, Order, Report, Role, Standing},
+    plan::grants::table::GrantTable,
+    talk::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, Role},
 };
 
 /// A plan costs as much as there are followers, and in a mass start each of them has news. So a
@@ -35,9 +35,9 @@ pub struct Roster {
     queried: ChunkSet,
     /// What the members of a domain have read from storage.
     pub spent: ChunkSet,
-    pub ledger: Ledger,
+    pub grants: GrantTable,
     pub roll_call: RollCall,
-    herald: Herald,
+    manifest_scheduler: ManifestScheduler,
     /// Something that plans depend on has changed.
     pub is_dirty: bool,
     /// The most bytes a second that any loader has received, since there were none.
@@ -57,9 +57,9 @@ impl Roster {
             trapped: ChunkSet::default(),
             queried: ChunkSet::default(),
             spent: ChunkSet::default(),
-            ledger: Ledger::default(),
+            grants: GrantTable::default(),
             roll_call: RollCall::new(level),
-            herald: Herald::default(),
+            manifest_scheduler: ManifestScheduler::default(),
             is_dirty: true,
             peak: 0.0,
             plans_this_tick: 0,
@@ -73,18 +73,18 @@ impl Roster {
     }
 
     /// Those who want the version, and might still get it from their own storage.
-    pub fn unblamed(&self) -> impl Iterator<Item = &Standing> {
-        let standings = self.present().map(|entry| &entry.standing);
-        standings.filter(|standing| standing.want != Want::Nothing && !standing.blame.by_all)
+    pub fn unblamed(&self) -> impl Iterator<Item = &FollowerState> {
+        let states = self.present().map(|entry| &entry.state);
+        states.filter(|state| state.want != Want::Nothing && !state.blame.by_all)
     }
 
     pub fn chunk_count(&self) -> Option<u32> {
-        self.entries.values().find_map(|entry| entry.standing.chunk_count).map(|count| count.min(MAX_CHUNKS))
+        self.entries.values().find_map(|entry| entry.state.chunk_count).map(|count| count.min(MAX_CHUNKS))
     }
 
     /// When the first of them began to load.
     pub fn since(&self) -> Option<u64> {
-        self.present().filter_map(|entry| entry.standing.since).min()
+        self.present().filter_map(|entry| entry.state.since).min()
     }
 
     pub fn is_deserted(&self) -> bool {
@@ -94,30 +94,30 @@ impl Roster {
     /// Returns who has joined, if that is what the message was.
     pub fn handle_message(&mut self, conn: ConnId, message: Message, lines: &mut Lines) -> Option<Addr> {
         match message {
-            Message::Join { follower: addr, standing, have, permit, spent, .. }
+            Message::Join { follower: addr, state, have, permit, spent, .. }
                 if !self.by_conn.contains_key(&conn) =>
             {
-                let outcast_until = self.remove(addr, lines).and_then(|old| old.outcast_until);
-                self.ledger.adopt(addr, permit);
-                self.ledger.forgo(addr, &standing.forgone);
+                let quarantined_until = self.remove(addr, lines).and_then(|old| old.quarantined_until);
+                self.grants.adopt(addr, permit);
+                self.grants.forgo(addr, &state.forgone);
                 self.by_conn.insert(conn, addr);
                 self.spent.add_all(&spent);
-                self.ledger.first.add_all(&standing.first);
+                self.grants.first.add_all(&state.first);
                 let entry = Entry {
                     tested_speed: 0,
                     addr,
                     conn,
                     is_closed: false,
                     heard: lines.now,
-                    standing: *standing,
+                    state: *state,
                     have,
-                    gauge: Gauge::default(),
+                    stats: LinkStats::default(),
                     grade: Grade::default(),
                     is_suspect: false,
                     health: Health::Good,
                     is_seed: false,
-                    outcast_until,
-                    is_counted: outcast_until.is_none(),
+                    quarantined_until,
+                    is_counted: quarantined_until.is_none(),
                     trapped: ChunkSet::default(),
                     declined: ChunkSet::default(),
                     unanswered_censuses: 0,
@@ -162,19 +162,19 @@ impl Roster {
     pub fn recount(&mut self) {
         // A reader drops chunks that do not exist, and would at once be granted more of them.
         let count = self.chunk_count().unwrap_or(MAX_CHUNKS);
-        self.ledger.pool.remove_range(count..);
+        self.grants.pool.remove_range(count..);
         if mem::take(&mut self.must_recount) {
             self.lost.add_all(&mem::take(&mut self.held));
             self.trapped.clear();
             for entry in self.entries.values().filter(|entry| entry.is_counted) {
                 self.trapped.add_all(&entry.trapped);
-                self.trapped.add_all(&entry.standing.trapped);
+                self.trapped.add_all(&entry.state.trapped);
                 entry.count(&entry.have, &mut self.held);
-                entry.count(&entry.standing.restoring, &mut self.held);
+                entry.count(&entry.state.restoring, &mut self.held);
             }
             self.lost.remove_all(&self.held);
-            self.lost.remove_all(&self.ledger.granted());
-            self.ledger.pool.remove_all(&self.held);
+            self.lost.remove_all(&self.grants.granted());
+            self.grants.pool.remove_all(&self.held);
         }
     }
 
@@ -184,7 +184,7 @@ impl Roster {
             (self.queried, self.is_dirty) = (ChunkSet::default(), true);
         }
         let lost = Some(mem::take(&mut self.lost).without(&self.held)).filter(|lost| !lost.is_empty())?;
-        self.tell_all(&Message::Order(Order::Census(lost.clone())), lines);
+        self.tell_all(&Message::Command(Command::Census(lost.clone())), lines);
         self.entries.values_mut().for_each(|entry| entry.unanswered_censuses += 1);
         self.queried.add_all(&lost);
         self.is_dirty = true;
@@ -213,21 +213,20 @@ impl Roster {
     }
 
     pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
-        let is_seeking =
-            |standing: &Standing| standing.want == Want::Manifest && standing.manifest_at.is_none();
-        let seekers = self.present().filter(|entry| is_seeking(&entry.standing));
-        let mut seekers: Vec<_> = seekers.map(|entry| (entry.addr, entry.standing.blame.by_all)).collect();
-        seekers.sort_by_key(|&(_, is_blamed)| is_blamed);
+        let is_seeking = |state: &FollowerState| state.want == Want::Manifest && state.manifest_at.is_none();
+        let fetchers = self.present().filter(|entry| is_seeking(&entry.state));
+        let mut fetchers: Vec<_> = fetchers.map(|entry| (entry.addr, entry.state.blame.by_all)).collect();
+        fetchers.sort_by_key(|&(_, is_blamed)| is_blamed);
         let able = self.present().filter(|entry| entry.is_able());
-        let holders: Vec<_> = able.filter_map(|entry| entry.standing.manifest_at).collect();
-        for (seeker, source) in self.herald.poll(&seekers, &holders, outside, lines.now) {
-            self.order(seeker, Order::ManifestFrom(source), lines);
+        let holders: Vec<_> = able.filter_map(|entry| entry.state.manifest_at).collect();
+        for (fetcher, source) in self.manifest_scheduler.poll(&fetchers, &holders, outside, lines.now) {
+            self.command(fetcher, Command::ManifestFrom(source), lines);
         }
     }
 
-    pub fn order(&self, addr: Addr, order: Order, lines: &mut Lines) {
+    pub fn command(&self, addr: Addr, command: Command, lines: &mut Lines) {
         if let Some(entry) = self.entries.get(&addr) {
-            lines.send(entry.conn, Message::Order(order));
+            lines.send(entry.conn, Message::Command(command));
         }
     }
 
@@ -236,7 +235,7 @@ impl Roster {
     }
 
     pub fn dismiss(&self, lines: &mut Lines) {
-        self.tell_all(&Message::Order(Order::Dismiss), lines);
+        self.tell_all(&Message::Command(Command::Dismiss), lines);
         lines.close_all(Role::Planner(self.level));
     }
 
@@ -251,11 +250,11 @@ impl Roster {
         let kind = |entry: &Entry| (entry.is_complete(), entry.is_loading() || !entry.have.is_empty());
         let was = kind(entry);
         if !entry.is_counted {
-            // Only news counts: a loss starts a census, which an outcast answers with what it has.
+            // Only news counts: a loss starts a census, which a quarantined follower answers with what it has.
             let news = report.gained.without(&entry.have).without(&self.held);
             // Both ends of a failed link are judged so. A census for each chunk that crosses it would never end.
             let is_failed = entry.health == Health::Failed;
-            self.lost.add_all(&if is_failed { news.common(&self.ledger.granted()) } else { news });
+            self.lost.add_all(&if is_failed { news.common(&self.grants.granted()) } else { news });
         }
         entry.have.add_all(&report.gained);
         entry.have.remove_all(&report.lost);
@@ -271,26 +270,26 @@ impl Roster {
             (Level::Domain, chunks) => lines.note(Note::Reread { chunks }),
         }
         self.spent.add_all(&report.spent);
-        entry.gauge = report.gauge.unwrap_or(entry.gauge);
+        entry.stats = report.stats.unwrap_or(entry.stats);
         self.must_recount |= !report.lost.is_empty();
-        self.is_dirty |= report.standing.is_some() || !report.lost.is_empty() || was != kind(entry);
+        self.is_dirty |= report.state.is_some() || !report.lost.is_empty() || was != kind(entry);
         let was_loading = entry.is_loading();
-        if let Some(standing) = report.standing {
-            self.ledger.first.add_all(&standing.first);
-            self.must_recount |= (&standing.restoring, &standing.trapped)
-                != (&entry.standing.restoring, &entry.standing.trapped);
-            if standing.forgone != entry.standing.forgone && entry.trapped.is_empty() {
-                self.lost.add_all(&self.ledger.forgo(entry.addr, &standing.forgone));
+        if let Some(state) = report.state {
+            self.grants.first.add_all(&state.first);
+            self.must_recount |=
+                (&state.restoring, &state.trapped) != (&entry.state.restoring, &entry.state.trapped);
+            if state.forgone != entry.state.forgone && entry.trapped.is_empty() {
+                self.lost.add_all(&self.grants.forgo(entry.addr, &state.forgone));
             }
-            entry.standing = standing;
+            entry.state = state;
         }
         let has_begun = entry.is_loading() && !was_loading;
-        let chunks = self.ledger.update(entry.addr, &report.gained, &report.returned, report.ask);
+        let chunks = self.grants.update(entry.addr, &report.gained, &report.returned, report.ask);
         if chunks > 0 {
             lines.note(Note::Steal { level: self.level, victim: entry.addr, chunks });
         }
         entry.count(&report.gained, &mut self.held);
-        self.ledger.pool.remove_all(&self.held);
+        self.grants.pool.remove_all(&self.held);
         if has_begun {
             self.retire_finished();
         }
@@ -305,7 +304,7 @@ impl Roster {
         let entry = self.entries.remove(&addr)?;
         self.by_conn.remove(&entry.conn);
         lines.close(entry.conn);
-        self.lost.add_all(&self.ledger.forget(addr));
+        self.lost.add_all(&self.grants.forget(addr));
         (self.is_dirty, self.must_recount) = (true, true);
         Some(entry)
     }

@@ -1,4 +1,4 @@
-//! Judging followers: who is slow, silent or cast out, and whose chunks are still counted on.
+//! Judging followers: who is slow, silent or quarantined, and whose chunks are still counted on.
 
 use std::{collections::BTreeMap, mem};
 
@@ -7,39 +7,41 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 use super::{Roster, entry::Entry};
 use crate::{
     Addr, Note, Time, Want,
-    health::{Health, Jury},
-    talk::{Gauge, Level, Lines},
+    health::{Health, OutlierDetector},
+    talk::{Level, Lines, LinkStats},
     timing::{ANSWER, BEAT, IDLE_BEAT, PENALTY},
 };
 
-/// Beats slow down with each so many followers, so that a planner hears about 100 a second at most.
+/// Heartbeats slow down with each so many followers, so that a planner hears about 100 a second at most.
 const FOLLOWERS_PER_BEAT: usize = 25;
 
 impl Roster {
     /// Judges everyone afresh, and writes off those long gone.
     pub fn tick(&mut self, lines: &mut Lines) {
         self.plans_this_tick = 0;
-        self.cast_out(lines.now);
+        self.quarantine(lines.now);
         let present = self.entries.values().filter(|entry| entry.health != Health::Silent);
-        let jury =
-            Jury::new(present.map(|entry| (entry.addr, &entry.gauge, entry.is_loading())), &mut self.peak);
+        let detector = OutlierDetector::new(
+            present.map(|entry| (entry.addr, &entry.stats, entry.is_loading())),
+            &mut self.peak,
+        );
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).unwrap_or(entry.heard);
             // A link that nobody waits for shows what is asked of it, and not what it can do.
-            if entry.is_loading() || jury.is_awaited(entry.addr) {
-                entry.tested_speed = entry.gauge.speed;
+            if entry.is_loading() || detector.is_awaited(entry.addr) {
+                entry.tested_speed = entry.stats.speed;
             }
-            let gauge = Gauge { speed: entry.gauge.speed.max(entry.tested_speed), ..entry.gauge };
-            let finding = jury.grade(entry.addr, &gauge, entry.is_loading(), entry.grade.health());
+            let stats = LinkStats { speed: entry.stats.speed.max(entry.tested_speed), ..entry.stats };
+            let finding = detector.grade(entry.addr, &stats, entry.is_loading(), entry.grade.health());
             entry.grade.update(finding, lines);
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
             let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
             let late = lines.waited_for_answer(lines.now - delay);
             // A link that trickles answers late again as soon as it has work.
             let is_suspect =
-                late > IDLE_BEAT || (entry.gauge.is_trickling && (entry.is_suspect || late > BEAT));
+                late > IDLE_BEAT || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT));
             let health = match () {
                 _ if is_silent
                     && late > IDLE_BEAT
@@ -50,7 +52,7 @@ impl Roster {
                 _ if is_silent && (entry.is_closed || entry.grade.health() != Health::Failed) => {
                     Health::Silent
                 }
-                _ if entry.outcast_until.is_some() => Health::Outcast,
+                _ if entry.quarantined_until.is_some() => Health::Quarantined,
                 _ if is_suspect => entry.grade.health().max(Health::Slow),
                 _ => entry.grade.health(),
             };
@@ -61,7 +63,7 @@ impl Roster {
                 (entry.health, entry.is_suspect) = (health, is_suspect);
                 changed.push(entry.addr);
             }
-            let is_bystander = entry.standing.want == Want::Nothing && entry.have.is_empty();
+            let is_bystander = entry.state.want == Want::Nothing && entry.have.is_empty();
             lines.set_beat(entry.conn, if is_bystander { beat.max(IDLE_BEAT) } else { beat });
         }
         changed.into_iter().for_each(|addr| self.pass_sentence(addr, lines));
@@ -76,32 +78,32 @@ impl Roster {
         let is_trap = entry.health == Health::Slow && (self.level == Level::Fleet || !entry.is_loading());
         match entry.health {
             Health::Dead => return drop(self.remove(addr, lines)),
-            Health::Failed | Health::Outcast => {
+            Health::Failed | Health::Quarantined => {
                 entry.is_counted = false;
-                self.lost.add_all(&self.ledger.cancel(addr));
+                self.lost.add_all(&self.grants.cancel(addr));
             }
             Health::Silent if !entry.is_suspect || !entry.is_counted => entry.trapped = was.1.clone(),
             _ if is_trap || entry.is_suspect => {
                 (entry.is_counted, entry.trapped) =
-                    (true, self.ledger.forgo(addr, &ChunkSet::all(MAX_CHUNKS)));
+                    (true, self.grants.forgo(addr, &ChunkSet::all(MAX_CHUNKS)));
                 self.lost.add_all(&entry.trapped);
                 entry.trapped.add_all(&entry.have);
             }
             _ => {
                 entry.is_counted = true;
-                self.ledger.forgo(addr, &entry.standing.forgone);
+                self.grants.forgo(addr, &entry.state.forgone);
             }
         }
         self.must_recount |= (entry.is_counted, &entry.trapped) != (was.0, &was.1);
     }
 
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
-    fn cast_out(&mut self, now: Time) {
+    fn quarantine(&mut self, now: Time) {
         // How many accuse each, and whether any of them is well enough to be believed.
         let mut accusers = BTreeMap::<Addr, (usize, bool)>::new();
-        let is_witness = |entry: &&Entry| entry.is_loading() && entry.health != Health::Outcast;
+        let is_witness = |entry: &&Entry| entry.is_loading() && entry.health != Health::Quarantined;
         for witness in self.present().filter(is_witness) {
-            for addr in &witness.standing.accused {
+            for addr in &witness.state.accused {
                 let (count, is_credible) = accusers.entry(*addr).or_default();
                 (*count, *is_credible) = (*count + 1, *is_credible || witness.is_able());
             }
@@ -109,13 +111,13 @@ impl Roster {
         let mut loaders = self.present().filter(is_witness).filter(|entry| entry.is_able()).count();
         for entry in self.entries.values_mut() {
             let is_needed = loaders == 0 && entry.is_loading();
-            entry.outcast_until.take_if(|until| *until < now || is_needed);
+            entry.quarantined_until.take_if(|until| *until < now || is_needed);
             let others = loaders.saturating_sub(entry.is_loading().into());
             let is_accused = accusers
                 .get(&entry.addr)
                 .is_some_and(|&(count, is_credible)| others > 0 && count > 1 && is_credible);
-            if is_accused && entry.outcast_until.is_none() && entry.health != Health::Silent {
-                (entry.outcast_until, loaders) = (Some(now + PENALTY), others);
+            if is_accused && entry.quarantined_until.is_none() && entry.health != Health::Silent {
+                (entry.quarantined_until, loaders) = (Some(now + PENALTY), others);
             }
         }
     }

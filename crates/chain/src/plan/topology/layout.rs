@@ -38,9 +38,8 @@ impl Layout {
         let mut permits = permits::deal(&route.permit, ring.loaders(), roster);
         let upstreams = ring.upstreams();
         // With no storage to fall back on, even those who have failed as importers must keep trying.
-        let must_retry =
-            ring.loaders().iter().all(|entry| entry.standing.cut_off && entry.standing.blame.by_any);
-        let importers = ring.loaders().into_iter().filter(|entry| must_retry || !entry.standing.cut_off);
+        let must_retry = ring.loaders().iter().all(|entry| entry.state.cut_off && entry.state.blame.by_any);
+        let importers = ring.loaders().into_iter().filter(|entry| must_retry || !entry.state.cut_off);
         let imports = deal_lanes(importers.collect());
 
         let exits = choose_exits(&ring, &upstreams);
@@ -49,13 +48,13 @@ impl Layout {
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
         let feeders = deal_lanes(ring.places.iter().copied().filter(|entry| entry.is_able()).collect());
         // Lanes change hands, and each new importer would have to find a bad exit out for itself.
-        let accused: Vec<_> = roster.present().flat_map(|entry| &entry.standing.accused).copied().collect();
+        let accused: Vec<_> = roster.present().flat_map(|entry| &entry.state.accused).copied().collect();
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
             let mut feeds = Vec::new();
-            // An outcast relays nothing in return, so everyone bears a share of feeding it.
-            if roster.entries[&addr].health == Health::Outcast && feeders.len() > 2 {
+            // A quarantined node relays nothing in return, so everyone bears a share of feeding it.
+            if roster.entries[&addr].health == Health::Quarantined && feeders.len() > 2 {
                 feeds.extend(
                     feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }),
                 );

@@ -40,20 +40,19 @@ impl<'a> Ring<'a> {
     pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
         let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new(), is_meshed: false };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
-            if entry.is_loading() || (entry.is_complete() && entry.standing.since.is_some() && !entry.is_seed)
-            {
+            if entry.is_loading() || (entry.is_complete() && entry.state.since.is_some() && !entry.is_seed) {
                 ring.places.push(entry);
             } else if entry.is_complete() && entry.is_able() {
                 ring.seeds.push(entry);
-            } else if !(entry.have.is_empty() && entry.standing.trapped.is_empty())
-                && entry.health != Health::Outcast
+            } else if !(entry.have.is_empty() && entry.state.trapped.is_empty())
+                && entry.health != Health::Quarantined
             {
                 ring.partial.push(entry);
             }
         }
         // A chain that starts at a seed has a tail, where an arrival stalls nobody.
         let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
-        let turn = |entry: &Entry| entry.standing.since.map(|since| since.saturating_add(shuffle(entry)));
+        let turn = |entry: &Entry| entry.state.since.map(|since| since.saturating_add(shuffle(entry)));
         ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
         ring.is_meshed = ring.has_many_slow();
         ring
@@ -70,7 +69,7 @@ impl<'a> Ring<'a> {
         let mut all: Vec<_> =
             loaders.iter().map(|&place| (self.places[place].addr, self.before(place))).collect();
         let relays: Vec<_> =
-            (0..all.len()).filter(|&n| self.places[loaders[n]].health != Health::Outcast).collect();
+            (0..all.len()).filter(|&n| self.places[loaders[n]].health != Health::Quarantined).collect();
         if relays.is_empty() {
             return all;
         }
@@ -89,7 +88,7 @@ impl<'a> Ring<'a> {
             // One accuser cannot cast a holder out, so get a second opinion.
             for &relay in relays.iter().cycle().skip(number % relays.len()).take(relays.len().min(2)) {
                 all[relay].1.primaries.push(holder.addr);
-                if !self.places[loaders[relay]].standing.accused.contains(&holder.addr) {
+                if !self.places[loaders[relay]].state.accused.contains(&holder.addr) {
                     break;
                 }
             }
@@ -104,8 +103,8 @@ impl<'a> Ring<'a> {
     fn has_many_slow(&self) -> bool {
         let (mut slow, mut all) = (0, 0);
         for entry in self.loaders() {
-            let nodes = entry.standing.loaders.max(1);
-            slow += u64::from(if entry.health > Health::Good { nodes } else { entry.standing.slow });
+            let nodes = entry.state.loaders.max(1);
+            slow += u64::from(if entry.health > Health::Good { nodes } else { entry.state.slow });
             all += u64::from(nodes);
         }
         slow * MESH_FROM > all
@@ -113,7 +112,7 @@ impl<'a> Ring<'a> {
 
     fn before(&self, place: usize) -> Upstreams {
         let (after, before) = (&self.places[place + 1..], &self.places[..place]);
-        let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Outcast);
+        let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Quarantined);
         let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
         // A slow node's link is thinned out by each stream, so it gets few, and serves only its neighbours.
         let is_slow = |entry: &Entry| entry.health > Health::Good;

@@ -24,12 +24,12 @@ pub fn upstreams<'a>(
 
 /// How many levels of sites two domains share.
 pub fn closeness(one: &Entry, other: &Entry) -> usize {
-    one.standing.site.iter().zip(&other.standing.site).take_while(|(one, other)| one == other).count()
+    one.state.site.iter().zip(&other.state.site).take_while(|(one, other)| one == other).count()
 }
 
 /// How many sites a chunk enters between two domains.
 pub fn crossings(from: &Entry, to: &Entry) -> u8 {
-    (to.standing.site.len() - closeness(from, to)).try_into().unwrap_or(u8::MAX)
+    (to.state.site.len() - closeness(from, to)).try_into().unwrap_or(u8::MAX)
 }
 
 struct Rings<F> {
@@ -52,7 +52,7 @@ impl<F: Fn(Addr) -> bool> Rings<F> {
         let depth = domains.iter().map(|domain| closeness(domains[0], domain)).min().unwrap_or(0);
         let (mut parts, mut sites) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for domain in domains {
-            match domain.standing.site.get(depth) {
+            match domain.state.site.get(depth) {
                 Some(name) => sites.entry(name).or_default().push(domain),
                 None => {
                     parts.push(Part { gateway: domain, exits: vec![domain.addr], domains: vec![domain.addr] })
@@ -105,11 +105,15 @@ impl<F: Fn(Addr) -> bool> Rings<F> {
 impl<'a> Part<'a> {
     /// The site whose parts are in this ring, if any of them can relay a whole copy.
     fn around(ring: &Ring<'a>, parts: &BTreeMap<Addr, Self>) -> Option<Self> {
-        let best =
-            ring.places.iter().map(|entry| entry.health).filter(|&health| health != Health::Outcast).min();
+        let best = ring
+            .places
+            .iter()
+            .map(|entry| entry.health)
+            .filter(|&health| health != Health::Quarantined)
+            .min();
         let mut relays: Vec<_> = ring.places.iter().copied().filter(|e| Some(e.health) == best).collect();
-        let eldest = (0..relays.len())
-            .min_by_key(|&place| (!relays[place].is_complete(), relays[place].standing.since));
+        let eldest =
+            (0..relays.len()).min_by_key(|&place| (!relays[place].is_complete(), relays[place].state.since));
         relays.rotate_left(eldest.filter(|_| ring.seeds.is_empty()).unwrap_or(0));
         let gateway = *ring.seeds.first().or(relays.first())?;
         // Spare seeds and the ends of chains have upload to spare.
@@ -131,7 +135,7 @@ mod tests {
     use crate::{
         Level, Message, Time, Want,
         plan::roster::Roster,
-        talk::{Lines, Role, Standing},
+        talk::{FollowerState, Lines, Role},
     };
 
     fn addr(number: usize) -> Addr {
@@ -144,17 +148,17 @@ mod tests {
         let (mut roster, mut lines) = (Roster::new(Level::Fleet), Lines::new(addr(0), Time::ZERO));
         for (number, domain) in domains.iter().enumerate() {
             let held = if domain.ends_with('+') { 2 } else { domain.ends_with('-').into() };
-            let standing = Standing {
+            let state = FollowerState {
                 want: if held == 0 { Want::Chunks } else { Want::Nothing },
                 site: domain.matches(char::is_alphabetic).map(str::to_owned).collect(),
                 since: (held == 0).then_some(number as u64 * 60_000),
                 chunk_count: Some(2),
-                ..Standing::default()
+                ..FollowerState::default()
             };
             let join = Message::Join {
                 level: Level::Fleet,
                 follower: addr(number),
-                standing: standing.into(),
+                state: state.into(),
                 have: ChunkSet::all(held),
                 permit: ChunkSet::default(),
                 spent: ChunkSet::default(),

@@ -7,7 +7,7 @@ use crate::{Action, Source, Time, ms, talk::Lines, timing::IDLE_BEAT};
 const PATIENCE: Time = ms(5000);
 
 #[derive(Default)]
-pub struct Seeker {
+pub struct ManifestFetcher {
     /// Where it is being fetched from.
     source: Option<Source>,
     /// When to ask storage unbidden.
@@ -16,7 +16,7 @@ pub struct Seeker {
     failures: u32,
 }
 
-impl Seeker {
+impl ManifestFetcher {
     pub fn new(now: Time) -> Self {
         Self { fallback: now + PATIENCE, ..Self::default() }
     }

@@ -6,13 +6,13 @@ use crate::{Time, timing::STUCK};
 /// Each time that we stop, planners drop us and start their clocks again. After this many they may never get anywhere.
 const STOPS: u32 = 3;
 
-pub struct Watchdog {
+pub struct StallDetector {
     progressed: Time,
     stops: u32,
     asked: Time,
 }
 
-impl Watchdog {
+impl StallDetector {
     pub fn new(now: Time) -> Self {
         Self { progressed: now, stops: 0, asked: now }
     }
@@ -45,9 +45,9 @@ mod tests {
 
     #[test]
     fn a_long_wait_is_our_own_fault_only_if_we_keep_stopping() {
-        let mut watchdog = Watchdog::new(Time::ZERO);
-        assert!(!watchdog.is_flapping(STUCK * 3));
-        (0..STOPS).for_each(|_| watchdog.handle_stop());
-        assert!(watchdog.is_flapping(STUCK * 3) && !watchdog.is_flapping(STUCK));
+        let mut stall_detector = StallDetector::new(Time::ZERO);
+        assert!(!stall_detector.is_flapping(STUCK * 3));
+        (0..STOPS).for_each(|_| stall_detector.handle_stop());
+        assert!(stall_detector.is_flapping(STUCK * 3) && !stall_detector.is_flapping(STUCK));
     }
 }

@@ -20,7 +20,7 @@ use crate::{
 const FULL: f64 = 0.9;
 
 #[derive(Default)]
-pub struct Outlet {
+pub struct Uploader {
     subscribers: BTreeMap<ConnId, Subscriber>,
     /// Time that our primaries have lost, by taking less than we had for them.
     shortfall: Shortfall,
@@ -41,7 +41,7 @@ struct Subscriber {
     told: Option<(Time, Allowance)>,
 }
 
-impl Outlet {
+impl Uploader {
     pub fn subscribe(
         &mut self,
         conn: ConnId,
@@ -171,16 +171,23 @@ mod tests {
     /// The milliseconds at which a standby is allowed anything, while we receive and our successor takes these rates of 1,000.
     fn allowed(rates: impl Fn(u64) -> (f64, f64)) -> Vec<u64> {
         let addr = |host| Addr::from(([10, 0, 0, host], 1));
-        let (mut outlet, idle) = (Outlet::default(), Traffic { capacity: 1000.0, ..Traffic::default() });
+        let (mut uploader, idle) = (Uploader::default(), Traffic { capacity: 1000.0, ..Traffic::default() });
         for rank in [0, 1] {
             let feed = Feed::in_ring(addr(9), rank);
-            outlet.subscribe(ConnId(rank.into()), addr(rank), feed, &ChunkSet::default(), &idle, Time::ZERO);
+            uploader.subscribe(
+                ConnId(rank.into()),
+                addr(rank),
+                feed,
+                &ChunkSet::default(),
+                &idle,
+                Time::ZERO,
+            );
         }
         let is_allowed = |&at: &u64| {
             let (receiving, sending) = rates(at);
             let traffic = Traffic { receiving, sending, served: vec![(addr(0), sending)], ..idle.clone() };
-            outlet.watch(Some(ms(500)), &traffic, ms(at));
-            !outlet.subscribers[&ConnId(1)].allowance.is_zero()
+            uploader.watch(Some(ms(500)), &traffic, ms(at));
+            !uploader.subscribers[&ConnId(1)].allowance.is_zero()
         };
         (0..10_000).step_by(50).filter(is_allowed).collect()
     }

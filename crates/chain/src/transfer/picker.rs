@@ -5,7 +5,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::upstream::Upstream;
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Order {
+pub enum Picker {
     /// As offered, so that chunks with far to go are not left until last.
     Oldest,
     /// For a reader that takes files as they land.
@@ -17,7 +17,7 @@ pub enum Order {
     Random(u64),
 }
 
-impl Order {
+impl Picker {
     /// Narrows the ready chunks by each preference in turn, skipping any that would leave none.
     pub fn pick<'a>(
         self,
@@ -68,14 +68,14 @@ mod tests {
     }
 
     #[test]
-    fn each_order_starts_at_its_own_end() {
-        let orders = [Order::Oldest, Order::Lowest, Order::Newest, Order::Highest, Order::Random(37)];
-        assert_eq!(orders.map(|order| order.pick(&upstream(), [].iter()).unwrap()), [20, 0, 19, 29, 7]);
+    fn each_picker_starts_at_its_own_end() {
+        let pickers = [Picker::Oldest, Picker::Lowest, Picker::Newest, Picker::Highest, Picker::Random(37)];
+        assert_eq!(pickers.map(|picker| picker.pick(&upstream(), [].iter()).unwrap()), [20, 0, 19, 29, 7]);
     }
 
     #[test]
     fn a_preference_that_cannot_be_met_is_skipped() {
         let preferences = [(40..50).collect(), (5..15).collect(), (20..30).collect(), (12..25).collect()];
-        assert_eq!(Order::Oldest.pick(&upstream(), preferences.iter()), Some(12));
+        assert_eq!(Picker::Oldest.pick(&upstream(), preferences.iter()), Some(12));
     }
 }

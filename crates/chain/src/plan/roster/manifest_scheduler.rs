@@ -1,27 +1,27 @@
-//! Spreading the manifest. Each holder serves one seeker at a time, so holders double each round.
+//! Spreading the manifest. Each holder serves one fetcher at a time, so holders double each round.
 
 use std::collections::BTreeMap;
 
 use crate::{Addr, Source, Time, timing::ANSWER};
 
 #[derive(Default)]
-pub struct Herald {
-    errands: BTreeMap<Addr, Errand>,
+pub struct ManifestScheduler {
+    assignments: BTreeMap<Addr, Assignment>,
 }
 
-struct Errand {
+struct Assignment {
     source: Source,
-    /// Then the seeker is sent elsewhere. Each further try may take longer.
+    /// Then the fetcher is sent elsewhere. Each further try may take longer.
     deadline: Time,
     tries: u32,
 }
 
-impl Herald {
-    /// Pairs seekers with free holders, and up to `from_outside` of them with `outside`.
-    /// Each seeker comes with whether it blames its storage, and those that do come last.
+impl ManifestScheduler {
+    /// Pairs fetchers with free holders, and up to `from_outside` of them with `outside`.
+    /// Each fetcher comes with whether it blames its storage, and those that do come last.
     pub fn poll(
         &mut self,
-        seekers: &[(Addr, bool)],
+        fetchers: &[(Addr, bool)],
         holders: &[Addr],
         (outside, from_outside): (Source, usize),
         now: Time,
@@ -31,20 +31,22 @@ impl Herald {
             Source::Storage => !is_blamed,
             Source::Lender(_) => source == outside,
         };
-        self.errands.retain(|addr, errand| {
-            seekers.iter().any(|(seeker, is_blamed)| seeker == addr && is_of_use(errand.source, *is_blamed))
+        self.assignments.retain(|addr, assignment| {
+            fetchers
+                .iter()
+                .any(|(fetcher, is_blamed)| fetcher == addr && is_of_use(assignment.source, *is_blamed))
         });
         let mut sent = Vec::new();
-        for &(seeker, is_blamed) in seekers {
-            let last = self.errands.get(&seeker);
-            if last.is_some_and(|errand| errand.deadline > now) {
+        for &(fetcher, is_blamed) in fetchers {
+            let last = self.assignments.get(&fetcher);
+            if last.is_some_and(|assignment| assignment.deadline > now) {
                 continue;
             }
             let users =
-                |source| self.errands.values().filter(|e| e.source == source && e.deadline > now).count();
+                |source| self.assignments.values().filter(|e| e.source == source && e.deadline > now).count();
             let free =
                 holders.iter().map(|&holder| Source::Peer(holder)).filter(|&source| users(source) == 0);
-            let has_failed = |source| last.is_some_and(|errand| errand.source == source);
+            let has_failed = |source| last.is_some_and(|assignment| assignment.source == source);
             let holder = free.min_by_key(|&source| has_failed(source));
             // Once anyone has it, chunks are flowing, and the way outside is the more crowded.
             let places = if last.is_some() {
@@ -58,9 +60,10 @@ impl Herald {
             else {
                 break;
             };
-            let tries = last.map_or(1, |errand| errand.tries + 1);
-            self.errands.insert(seeker, Errand { source, deadline: now + ANSWER * 2 * tries, tries });
-            sent.push((seeker, source));
+            let tries = last.map_or(1, |assignment| assignment.tries + 1);
+            self.assignments
+                .insert(fetcher, Assignment { source, deadline: now + ANSWER * 2 * tries, tries });
+            sent.push((fetcher, source));
         }
         sent
     }

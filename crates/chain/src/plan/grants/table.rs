@@ -7,13 +7,13 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
-use crate::{Addr, Time, talk::Order, timing::BEAT};
+use crate::{Addr, Time, talk::Command, timing::BEAT};
 
 /// Rates look back over about this many busy seconds.
 const MEMORY: f64 = 1.5;
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct GrantTable {
     pub pool: ChunkSet,
     /// Granted before any others.
     pub first: ChunkSet,
@@ -46,7 +46,7 @@ impl Reader {
     }
 }
 
-impl Ledger {
+impl GrantTable {
     /// Takes a joining reader's word for what it may read.
     pub fn adopt(&mut self, reader: Addr, granted: ChunkSet) {
         self.pool.remove_all(&granted);
@@ -117,15 +117,15 @@ impl Ledger {
     }
 
     /// `held_by` gives what a reader would only return, or `None` if it may not read.
-    pub fn poll_orders(
+    pub fn poll_commands(
         &mut self,
         held_by: impl Fn(Addr) -> Option<ChunkSet>,
         may_steal: bool,
         now: Time,
-    ) -> Vec<(Addr, Order)> {
+    ) -> Vec<(Addr, Command)> {
         let elapsed = (now - mem::replace(&mut self.updated, now)).as_secs_f64();
         let fade = (-elapsed / MEMORY).exp();
-        let (mut orders, mut thieves) = (Vec::new(), Vec::new());
+        let (mut commands, mut thieves) = (Vec::new(), Vec::new());
         let mut askers = Vec::new();
         for (&addr, reader) in &mut self.readers {
             // A victim needs a beat to answer, and for its rate to show the effect.
@@ -152,31 +152,31 @@ impl Ledger {
             } else {
                 reader.asked = 0;
                 reader.granted.add_all(&chunks);
-                orders.push((addr, Order::Grant(chunks)));
+                commands.push((addr, Command::Grant(chunks)));
             }
         }
         for (left, rate) in thieves.into_iter().filter(|_| may_steal) {
             // Take as much as makes both finish together.
-            orders.extend(self.rob(now, |victim| {
+            commands.extend(self.rob(now, |victim| {
                 (victim.left() * rate - left * victim.rate()) / (rate + victim.rate()) + 0.25
             }));
         }
-        orders
+        commands
     }
 
     /// Asks the slowest reader for `count` chunks, on behalf of a thief elsewhere.
-    pub fn reclaim(&mut self, count: u32, now: Time) -> Option<(Addr, Order)> {
+    pub fn reclaim(&mut self, count: u32, now: Time) -> Option<(Addr, Command)> {
         self.rob(now, |_| count.into())
     }
 
     /// The victim is whoever would finish last.
-    fn rob(&mut self, now: Time, share: impl Fn(&Reader) -> f64) -> Option<(Addr, Order)> {
+    fn rob(&mut self, now: Time, share: impl Fn(&Reader) -> f64) -> Option<(Addr, Command)> {
         let victims = self.readers.iter_mut().filter(|(_, r)| r.robbed.is_none() && !r.granted.is_empty());
         let finish = |reader: &Reader| reader.left() / reader.rate();
         let (&addr, victim) = victims.max_by(|(_, a), (_, b)| finish(a).total_cmp(&finish(b)))?;
         let count = Some(share(victim) as u32).filter(|&count| count > 0)?;
         victim.robbed = Some(now);
-        Some((addr, Order::Revoke(count)))
+        Some((addr, Command::Revoke(count)))
     }
 }
 
@@ -188,44 +188,47 @@ mod tests {
     #[test]
     fn a_fast_thief_takes_nearly_all_from_a_slow_victim_and_only_once_it_is_returned() {
         let (fast, slow): (Addr, Addr) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:1".parse().unwrap());
-        let (mut ledger, none) = (Ledger::default(), ChunkSet::default());
-        ledger.adopt(fast, (0..100).collect());
-        ledger.adopt(slow, (100..200).collect());
-        assert!(ledger.poll_orders(|_| Some(none.clone()), true, ms(1000)).is_empty());
-        ledger.update(slow, &(100..105).collect(), &none, 0);
-        ledger.update(fast, &(0..100).collect(), &none, 100);
+        let (mut grants, none) = (GrantTable::default(), ChunkSet::default());
+        grants.adopt(fast, (0..100).collect());
+        grants.adopt(slow, (100..200).collect());
+        assert!(grants.poll_commands(|_| Some(none.clone()), true, ms(1000)).is_empty());
+        grants.update(slow, &(100..105).collect(), &none, 0);
+        grants.update(fast, &(0..100).collect(), &none, 100);
 
-        let orders = ledger.poll_orders(|_| Some(none.clone()), true, ms(1000));
-        assert!(matches!(orders[..], [(victim, Order::Revoke(88..=92))] if victim == slow), "{orders:?}");
-        assert!(ledger.poll_orders(|_| Some(none.clone()), true, ms(1001)).is_empty());
+        let commands = grants.poll_commands(|_| Some(none.clone()), true, ms(1000));
+        assert!(
+            matches!(commands[..], [(victim, Command::Revoke(88..=92))] if victim == slow),
+            "{commands:?}"
+        );
+        assert!(grants.poll_commands(|_| Some(none.clone()), true, ms(1001)).is_empty());
 
-        assert_eq!(ledger.update(slow, &none, &(120..200).collect(), 0), 80);
-        let orders = ledger.poll_orders(|_| Some(none.clone()), true, ms(1002));
-        assert!(matches!(&orders[..], [(to, Order::Grant(chunks))] if *to == fast && chunks.len() == 80));
+        assert_eq!(grants.update(slow, &none, &(120..200).collect(), 0), 80);
+        let commands = grants.poll_commands(|_| Some(none.clone()), true, ms(1002));
+        assert!(matches!(&commands[..], [(to, Command::Grant(chunks))] if *to == fast && chunks.len() == 80));
     }
 
     #[test]
     fn a_reader_is_not_granted_what_it_holds() {
         let (reader, held): (Addr, ChunkSet) = ("10.0.0.1:1".parse().unwrap(), (0..8).collect());
-        let (mut ledger, none) =
-            (Ledger { pool: (0..10).collect(), ..Ledger::default() }, ChunkSet::default());
-        ledger.adopt(reader, none.clone());
-        ledger.update(reader, &none, &none, 6);
-        let orders = ledger.poll_orders(|_| Some(held.clone()), true, ms(1));
+        let (mut grants, none) =
+            (GrantTable { pool: (0..10).collect(), ..GrantTable::default() }, ChunkSet::default());
+        grants.adopt(reader, none.clone());
+        grants.update(reader, &none, &none, 6);
+        let commands = grants.poll_commands(|_| Some(held.clone()), true, ms(1));
         assert!(
-            matches!(&orders[..], [(_, Order::Grant(chunks))] if *chunks == (8..10).collect()),
-            "{orders:?}"
+            matches!(&commands[..], [(_, Command::Grant(chunks))] if *chunks == (8..10).collect()),
+            "{commands:?}"
         );
     }
 
     #[test]
     fn a_forgone_grant_is_remembered_and_what_is_left_of_it_can_be_restored() {
-        let (reader, mut ledger) = ("10.0.0.1:1".parse().unwrap(), Ledger::default());
-        ledger.adopt(reader, (0..20).collect());
-        assert_eq!(ledger.forgo(reader, &(0..30).collect()), (0..20).collect());
-        ledger.update(reader, &(0..5).collect(), &(15..20).collect(), 0);
-        assert_eq!((ledger.granted(), ledger.forgone()), (ChunkSet::default(), (5..15).collect()));
-        ledger.forgo(reader, &ChunkSet::default());
-        assert_eq!((ledger.granted(), ledger.forgone()), ((5..15).collect(), ChunkSet::default()));
+        let (reader, mut grants) = ("10.0.0.1:1".parse().unwrap(), GrantTable::default());
+        grants.adopt(reader, (0..20).collect());
+        assert_eq!(grants.forgo(reader, &(0..30).collect()), (0..20).collect());
+        grants.update(reader, &(0..5).collect(), &(15..20).collect(), 0);
+        assert_eq!((grants.granted(), grants.forgone()), (ChunkSet::default(), (5..15).collect()));
+        grants.forgo(reader, &ChunkSet::default());
+        assert_eq!((grants.granted(), grants.forgone()), ((5..15).collect(), ChunkSet::default()));
     }
 }

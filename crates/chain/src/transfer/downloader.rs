@@ -5,8 +5,8 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::{
     bypass::{self, Bypass},
     needs::Needs,
-    order::Order,
     overdue::is_overdue,
+    picker::Picker,
     upstream::{Trouble, Upstream},
     urgency::Urgency,
     window::Window,
@@ -19,7 +19,7 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Intake {
+pub struct Downloader {
     /// In order of rank.
     upstreams: Vec<Upstream>,
     urgency: Urgency,
@@ -30,7 +30,7 @@ pub struct Intake {
     bypass: Bypass,
 }
 
-impl Intake {
+impl Downloader {
     pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
         for &feed in feeds {
             if self.find(feed.from).is_none() {
@@ -181,7 +181,7 @@ impl Intake {
             };
             let is_late = self.is_late(upstream, storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
-            upstream.tick(is_trickling, traffic.record.link as f64, needs, lines);
+            upstream.tick(is_trickling, traffic.peaks.link as f64, needs, lines);
             is_eager.into_iter().for_each(|is_eager| upstream.set_eager(is_eager, lines));
             if is_late {
                 upstream.abort(lines);
@@ -285,11 +285,11 @@ impl Intake {
                 .for_each(|other| rare.remove_all(other.ready()));
         }
         let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(from.ready()));
-        let order = self.order(from, needs, traffic, lines);
+        let picker = self.picker(from, needs, traffic, lines);
         let chunk = match &needs.first {
             // Storage is read far ahead of the links, so what it has just given would put off what the reader needs.
-            Some(first) => order.pick(from, [first].into_iter().chain(urgent)),
-            None => order.pick(from, [from.sole()].into_iter().chain(urgent).chain([&rare])),
+            Some(first) => picker.pick(from, [first].into_iter().chain(urgent)),
+            None => picker.pick(from, [from.sole()].into_iter().chain(urgent).chain([&rare])),
         }?;
 
         // What a nearer upstream has must not cross a site's link.
@@ -304,21 +304,21 @@ impl Intake {
         (!is_at_hand && !is_in_the_way).then_some(chunk)
     }
 
-    fn order(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Order {
+    fn picker(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Picker {
         let is_shared = from.feed().is_meshed || (!from.is_primary() && from.left().is_none());
         let lot = || crate::lot(lines.me, needs.wanted.len());
         match () {
             // A reader that takes files as they land is served from about the next second's worth.
             _ if is_shared && needs.first.is_some() => {
-                Order::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
+                Picker::Random(lot() % needs.chunks_in(BEAT * 4, traffic.capacity).max(1.0) as u64)
             }
-            _ if is_shared => Order::Random(lot()),
+            _ if is_shared => Picker::Random(lot()),
             // The node that goes around us starts at the old end, so what we relay is not what it has fetched already.
             _ if self.urgency.is_giving_way() && self.is_outpaced(traffic, lines) => {
-                if needs.first.is_some() { Order::Highest } else { Order::Newest }
+                if needs.first.is_some() { Picker::Highest } else { Picker::Newest }
             }
-            _ if needs.first.is_some() => Order::Lowest,
-            _ => Order::Oldest,
+            _ if needs.first.is_some() => Picker::Lowest,
+            _ => Picker::Oldest,
         }
     }
 
@@ -382,24 +382,24 @@ mod tests {
         ([10, 0, 0, host], 1).into()
     }
 
-    fn offer(intake: &mut Intake, feed: Feed, offer: Offer, needs: &Needs, lines: &mut Lines) {
-        let conn = intake.upstreams[intake.find(feed.from).unwrap()].conn().unwrap();
-        intake.handle_message(conn, Some(Message::Offer(offer)), needs, lines);
+    fn offer(downloader: &mut Downloader, feed: Feed, offer: Offer, needs: &Needs, lines: &mut Lines) {
+        let conn = downloader.upstreams[downloader.find(feed.from).unwrap()].conn().unwrap();
+        downloader.handle_message(conn, Some(Message::Offer(offer)), needs, lines);
     }
 
     /// How many of these standbys, each with 100 chunks and so much to spare of 1,000,000, are asked for any.
     fn standbys_asked(count: u8, spare: u64, receiving: f64) -> usize {
         let feeds: Vec<_> = (1..=count).map(|rank| Feed::in_ring(addr(rank), rank)).collect();
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
-        let (mut intake, allowance) =
-            (Intake::default(), Allowance { limit: Some(spare), capacity: 1_000_000, ..Allowance::ALL });
-        intake.set_feeds(&feeds, &needs, &mut lines);
+        let (mut downloader, allowance) =
+            (Downloader::default(), Allowance { limit: Some(spare), capacity: 1_000_000, ..Allowance::ALL });
+        downloader.set_feeds(&feeds, &needs, &mut lines);
         for feed in feeds {
             let all = Offer { chunks: ChunkSet::all(100), sole: ChunkSet::default(), left: None, allowance };
-            offer(&mut intake, feed, all, &needs, &mut lines);
+            offer(&mut downloader, feed, all, &needs, &mut lines);
         }
-        intake.pump(&mut needs, &Traffic { receiving, memory: BEAT, ..Traffic::default() }, &mut lines);
-        intake.windows().filter(|window| !window.is_empty()).count()
+        downloader.pump(&mut needs, &Traffic { receiving, memory: BEAT, ..Traffic::default() }, &mut lines);
+        downloader.windows().filter(|window| !window.is_empty()).count()
     }
 
     #[test]
@@ -417,19 +417,20 @@ mod tests {
     #[test]
     fn reads_of_hung_storage_are_given_up_once_an_upstream_has_them_all() {
         let (mut needs, mut lines) = (Needs::of_chunks(3), Lines::new(addr(0), Time::ZERO));
-        let (mut intake, mut reads, ring) = (Intake::default(), Window::default(), Feed::in_ring(addr(1), 0));
+        let (mut downloader, mut reads, ring) =
+            (Downloader::default(), Window::default(), Feed::in_ring(addr(1), 0));
         let traffic = Traffic { memory: BEAT, ..Traffic::default() };
         let of = |chunks| Offer { chunks, sole: ChunkSet::default(), left: None, allowance: Allowance::ALL };
         (1..3).for_each(|chunk| _ = needs.fetch(chunk, Source::Storage, &mut reads, &mut lines));
         (0..20).for_each(|beat| _ = lines.advance(BEAT * beat));
 
-        intake.set_feeds(&[ring], &needs, &mut lines);
-        offer(&mut intake, ring, of((0..2).collect()), &needs, &mut lines);
-        intake.pump(&mut needs, &traffic, &mut lines);
-        intake.handle_fetched(ring.from, 0, &Outcome::Landed, &traffic, lines.now + BEAT / 10);
-        assert!(!intake.can_replace(&reads, &needs, &lines));
-        offer(&mut intake, ring, of((2..3).collect()), &needs, &mut lines);
-        assert!(intake.can_replace(&reads, &needs, &lines));
+        downloader.set_feeds(&[ring], &needs, &mut lines);
+        offer(&mut downloader, ring, of((0..2).collect()), &needs, &mut lines);
+        downloader.pump(&mut needs, &traffic, &mut lines);
+        downloader.handle_fetched(ring.from, 0, &Outcome::Landed, &traffic, lines.now + BEAT / 10);
+        assert!(!downloader.can_replace(&reads, &needs, &lines));
+        offer(&mut downloader, ring, of((2..3).collect()), &needs, &mut lines);
+        assert!(downloader.can_replace(&reads, &needs, &lines));
     }
 
     #[test]
@@ -439,10 +440,10 @@ mod tests {
             ((0..100).collect(), (100..200).collect(), (0..150).collect());
         let (lanes, ring) = (Lane::split(2), Feed::in_ring(addr(1), 0));
         let import = Feed { lane: lanes[0], distance: 1, ..Feed::in_ring(addr(2), 0) };
-        let (mut intake, mut lines) = (Intake::default(), Lines::new(addr(0), Time::ZERO));
-        intake.set_feeds(&[ring, import], &needs, &mut lines);
+        let (mut downloader, mut lines) = (Downloader::default(), Lines::new(addr(0), Time::ZERO));
+        downloader.set_feeds(&[ring, import], &needs, &mut lines);
         offer(
-            &mut intake,
+            &mut downloader,
             ring,
             Offer {
                 chunks: ChunkSet::default(),
