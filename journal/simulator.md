@@ -111,6 +111,11 @@ Planted bugs, each tried on seeds 0 to 299 at about 4b8d7a1:
 Planted again at e61cba5, they failed 1, 40, 11, 11, 96 and 300 seeds. The first is barely caught by so few seeds, so
 `tests/sim/thrift.rs` has a holder that answers late. It fails with the wait taken out of either planner.
 
+Planted a third time at bf54612, where roomy seeds 0 to 299 all pass, they failed 0, 73, 10, 2, 89 and 300 of them, each by
+its rule in the table (the second by promise 5 alone). The first now means that both planners grant before the roll call is
+*complete*. It fails none of uneven seeds 0 to 99 either, but breaks promise 5 on 12 of [delayed](proof-of-failure.md) seeds 0 to 99,
+which all pass without it. A dead head's grant is now barely caught.
+
 Planted in the cache, each tried on crowded seeds 0 to 299 at 1d4b5e0:
 
 | bug | seeds that fail | what was seen |
