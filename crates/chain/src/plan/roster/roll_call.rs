@@ -78,8 +78,8 @@ impl RollCall {
             if !is_current {
                 lines.close(call.conn);
             }
-            // While our own link is jammed, nobody's absence proves anything.
-            call.first_at = if lines.is_aside { lines.now } else { call.first_at };
+            // While our own link is jammed, nobody's absence proves anything. But a jam may never end.
+            call.first_at = if lines.is_aside && waited < PENALTY { lines.now } else { call.first_at };
             call.round_trip = call.round_trip.max(lines.round_trip_of(call.conn));
             is_current
         });
