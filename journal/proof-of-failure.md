@@ -44,5 +44,9 @@ reads granted. That is what keeps two planners in one domain from both reading.
 
 ## What is left
 
+**A crawling loader still costs its neighbours 10 s and more in a small fleet.** In a trace of that, lenders in the healthy node's own rack had read chunks for the crawler and
+kept no copy. So the rack could not read them again without proof. The crawler, meanwhile, had briefly planned for itself, and the fleet's planner took 8 s to write off that
+second identity. If a lender kept each chunk until its borrower had passed it on, neither that wait nor the breach of `uneven` seed 1593 would arise. That is not built.
+
 The simulator has a new family, `delayed`, with far hosts, jitter and stalls, and no faults. [Known limits](../docs/limits.md#open-bugs) lists the seeds that still fail.
 We have not played a million seeds, nor repeated the run on 24 machines with added delay.
