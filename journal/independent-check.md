@@ -583,3 +583,15 @@ link kept a node silent for 5 s. It cannot see such a silence, so the second bre
 Two mistakes were the new stretches' own, and were corrected before these runs; nobody else has reviewed that. The delay line's bridge answered ARP for storage, so
 that traffic was delayed only one way; the line's own check caught it. And competing flows ran for all of a load's 120 s, in which it crept on at a sixtieth
 of its link and was called stuck. They now end after 30 s. The draft of that case is in the 9 of 27 for two seeds.
+
+### The same checker again, at 9312374
+
+That commit clears a node of a jam when one peer answers promptly. All 22 stretches ran on seeds 1010 and 2010, at a load average of up to 70.
+**40 of 44 passed.** `sites` and `stalls` now did, though one more run of `stalls` 1010 repeated two reads. Nobody saw a wrong byte, a mix or a broken lease.
+
+- `crawl` failed on both seeds: 7 of 40 loads took over 10 s, and the worst 23 s.
+- `delays` failed on both, with no repeated read but with loads of over 120 s, in 3 of its 12 cases. One that we followed took 141 s. When every link is suddenly over
+  a second long, each node takes the delay for its own queue and stands aside from planning, so elections never settle. From one node, the two look the same.
+
+The delay line crashed once before that, by writing to a device that was not yet up. It now brings its devices up first. One later change to behaviour, which bounds
+the roll call of a jammed node, has been through the simulator and not through the checker.

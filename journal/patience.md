@@ -42,6 +42,9 @@ rules were being settled; [the benchmarks](../docs/benchmarks.md) have the final
 | loads that trickle into racks with thin uplinks | | **22.7 to 25.1** | 20 |
 | a link that collapses, in small fleets | up to 15 | **3 to 12** | 6 |
 
+At 22510b1, one more run each gave 84.3 s in whole racks, 85.9 over 150 racks, 84.8 with faults, and **105.5 with FP8**. During the last, the machine's
+virtual cores waited 316 s for their host, against 7 to 54 s in the others. That may be the cause; we have not shown it.
+
 Patience is not free. Where nodes really are slow from the start, the fast ones now pay for it once: a mixed fleet is about a second worse.
 Remembering verdicts from the last load would avoid that, and is not built.
 
