@@ -74,10 +74,11 @@ fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<(
     if !chainload_abilities::has_fuse() {
         return Ok(());
     }
-    let (cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
+    let (mut cluster, hung) = (Cluster::without_agents(spec(&[3]))?, tempfile::tempdir()?);
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    // It must go before the cluster: an agent that waits behind another's call into it cannot be killed.
     let _mount = hung_copy(&cluster, &model, hung.path())?;
-    load_beside_hung_mounts(cluster, &model, hung.path())
+    load_beside_hung_mounts(&mut cluster, &model, hung.path())
 }
 
 #[test]
@@ -112,13 +113,13 @@ fn a_loader_and_a_lender_whose_reads_hang_hold_up_nobody_for_good() -> Result<()
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hang.c");
     assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status()?.success());
     let env = [("LD_PRELOAD".into(), library.display().to_string())].into();
-    let cluster = Cluster::without_agents(Spec { env, ..spec(&[3]) })?;
+    let mut cluster = Cluster::without_agents(Spec { env, ..spec(&[3]) })?;
     let (model, store) = (cluster.publish("m", Shape::of(MODEL_BYTES))?, hung.path().join("hangs"));
     Command::new("cp").arg("-r").arg(cluster.store_dir()).arg(&store).status()?;
-    load_beside_hung_mounts(cluster, &model, &store)
+    load_beside_hung_mounts(&mut cluster, &model, &store)
 }
 
-fn load_beside_hung_mounts(mut cluster: Cluster, model: &Model, hung: &Path) -> Result<()> {
+fn load_beside_hung_mounts(cluster: &mut Cluster, model: &Model, hung: &Path) -> Result<()> {
     cluster.nodes[1..].iter_mut().for_each(|node| node.store_url = hung.display().to_string());
     cluster.start_agents(cluster.all())?;
 
