@@ -26,7 +26,7 @@ successor, which made that one look slow too.
 ## Old against new
 
 Real agents on kernel-shaped links. The figure is the slowest healthy node, in seconds, and each is one run. These were taken while the
-rules were being settled; [the benchmarks](../docs/benchmarks.md) have the final code's. Old and new were not alternated.
+rules were being settled; those of 400 nodes had a warm-up of 4 s, to which we add 35. Old and new were not alternated.
 
 | | 0de7aac | patient | goal |
 | --- | --- | --- | --- |
@@ -44,6 +44,10 @@ rules were being settled; [the benchmarks](../docs/benchmarks.md) have the final
 
 At 22510b1, one more run each gave 84.3 s in whole racks, 85.9 over 150 racks, 84.8 with faults, and **105.5 with FP8**. During the last, the machine's
 virtual cores waited 316 s for their host, against 7 to 54 s in the others. That may be the cause; we have not shown it.
+
+`scripts/reproduce` then took **96, 99 and 111 s** for whole racks, 150 racks and faults at f820dc0, with medians of 93, 96 and 103 s. Its machine had no idle CPU, and was losing 38% of it
+to its host when we looked, so we stopped there. That rig has not run on a quiet machine with these rules, so it may also be stricter. Even so short of CPU, the two
+healthy fleets logged only 5 and 3 verdicts.
 
 Patience is not free. Where nodes really are slow from the start, the fast ones now pay for it once: a mixed fleet is about a second worse.
 Remembering verdicts from the last load would avoid that, and is not built.
