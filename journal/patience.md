@@ -26,7 +26,7 @@ successor, which made that one look slow too.
 ## Old against new
 
 Real agents on kernel-shaped links. The figure is the slowest healthy node, in seconds, and each is one run. These were taken while the
-rules were being settled; those of 400 nodes had a warm-up of 4 s, to which we add 35. Old and new were not alternated.
+rules were being settled; those of 400 nodes had a warm-up of 4 s, to which we add 35, and two of those over 150 racks had a losing option switched on. Old and new were not alternated.
 
 | | 0de7aac | patient | goal |
 | --- | --- | --- | --- |
