@@ -90,3 +90,10 @@ that earns its excuses, and their seeds, workloads and limits are unchanged.
 | The fuzzer's seeds, the snapshot, a node's first answers | They follow the new messages. | As strict. No other message's name contains `Ping` or `Pong`. |
 | One path in every tier | The model in the way is 5% larger. | As strict, with the same assertions. Random sizes sometimes left no room for the move, and waiting was then right. |
 | "Review the checks that changed since 0de7aac" | A full disk, and a limit on `slowest`. | Stricter: it only adds. So do the new tests of tampering, hung mounts and unread logs. |
+
+## A fourth review, of four later changes
+
+- **Unmounting before killing agents (65da224): as strict.** Only the order of teardown changed. The mount still hangs through every assertion.
+- **The delay line's devices (9312374): as strict.** They come up before any frame is copied, which ends a crash of the rig. Delays and limits are the same.
+- **The protocol's snapshot (4077bd5): stricter.** `PeakRates` was sent but exempt, as `Record`, and is now pinned. The rest is renaming.
+- **Competing flows in `stalls` (97330a5): weaker than its uncommitted draft, which the system failed.** They end after 30 s, and a load then gets 120 s more, so one that stands still beside them passes. Repeated reads are still judged, but under flows for 30 s at most. No older check is loosened.
