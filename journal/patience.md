@@ -49,6 +49,9 @@ virtual cores waited 316 s for their host, against 7 to 54 s in the others. That
 to its host when we looked, so we stopped there. That rig has not run on a quiet machine with these rules, so it may also be stricter. Even so short of CPU, the two
 healthy fleets logged only 5 and 3 verdicts.
 
+Smaller fleets ran once more at 35d458c, three at a time on a crowded host. Mixed links (16.4 s), plain queues (20.5), thin uplinks (23.4) and a collapse (9.9) missed as above.
+Early loads missed narrowly under hiccups (23.75 s against 23.5) and for latecomers (21.9 against 21.5), and read 1.2 copies against 1.1 when agents crashed.
+
 Patience is not free. Where nodes really are slow from the start, the fast ones now pay for it once: a mixed fleet is about a second worse.
 Remembering verdicts from the last load would avoid that, and is not built.
 
