@@ -46,8 +46,8 @@ At 22510b1, one more run each gave 84.3 s in whole racks, 85.9 over 150 racks, 8
 virtual cores waited 316 s for their host, against 7 to 54 s in the others. That may be the cause; we have not shown it.
 
 `scripts/reproduce` then took **96, 99 and 111 s** for whole racks, 150 racks and faults at f820dc0, with medians of 93, 96 and 103 s. Its machine had no idle CPU, and was losing 38% of it
-to its host when we looked, so we stopped there. That rig has not run on a quiet machine with these rules, so it may also be stricter. Even so short of CPU, the two
-healthy fleets logged only 5 and 3 verdicts.
+to its host when we looked, so we stopped there. Even so, the two healthy fleets logged only 5 and 3 verdicts. Ten minutes later the host took at most 2%, and the same binary took
+**83.9, 85.1 and 84.7 s**, and 88.0 with FP8, with no verdict in any healthy fleet.
 
 Smaller fleets ran once more at 35d458c, three at a time on a crowded host. Mixed links (16.4 s), plain queues (20.5), thin uplinks (23.4) and a collapse (9.9) missed as above.
 Early loads missed narrowly under hiccups (23.75 s against 23.5) and for latecomers (21.9 against 21.5), and read 1.2 copies against 1.1 when agents crashed.
