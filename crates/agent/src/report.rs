@@ -59,8 +59,10 @@ impl Reporter {
         }
     }
 
+    /// Without its loads, which are most of a busy node's status.
     pub fn status_with_versions(&self) -> NodeStatus {
         NodeStatus {
+            loads: Vec::new(),
             versions: self.cache.manage().versions().into_iter().map(describe).collect(),
             ..self.status()
         }
@@ -74,13 +76,15 @@ fn by_version(states: Vec<LoadState>, transfers: &[TransferStatus]) -> Vec<LoadS
         let (progress, digest) = (state.progress(transfers), state.model.digest);
         let load = loads.entry(digest).or_insert_with(|| {
             let transfer = transfers.iter().find(|transfer| transfer.version == digest);
-            let upstreams =
-                transfer.iter().flat_map(|transfer| &transfer.chain.upstreams).map(|it| Upstream {
-                    addr: it.addr,
-                    standby: it.standby,
-                    bytes_per_second: it.rate,
-                    bypassed: it.bypassed.clone(),
-                });
+            // Idle standbys would be half of a status.
+            let upstreams = transfer.iter().flat_map(|transfer| &transfer.chain.upstreams);
+            let upstreams = upstreams.filter(|it| !it.standby || it.rate > 0 || it.bypassed.is_some());
+            let upstreams = upstreams.map(|it| Upstream {
+                addr: it.addr,
+                standby: it.standby,
+                bytes_per_second: it.rate,
+                bypassed: it.bypassed.clone(),
+            });
             LoadStatus {
                 model: state.model.clone(),
                 readers: 0,

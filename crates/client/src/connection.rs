@@ -57,12 +57,20 @@ impl<'a> Connection<'a> {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
             Err(error) => Err(lost(self.socket, error)),
             Ok(_) if !line.ends_with(b"\n") => Err(lost(self.socket, ErrorKind::UnexpectedEof.into())),
-            Ok(_) => match serde_json::from_slice(&line) {
+            Ok(_) => match parse(&line) {
                 Ok(Reply::Error(refusal)) => Err(refusal.into()),
                 Ok(reply) => Ok(Some(reply)),
                 Err(error) => Err(Error::Protocol(error.to_string())),
             },
         }
+    }
+}
+
+/// A fleet's status is megabytes, and serde copies all of a tagged enum before it looks at the tag.
+fn parse(line: &[u8]) -> serde_json::Result<Reply> {
+    match line.starts_with(br#"{"event":"status","#) {
+        true => serde_json::from_slice(line).map(Reply::Status),
+        false => serde_json::from_slice(line),
     }
 }
 

@@ -15,9 +15,6 @@ pub struct FleetStatus {
     pub silent: Vec<Member>,
     /// Members that turned a caller away, as for having another secret, and why. Some are among the silent.
     pub refusals: Vec<(SocketAddr, String)>,
-    /// A setting that costs this node time, and what to do about it.
-    #[serde(default)]
-    pub advice: Option<String>,
     pub rollouts: Vec<Rollout>,
     /// If the registry is unreachable, only the members that the asked agent remembers appear.
     pub registry_error: Option<String>,
@@ -37,7 +34,7 @@ pub struct NodeStatus {
     pub build: Build,
     pub tiers: Vec<TierUsage>,
     pub loads: Vec<LoadStatus>,
-    /// Only if they were asked for, and without their `holders`.
+    /// Only if they were asked for, in place of `loads`, and without their `holders`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub versions: Vec<CachedVersion>,
     /// Since the agent started.
@@ -87,7 +84,7 @@ pub struct LoadStatus {
     pub progress: Progress,
     /// From peers and storage, for this version.
     pub received: Sources,
-    /// This node's links in the chains.
+    /// This node's links in the chains, but for standbys that send nothing.
     pub upstreams: Vec<Upstream>,
     /// The peers that this node finds slow, and why.
     pub slow: Vec<(SocketAddr, String)>,
