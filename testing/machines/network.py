@@ -43,6 +43,8 @@ class Network:
         self.scripts = defaultdict(list)
         self.device = None if layout.kind == Kind.FLEET else device_with(layout.me)
         self.mtu = LOCAL_MTU if layout.kind == Kind.FLEET else self.device_facts()["mtu"]
+        if layout.kind == Kind.RACK:
+            self.mtu = min(self.mtu, LOCAL_MTU)
         # At scaled-down rates, a 64 KB burst of segments would fill much of a queue by itself.
         self.segments = f"gso_max_segs {max(1, int(fleet.nic / 500) // self.mtu)}"
 
@@ -163,12 +165,14 @@ class Network:
         self.scripts["ip", None].append(f"netns add {child.namespace}")
         self.scripts["ip", parent.namespace] += [
             f"link add {device} {options} type veth peer name uplink netns {child.namespace} {options}",
-            f"address add {parent.address} peer {child.address} dev {device}",
+            # Not as a `peer`: where `arp_ignore` is set, the kernel does not answer for such an address.
+            f"address add {parent.address} dev {device}",
             f"link set dev {device} up",
+            f"route add {child.address} dev {device}",
         ]
         self.scripts["ip", child.namespace] += [
             "link set lo up",
-            f"address add {child.address} peer {parent.address} dev uplink",
+            f"address add {child.address} dev uplink",
             "link set dev uplink up",
             f"route add default via {parent.address} dev uplink onlink",
         ]
