@@ -139,6 +139,11 @@ impl Registry {
         self.0.reporter.is_current()
     }
 
+    /// Whether this agent has had to register anew, so lately that others may still be about to.
+    pub fn was_lately_forgotten(&self) -> bool {
+        self.0.reporter.was_lately_forgotten()
+    }
+
     /// The whole fleet: by domain, then by seniority. This is for people; it grows with the fleet.
     pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
         let mut members = match &self.0.service {

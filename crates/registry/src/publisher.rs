@@ -32,6 +32,8 @@ pub struct Reporter {
     reports: mpsc::UnboundedSender<Report>,
     rollouts: watch::Sender<Option<Rollouts>>,
     current: Arc<AtomicBool>,
+    /// When we last found that the registry had dropped us.
+    forgotten: watch::Sender<Option<Instant>>,
 }
 
 enum Report {
@@ -60,7 +62,8 @@ pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver
         tokio::spawn(memory::keep(dir, view.clone()));
     }
     tokio::spawn(run(Publisher::new(me, remembered, Instant::now()), inbox, views));
-    (Reporter { reports, rollouts: watch::Sender::new(None), current: Arc::default() }, view)
+    let (rollouts, current, forgotten) = Default::default();
+    (Reporter { reports, rollouts, current, forgotten }, view)
 }
 
 async fn run(
@@ -96,6 +99,14 @@ impl Reporter {
     pub fn failed(&self) {
         self.current.store(false, Relaxed);
         _ = self.reports.send(Report::Failed);
+    }
+
+    pub fn forgotten(&self) {
+        self.forgotten.send_replace(Some(Instant::now()));
+    }
+
+    pub fn was_lately_forgotten(&self) -> bool {
+        self.forgotten.borrow().is_some_and(|at| at.elapsed() < LINGER)
     }
 
     pub fn listed(&self, view: View, term: Term) {

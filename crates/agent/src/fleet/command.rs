@@ -39,6 +39,9 @@ pub struct Commander {
 impl Commander {
     pub async fn command(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
         let mut fleet = Fleet::find(&self.me, &self.registry, targets).await;
+        if fleet.registry_error.is_none() && (!fleet.lists_me || self.registry.was_lately_forgotten()) {
+            fleet.registry_error = Some("agents may still be registering; allow them 30 s".into());
+        }
         fleet.rollouts.retain(|rollout| {
             rollout.model.digest == model.digest && fleet.members.iter().any(|it| rollout.targets.include(it))
         });

@@ -16,6 +16,8 @@ pub struct Fleet {
     pub members: Vec<Member>,
     pub rollouts: Vec<Rollout>,
     pub registry_error: Option<String>,
+    /// If the registry lacks this agent, it may lack others.
+    pub lists_me: bool,
 }
 
 impl Fleet {
@@ -33,10 +35,11 @@ impl Fleet {
             ([view.members, view.seats].concat(), Vec::new())
         });
 
+        let lists_me = peers.iter().any(|peer| peer.addr == me.addr);
         let mut seen = HashSet::new();
         let members = peers.into_iter().map(|Peer { node, domain, addr }| Member { node, domain, addr });
         let mut members: Vec<_> = [me.clone()].into_iter().chain(members).collect();
         members.retain(|member| targets.include(member) && seen.insert(member.addr));
-        Self { members, rollouts, registry_error }
+        Self { members, rollouts, registry_error, lists_me }
     }
 }

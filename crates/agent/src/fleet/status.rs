@@ -51,7 +51,7 @@ pub struct Surveyor {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
-        let Fleet { members, rollouts, registry_error } =
+        let Fleet { members, rollouts, registry_error, .. } =
             Fleet::find(&self.me, &self.registry, targets).await;
         let mut status = FleetStatus { rollouts, registry_error, ..FleetStatus::default() };
         let asked: HashSet<_> = members.iter().map(|member| member.addr).collect();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::bail;
 use chainload_client::{
-    Error, ModelRef, Refusal, RefusalKind,
+    Error, Refusal, RefusalKind,
     command::{Action, Outcome, Report},
     status::Targets,
 };
@@ -45,12 +45,12 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
         return Ok(());
     };
     let report = client.command_fleet(action, &model, &targets)?;
-    output::line(render(&report, action, &model))?;
+    output::line(render(&report, action))?;
     judge(&report, action, &targets)
 }
 
 /// Nodes that obeyed are only counted.
-fn render(report: &Report, action: Action, model: &ModelRef) -> String {
+fn render(report: &Report, action: Action) -> String {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (member, outcome) in &report.outcomes {
         groups.entry(outcome).or_default().push(&*member.node);
@@ -61,9 +61,10 @@ fn render(report: &Report, action: Action, model: &ModelRef) -> String {
         format!("{}\t{}\t{names}", describe(outcome, action), nodes.len())
     });
     let mut text = output::table("OUTCOME\tNODES\tWHICH", rows);
-    if matches!(action, Action::Evict | Action::EvictDryRun) && !report.rollouts.is_empty() {
+    if let (Action::Evict | Action::EvictDryRun, Some(rollout)) = (action, report.rollouts.first()) {
         text += "\nA rollout would bring it back to nodes that restart or join.";
-        text += &format!(" End it with `chainload prefetch {} --cancel`.", model.short());
+        // In full, since this node may no longer know what a short digest means.
+        text += &format!(" End it with `chainload prefetch {} --cancel`.", rollout.model);
     }
     text
 }

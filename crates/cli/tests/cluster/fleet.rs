@@ -125,6 +125,32 @@ fn a_paused_node_does_not_obey_on_waking_and_no_success_is_claimed_without_etcd(
 }
 
 #[test]
+fn no_success_is_claimed_while_agents_return_to_an_etcd_that_forgot_them() -> Result<()> {
+    let cluster = start_joined(Spec { registry: Registry::Etcd, ..Spec::new(BINARY, &[1, 1]) })?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    let registrations = || cluster.nodes[0].log().matches("registered in etcd").count();
+    let (_late, before) = (cluster.strike(Fault::Freeze, &[1])?, registrations());
+    cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+    wait_until("the first is back", || registrations() > before)?;
+    let (code, said) = outcome(&cluster, &["evict", &model.reference, "--fleet"])?;
+    assert!(code == 1 && said.contains("only part of the fleet"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn the_command_that_evict_suggests_works_once_the_version_is_gone() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    let said = printed(&cluster, 0, &["evict", &model.reference, "--fleet"])?;
+    let suggested = said.split('`').nth(1).context("it suggests nothing")?;
+    let (code, said) = outcome(&cluster, &suggested.split(' ').skip(1).collect::<Vec<_>>())?;
+    assert!(code == 0 && said.contains("cancelled"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn an_agent_that_lets_anyone_in_takes_no_commands_from_the_network() -> Result<()> {
     let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
     let _agents = [0, 1].map(|node| {

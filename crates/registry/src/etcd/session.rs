@@ -60,7 +60,10 @@ impl<'a> Session<'a> {
                 (session.lease, fresh_lease) = (granted.id, true);
             }
             match session.register().await {
-                Err(status) if status.code() == Code::NotFound && !fresh_lease => session.lease = 0,
+                Err(status) if status.code() == Code::NotFound && !fresh_lease => {
+                    reporter.forgotten();
+                    session.lease = 0;
+                }
                 outcome => break outcome?,
             }
         };
