@@ -27,6 +27,7 @@ def test_leftovers_and_excluded_files_do_not_change_the_version(cluster):
         BAD_REQUEST,
         "adds no file",
     )
+    assert_fails(cluster.try_index("m", "--include", "*.safetensor"), BAD_REQUEST, "--include")
 
 
 def test_an_exclude_that_matches_nothing_is_reported(cluster):

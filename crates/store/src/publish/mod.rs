@@ -24,6 +24,8 @@ const LEAST_SPANS_IN_FLIGHT: usize = 32;
 /// Spans from a bucket are held whole.
 const MAX_BYTES_IN_FLIGHT: usize = 512 << 20;
 
+const CHECK_THE_CHOICE: &str = "check that name, and any --include or --exclude";
+
 /// Whole chunks of one file, read and hashed as one job.
 struct Span<'a> {
     file: &'a ListedFile,
@@ -60,7 +62,7 @@ impl Store {
         let folder = match &listed[..] {
             [] => {
                 return Err(StoreError::Invalid(format!(
-                    "there are no files under {path} in {self} to take"
+                    "there are no files under {path} in {self} to take; {CHECK_THE_CHOICE}"
                 )));
             }
             [only] if only.path == start.as_ref() => {
@@ -102,7 +104,9 @@ impl Store {
         let listing = self.sources.list(url, selection).await?;
         let (files, location) = (listing.files(), listing.location());
         if files.is_empty() {
-            return Err(StoreError::Invalid(format!("there are no files to take in {url}")));
+            return Err(StoreError::Invalid(format!(
+                "there are no files to take in {url}; {CHECK_THE_CHOICE}"
+            )));
         }
         check(&files, selection, chunk_bytes)?;
         let hashes = self.sources.hash(&listing, chunk_bytes, progress).await?;
