@@ -105,6 +105,7 @@ pub struct VersionOnNode {
 struct Scope {
     /// Every node, instead of only this one
     #[arg(long, env = "CHAINLOAD_FLEET", value_parser = BoolishValueParser::new())]
+    #[arg(conflicts_with_all = ["domains", "nodes"])]
     fleet: bool,
     /// The nodes of these domains or sites, joined by commas
     #[arg(long, env = "CHAINLOAD_DOMAINS", value_name = "NAMES", value_delimiter = ',')]

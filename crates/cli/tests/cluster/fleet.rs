@@ -86,6 +86,9 @@ fn commands_reach_only_their_targets_and_evict_names_what_keeps_a_version() -> R
     printed(&cluster, 1, &["evict", &model.reference, "--dry-run"])?;
     assert_fails(&cluster.cli(0, &["evict", &model.reference, "--dry-run"])?, 76, "pinned");
     assert!(on("ls", "--fleet")?.1.ends_with("Lacking it: node-1-0,node-1-1\n"));
+    let mut narrowed = cluster.command();
+    narrowed.args(["evict", &model.reference, "--fleet"]).env("CHAINLOAD_DOMAINS", "rack-1");
+    assert_fails(&narrowed.output()?, 2, "--domains");
     for action in ["evict", "ls"] {
         let (code, said) = on(action, "--domains=rak-0")?;
         assert!(code == 1 && said.contains("no domain `rak-0`"), "{said}");
