@@ -10,7 +10,7 @@ use crate::{
         Ledger,
         backend::TierBackend,
         layout::Sizes,
-        plan::Need,
+        plan::{Need, RoomPlan},
         version::{Entry, Purpose},
     },
     queue::{Delay, MAKING_ROOM, WaitKind},
@@ -30,9 +30,12 @@ impl Item {
         Self { model: request.model(), sizes: Sizes::new(&manifest, granules), manifest, placement }
     }
 
-    pub fn need<M: TierBackend>(&self, ledger: &Ledger<M>) -> Need<'_> {
+    pub fn need<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan) -> Need<'_> {
         let cached = self.reserved(ledger).or_else(|| self.suitable(ledger).next());
-        Need { sizes: &self.sizes, cached: cached.map(|entry| (entry.replica.id, entry.growth())) }
+        let held = self.suitable(ledger).filter(|entry| !plan.may_evict(entry.replica.id));
+        let held = held.min_by_key(|entry| entry.growth() != Space::default());
+        let [cached, held] = [cached, held].map(|it| it.map(|entry| (entry.replica.id, entry.growth())));
+        Need { sizes: &self.sizes, cached, held }
     }
 
     /// The best complete replica that would do.

@@ -164,8 +164,16 @@ impl Ticket {
 
     fn attempt<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<Move, Delay> {
         let turn = ledger.queue.check_turn(self.place);
+        let plan = self.plan(ledger);
+        let needs = Vec::from_iter(self.items.iter().map(|it| it.need(ledger, &plan)));
+        let could_ever_fit = plan.could_ever_fit(&needs, self.placement);
+        // A set that is all here is judged like any other. In a single tier there is no search that could miss it.
+        let fits = || {
+            self.placement != Placement::Memory
+                || could_ever_fit && plan.wait_for(&needs, self.placement).is_none()
+        };
         let reserved = self.items.iter().map(|it| it.reserved(ledger).map(|entry| entry.replica.id));
-        if let Some(ids) = reserved.collect::<Option<Vec<_>>>() {
+        if let Some(ids) = reserved.collect::<Option<Vec<_>>>().filter(|_| fits()) {
             self.check_drain(ledger, now)?;
             // Or a preempted prefetch would come straight back.
             if self.priority == Priority::Prefetch
@@ -173,10 +181,12 @@ impl Ticket {
             {
                 turn.clone()?;
             }
-            return turn.ok().and_then(|()| self.promote(ledger)).unwrap_or(Ok(Move::Claim(ids)));
+            return turn
+                .ok()
+                .and_then(|()| self.promote(ledger, &plan, needs))
+                .unwrap_or(Ok(Move::Claim(ids)));
         }
-        let (plan, needs) = (self.plan(ledger), Vec::from_iter(self.items.iter().map(|it| it.need(ledger))));
-        if !plan.could_ever_fit(&needs, self.placement) {
+        if !could_ever_fit {
             return Ok(Move::Refuse);
         }
         self.items.iter().try_for_each(|item| item.check_other_load(ledger, self.priority))?;
@@ -196,14 +206,18 @@ impl Ticket {
     }
 
     /// Moves cached versions up to the accelerator, if no other has to leave memory for that.
-    fn promote<M: TierBackend>(&self, ledger: &mut Ledger<M>) -> Option<Result<Move, Delay>> {
+    fn promote<M: TierBackend>(
+        &self,
+        ledger: &mut Ledger<M>,
+        plan: &RoomPlan,
+        mut needs: Vec<Need>,
+    ) -> Option<Result<Move, Delay>> {
         let rising = || self.items.iter().filter(|item| item.may_rise(ledger));
         rising().next()?;
         if is_demoting(ledger) {
             return self.has_demoted.then_some(Err(MAKING_ROOM));
         }
-        let mut needs = Vec::from_iter(self.items.iter().map(|item| item.need(ledger)));
-        let mut plan = self.plan(ledger).keeping(&needs);
+        let mut plan = plan.keeping(&needs);
         plan.copy_budget_bytes =
             plan.copy_budget_bytes.checked_sub(rising().map(|it| it.sizes.total_bytes()).sum())?;
         for (need, item) in needs.iter_mut().zip(&self.items) {

@@ -2,6 +2,9 @@
 //!
 //! Promise 3 is kept here, beneath every policy: a policy only orders the candidates, and nothing but a
 //! [`Hold::Free`] one is ever evicted or demoted. Nothing is evicted unless that makes the load fit.
+//!
+//! *Whether* a set fits is decided as if all that is free to go had gone. The search for a placement is not exact,
+//! so a cached copy might lead it to one that it would otherwise miss. Such copies therefore only decide *where*.
 
 use crate::{
     Obstacle, Placement,
@@ -48,6 +51,8 @@ pub(crate) struct Need<'a> {
     pub sizes: &'a Sizes,
     /// A replica of it that would do, with the space that it lacks if it is unfinished.
     pub cached: Option<(ReplicaId, Space)>,
+    /// The same, among those that cannot be evicted.
+    pub held: Option<(ReplicaId, Space)>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -72,16 +77,29 @@ pub(crate) enum Step {
 impl RoomPlan {
     /// Whether they would fit if every other version left.
     pub fn could_ever_fit(&self, needs: &[Need], placement: Placement) -> bool {
-        choices(needs).any(|needs| {
+        choices(&only_held(needs)).any(|needs| {
             let cached = self.candidates.iter().filter(|candidate| is_needed(&needs, candidate.id));
             place(&needs, placement, self.caps - cached.map(|candidate| candidate.space).sum()).is_some()
         })
     }
 
+    /// `None` if they fit beside what cannot be evicted now, and otherwise a [`Step::Wait`].
+    pub fn wait_for(&self, needs: &[Need], placement: Placement) -> Option<Step> {
+        let is_free = |candidate: &Candidate| candidate.hold == Hold::Free;
+        let free: Space = self.candidates.iter().filter(|it| is_free(it)).map(|it| it.space).sum();
+        let bare = Self { used: self.used - free, ..self.among(|it| !is_free(it)) };
+        Some(bare.search(&only_held(needs), placement)).filter(|step| matches!(step, Step::Wait { .. }))
+    }
+
     /// What is cached stays where it is if the rest can be fitted around it, and is otherwise loaded anew.
     pub fn admit(&self, needs: &[Need], placement: Placement) -> Step {
+        self.wait_for(needs, placement).unwrap_or_else(|| self.search(needs, placement))
+    }
+
+    fn search(&self, needs: &[Need], placement: Placement) -> Step {
         let mut on_pins = true;
-        for choice in choices(needs) {
+        // The last are those that `wait_for` tries, so one of them works.
+        for choice in choices(needs).chain(choices(&only_held(needs))) {
             match self.keeping(&choice).admit_around(&choice, placement) {
                 Step::Wait { on_pins: only_pins } => on_pins &= only_pins,
                 Step::Evict(victims) => {
@@ -146,6 +164,10 @@ impl RoomPlan {
         Some(Step::Wait { on_pins: !fits(self.used - pinned) })
     }
 
+    pub fn may_evict(&self, id: ReplicaId) -> bool {
+        self.candidates.iter().any(|candidate| candidate.id == id && candidate.hold == Hold::Free)
+    }
+
     pub fn among(&self, keep: impl FnMut(&Candidate) -> bool) -> Self {
         Self { candidates: self.candidates.iter().copied().filter(keep).collect(), ..*self }
     }
@@ -170,6 +192,10 @@ impl RoomPlan {
             step => step,
         }
     }
+}
+
+fn only_held<'a>(needs: &[Need<'a>]) -> Vec<Need<'a>> {
+    needs.iter().map(|need| Need { cached: need.held, ..*need }).collect()
 }
 
 /// Each way to do without some of the cached replicas, beginning with none.

@@ -127,7 +127,9 @@ impl Backups {
                 |id| ledger.find(id).is_some_and(|(version, _)| ledger.queue.wants(version.model.digest));
             let plan = ledger.plan(true, false).among(|candidate| !is_queued(candidate.id));
             let free = ledger.free();
-            match plan.admit(&[Need { sizes: &sizes, cached: partial }], Placement::Only(Tier::Disk)) {
+            let need =
+                Need { sizes: &sizes, cached: partial, held: partial.filter(|&(id, _)| !plan.may_evict(id)) };
+            match plan.admit(&[need], Placement::Only(Tier::Disk)) {
                 Step::Place(mut spots) => match spots.remove(0) {
                     Spot::New(layout) if layout.space.fits_in(free) => {
                         return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));

@@ -123,7 +123,7 @@ async fn a_reader_joins_a_prefetch_which_then_cannot_be_preempted() {
 fn a_load_takes_ram_rather_than_wait_for_a_demotion_beyond_its_budget() {
     let (model, space) = (Model::new("a"), Space::only(Tier::Accel, ONE));
     let sizes = Sizes::new(&model.manifest, Space([4096; 3]));
-    let needs = [Need { sizes: &sizes, cached: None }];
+    let needs = [Need { sizes: &sizes, cached: None, held: None }];
     let candidates = vec![Candidate { id: 7, space, hold: Hold::Free, demoted_bytes: Some(ONE) }];
     let mut plan = RoomPlan {
         caps: Space([ONE, ONE, 0]),

@@ -51,7 +51,7 @@ proptest! {
         let could_fit = pack(&[&sizes], placement, caps - kept.map(|candidate| candidate.space).sum()).is_some();
         for steps in 0.. {
             prop_assert!(steps <= 30, "each candidate is preempted, demoted and evicted at most once");
-            let step = plan.admit(&[Need { sizes: &sizes, cached: None }], placement);
+            let step = plan.admit(&[Need { sizes: &sizes, cached: None, held: None }], placement);
             let mut change = |id: u64, expected: Hold, space: &dyn Fn(&Candidate) -> Space| {
                 let candidate = &mut plan.candidates[id as usize];
                 assert_eq!(candidate.hold, expected);

@@ -84,6 +84,50 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 200, max_shrink_time: 30_000, ..ProptestConfig::default() })]
+
+    /// Too large for the search to be exact, so a node that has only the leased versions is the judge.
+    #[test]
+    fn nor_does_it_for_a_large_set_in_any_order_or_beside_leases(
+        (sizes, order) in (vec(vec(0..3 * CHUNK, 1..4), 6..9)).prop_flat_map(|sizes| {
+            (Just(sizes.clone()), Just(Vec::from_iter(0..sizes.len())).prop_shuffle())
+        }),
+        accel_percent in 50..=100u64,
+        spare_pages in 0..6u64,
+        (leased, strangers) in (0..3usize, 0..2usize),
+    ) {
+        let models = models(&sizes);
+        let in_order = Vec::from_iter(order.iter().map(|&at| &models[at]));
+        let all = sizes_of(&in_order).iter().map(|it| it.whole(Ram)[Ram] / PAGE).sum::<u64>() + spare_pages;
+        let caps = [all * accel_percent / 100, all - all * accel_percent / 100, 0].map(|pages| pages * PAGE);
+        let (held, idle) = in_order.split_at(leased);
+        let set = &in_order[strangers..];
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let answer = |idle, set| runtime.block_on(answer(&Node::new(caps), held, idle, set));
+        let (bare, reversed) = (answer(&[], set), Vec::from_iter(set.iter().rev().copied()));
+        prop_assert_eq!(answer(idle, &reversed), bare);
+        prop_assert_eq!(answer(&idle[..idle.len() / 2], set), bare);
+    }
+}
+
+/// What a set that will not wait is told, on a node that has loaded these others one by one.
+async fn answer(node: &Node, leased: &[&Model], idle: &[&Model], set: &[&Model]) -> &'static str {
+    let (cache, mut readers) = (node.open(), Vec::new());
+    let hurried = |model: &&Model| Request { no_wait: true, ..model.request(Memory) };
+    for (at, model) in leased.iter().chain(idle).enumerate() {
+        if let Ok(fill) = cache.admit(hurried(model), |_| {}).await {
+            readers.extend(Some(model.finish(fill).await).filter(|_| at < leased.len()));
+        }
+    }
+    match cache.admit_together(set.iter().map(hurried).collect(), |_| {}).await {
+        Ok(_) => "it fits",
+        Err(AdmitError::WouldWait(_)) => "not now",
+        Err(AdmitError::NeverFits { .. }) => "never",
+        Err(error) => panic!("{error}"),
+    }
+}
+
 /// One load in four is given up half way.
 async fn play(node: &Node, models: &[Model], loads: Vec<(Vec<usize>, Placement, u8)>) {
     let cache = node.open();
