@@ -41,7 +41,10 @@ use tokio::sync::{Semaphore, oneshot, watch};
 use crate::{
     background::Background,
     coding::Sender,
-    origin::{lending, precheck::Precheck},
+    origin::{
+        lending,
+        precheck::{self, Precheck},
+    },
     peers::{protocol::MAX_MESSAGE_BYTES, server},
     session::{Handle, departure::Departure, input::Input},
     stats::{counters::Counters, traffic::Link, trouble::Troubles},
@@ -136,7 +139,7 @@ impl Relay {
             config,
             dialer,
             cache,
-            store,
+            store: store.with_open_patience(precheck::PATIENCE),
             view,
             refresher: OnceLock::new(),
             sessions: Mutex::default(),

@@ -18,7 +18,7 @@ mod retry;
 mod selection;
 mod source;
 
-use std::{fmt, path::PathBuf, sync::Arc};
+use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 pub use catalog::{Location, PublishedVersion, Tag, VersionRecord};
 pub use error::StoreError;
@@ -71,6 +71,13 @@ impl Store {
         Self { sources: self.sources.only(prefixes), ..self }
     }
 
+    /// For a caller that tries again, or has others to turn to. If a directory stays silent for this long while a file
+    /// is being opened, the read fails before it has begun. Patience grows to fit a slow directory.
+    pub fn with_open_patience(self, patience: Duration) -> Self {
+        let Backend::Directory(directory) = &*self.backend else { return self };
+        Self { backend: Backend::Directory(directory.with_open_patience(patience)).into(), ..self }
+    }
+
     /// Exactly `len` bytes of a file, in one attempt: the caller decides when to try again.
     pub async fn read(&self, path: &str, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
         if is_source(path) {
@@ -106,14 +113,6 @@ impl Store {
             }
             Backend::Remote(remote) => remote.read(&path, offset, len, take).await,
         }
-    }
-
-    /// Opens a file of a directory store, and reads none of it. Other stores have no such step.
-    pub async fn try_open(&self, path: &str) -> Result<(), StoreError> {
-        if let (Backend::Directory(directory), false) = (&*self.backend, is_source(path)) {
-            directory.read(&parse_path(path)?, 0, 0).await?;
-        }
-        Ok(())
     }
 
     /// The same store, with connections of its own. A connection is driven by the runtime that made

@@ -66,6 +66,13 @@ impl Watchdog {
         self.state.lock().hangs_since().is_some()
     }
 
+    /// Whether a call that was given up on has yet to come back, even if later ones have worked.
+    pub fn has_stuck_calls(&self) -> bool {
+        let mut state = self.state.lock();
+        state.hangs_since();
+        !state.stuck.is_empty()
+    }
+
     /// A long call has made headway.
     pub fn beat(&self) {
         self.state.lock().handle_life(Duration::ZERO);
@@ -74,6 +81,16 @@ impl Watchdog {
     /// Blocks, but not for long.
     pub fn attempt<T: Send + 'static>(
         &self,
+        helper: &mut Helper,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unheard> {
+        self.attempt_within(helper.patience, helper, call)
+    }
+
+    /// The same, for a call that costs little to give up on. It gets `least`, or more if the device is known to be slow.
+    pub fn attempt_within<T: Send + 'static>(
+        &self,
+        least: Duration,
         helper: &mut Helper,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unheard> {
@@ -91,7 +108,7 @@ impl Watchdog {
         };
         helper.start(Box::new(job)).ok_or(Unheard::Unavailable)?;
         let slack = if state.is_irreplaceable { state.slowest * 2 } else { Duration::ZERO };
-        let patience = slack.clamp(helper.patience, helper.patience * MAX_SLACK);
+        let patience = slack.min(helper.patience * MAX_SLACK).max(least);
         // A trial counts as stuck from the start, which keeps others from making one too.
         let mut call = Some(back);
         if let Some(back) = call.take_if(|_| hangs_since.is_some()) {
@@ -102,7 +119,7 @@ impl Watchdog {
         let wait = if call.is_some() { patience } else { helper.patience / 8 };
         if let Some(answer) = self.wait(&answered, wait) {
             let mut state = self.state.lock();
-            state.slowest = state.slowest * 3 / 4;
+            state.slowest = state.slowest * 7 / 8;
             state.handle_life(began.elapsed());
             return Ok(answer);
         }

@@ -6,6 +6,7 @@ use std::{
     os::fd::AsRawFd,
     path::{Path, PathBuf},
     process::Command,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -47,6 +48,9 @@ fn a_model_is_loaded_from_a_shared_directory() -> Result<()> {
     load_from(&root.path().display().to_string(), root.path(), spec(&[2, 2]))
 }
 
+/// How long a read that has begun is waited for. A load that ends sooner has not waited for one.
+const READ_PATIENCE: Duration = Duration::from_secs(12);
+
 /// A mount whose server never answers. Calls into it block in the kernel until this is dropped.
 struct DeadMount {
     place: PathBuf,
@@ -70,7 +74,7 @@ impl Drop for DeadMount {
 }
 
 #[test]
-fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<()> {
+fn a_loader_and_a_lender_whose_mounts_hang_begin_no_read_for_others_to_wait_on() -> Result<()> {
     if !chainload_abilities::has_fuse() {
         return Ok(());
     }
@@ -78,11 +82,14 @@ fn a_loader_and_a_lender_whose_mounts_hang_hold_up_nobody_for_good() -> Result<(
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
     // It must go before the cluster: an agent that waits behind another's call into it cannot be killed.
     let _mount = hung_copy(&cluster, &model, hung.path())?;
-    load_beside_hung_mounts(&mut cluster, &model, hung.path())
+    start_with_hung_mounts(&mut cluster, hung.path())?;
+    assert!(load_beside_hung_loader(&cluster, &model)? < READ_PATIENCE);
+    assert_read_once(&cluster, &model);
+    Ok(())
 }
 
 #[test]
-fn a_loader_does_not_wait_until_an_idle_node_gives_up_on_its_mount() -> Result<()> {
+fn a_loader_does_not_wait_until_an_idle_node_gives_up_on_a_read() -> Result<()> {
     if !chainload_abilities::has_fuse() {
         return Ok(());
     }
@@ -92,11 +99,13 @@ fn a_loader_does_not_wait_until_an_idle_node_gives_up_on_its_mount() -> Result<(
     cluster.nodes[1].store_url = hung.path().display().to_string();
     cluster.start_agents(cluster.all())?;
 
+    let began = Instant::now();
     all_served(&[cluster.load(0, &model)?])?;
-    let has_given_up = || cluster.nodes[1].log().contains("directory hangs");
-    assert!(!has_given_up());
+    assert!(began.elapsed() < READ_PATIENCE);
     assert_read_once(&cluster, &model);
-    wait_until("the idle node shows that it was asked to read", has_given_up)
+    wait_until("the idle node shows that it was asked to read", || {
+        cluster.nodes[1].log().contains("directory hangs")
+    })
 }
 
 /// Makes `root` a store in which the catalog answers, and the model's folder does not.
@@ -105,9 +114,9 @@ fn hung_copy(cluster: &Cluster, model: &Model, root: &Path) -> Result<DeadMount>
     DeadMount::over(root.join(model.source.strip_prefix(cluster.store_dir())?))
 }
 
-/// The same on any machine, with a `read` that never returns in the mount's place.
+/// Files open, and `read` never returns.
 #[test]
-fn a_loader_and_a_lender_whose_reads_hang_hold_up_nobody_for_good() -> Result<()> {
+fn a_loader_and_a_lender_whose_reads_hang_are_waited_for_only_once() -> Result<()> {
     let hung = tempfile::tempdir()?;
     let library = hung.path().join("hang.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hang.c");
@@ -115,19 +124,29 @@ fn a_loader_and_a_lender_whose_reads_hang_hold_up_nobody_for_good() -> Result<()
     let env = [("LD_PRELOAD".into(), library.display().to_string())].into();
     let mut cluster = Cluster::without_agents(Spec { env, ..spec(&[3]) })?;
     let (model, store) = (cluster.publish("m", Shape::of(MODEL_BYTES))?, hung.path().join("hangs"));
+    let next = cluster.publish("next", Shape::of(MODEL_BYTES / 2))?;
     Command::new("cp").arg("-r").arg(cluster.store_dir()).arg(&store).status()?;
-    load_beside_hung_mounts(&mut cluster, &model, &store)
+    start_with_hung_mounts(&mut cluster, &store)?;
+    load_beside_hung_loader(&cluster, &model)?;
+    // Until the mount is due another trial, which the catalog will pass.
+    std::thread::sleep(READ_PATIENCE);
+    assert!(load_beside_hung_loader(&cluster, &next)? < READ_PATIENCE);
+    Ok(())
 }
 
-fn load_beside_hung_mounts(cluster: &mut Cluster, model: &Model, hung: &Path) -> Result<()> {
+fn start_with_hung_mounts(cluster: &mut Cluster, hung: &Path) -> Result<()> {
     cluster.nodes[1..].iter_mut().for_each(|node| node.store_url = hung.display().to_string());
-    cluster.start_agents(cluster.all())?;
+    cluster.start_agents(cluster.all())
+}
 
-    let stuck = cluster.load(1, model)?;
-    wait_until("it is reading storage", || cluster.nodes[1].log().contains("missing_chunks"))?;
+/// Returns how long both loads took.
+fn load_beside_hung_loader(cluster: &Cluster, model: &Model) -> Result<Duration> {
+    let fetches = || cluster.nodes[1].log().matches("missing_chunks").count();
+    let (began, earlier, stuck) = (Instant::now(), fetches(), cluster.load(1, model)?);
+    wait_until("it is reading storage", || fetches() > earlier)?;
     all_served(&[cluster.load(0, model)?, stuck])?;
     assert!(cluster.nodes[1].log().contains("the store's directory hangs"));
-    Ok(())
+    Ok(began.elapsed())
 }
 
 /// `store` is how agents name what lies in `root`.

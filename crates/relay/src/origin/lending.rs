@@ -128,13 +128,10 @@ pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Arc<Sha
 }
 
 /// Reads nothing of the chunk. It reports its own failure, as it may outlast the errand.
-async fn find_and_open(model: ModelRef, file: String, id: ChunkId, shared: Arc<Shared>) -> Option<Location> {
-    let found = async {
-        let location = shared.store.locate(&model).await?;
-        shared.store.try_open(&location.path_of(&file)).await.map(|()| location)
-    };
+async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Location> {
+    let found = shared.store.locate(&model).await;
     let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
-    found.await.inspect_err(|error| stop_lending(&model, attempt.failed(error), &shared)).ok()
+    found.inspect_err(|error| stop_lending(&model, attempt.failed(error), &shared)).ok()
 }
 
 /// Runs one errand. `folder` remembers where the last one's version lies, unless the store failed it.
@@ -160,7 +157,7 @@ pub async fn lend(
         let known = match folder.take().filter(|(known, _)| *known == model) {
             Some(known) => known,
             None => {
-                let check = find_and_open(model.clone(), file.clone(), id, shared.clone());
+                let check = locate(model.clone(), id, shared.clone());
                 (model.clone(), shared.precheck.run(check).await.ok_or(None)?)
             }
         };

@@ -9,10 +9,11 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-const PATIENCE: Duration = Duration::from_secs(1);
+/// For any step before a chunk's read begins.
+pub const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Precheck {
-    /// One at a time, since each may leave a thread stuck in a hung mount.
+    /// One at a time, since a late one runs on.
     turn: Arc<Semaphore>,
     /// How long the last one that passed took. A slow store may be the only one that works, so patience grows to fit it.
     took: Arc<Mutex<Duration>>,

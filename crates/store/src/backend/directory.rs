@@ -9,12 +9,19 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{self, Component, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use chainload_model::Digest;
+use chainload_watchdog::Watchdog;
 use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
 
-use super::{ListedFile, OWN_FOLDER, inside::open_inside, mount::Mount, parse_path};
+use super::{
+    ListedFile, OWN_FOLDER,
+    inside::open_inside,
+    mount::{Mount, STALL_TIMEOUT},
+    parse_path,
+};
 use crate::{Selection, StoreError, blocking};
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
@@ -24,12 +31,17 @@ const PIECE_BYTES: u64 = 1 << 20;
 
 pub struct Directory {
     root: PathBuf,
-    mount: Mount,
+    mount: Arc<Mount>,
+    open_patience: Duration,
 }
 
 impl Directory {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, mount: Mount::new() }
+        Self { root, mount: Mount::new().into(), open_patience: STALL_TIMEOUT }
+    }
+
+    pub fn with_open_patience(&self, open_patience: Duration) -> Self {
+        Self { root: self.root.clone(), mount: self.mount.clone(), open_patience }
     }
 
     pub fn root(&self) -> &path::Path {
@@ -58,8 +70,14 @@ impl Directory {
         max_bytes: usize,
     ) -> Result<Vec<u8>, StoreError> {
         let (root, place) = (self.root.clone(), path.clone());
-        let outcome = self.mount.call(move |watchdog| {
-            let mut file = open_at(&root, &place, offset)?.take(max_bytes as u64);
+        let open = move |watchdog: &Watchdog| {
+            // A mount that has failed already may be one that opens files, and hangs only on reading them.
+            if watchdog.has_stuck_calls() {
+                _ = open_at(&root, &place, offset)?.read(&mut [0])?;
+            }
+            Ok(open_at(&root, &place, offset)?.take(max_bytes as u64))
+        };
+        let outcome = self.mount.call(self.open_patience, open, |mut file, watchdog| {
             // `max_bytes` may be a peer's word.
             let mut bytes = Vec::with_capacity(file.get_ref().metadata()?.len().min(file.limit()) as usize);
             while file.by_ref().take(PIECE_BYTES).read_to_end(&mut bytes)? as u64 == PIECE_BYTES {
@@ -131,9 +149,11 @@ impl Directory {
 
     pub async fn names_in(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
         let place = self.root.join(folder.as_ref());
-        let names = self.mount.call(move |_| {
-            std::fs::read_dir(place)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
-        });
+        let names = self.mount.call(
+            self.open_patience,
+            move |_| std::fs::read_dir(place),
+            |entries, _| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
+        );
         match names.await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             names => names.map_err(|error| StoreError::from_io(folder, error)),

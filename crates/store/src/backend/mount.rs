@@ -1,5 +1,8 @@
 //! Reading from a mount that may hang. Once it does, reads fail at once: other nodes then read the
 //! chunks, and this one loads from them.
+//!
+//! A read that has begun must be waited for, or its chunk would be read twice. Giving up on opening the file reads
+//! nothing twice, so that is a step of its own, and most hangs are met there.
 
 use std::{
     cell::RefCell,
@@ -17,7 +20,8 @@ use tokio::{
 /// A call that has been given up on no longer counts.
 const MAX_CALLS: usize = 24;
 /// As long as a remote store gets when it answers nothing at all.
-const STALL_TIMEOUT: Duration = if cfg!(test) { Duration::from_millis(100) } else { Duration::from_secs(12) };
+pub const STALL_TIMEOUT: Duration =
+    if cfg!(test) { Duration::from_millis(100) } else { Duration::from_secs(12) };
 
 /// Only for its pool of blocking threads, so that waiting for a mount takes none that the cache needs.
 static POOL: LazyLock<Runtime> =
@@ -38,19 +42,26 @@ impl Mount {
         Self { calls: Semaphore::new(MAX_CALLS).into(), watchdog: Watchdog::irreplaceable().into() }
     }
 
-    /// Long work should tell the watchdog of its headway.
-    pub async fn call<T: Send + 'static>(
+    /// `read` never runs if `open` is given up on. A long one should tell the watchdog of its headway.
+    pub async fn call<F: Send + 'static, T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Watchdog) -> io::Result<T> + Send + 'static,
+        open_patience: Duration,
+        open: impl FnOnce(&Watchdog) -> io::Result<F> + Send + 'static,
+        read: impl FnOnce(F, &Watchdog) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let permit = self.calls.clone().acquire_owned().await;
-        let (watchdog, inner) = (self.watchdog.clone(), self.watchdog.clone());
+        let [watchdog, for_open, for_read] = [(); 3].map(|()| self.watchdog.clone());
+        let hangs = |_| io::Error::new(io::ErrorKind::TimedOut, "the store's directory hangs");
         let call = POOL.spawn_blocking(move || {
             let _permit = permit;
-            HELPER.with_borrow_mut(|helper| watchdog.attempt(helper, move || work(&inner)))
+            HELPER.with_borrow_mut(|helper| {
+                let opened = watchdog
+                    .attempt_within(open_patience, helper, move || open(&for_open))
+                    .map_err(hangs)??;
+                watchdog.attempt(helper, move || read(opened, &for_read)).map_err(hangs)?
+            })
         });
-        let hangs = |_| io::Error::new(io::ErrorKind::TimedOut, "the store's directory hangs");
-        call.await.map_err(io::Error::other)?.map_err(hangs)?
+        call.await.map_err(io::Error::other)?
     }
 }
 
@@ -60,15 +71,35 @@ async fn calls_that_never_end_time_out_and_give_up_their_places() {
     let hang = |_| {
         let (release, stuck) = std::sync::mpsc::channel::<()>();
         releases.push(release);
-        mount.call(move |_| Ok(stuck.recv()))
+        mount.call(STALL_TIMEOUT, |_| Ok(()), move |(), _| Ok(stuck.recv()))
     };
     for outcome in futures::future::join_all((0..MAX_CALLS).map(hang)).await {
         assert_eq!(outcome.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
     let recovery = async {
-        while mount.call(|_| Ok(())).await.is_err() {
+        while mount.call(STALL_TIMEOUT, |_| Ok(()), |(), _| Ok(())).await.is_err() {
             tokio::time::sleep(STALL_TIMEOUT / 10).await;
         }
     };
     tokio::time::timeout(Duration::from_secs(30), recovery).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_mount_that_is_always_slow_to_open_is_read_once() {
+    let (mount, (began, reads)) = (Mount::new(), std::sync::mpsc::channel());
+    let attempt = || {
+        let began = began.clone();
+        let open = |_: &_| {
+            std::thread::sleep(STALL_TIMEOUT / 2);
+            Ok(())
+        };
+        mount.call(STALL_TIMEOUT / 100, open, move |(), _| Ok(began.send(())))
+    };
+    let retries = async {
+        while attempt().await.is_err() {
+            tokio::time::sleep(STALL_TIMEOUT).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), retries).await.unwrap();
+    assert_eq!(reads.try_iter().count(), 1);
 }

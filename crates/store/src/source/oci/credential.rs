@@ -13,7 +13,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::backend::mount::Mount;
+use crate::backend::mount::{Mount, STALL_TIMEOUT};
 
 /// A locked keyring or a dead metadata server never answers. A whole request gets 30 s.
 const HELPER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -42,7 +42,7 @@ struct HelperProcess(Child);
 pub async fn look_up(registry: &str) -> Result<Option<DockerCredential>, LookupError> {
     let unusable = |cause| LookupError::Unusable(format!("Docker's config.json is unusable: {cause}"));
     let Some(path) = config_path() else { return Ok(None) };
-    let config = match HOME.call(|_| fs::read(path)).await {
+    let config = match HOME.call(STALL_TIMEOUT, |_| fs::read(path), |config, _| Ok(config)).await {
         Ok(config) => config,
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         Err(error) if error.kind() == io::ErrorKind::TimedOut => {
