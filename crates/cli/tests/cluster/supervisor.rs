@@ -69,6 +69,32 @@ fn a_failed_load_ends_all_that_the_command_started_and_nothing_else() -> Result<
 }
 
 #[test]
+fn a_daemon_is_watched_until_its_weights_are_there_or_run_is_told_to_end() -> Result<()> {
+    let (cluster, model) = started()?;
+    let outage = cluster.strike(Fault::NoStorage, &[])?;
+    let start = |timeout| {
+        let mut run = early(&cluster, &model, PLAINLY, timeout, "sleep 100 & echo $! $$")?;
+        let line = run.lines().next().unwrap();
+        let (daemon, command) = line.split_once(' ').unwrap();
+        wait_until("the command has ended", || !is_alive(command))?;
+        anyhow::Ok((run, daemon.to_owned()))
+    };
+    let (mut run, daemon) = start("5")?;
+    assert_eq!((run.exit_code()?, is_alive(&daemon)), (124, false));
+
+    let (mut told, mut served) = (start("600")?, start("600")?);
+    kill_process(Pid::from_child(&told.0.0), Signal::TERM)?;
+    assert_eq!(told.0.exit_code()?, 0);
+    outage.heal()?;
+    assert_eq!(served.0.exit_code()?, 0);
+    for daemon in [told.1, served.1] {
+        assert!(is_alive(&daemon));
+        kill_process(Pid::from_raw(daemon.parse()?).unwrap(), Signal::KILL)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn it_does_the_same_as_process_1() -> Result<()> {
     let (cluster, model) = started()?;
     let _outage = cluster.strike(Fault::NoStorage, &[])?;

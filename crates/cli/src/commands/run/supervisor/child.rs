@@ -28,11 +28,14 @@ use rustix::{
 
 /// These suspend us along with the command, or the shell would never get its prompt back.
 const JOB_CONTROL: [signal::Signal; 3] = [signal::SIGTSTP, signal::SIGTTIN, signal::SIGTTOU];
+/// These ask for an end.
+const ENDING: [i32; 4] = [libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT];
 
 pub struct Child {
     pid: Pid,
     status: Option<WaitStatus>,
     signals: SignalFd,
+    was_told_to_end: bool,
 }
 
 impl Child {
@@ -61,7 +64,7 @@ impl Child {
         if let Ok(null) = File::options().read(true).write(true).open("/dev/null") {
             _ = (dup2_stdin(&null), dup2_stdout(&null));
         }
-        Ok(Self { pid: Pid::from_child(&child), status: None, signals })
+        Ok(Self { pid: Pid::from_child(&child), status: None, signals, was_told_to_end: false })
     }
 
     /// Makes [`Self::wait`] return, from any thread.
@@ -74,6 +77,7 @@ impl Child {
         let left = deadline.and_then(|it| it.saturating_duration_since(Instant::now()).try_into().ok());
         _ = poll(&mut [PollFd::new(&self.signals, PollFlags::IN)], left.as_ref());
         while let Ok(Some(signal)) = self.signals.read_signal() {
+            self.was_told_to_end |= ENDING.contains(&(signal.ssi_signo as i32));
             if is_for_the_command(&signal) {
                 self.signal(signal.ssi_signo as i32);
             }
@@ -92,6 +96,11 @@ impl Child {
 
     pub fn has_ended(&self) -> bool {
         self.status.is_some()
+    }
+
+    /// It has succeeded, and of its own accord, as one does that starts a daemon.
+    pub fn is_done(&self) -> bool {
+        !self.was_told_to_end && self.status.is_some_and(|status| status.exit_status() == Some(0))
     }
 
     /// Ends this process as the command ended.

@@ -7,7 +7,7 @@ mod descendants;
 
 use std::{
     process::{self, Command},
-    sync::mpsc,
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
@@ -42,8 +42,9 @@ pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<
         let follower = thread::Builder::new().spawn(move || {
             if let Err(error) = follow(&version, timeout) {
                 _ = reporter.send(error);
-                Child::wake();
             }
+            drop(reporter);
+            Child::wake();
         });
         if let Err(error) = follower.context("cannot start a thread to follow the load") {
             _ = report.send(error);
@@ -52,14 +53,19 @@ pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<
     drop(report);
     loop {
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
-        if let Ok(error) = failures.recv_timeout(wait) {
+        let news = failures.recv_timeout(wait);
+        let is_arriving = matches!(news, Err(RecvTimeoutError::Timeout));
+        if let Ok(error) = news {
             let error = error.context("stopping the command, because its model cannot be had");
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
-        child.exit_if_ended();
+        // A daemon that the command has left must be stopped too, if its weights never come.
+        if !(is_arriving && child.is_done() && descendants.remain().unwrap_or(false)) {
+            child.exit_if_ended();
+        }
         child.wait(None);
     }
 }
