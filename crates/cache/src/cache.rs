@@ -120,11 +120,11 @@ impl Cache {
         self.ledger().refresh();
     }
 
-    /// Ends once the loads that failed for lack of memory have given it back, or soon.
+    /// Ends once the loads that failed on their tier have given its memory back, or soon.
     pub async fn given_back(&self) {
         let is_pending = |ledger: &mut Ledger| {
             ledger.refresh();
-            ledger.entries().any(|(_, entry)| entry.replica.has_run_out())
+            ledger.entries().any(|(_, entry)| entry.replica.is_given_up())
                 || ledger.removals.iter().any(PendingRemoval::is_imminent)
         };
         let began = Instant::now();

@@ -11,7 +11,7 @@ use std::{
     collections::HashSet,
     fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, symlink},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
@@ -19,6 +19,8 @@ use process::Process;
 
 use crate::{Holder, crash};
 
+/// Of a replica's folder. Readers pass through, but must not see the names of each other's leases.
+pub(crate) const FOLDER_MODE: u32 = 0o711;
 /// Exists for as long as the replica may be leased. Each reader's file has this name and a suffix.
 const LEASE: &str = "lease";
 const TIE_PREFIX: &str = "tied-";
@@ -40,6 +42,14 @@ pub struct Offer {
 impl Leases<'_> {
     pub fn begin(self) -> io::Result<()> {
         File::options().append(true).create(true).mode(0o600).open(self.0.join(LEASE)).map(drop)
+    }
+
+    /// Undoes a `chmod` of the folder, after which its leases would count as alive for ever.
+    pub fn unlock_folder(self) {
+        if fs::symlink_metadata(self.0).is_ok_and(|it| it.is_dir() && it.mode() & FOLDER_MODE != FOLDER_MODE)
+        {
+            _ = fs::set_permissions(self.0, fs::Permissions::from_mode(FOLDER_MODE));
+        }
     }
 
     pub fn have_ended(self) -> bool {
@@ -64,6 +74,7 @@ impl Leases<'_> {
     }
 
     pub fn are_held(self) -> bool {
+        self.unlock_folder();
         self.are_held_here()
             || self
                 .predecessors()
@@ -97,6 +108,7 @@ impl Leases<'_> {
 
     /// The tier that has them may no longer be this agent's, or may be out of its sight.
     pub fn are_held_elsewhere(self) -> bool {
+        self.unlock_folder();
         let name = self.0.file_name().expect("a replica's folder has a name");
         match fs::read_link(self.0.join(HOME_LINK)) {
             Ok(root) => {

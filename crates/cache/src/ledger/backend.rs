@@ -30,7 +30,7 @@ pub trait StoredReplica: Deref<Target = Contents> {
     /// If nobody holds a lease, makes sure that nobody ever will, and returns true.
     fn end_leases(&self) -> bool;
 
-    /// Someone has removed it behind the ledger's back, or its memory ran out before it was whole.
+    /// Someone has removed it behind the ledger's back, or it cannot be written.
     fn is_deleted(&self) -> bool;
 
     /// What it really occupies. `None` if that cannot be told just now.

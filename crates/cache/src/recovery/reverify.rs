@@ -7,7 +7,7 @@
 use std::{
     fs,
     io::{self, BufReader, Read, Seek, SeekFrom},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
 };
@@ -69,9 +69,14 @@ impl Verifier {
         if !replica.is_complete() {
             return Ok(());
         }
-        replica.model_dir.open_folders()?;
+        let failed = |error: &io::Error| replica.handle_write_error(error);
+        replica.model_dir.open_folders().inspect_err(failed)?;
         self.verify_files(replica)?;
-        if replica.is_complete() { replica.model_dir.close_folders() } else { Ok(()) }
+        if replica.is_complete() {
+            replica.model_dir.close_folders().inspect_err(failed)?;
+            replica.is_forbidden.store(false, Relaxed);
+        }
+        Ok(())
     }
 
     /// Blocks. The same for a reader that takes files as they land.
@@ -91,7 +96,9 @@ impl Verifier {
 
     fn verify_files(&self, replica: &Replica) -> io::Result<()> {
         let mut begun = (0..replica.layout.files.len()).filter(|&file| replica.has_begun(file));
-        begun.try_for_each(|file| self.verify_file(replica, file))
+        begun
+            .try_for_each(|file| self.verify_file(replica, file))
+            .inspect_err(|error| replica.handle_write_error(error))
     }
 
     /// Hashes the file if someone else may have changed it, and finishes it if it is whole and sound.

@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Device, Extent, Region, SharedMemory, Tier, View, crash,
-    leases::Leases,
+    leases::{FOLDER_MODE, Leases},
     ledger::{backend::StoredReplica, contents::Contents, layout::extent_list_bytes},
     space::Space,
     tiers::{
@@ -77,6 +77,8 @@ pub struct Replica {
     pub(crate) offers_until_sweep: Mutex<usize>,
     /// Its memory's file system filled up, below the cap.
     ran_out: AtomicBool,
+    /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
+    pub(crate) is_forbidden: AtomicBool,
     open_files: Arc<OpenFiles>,
     links: Option<TierPath>,
     accel: Arc<dyn Device>,
@@ -112,6 +114,7 @@ impl Replica {
             turn: Arc::default(),
             offers_until_sweep: Mutex::default(),
             ran_out: AtomicBool::new(false),
+            is_forbidden: AtomicBool::new(false),
             open_files: Arc::default(),
             links: tiers.links().cloned(),
             accel: tiers.accel.clone(),
@@ -141,12 +144,12 @@ impl Replica {
     pub fn create(&self) -> io::Result<()> {
         let mut folder = self.home_state.lock();
         if folder.created {
+            self.folders.all().filter(|_| !self.is_on_disk()).for_each(|dir| Leases(dir).unlock_folder());
             return Ok(());
         }
         self.folders.renew_roots()?;
         for dir in self.folders.all() {
-            // Readers pass through, but must not see the names of each other's leases.
-            fs::DirBuilder::new().recursive(true).mode(0o711).create(dir)?;
+            fs::DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(dir)?;
         }
         for tier in self.layout.tiers().filter(|&tier| tier != self.layout.home) {
             Leases(self.folders.of(tier)).refer_to(self.home().shown_root())?;
@@ -266,21 +269,25 @@ impl Replica {
         self.holds_file(file) && self.model_dir.tracker.is_finished(file)
     }
 
-    /// Memory that is full would stay full if the load that filled it kept its chunks.
+    /// Memory that is full would stay full if the load that filled it kept its chunks, and a file that cannot be
+    /// written would fail every later load. So such a copy goes once nobody uses it.
     pub(crate) fn handle_write_error(&self, error: &io::Error) {
-        use io::ErrorKind::{OutOfMemory, QuotaExceeded, StorageFull};
-        if !self.is_on_disk() && matches!(error.kind(), StorageFull | QuotaExceeded | OutOfMemory) {
-            self.ran_out.store(true, Relaxed);
+        use io::ErrorKind::{OutOfMemory, PermissionDenied, QuotaExceeded, StorageFull};
+        match error.kind() {
+            _ if self.is_on_disk() => {}
+            StorageFull | QuotaExceeded | OutOfMemory => self.ran_out.store(true, Relaxed),
+            PermissionDenied => self.is_forbidden.store(true, Relaxed),
+            _ => {}
         }
     }
 
-    pub(crate) fn has_run_out(&self) -> bool {
-        self.ran_out.load(Relaxed) && !self.is_complete()
+    pub(crate) fn is_given_up(&self) -> bool {
+        self.ran_out.load(Relaxed) && !self.is_complete() || self.is_forbidden.load(Relaxed)
     }
 
     /// Returns whether it was held. A mark that cannot be cleared only costs another failed check.
     pub fn forget(&self, id: ChunkId) -> bool {
-        let _ = self.open_marks().and_then(|marks| marks.write_all_at(&[0], id.into()));
+        let _ = open_existing(&self.home().join(MARKS)).and_then(|marks| marks.write_all_at(&[0], id.into()));
         let file = self.manifest.chunk(id).file;
         self.model_dir.tracker.abandon(file);
         // It may be of a file that is no longer in its place.
@@ -305,8 +312,13 @@ impl Replica {
         self.home().ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())
     }
 
+    /// Root may have deleted them, and a missing mark only costs the next agent that chunk.
     fn open_marks(&self) -> io::Result<File> {
-        open_existing(&self.home().join(MARKS))
+        let path = self.home().join(MARKS);
+        match open_existing(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => open_for_writing(&path),
+            opened => opened,
+        }
     }
 
     fn write_pin(&self, pinned: bool) -> io::Result<()> {
@@ -339,7 +351,7 @@ impl StoredReplica for Replica {
     }
 
     fn is_deleted(&self) -> bool {
-        self.has_run_out() || self.leases().is_some_and(Leases::have_ended)
+        self.is_given_up() || self.leases().is_some_and(Leases::have_ended)
     }
 
     fn measure(&self) -> Option<Space> {

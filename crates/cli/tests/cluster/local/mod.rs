@@ -1,5 +1,6 @@
 //! One machine with hostile or clumsy users, bad memory, or too little of something.
 
+mod accidents;
 mod crowds;
 mod exhaustion;
 mod leases;
