@@ -32,5 +32,7 @@ Details that took thought:
   nothing. It now skips progress that would block, and waits only a moment to give the cause, before the stop and again after it.
 - A command that waits for its files hears of the failure too, and may exit with 0 before `run` has read its own socket. So a command
   that ends while weights are still due costs a quarter of a second, in which that news can come.
+- A command that starts a daemon and exits with 0 leaves `run` to watch that daemon until the weights are there. One that fails, or is told to end, does
+  not: a server that has crashed often leaves workers, and its restart must not wait for them.
 - A watcher that was paused past `--timeout` stopped a healthy server. Now every wait, in Rust and in Python, looks at the
   directory once more before it reports an error.

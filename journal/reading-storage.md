@@ -103,3 +103,32 @@ A late one runs on, and patience grows by twice what it took: a slow lender may 
 
 A loader's own reads are not checked first, so the last row is still over the checker's 10 s, which it meets only because it does not pause.
 A lender whose directory hangs after the check also still costs 12 s, as its read may have begun.
+
+## Opening is a step of its own
+
+The lender's check had the right idea in the wrong place: it is safe to give up on anything that has not begun to read. So the directory store now opens
+and reads in two steps (`store/src/backend/mount.rs`). The relay gives the first a second of silence, and the second still gets 12. That holds for every chunk,
+record and manifest, on loaders and lenders alike, and the lender no longer opens a file to check it. Commands that a person waits on give both steps 12 s.
+
+| option | why not |
+| --- | --- |
+| Run the lender's check before each of a loader's reads | One more round trip for each chunk, and one at a time |
+| Always count the first byte as part of opening | A mount of an object store fetches megabytes for that byte, and may take over a second: they would be read twice with no failure |
+| **Count that byte only while an earlier call is still stuck** | Kept. The others were not built |
+
+The last is how a node remembers a mount that opens files and hangs on reading them. Before, a good read of the next version's record cleared its name.
+
+Two agents loaded three versions of 16 MB, 8 s apart. These are the healthy one's waits in three runs, with debug builds on shared cores.
+
+| what hangs on the other node | before: first version, later ones, s | after, s |
+| --- | --- | --- |
+| a loader's model folders | 11.9, 11.9 | 0.9 to 1.0, 1.0 |
+| a loader's whole store | 13.4, 1.4 to 1.5 | 1.4 to 1.5, 1.4 to 1.6; but 5.1, 5.0 in one run |
+| a loader's reads, but not its opens | 11.9, 11.9 | **11.9 to 12.0**, 1.0 |
+| a lender's folders, or its whole store | 1.0 to 1.1, 1.0 | 1.0 to 1.1, 1.0 |
+| a lender's reads, but not its opens | 12.0 to 12.1, 12.0 to 12.1 | **12.0 to 12.1**, 1.0 |
+
+The 5 s were another bug, which the old build showed in 7 of 16 further runs. A planner sent one node to storage for the manifest, and when that failed, it sent the
+same node again if its address came first. The others waited until they asked storage unbidden. The node that storage has failed least now goes first.
+
+A read that is in flight when the hang begins still costs 12 s. From outside it cannot be told from a slow one.
