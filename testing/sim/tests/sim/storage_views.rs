@@ -61,6 +61,18 @@ fn a_denied_host_does_not_wait_for_ever_on_one_that_cannot_reach_storage() {
 }
 
 #[test]
+fn a_host_that_cannot_reach_storage_is_not_sent_for_the_manifest_again_and_again() {
+    for host in 0..2 {
+        let cut_off = racks(&[2]).at(0.0, for_good(Who::Host(host), Fault::StorageErrors(1.0)));
+        // The others would ask storage unbidden after 5 s.
+        let unbidden = 5.0 + play(racks(&[1]).at(0.1, LOAD_ALL))[0].slowest(false);
+        for report in play(cut_off.at(0.1, LOAD_ALL)) {
+            assert!(report.slowest(false) < unbidden - 1.0, "{report}");
+        }
+    }
+}
+
+#[test]
 fn each_new_load_tries_storage_again() {
     for view in VIEWS {
         let mended = racks(&[4, 4]).at(0.0, for_seconds(8.0, Who::All, view));

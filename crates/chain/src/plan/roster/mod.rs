@@ -214,9 +214,9 @@ impl Roster {
 
     pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
         let is_seeking = |state: &FollowerState| state.want == Want::Manifest && state.manifest_at.is_none();
-        let fetchers = self.present().filter(|entry| is_seeking(&entry.state));
-        let mut fetchers: Vec<_> = fetchers.map(|entry| (entry.addr, entry.state.blame.by_all)).collect();
-        fetchers.sort_by_key(|&(_, is_blamed)| is_blamed);
+        let mut fetchers: Vec<_> = self.present().filter(|entry| is_seeking(&entry.state)).collect();
+        fetchers.sort_by_key(|entry| (entry.state.blame.by_all, entry.state.storage_failures));
+        let fetchers: Vec<_> = fetchers.iter().map(|entry| (entry.addr, entry.state.blame.by_all)).collect();
         let able = self.present().filter(|entry| entry.is_able());
         let holders: Vec<_> = able.filter_map(|entry| entry.state.manifest_at).collect();
         for (fetcher, source) in self.manifest_scheduler.poll(&fetchers, &holders, outside, lines.now) {
