@@ -22,7 +22,7 @@ use super::{
 };
 use crate::manage::Manager;
 
-/// A node that has not picked up by now is never told.
+/// A call that is not picked up by now is dropped, and tells nothing.
 const PICK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The cache gives a slow disk 15 s to let go of a version.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(25);
@@ -66,8 +66,16 @@ impl Commander {
         if addr == self.me.addr {
             return Some(self.obey(action, model).await);
         }
-        let call = self.relay.ask(addr, Question::Command(action, model.clone()).encode());
-        let answer = timeout(PICK_UP_TIMEOUT, call).await.ok()?.ok()?;
+        let question = Question::Command(action, model.clone()).encode();
+        let call = || timeout(PICK_UP_TIMEOUT, self.relay.ask(addr, question.clone()));
+        let answer = match call().await {
+            Ok(Ok(answer)) => answer,
+            // A thousand calls at once make some late. This one has not been told, so it cannot act twice.
+            _ => {
+                tracing::debug!(%addr, "calling again");
+                call().await.ok()?.ok()?
+            }
+        };
         serde_json::from_slice(&timeout(OUTCOME_TIMEOUT, answer).await.ok()?.ok()?).ok()
     }
 

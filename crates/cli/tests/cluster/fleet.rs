@@ -1,6 +1,6 @@
 //! `ls`, `pin`, `unpin` and `evict` on many nodes.
 
-use std::fmt::Write;
+use std::{fmt::Write, thread};
 
 use anyhow::{Context, Result};
 use chainload_lab::{Cluster, Fault, Model, Registry, Shape, Spec, Tiers, wait_until};
@@ -125,6 +125,22 @@ fn a_paused_node_does_not_obey_on_waking_and_no_success_is_claimed_without_etcd(
     let (code, said) = outcome(&cluster, &["unpin", &model.reference, "--fleet"])?;
     assert!(code == 1 && said.contains("only part of the fleet"), "{said}");
     Ok(())
+}
+
+#[test]
+fn a_node_that_misses_one_call_is_called_again() -> Result<()> {
+    let agent_args = vec!["--log-level=info,chainload_agent=debug".into()];
+    let cluster = start_joined(Spec { agent_args, ..Spec::new(BINARY, &[2]) })?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    let pause = cluster.strike(Fault::Freeze, &[1])?;
+    thread::scope(|scope| {
+        let command = scope.spawn(|| outcome(&cluster, &["unpin", &model.reference, "--fleet"]));
+        wait_until("the first call has failed", || cluster.nodes[0].log().contains("calling again"))?;
+        pause.heal()?;
+        let (code, said) = command.join().unwrap()?;
+        assert!(code == 0 && said.contains(" 2 "), "{said}");
+        Ok(())
+    })
 }
 
 #[test]
