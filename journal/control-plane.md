@@ -193,7 +193,34 @@ Since e3ed3c3, answers are compressed and all domains are asked at once. Ranges 
 
 **A crowded core.** With 2,400 agents on this one machine, near the end of their load, we got one answer from each commit: 4.5 s before and
 5.6 s after. The asked agent ran for 0.2 s of that, and spent 3.1 and 3.7 s waiting for a core. The change does nothing for
-that. We have not repeated the run on real machines, so we cannot say what is left of the 9 to 16 s.
+that. [The next section](#2400-agents-on-nine-machines) repeats it on real machines.
 
 Spokesmen are also raced now, where each used to get 5 s in turn. By the timeouts, a frozen one costs 2.5 s where it cost 5,
 and a domain that is cut off 5 s where it cost 15.
+
+## 2,400 agents on nine machines
+We ran 2,400 agents in 150 domains on nine virtual machines of 8 cores, so **up to 34 agents shared a core**. A tenth held storage and one etcd.
+Each agent and each rack had a link that the kernel limited, to 0.625 and 1.25 MB/s: half of `whole-fleet`'s, or 1/20,000 of the target's.
+
+With that scenario's BF16 model, at half its size, the cores were full, and `status` took 7.4 and 8.9 s. A rack of 16 needs 1.4 to 1.9 cores to
+load at `whole-fleet`'s rates, as we measured on six machines with cores to spare. So the 9 to 16 s, on one core a rack, were mostly waits for that core.
+
+For the rest we used a cheaper model, 38 MB of random bytes in 128 KiB chunks, which left the machines 54 to 79% busy over a run.
+Of a typical 3.5 s, the list of members took 0.9 s to cross the asker's link, and the answers 2 s. The asked agent used 0.24 s of CPU and the command 0.15 s, on 3.1 MB of JSON.
+Half of that named standbys that sent nothing, and `ls` fetched every load that it never shows. We dropped both, and the client no longer copies the reply before it parses it.
+
+The two builds took turns, with three loads each, and all 14,400 copies were right. While all were loading, we asked at about 15, 35 and 55 s.
+These are seconds, with the worst of each load. All 2,400 answered every `status` and `ls`.
+
+| | idle, before | idle, after | loading, before | loading, after |
+| --- | --: | --: | --: | --: |
+| `status` | 0.70, 0.70, 0.69 | 0.67, 0.66, 0.71 | 5.1, 3.3, 3.8 | **3.4, 3.1**, 2.8 |
+| `ls --fleet` | 0.79, 0.73, 0.81 | 0.81, 0.79, 0.85 | 5.5, 4.2, 4.1 | **3.3**, 2.9, 2.5 |
+| `pin --fleet` | 3.1, 3.2, 3.3 | 3.2, 3.3, 3.2 | 11.2, 12.1, 10.2 | 9.5, 19.3, 10.4 |
+| `evict --fleet` | 3.2, 3.3, 3.2 | 3.2, 3.2, 3.2 | 8.5, 7.2, 6.5 | 9.1, 10.9, 7.3 |
+
+So four of 18 questions still missed 3 s, on links half as fast as that goal was set for. The loads took 117 to 121 s before and 118 to 123 s after, against a floor of 61 s.
+They had few chunks for so deep a fleet, and we did not look further. Not built: asking the seats, and letting each name its own members.
+That would spare most of the 0.9 s here, and nothing on a real link, but a domain whose seat is vacant would go unseen.
+
+[Commands](fleet-commands.md#on-2400-agents) take longer, since they make a connection to every node.

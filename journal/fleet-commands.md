@@ -1,7 +1,7 @@
 # Listing and withdrawing versions across the fleet
 
-To learn who held a version, or to withdraw a bad one, an operator had to log in to every node. Nothing here was decided by
-timing; the listing has not been timed on 2,400 agents.
+To learn who held a version, or to withdraw a bad one, an operator had to log in to every node. [The times for 2,400 agents](control-plane.md#2400-agents-on-nine-machines)
+are with those of `status`.
 
 ## The listing is a status
 
@@ -15,10 +15,26 @@ adapters would have slowed the one command that is needed in a hurry. Lease hold
 | --- | --- |
 | A record in etcd, like a rollout | It would reach nodes that are down. But it would also act hours later, on a version that has since been wanted again, and whoever can write to etcd could evict. |
 | Through a spokesman, like `status` | A silent spokesman is replaced by the next. One that was only paused would then pass the command on a second time, whenever it woke. |
-| **One connection to each node, and no retry** | Chosen. It costs a handshake for each node, 1,024 at a time, for a command that is given once. |
+| **Straight to each node, and never told twice** | Chosen. It costs a handshake for each node, 1,024 at a time, for a command that is given once. |
 
 A command is sent only after the handshake, so a node that was paused beforehand never sees it. One that stops between the handshake and its answer may
 still act, which is why "not answering" claims nothing and fails the command.
 
 The first draft of `evict` asked only the cache. A load that is queued for space has nothing there, so the node would have said
 "not cached" and then loaded the version. It now counts as loading. A dry run shares that check with the real command.
+
+## On 2,400 agents
+
+An idle fleet took 3.2 s, probably all of it on the asker's link of 0.625 MB/s: that is 830 bytes a call. Two things went wrong.
+
+**Healthy nodes were called silent.** While all were loading, 1,024 handshakes at once made some too late. A node that has not picked up has not been told, so
+it is now called a second time. That doubles the wait for a frozen one. These nodes were left untold by `pin`, `unpin` and `evict`, in that order:
+
+| one call | two calls |
+| --- | --- |
+| 122, 169, 53; 94, 54, 69; 15, 0, 0; 1, 6, 0 | 6, 0, 1; 0, 0, 0 |
+
+Those are the six loads of the other page, where only the last two after the change had the second call. One call also did better as they went, so the gain is less certain than it looks.
+
+**`evict` exited with 0 after reaching 2,053 nodes.** etcd had been starved of CPU and had let leases run out, and the rest had yet to register again. Now a command fails if
+the asked agent is not listed itself, or lost its own lease within 30 s. That cannot notice a fault that spared the asker, so the count of nodes is still worth a look.
