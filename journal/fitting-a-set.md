@@ -24,7 +24,7 @@ Only one version of a set can begin [on credit](evicting-while-fetching.md), so 
 A set is promoted only if all of it is cached already; a companion that stays in RAM this time rises the next.
 
 ## Evidence
-`tests/together.rs` compares the packing with a search of every placement, on 3,000 small cases chosen to be tight. It also plays random
+`tests/together.rs` compares the packing with a search of every placement, on 4,500 small cases chosen to be tight. It also plays random
 sets on real files, some of them given up half way, and requires each to be admitted exactly when the search says that it fits an empty node.
 
 ## The same answer at any size
@@ -39,7 +39,12 @@ a leased one. The order of `--with` was never a cause, as a ticket sorts its ver
 | **Ask first what the node would say with everything evictable gone** | A set that the search misses is refused, or waits, even if a lucky order of loads has put all of it in memory |
 
 `RoomPlan::wait_for` and `could_ever_fit` ask that, and see only what is leased, pinned or loading. Only after a yes are the cached copies tried, to save
-moving them. A property test gives sets of five to eight versions to a bare node and to ones that hold some of them, beside the same leases and in another order.
-It failed on its third case before the change.
+moving them. A property test gives sets of eight to eleven versions to a bare node and to ones that hold some of them, beside the same leases and in another order.
+It fails if cached copies take part in the first question.
 
 One thing does look at the cache: a prefetch into a named tier has nothing to do if a copy that will do is there already, and so is not asked whether it fits.
+
+Beyond four versions, every prefix of the set used to be tried, both for which cached copies stay and for which versions lie wholly in the accelerator.
+For 32 versions of 1,000 files, queued on nearly full tiers, another user's cached load then took up to 0.27 s, and up to 3.7 s on a crowded machine.
+With only all, none and a greedy choice, it took at most 0.03 s beside the first of those runs. But that refused more small sets than before, so every subset
+is now tried where that is cheap, as for six versions of 64 files in all.

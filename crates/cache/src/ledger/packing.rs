@@ -3,7 +3,7 @@
 //! This is a subset sum, so the search is bounded. It is exact for up to four versions and eleven files, and
 //! beyond that starts from the largest files first, which wastes little when there are many.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, iter};
 
 use crate::{
     Placement,
@@ -14,6 +14,8 @@ use crate::{
 
 /// Of so many versions, every subset is tried.
 const EXHAUSTIVE_VERSIONS: usize = 4;
+/// And of more, if the subsets times the files come to no more than this.
+const EXHAUSTIVE_WORK: usize = 1 << 12;
 /// For the search, beyond one for each file. A tree of eleven files has fewer.
 const SPARE_STEPS: usize = 1 << 13;
 
@@ -26,24 +28,37 @@ pub(crate) fn pack(versions: &[&Sizes], placement: Placement, room: Space) -> Op
     if room[Accel].saturating_add(room[Ram]) < versions.iter().map(|sizes| sizes.total_bytes()).sum() {
         return None;
     }
-    subsets(versions.len()).find_map(|is_whole| {
-        let part =
-            |wanted| versions.iter().zip(&is_whole).filter(move |&(_, &is)| is == wanted).map(|it| *it.0);
-        let in_accel: Space = part(true).map(|sizes| sizes.whole(Accel)).sum();
-        in_accel.fits_in(room).then_some(())?;
-        let mut others = spread(&Vec::from_iter(part(false)), room - in_accel)?.into_iter();
-        let layout = |(sizes, &is): (&&Sizes, _)| if is { Some(sizes.all_in(Accel)) } else { others.next() };
-        versions.iter().zip(&is_whole).map(layout).collect()
-    })
+    let mut left = room;
+    let take = |sizes: &&Sizes| {
+        let fits = sizes.whole(Accel).fits_in(left);
+        left = if fits { left - sizes.whole(Accel) } else { left };
+        fits
+    };
+    let greedy: Vec<_> = versions.iter().map(take).collect();
+    let files: usize = versions.iter().map(|sizes| sizes.file_count().max(1)).sum();
+    let most = (EXHAUSTIVE_WORK / files.max(1)).max(1).ilog2() as usize;
+    // Each try says which versions lie wholly in the accelerator.
+    iter::once(greedy.clone()).chain(subsets(versions.len(), most).filter(|it| *it != greedy)).find_map(
+        |is_whole| {
+            let part =
+                |wanted| versions.iter().zip(&is_whole).filter(move |&(_, &is)| is == wanted).map(|it| *it.0);
+            let in_accel: Space = part(true).map(|sizes| sizes.whole(Accel)).sum();
+            in_accel.fits_in(room).then_some(())?;
+            let mut others = spread(&Vec::from_iter(part(false)), room - in_accel)?.into_iter();
+            let layout =
+                |(sizes, &is): (&&Sizes, _)| if is { Some(sizes.all_in(Accel)) } else { others.next() };
+            versions.iter().zip(&is_whole).map(layout).collect()
+        },
+    )
 }
 
-/// Ways to choose among `count` things, from all to none, preferring the earlier. Of many, only the first few.
-pub(crate) fn subsets(count: usize) -> impl Iterator<Item = Vec<bool>> {
-    let is_exhaustive = count <= EXHAUSTIVE_VERSIONS;
-    let is_chosen =
-        move |way: usize, at: usize| if is_exhaustive { way >> (count - 1 - at) & 1 == 1 } else { at < way };
-    let ways = if is_exhaustive { 1 << count } else { count + 1 };
-    (0..ways).rev().map(move |way| (0..count).map(|at| is_chosen(way, at)).collect())
+/// Ways to choose among `count` things, from all to none, preferring the earlier. Of more than a few and than `most`,
+/// only all and none: each way costs a search of every file, on the agent's one thread.
+pub(crate) fn subsets(count: usize, most: usize) -> impl Iterator<Item = Vec<bool>> {
+    let is_exhaustive = count <= most.max(EXHAUSTIVE_VERSIONS);
+    let bit_of = move |at: usize| if is_exhaustive { count - 1 - at } else { 0 };
+    let ways: usize = if is_exhaustive { 1 << count } else { 2 };
+    (0..ways).rev().map(move |way| (0..count).map(|at| way >> bit_of(at) & 1 == 1).collect())
 }
 
 struct File {

@@ -200,7 +200,7 @@ fn only_held<'a>(needs: &[Need<'a>]) -> Vec<Need<'a>> {
 
 /// Each way to do without some of the cached replicas, beginning with none.
 fn choices<'a>(needs: &[Need<'a>]) -> impl Iterator<Item = Vec<Need<'a>>> {
-    subsets(needs.iter().filter(|need| need.cached.is_some()).count()).map(|kept| {
+    subsets(needs.iter().filter(|need| need.cached.is_some()).count(), 0).map(|kept| {
         let mut kept = kept.into_iter();
         needs
             .iter()

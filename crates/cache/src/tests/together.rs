@@ -8,7 +8,10 @@ use super::rig::*;
 use crate::{
     Placement::{Memory, Only},
     Tier::{Accel, Ram},
-    ledger::{layout::Sizes, packing::pack},
+    ledger::{
+        layout::Sizes,
+        packing::{pack, subsets},
+    },
     space::Space,
     *,
 };
@@ -51,12 +54,12 @@ async fn load(cache: &Cache, models: &[&Model], placement: Placement) -> Result<
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(3000))]
+    #![proptest_config(ProptestConfig::with_cases(4500))]
 
     /// The room is close to what they take in all, which is where the answer is hard.
     #[test]
     fn a_small_set_is_packed_whenever_there_is_any_way(
-        sizes in prop_oneof![vec(vec(0..60_000usize, 1..4), 1..4), vec(vec(0..60_000usize, 1..12), 1)],
+        sizes in prop_oneof![vec(vec(0..60_000usize, 1..4), 1..4), vec(vec(0..60_000usize, 1..12), 1), vec(vec(0..60_000usize, 1..2), 5..8)],
         accel_percent in 0..=100u64,
         spare_pages in 0..14u64,
         placement in select(PLACEMENTS.to_vec()),
@@ -90,7 +93,7 @@ proptest! {
     /// Too large for the search to be exact, so a node that has only the leased versions is the judge.
     #[test]
     fn nor_does_it_for_a_large_set_in_any_order_or_beside_leases(
-        (sizes, order) in (vec(vec(0..3 * CHUNK, 1..4), 6..9)).prop_flat_map(|sizes| {
+        (sizes, order) in (vec(vec(0..3 * CHUNK, 1..4), 9..12)).prop_flat_map(|sizes| {
             (Just(sizes.clone()), Just(Vec::from_iter(0..sizes.len())).prop_shuffle())
         }),
         accel_percent in 50..=100u64,
@@ -152,6 +155,11 @@ async fn play(node: &Node, models: &[Model], loads: Vec<(Vec<usize>, Placement, 
         node.check_ledger(&cache);
     }
     node.check_nothing_leaked(&cache);
+}
+
+#[test]
+fn a_large_set_gets_no_more_tries_than_a_small_one() {
+    assert!(subsets(32, 0).count() <= subsets(4, 0).count());
 }
 
 fn tight_node() -> (Node, Model, Model) {
