@@ -64,13 +64,6 @@ pub struct Directory {
     pub site: Vec<String>,
 }
 
-impl Directory {
-    pub(crate) fn without(&self, addr: Addr) -> Self {
-        let others = |all: &[Addr]| all.iter().copied().filter(|&other| other != addr).collect();
-        Self { members: others(&self.members), seats: others(&self.seats), site: self.site.clone() }
-    }
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct Inventory {
     pub manifest: Option<Arc<Manifest>>,

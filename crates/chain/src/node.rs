@@ -8,9 +8,9 @@ use crate::{
     Action, Config, ConnId, Directory, Event, Level, Message, Meter, Status, Time, Traffic,
     member::Member,
     ms,
-    plan::{DomainPlanner, FleetPlanner},
-    talk::{Follower, Lines, Role},
-    timing::{self, ANSWER},
+    plan::{DomainPlanner, FleetPlanner, Roster},
+    talk::{Follower, Lines, Role, Standing},
+    timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY},
 };
 
 pub struct Node {
@@ -22,6 +22,8 @@ pub struct Node {
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
     due: Due,
+    /// After a pause we stand aside, or a node that keeps stopping would be elected whenever it woke.
+    aside_until: Time,
 }
 
 /// Which parts have had an event since they last acted.
@@ -43,7 +45,16 @@ impl Node {
     pub fn new(config: Config, now: Time) -> Self {
         let lines = Lines::new(config.me, now);
         let member = Member::new(config.spent.clone());
-        Self { config, lines, directory: None, member, domain: None, fleet: None, due: Due::default() }
+        Self {
+            config,
+            lines,
+            directory: None,
+            member,
+            domain: None,
+            fleet: None,
+            due: Due::default(),
+            aside_until: Time::ZERO,
+        }
     }
 
     /// Names a connection that a peer has opened.
@@ -89,11 +100,8 @@ impl Node {
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
-        if self.lines.is_choked && self.lines.is_jammed() {
-            meter.note_jam(self.lines.is_cut_off() && self.member.is_crawling(), now);
-        } else if self.is_leading(Level::Domain) && self.member.is_aside() {
-            // We stood aside, and nobody took over. If our mates have done the same, we would all stay apart.
-            meter.end_jam_if_idle();
+        if self.lines.is_choked && self.lines.are_witnesses_late(BEAT) {
+            meter.note_jam(self.lines.are_witnesses_late(FARTHEST) && self.member.is_crawling(), now);
         }
         meter.read(version, now)
     }
@@ -113,11 +121,24 @@ impl Node {
         if step > ANSWER {
             self.member.handle_stop(step, self.lines.now);
         }
+        if step > IDLE_BEAT {
+            self.aside_until = self.lines.now + PENALTY;
+            self.announce_standing();
+        }
         if step > ANSWER * 2 {
             self.member.handle_pause();
             // Our followers have moved on, and what we knew of them is stale. Start afresh.
             self.resign_if(|_, _| true);
         }
+    }
+
+    fn announce_standing(&mut self) {
+        let Traffic { is_jammed, has_fallen, .. } = *self.member.traffic();
+        self.lines.set_standing(match () {
+            _ if has_fallen => Standing::Fallen,
+            _ if is_jammed || self.lines.now < self.aside_until => Standing::Aside,
+            _ => Standing::Ready,
+        });
     }
 
     /// A planner with no follower but its own node has nothing to give up.
@@ -145,20 +166,6 @@ impl Node {
         self.follower(level).is_some_and(Follower::is_alone)
     }
 
-    fn refuses(&self, level: Level) -> bool {
-        self.is_alone(level) || self.member.is_aside()
-    }
-
-    /// The directory, without us if we stand aside.
-    fn candidates(&self) -> Option<Arc<Directory>> {
-        let all = self.directory.as_ref()?;
-        Some(if self.member.is_aside() { all.without(self.config.me).into() } else { all.clone() })
-    }
-
-    fn is_leading(&self, level: Level) -> bool {
-        self.follower(level).and_then(Follower::planner) == Some(self.config.me)
-    }
-
     fn follower(&self, level: Level) -> Option<&Follower> {
         match level {
             Level::Domain => Some(&self.member.follower),
@@ -166,12 +173,24 @@ impl Node {
         }
     }
 
-    fn plans_for_others(&self, level: Level) -> bool {
-        let roster = match level {
+    fn roster(&self, level: Level) -> Option<&Roster> {
+        match level {
             Level::Domain => self.domain.as_ref().map(|planner| &planner.roster),
             Level::Fleet => self.fleet.as_ref().map(|planner| &planner.roster),
-        };
-        roster.is_some_and(|roster| roster.entries.keys().any(|&addr| addr != self.config.me))
+        }
+    }
+
+    fn plans_for_others(&self, level: Level) -> bool {
+        self.roster(level).is_some_and(|roster| roster.entries.keys().any(|&addr| addr != self.config.me))
+    }
+
+    fn has_left_itself(&self, level: Level) -> bool {
+        let own = self.roster(level).and_then(|roster| roster.entries.get(&self.config.me));
+        own.is_some_and(|own| own.is_closed)
+            && self
+                .follower(level)
+                .and_then(Follower::planner)
+                .is_some_and(|planner| planner != self.config.me)
     }
 
     fn act(&mut self) {
@@ -186,10 +205,10 @@ impl Node {
                 follower.secede(&mut self.lines);
             }
         }
-        self.resign_if(Self::refuses);
+        // Once our own node has left us, another planner can complete its roll call.
+        self.resign_if(|node, level| node.is_alone(level) || node.has_left_itself(level));
         let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));
-        let candidates = self.candidates();
-        let directory = candidates.as_deref();
+        let directory = self.directory.as_deref();
         let (due, lines) = (mem::take(&mut self.due), &mut self.lines);
         if due.member {
             self.member.poll(directory, lines);
@@ -210,6 +229,7 @@ impl Node {
             Event::Tick => {
                 self.member.tick(lines);
                 lines.tick();
+                self.announce_standing();
                 (self.due.planners, self.due.tick) = (true, true);
             }
             Event::Directory(directory) => (self.directory, self.due.planners) = (Some(directory), true),
@@ -220,7 +240,7 @@ impl Node {
             Event::Reached(conn) => return lines.handle_reached(conn),
             Event::Stopped(addr) => return lines.handle_stopped(addr),
             Event::Traffic(traffic) => {
-                (lines.is_choked, lines.is_aside) = (traffic.is_choked, traffic.is_jammed);
+                (lines.is_choked, lines.is_jammed) = (traffic.is_choked, traffic.is_jammed);
                 return self.member.handle_traffic(traffic, lines.now);
             }
             Event::Inventory(inventory) => self.member.handle_inventory(inventory, lines),
@@ -237,7 +257,7 @@ impl Node {
 
     /// Hands a message, or `None` for the end of its connection, to the part that owns it.
     fn route(&mut self, conn: ConnId, message: Option<Message>) {
-        if let (Some(Role::New), Some(first)) = (self.lines.role(conn), &message) {
+        if let (Some(Role::New | Role::Candidate), Some(first)) = (self.lines.role(conn), &message) {
             self.greet(conn, first);
         }
         let lines = &mut self.lines;
@@ -246,10 +266,12 @@ impl Node {
             Some(message) => lines.handle_message(conn, message),
             None => lines.close(conn),
         }
-        match message {
-            Some(Message::Ping) => return lines.send(conn, Message::Pong),
-            Some(Message::Pong) => return,
-            _ => {}
+        if let Some(Message::Ping) = message {
+            lines.send(conn, Message::Pong);
+        }
+        // A border needs to hear any word, and no other part does.
+        if matches!(message, Some(Message::Ping | Message::Pong)) && role != Role::Border {
+            return;
         }
         match role {
             Role::Downloader | Role::Uploader | Role::Follower(Level::Domain) => self.due.member = true,
@@ -257,12 +279,12 @@ impl Node {
         }
         match (role, message, &mut self.domain, &mut self.fleet) {
             (Role::Downloader, message, ..) => self.member.handle_upstream(conn, message, lines),
-            (Role::Probe, Some(Message::Present), ..) => self.member.handle_lender_answer(conn, lines),
+            (Role::Probe, Some(Message::Present(_)), ..) => self.member.handle_lender_answer(conn, lines),
             (Role::Uploader, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
             (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
             (Role::Planner(Level::Domain), Some(m), Some(domain), _) => domain.handle_member(conn, m, lines),
-            (Role::Planner(Level::Domain), None, Some(domain), _) => domain.roster.handle_closed(conn, lines),
+            (Role::Planner(Level::Domain), None, Some(domain), _) => domain.roster.handle_closed(conn),
             (Role::Follower(Level::Fleet), Some(m), Some(domain), _) => domain.handle_fleet(conn, m, lines),
             (Role::Follower(Level::Fleet), None, Some(domain), _) => domain.follower.handle_closed(conn),
             (Role::Border, Some(m), Some(domain), _) => {
@@ -270,45 +292,36 @@ impl Node {
             }
             (Role::Border, None, Some(domain), _) => domain.border.handle_closed(conn),
             (Role::Planner(Level::Fleet), Some(m), _, Some(fleet)) => fleet.handle_domain(conn, m, lines),
-            (Role::Planner(Level::Fleet), None, _, Some(fleet)) => fleet.roster.handle_closed(conn, lines),
+            (Role::Planner(Level::Fleet), None, _, Some(fleet)) => fleet.roster.handle_closed(conn),
             _ => {}
         }
     }
 
     /// The first message on a connection says what it is for.
     fn greet(&mut self, conn: ConnId, first: &Message) {
-        if let Message::Knock { level, .. } | Message::Summon { level, .. } | Message::Join { level, .. } =
-            *first
-            && if let Message::Summon { .. } = first { self.is_alone(level) } else { self.refuses(level) }
+        if let Message::Knock(level) | Message::Summon { level, .. } | Message::Join { level, .. } = *first
+            && self.is_alone(level)
             && !self.lines.is_local(conn)
         {
             return self.lines.close(conn);
         }
-        let is_leading = match *first {
-            Message::Knock { level, .. } | Message::Summon { level, .. } => self.is_leading(level),
-            _ => false,
-        };
-        let directory = matches!(first, Message::Summon { .. }).then(|| self.candidates()).flatten();
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
-            // A knock stays open until its election is over, and may be pinged meanwhile.
             Message::Heartbeat { .. } | Message::Ping | Message::Pong => {}
-            Message::Knock { if_leading: true, .. } if !is_leading => lines.close(conn),
-            Message::Probe(_) if !self.member.is_aside() => lines.send(conn, Message::Present),
-            Message::Knock { .. } => lines.send(conn, Message::Present),
-            Message::Summon { level, planner, is_senior, .. } => {
+            Message::Probe(_) if !lines.is_jammed => lines.send(conn, Message::Present(lines.standing())),
+            Message::Knock(_) => {
+                lines.set_role(conn, Role::Candidate);
+                lines.send(conn, Message::Present(lines.standing()));
+            }
+            Message::Summon { level, planner, is_senior } => {
+                lines.send(conn, Message::Present(lines.standing()));
                 let follower = match level {
                     Level::Domain => Some(&mut self.member.follower),
                     Level::Fleet => self.domain.as_mut().map(|domain| &mut domain.follower),
                 };
-                if let (Some(follower), Some(directory)) = (follower, directory) {
-                    follower.handle_summon(planner, is_senior, &directory, lines.me);
-                }
-                // A roll call would wait seconds for us to join. But our knocks have failed, or a deputy will come.
-                if (is_leading || level == Level::Fleet) && self.member.is_aside() {
-                    lines.close(conn);
-                } else {
-                    lines.send(conn, Message::Present);
+                match follower.zip(self.directory.as_ref()) {
+                    Some((follower, all)) => follower.handle_summon(conn, planner, is_senior, all, lines),
+                    None => lines.close(conn),
                 }
                 self.member.is_sought |= level == Level::Fleet;
                 (self.member.is_enlisted, self.due.member) = (true, true);
@@ -322,9 +335,14 @@ impl Node {
                         _ = self.fleet.get_or_insert_with(|| FleetPlanner::new(stealing, lines.now))
                     }
                 }
+                self.member.has_planned |= level == Level::Domain;
                 lines.set_role(conn, Role::Planner(level));
             }
             Message::WatchExits if self.domain.is_some() => lines.set_role(conn, Role::Border),
+            Message::WatchExits => {
+                lines.send(conn, Message::Present(lines.standing()));
+                lines.close(conn);
+            }
             Message::Subscribe { .. } => lines.set_role(conn, Role::Uploader),
             _ => lines.close(conn),
         }
@@ -344,12 +362,12 @@ mod tests {
             Time::ZERO,
         );
         let conn = node.accept(Time::ZERO);
-        for message in [Message::Knock { level: Level::Fleet, if_leading: false }, Message::Ping] {
+        for message in [Message::Knock(Level::Fleet), Message::Ping] {
             node.handle(Time::ZERO, Event::Message(conn, message));
         }
         let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
         assert!(
-            matches!(actions[..], [Action::Send(_, Message::Present), Action::Send(_, Message::Pong)]),
+            matches!(actions[..], [Action::Send(_, Message::Present(_)), Action::Send(_, Message::Pong)]),
             "{actions:?}"
         );
     }

@@ -83,8 +83,8 @@ impl Liveness {
         self.round_trip
     }
 
-    pub fn least(&self) -> Option<Time> {
-        self.least
+    pub fn was_near(&self) -> bool {
+        self.least.is_some_and(|least| least < BEAT / 2)
     }
 
     pub fn last_ping(&self) -> Option<(Time, Time)> {
@@ -145,7 +145,7 @@ mod tests {
     /// How long the other end may stay silent, after its pongs have taken these times.
     fn allowance(round_trips: &[u64]) -> Time {
         let (mut liveness, mut now) = (Liveness::new(Time::ZERO), Time::ZERO);
-        liveness.handle_heard(&Message::Present, now);
+        liveness.handle_heard(&Message::Ping, now);
         for &took in round_trips {
             now += IDLE_BEAT * BEATS_PER_PING;
             assert!(matches!(liveness.poll(false, now), Some(Message::Ping)));

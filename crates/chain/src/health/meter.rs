@@ -26,6 +26,7 @@ pub struct Meter {
     /// The part that crosses the domain's uplink.
     from_afar: Speed,
     received: Rate,
+    received_bytes: u64,
     /// A chunk is taken to be on its way until the next is asked for.
     outward: Speed,
     last_served: Option<(u32, Time)>,
@@ -69,6 +70,8 @@ pub struct Traffic {
     pub served: Vec<(Addr, f64)>,
     /// Bytes asked for and not yet received.
     pub in_flight: u64,
+    /// Bytes that have ever landed.
+    pub received: u64,
     /// How far back those rates look.
     pub memory: Time,
     pub peaks: PeakRates,
@@ -107,6 +110,7 @@ impl Meter {
             self.from_afar.end(bytes, has_landed, now);
         }
         if has_landed {
+            self.received_bytes += u64::from(bytes);
             self.received.add(bytes, self.memory(now), now);
             // A shaper passes a lone chunk in a flash, and a bunch flatters a rate. The lesser is safe from both.
             let sustained = self.inward.get(now).min(self.received.get(self.memory(now), now));
@@ -153,10 +157,6 @@ impl Meter {
         self.jammed = Some((now, has_fallen || self.jammed.is_some_and(|(_, had)| had)));
     }
 
-    pub(crate) fn end_jam_if_idle(&mut self) {
-        self.jammed.take_if(|(_, has_fallen)| !*has_fallen && self.inward.in_flight() == 0);
-    }
-
     pub(crate) fn read(&mut self, version: Digest, now: Time) -> Traffic {
         let memory = self.memory(now);
         self.served.retain(|_, (_, at)| now < *at + memory * PEAK_SPANS);
@@ -188,6 +188,7 @@ impl Meter {
             sending,
             served: rates.filter(|((of, _), _)| *of == version).map(|((_, to), rate)| (to, rate)).collect(),
             in_flight: self.inward.in_flight(),
+            received: self.received_bytes,
             memory,
             peaks: self.coded_peaks(),
             is_trickling,

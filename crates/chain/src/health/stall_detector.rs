@@ -3,7 +3,7 @@
 
 use crate::{Time, timing::STUCK};
 
-/// Each time that we stop, planners drop us and start their clocks again. After this many they may never get anywhere.
+/// Each time that we stop or lose our planner, planners start their clocks again. After this many they may never get anywhere.
 const STOPS: u32 = 3;
 
 pub struct StallDetector {
@@ -33,7 +33,7 @@ impl StallDetector {
         self.progressed
     }
 
-    /// Whether our own pauses are why nothing comes.
+    /// Whether that is why nothing comes.
     pub fn is_flapping(&self, now: Time) -> bool {
         self.stops >= STOPS && now - self.progressed > STUCK * 2
     }

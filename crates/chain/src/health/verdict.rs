@@ -119,7 +119,7 @@ impl OutlierDetector {
         let share = stats.speed as f64 / yardstick;
         let health = match () {
             _ if stats.has_fallen => return (Health::Failed, Time::ZERO),
-            _ if self.has_failed(addr, stats, was) => return (Health::Failed, BEAT * 2),
+            _ if self.has_failed(addr, stats, was) => return (Health::Failed, BEAT),
             _ if is_loading => self.grade_loader(addr, stats, share, was),
             _ => self.grade_holder(addr, stats, share, was),
         };
@@ -241,14 +241,14 @@ mod tests {
         for (was, stats, expected) in [
             (Good, loader(500), (Halved, 1200)),
             (Good, loader(250), (Slow, 800)),
-            (Good, stalled(loader(50)), (Failed, 500)),
+            (Good, stalled(loader(50)), (Failed, 250)),
             (Good, LinkStats { has_fallen: true, ..loader(1000) }, (Failed, 0)),
             (Halved, loader(0), (Slow, 600)),
             (Halved, loader(800), (Good, 500)),
             (Halved, starved(500), (Halved, 500)),
             (Slow, trickling(loader(50)), (Slow, 500)),
             (Slow, loader(500), (Halved, 500)),
-            (Failed, trickling(starved(50)), (Failed, 500)),
+            (Failed, trickling(starved(50)), (Failed, 250)),
             (Failed, loader(100), (Slow, 500)),
             (Failed, loader(1000), (Good, 500)),
         ] {

@@ -12,13 +12,13 @@ pub struct OwnBlame {
     /// When a read last failed like this, and for how long we have been paused since.
     failed_at: Time,
     paused: Time,
-    /// When it was made, or a chunk last came from elsewhere.
-    renewed: Time,
+    /// It is renewed whenever a chunk comes from elsewhere.
+    until: Time,
 }
 
 impl OwnBlame {
     pub fn new(failure: Failure, now: Time) -> Self {
-        Self { failure, failed_at: now, paused: Time::ZERO, renewed: now }
+        Self { failure, failed_at: now, paused: Time::ZERO, until: now + PENALTY }
     }
 
     pub fn failure(&self) -> &Failure {
@@ -37,7 +37,7 @@ impl OwnBlame {
     }
 
     pub fn handle_landed(&mut self, now: Time) {
-        self.renewed = now;
+        self.until = now + PENALTY;
     }
 
     pub fn handle_pause(&mut self, length: Time) {
@@ -46,12 +46,13 @@ impl OwnBlame {
 
     /// With nothing landing, our storage may have been mended, and be the only way left.
     pub fn has_lapsed(&self, now: Time) -> bool {
-        self.renewed + PENALTY < now
+        self.until < now
     }
 
-    /// The failure, if it is fresh enough to fail a load on. Otherwise storage must be tried again.
-    pub fn into_verdict(self, now: Time) -> Option<Failure> {
-        (now + self.paused <= self.failed_at + STUCK * 2).then_some(self.failure)
+    /// The failure, if it is fresh enough to fail a load on. Otherwise it lapses, and storage is tried again.
+    pub fn give_up(&mut self, now: Time) -> Option<Failure> {
+        self.until = now;
+        (now + self.paused <= self.failed_at + STUCK * 2).then(|| self.failure.clone())
     }
 }
 
@@ -65,16 +66,16 @@ mod tests {
 
     #[test]
     fn only_a_fresh_failure_fails_a_load_however_often_the_blame_is_renewed() {
-        assert!(blame().into_verdict(STUCK).is_some());
+        assert!(blame().give_up(STUCK).is_some());
         let mut renewed = blame();
         renewed.handle_landed(PENALTY);
-        assert!(!renewed.has_lapsed(PENALTY * 2) && renewed.into_verdict(PENALTY).is_none());
+        assert!(!renewed.has_lapsed(PENALTY * 2) && renewed.give_up(PENALTY).is_none());
     }
 
     #[test]
     fn a_long_pause_makes_a_failure_stale() {
         let mut blame = blame();
         blame.handle_pause(PENALTY);
-        assert!(blame.into_verdict(Time::ZERO).is_none());
+        assert!(blame.give_up(Time::ZERO).is_none());
     }
 }

@@ -31,7 +31,7 @@ pub struct Head {
     /// Reads that we have stopped, for upstreams to supply. They count as read.
     abandoned: ChunkSet,
     channels: BTreeMap<Source, Channel>,
-    /// Chunks that our own storage has failed to give us once. The second time, it is blamed.
+    /// Chunks that our own storage has failed to give us once. It is blamed the second time, or if another's has failed too.
     doubted: ChunkSet,
     /// Read before any other, because other loads wait to hear whether it can be.
     checked: Option<ChunkId>,
@@ -91,9 +91,12 @@ impl Head {
 
     /// Reads one chunk from our own storage although it is blamed, unless it has failed on that one too.
     pub fn check_own(&mut self, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) {
-        if !self.doubted.contains(chunk) && !needs.restoring.contains(chunk) {
+        let own = self.channels.entry(Source::Storage).or_default();
+        if !self.doubted.contains(chunk)
+            && !needs.restoring.contains(chunk)
+            && !own.backoff.is_resting(lines.now)
+        {
             self.granted.remove(chunk);
-            let own = self.channels.entry(Source::Storage).or_default();
             needs.fetch(chunk, Source::Storage, &mut own.window, lines);
         }
     }
@@ -245,7 +248,7 @@ impl Head {
         }
         if is_abandoned { &mut self.returned } else { &mut self.granted }.insert(chunk);
         if let Outcome::BadSource(failure) = outcome {
-            return (!self.doubted.insert(chunk)).then(|| failure.clone());
+            return (!self.doubted.insert(chunk) || self.checked == Some(chunk)).then(|| failure.clone());
         }
         // The chunk number is jitter enough to keep heads out of step.
         channel.backoff.fail(RETRY / 2 + RETRY * (chunk % 8) / 16, now);

@@ -170,7 +170,8 @@ impl Load {
     pub fn stats(&self, own: LinkStats, traffic: &Traffic, lines: &Lines) -> LinkStats {
         let shown = self.downloader.best_speed(lines.now);
         let potential = self.ceiling.unwrap_or(shown.max(traffic.peaks.link as f64)).max(traffic.speed);
-        let awaited = self.downloader.backlogged(lines).min_by_key(|upstream| !upstream.has_fallen());
+        let fallen = || self.downloader.backlogged(lines).filter(|upstream| upstream.has_fallen());
+        let awaited = fallen().last().or(self.downloader.backlogged(lines).next());
         // Far below our ceiling, the limit is no longer known to be ours.
         let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
         // Our requests queue behind what we send.
@@ -186,7 +187,8 @@ impl Load {
                 .filter(|_| !is_at_ceiling && !is_sending_flat_out)
                 .map(|upstream| upstream.feed().from),
             is_trickling: self.is_trickling(traffic, lines.now),
-            is_stalled: awaited.is_some_and(|upstream| upstream.has_fallen()),
+            is_stalled: fallen().any(|upstream| upstream.feed().distance == 0),
+            is_import_stalled: fallen().any(|upstream| upstream.feed().distance > 0),
             ..own
         }
     }

@@ -25,6 +25,10 @@ pub struct Member {
     pub is_enlisted: bool,
     /// Since then it has wanted the version, been summoned for the fleet, or lost a planner who may have been.
     pub is_sought: bool,
+    /// A fleet planner may know it as its domain's planner.
+    pub has_planned: bool,
+    /// Idle nodes of our domain may be reading storage for another. Every member knows, so that any planner will.
+    is_lending: bool,
     want: Want,
     since: Option<u64>,
     traffic: Traffic,
@@ -50,6 +54,8 @@ impl Member {
             follower: Follower::new(Level::Domain),
             is_enlisted: false,
             is_sought: false,
+            has_planned: false,
+            is_lending: false,
             want: Want::Nothing,
             since: None,
             traffic: Traffic::default(),
@@ -69,14 +75,14 @@ impl Member {
         self.is_enlisted || self.want != Want::Nothing || self.load.as_ref().is_some_and(Load::is_fetching)
     }
 
-    /// A node whose link is jammed hears its followers late and misjudges them, so it leaves planning to others.
-    pub fn is_aside(&self) -> bool {
-        self.traffic.is_jammed
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
     }
 
-    /// Whether our link works at a sliver of its peak rate, even if what is asked of it does not show that.
+    /// Whether what we have asked for comes at a sliver of our peak rate.
     pub fn is_crawling(&self) -> bool {
-        self.traffic.is_trickling || self.traffic.capacity < self.traffic.peaks.link as f64 * FALLEN
+        let Traffic { is_trickling, capacity, peaks, in_flight, .. } = self.traffic;
+        in_flight > 0 && (is_trickling || capacity < peaks.link as f64 * FALLEN)
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -142,6 +148,10 @@ impl Member {
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
         let was_checking = load.head.is_checking();
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
+            if self.blame.take_if(|blame| blame.has_lapsed(lines.now)).is_some() {
+                self.blame_storage(failure, lines);
+                return self.obey(Command::GiveUp, lines);
+            }
             self.blame_storage(failure, lines);
         } else if was_checking && !load.head.is_checking() && outcome == Outcome::Landed {
             // Our storage has what another's lacks, and probably more of it.
@@ -250,11 +260,7 @@ impl Member {
         }
 
         if self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now)) {
-            match self.want {
-                // A manifest fetcher has kept trying its own storage, and no peer has been able to help.
-                Want::Manifest => self.obey(Command::GiveUp, lines),
-                _ => self.blame = None,
-            }
+            self.handle_lapse(lines);
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
         let Traffic { speed, receiving, peaks, is_trickling, has_fallen, .. } = self.traffic;
@@ -271,11 +277,10 @@ impl Member {
             load.downloader.handle_setback(lines.now);
         }
         load.tick(&self.traffic, lines);
-        self.follower.set_stats(if load.is_running {
-            load.stats(stats, &self.traffic, lines)
-        } else {
-            stats
-        });
+        let stats = if load.is_running { load.stats(stats, &self.traffic, lines) } else { stats };
+        // A link that waits for our CPU shows nothing of itself.
+        self.follower
+            .set_stats(LinkStats { is_trickling: stats.is_trickling && !lines.is_lagging(), ..stats });
         match load.poll_stuck(lines) {
             Some(true) => self.follower.secede(lines),
             Some(false) => self.cut_off_until = Some(lines.now + PENALTY),
@@ -286,7 +291,10 @@ impl Member {
     /// Does whatever the last events have made possible.
     pub fn poll(&mut self, directory: Option<&Directory>, lines: &mut Lines) {
         if let Some(directory) = directory.filter(|_| self.is_active()) {
-            self.is_sought |= mem::take(&mut self.follower.has_lost_planner);
+            if mem::take(&mut self.follower.has_lost_planner) {
+                self.is_sought = true;
+                self.load.iter_mut().for_each(|load| load.stall_detector.handle_stop());
+            }
             if self.follower.poll_election(directory, lines) {
                 let (have, permit) = self.load.as_mut().map_or_else(Default::default, |load| {
                     load.head.returned.clear();
@@ -342,7 +350,9 @@ impl Member {
                 self.manifest_fetcher.fetch(source, lines);
             }
             (Command::Census(_), _) => self.follower.news.answers += 1,
+            (Command::Lend(is_lending), _) => self.is_lending = is_lending,
             (Command::Dismiss, _) => {
+                self.is_lending = false;
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;
                 self.is_sought = self.is_enlisted;
@@ -375,11 +385,13 @@ impl Member {
                 self.blame.take_if(|blame| blame.spares(chunk));
             }
             (Command::GiveUp, load) => {
-                let Some(blame) = self.blame.take().filter(|_| self.want != Want::Nothing) else { return };
-                // With the blame gone, we read again.
-                let Some(failure) = blame.into_verdict(lines.now) else {
-                    return self.manifest_fetcher = ManifestFetcher::new(lines.now);
-                };
+                let Some(blame) = self.blame.as_mut().filter(|_| self.want != Want::Nothing) else { return };
+                let verdict = blame.give_up(lines.now);
+                // With the blame gone, a manifest is read again.
+                if verdict.is_some() || self.want == Want::Manifest {
+                    (self.blame, self.manifest_fetcher) = (None, ManifestFetcher::new(lines.now));
+                }
+                let Some(failure) = verdict else { return };
                 load.iter_mut().for_each(|load| load.stop(lines));
                 self.want = Want::Nothing;
                 lines.act(Action::Fail(failure));
@@ -387,6 +399,27 @@ impl Member {
             (Command::Revoke(count), Some(load)) => load.head.give_back(count as usize),
             (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
+        }
+    }
+
+    /// Our storage is blamed, and nobody else has supplied anything for a long while. We ask it once more, and wait for no planner.
+    fn handle_lapse(&mut self, lines: &mut Lines) {
+        match self.load.as_mut().filter(|load| load.is_running) {
+            Some(load) if load.is_fetching() => {}
+            Some(load) => {
+                let failed = match self.blame.as_ref().map(OwnBlame::failure) {
+                    Some(&Failure::BadSource(chunk, _)) if load.needs.wanted.contains(chunk) => Some(chunk),
+                    _ => None,
+                };
+                if let Some(chunk) = failed.or(load.needs.wanted.without(&load.needs.restoring).min()) {
+                    load.head.stop();
+                    load.head.check(chunk);
+                    load.head.check_own(chunk, &mut load.needs, lines);
+                }
+            }
+            // A manifest fetcher has kept trying its own storage.
+            None if self.want == Want::Manifest => self.obey(Command::GiveUp, lines),
+            None => self.blame = None,
         }
     }
 
@@ -421,7 +454,7 @@ impl Member {
             }
             _ => None,
         };
-        let can_lend = self.want == Want::Nothing && self.blame.is_none() && !self.is_aside();
+        let can_lend = self.want == Want::Nothing && self.blame.is_none() && !self.traffic.is_jammed;
         FollowerState {
             want: self.want,
             is_bystander: !self.is_sought,
@@ -432,6 +465,8 @@ impl Member {
             first: running.and_then(|load| load.needs.first.clone()).unwrap_or_default(),
             loaders: u32::from(running.is_some() && !is_blaming),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
+            deposed: self.has_planned.then_some(lines.me).into_iter().collect(),
+            is_lending: self.is_lending,
             storage_failures: match self.want {
                 Want::Manifest => self.manifest_fetcher.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),

@@ -69,12 +69,18 @@ impl DomainPlanner {
     }
 
     pub fn handle_member(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        let is_return = matches!(&message, Message::Report(report) if !report.returned.is_empty());
+        let returned = if let Message::Report(report) = &message {
+            report.returned.clone()
+        } else {
+            ChunkSet::default()
+        };
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
-        if is_return && self.storage_failures() > 0 {
+        // A read that was given up counts as made, and only the fleet planner knows whether it is still needed.
+        self.roster.grants.pool.remove_all(&returned.common(&self.roster.spent));
+        if !returned.is_empty() && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
             self.roster.grants.pool.clear();
         }
@@ -128,7 +134,7 @@ impl DomainPlanner {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
             self.censuses.clear();
             self.follower.join(
-                self.state(&directory.site, lines),
+                self.state(directory, lines),
                 [self.fleet_credit.clone(), self.fleet_grant.clone(), ChunkSet::default()],
                 lines,
             );
@@ -145,8 +151,11 @@ impl DomainPlanner {
         }
         if is_dirty || is_tick || self.roster.is_dirty {
             self.roster.spread_manifest(self.manifest_from, lines);
-            let state = self.state(&directory.site, lines);
+            let state = self.state(directory, lines);
             self.secede_if_stuck(&state.accused, lines);
+            // What was trapped and is held again would otherwise look lost for good.
+            let freed = self.follower.state().trapped.without(&state.trapped).common(&self.roster.held);
+            self.credit(freed.without(&self.fleet_credit));
             self.follower.set_state(state);
         }
         self.settle_with_fleet();
@@ -189,7 +198,9 @@ impl DomainPlanner {
                 self.follower.leave(lines);
                 self.is_dismissed = true;
             }
-            Command::Check(_) | Command::GiveUp => self.roster.tell_all(&Message::Command(command), lines),
+            Command::Check(_) | Command::GiveUp | Command::Lend(_) => {
+                self.roster.tell_all(&Message::Command(command), lines)
+            }
             Command::Plan(_) | Command::Covered { .. } => {}
         }
     }

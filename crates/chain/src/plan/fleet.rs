@@ -33,10 +33,10 @@ pub struct FleetPlanner {
     pub roster: Roster,
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
-    /// Domains whose lenders have been given to another, and so may be reading any domain's grant.
+    /// Domains that we have told to lend. Any other that is lending does so under an earlier planner.
     lending: BTreeSet<Addr>,
-    /// Trapped chunks that were being read when we stopped waiting for them. Those domains may have read these.
-    forgone: ChunkSet,
+    /// Chunks that have yet to land, and that a domain may be reading through another's lenders.
+    borrowed: ChunkSet,
     inquiry: Inquiry,
     last_wanted: Time,
 }
@@ -48,7 +48,7 @@ impl FleetPlanner {
             stealing,
             routes: BTreeMap::new(),
             lending: BTreeSet::new(),
-            forgone: ChunkSet::default(),
+            borrowed: ChunkSet::default(),
             inquiry: Inquiry::default(),
             last_wanted: now,
         }
@@ -63,6 +63,8 @@ impl FleetPlanner {
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.routes.remove(&joined);
+            self.lending.remove(&joined);
+            self.borrowed.add_all(&self.roster.grants.granted_to(joined));
         }
     }
 
@@ -98,13 +100,36 @@ impl FleetPlanner {
             self.inquire(lines);
         }
         self.grant(lines);
+        self.track_lending(lines);
         true
+    }
+
+    fn is_complete(&self) -> bool {
+        self.roster.roll_call.is_complete() && !self.roster.present().any(|entry| entry.state.is_incomplete)
+    }
+
+    /// Lending is over once nobody borrows from another domain, and all that was borrowed has landed.
+    fn track_lending(&mut self, lines: &mut Lines) {
+        let mut is_over = self.is_complete();
+        for (addr, route) in &self.routes {
+            let own = self.roster.entries.get(addr).map_or(&[][..], |entry| &entry.state.lenders);
+            if route.permit.lenders.iter().any(|lender| !own.contains(lender)) {
+                self.borrowed.add_all(&self.roster.grants.granted_to(*addr));
+                is_over = false;
+            }
+        }
+        self.borrowed.remove_all(&self.roster.held);
+        if is_over && self.borrowed.is_empty() {
+            let ended = self.lending.extract_if(.., |addr| {
+                self.roster.entries.get(addr).is_none_or(|entry| entry.state.is_lending)
+            });
+            ended.for_each(|addr| self.roster.command(addr, Command::Lend(false), lines));
+        }
     }
 
     /// What may exist somewhere goes only to a domain that has never read it.
     fn grant(&mut self, lines: &mut Lines) {
-        let is_complete = self.roster.roll_call.is_complete()
-            && !self.roster.present().any(|entry| entry.state.is_incomplete);
+        let is_complete = self.is_complete();
         let mut trapped = if is_complete {
             self.roster.trapped()
         } else {
@@ -114,19 +139,22 @@ impl FleetPlanner {
             if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
         let Roster { entries, grants, .. } = &mut self.roster;
         trapped.add_all(&grants.forgone());
-        self.forgone = self.forgone.common(&trapped);
-        self.forgone.add_all(&grants.forgone());
         let barred = |addr| {
             let entry = entries
                 .get(&addr)
                 .filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
-            let mut barred =
-                if entry.state.is_unsure { trapped.clone() } else { entry.declined.common(&trapped) };
+            // Its lenders may be reading for a domain that we have yet to hear from.
+            let is_lent_away = entry.state.is_lending && !is_complete && !self.lending.contains(&addr);
+            let mut barred = if entry.state.is_unsure || is_lent_away {
+                trapped.clone()
+            } else {
+                entry.declined.common(&trapped)
+            };
             barred.add_all(&entry.have);
             barred.add_all(&under_census);
             barred.add_all(&entry.state.forgone);
-            if self.lending.contains(&addr) {
-                barred.add_all(&self.forgone);
+            if entry.state.is_lending {
+                barred.add_all(&self.borrowed.common(&trapped));
             }
             Some(barred)
         };
@@ -202,9 +230,11 @@ impl FleetPlanner {
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget.readers);
         // A domain that has read under another planner may have read what we have granted since.
         let is_blank = |entry: &Entry| entry.have.is_empty() && !self.roster.grants.is_reading(entry.addr);
-        let may_lend = |entry: &&Entry| entry.is_loading() || is_blank(entry) || !self.can_anyone_read();
-        let mut lending: Vec<_> =
-            self.roster.present().filter(|entry| entry.health == Health::Good).filter(may_lend).collect();
+        let may_lend = |entry: &&Entry| match self.can_anyone_read() {
+            true => entry.health == Health::Good && (entry.is_loading() || is_blank(entry)),
+            false => entry.health < Health::Quarantined,
+        };
+        let mut lending: Vec<_> = self.roster.present().filter(may_lend).collect();
         lending.sort_by_cached_key(|entry| {
             let nearest =
                 loaders.iter().take(budget.readers as usize).map(|to| sites::closeness(entry, to)).max();
@@ -222,11 +252,15 @@ impl FleetPlanner {
         // If every loader blames its storage, one of them still has to borrow.
         let mut permits =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
-        let is_abroad = |home: &&Entry| {
-            let foreign = permits.iter().filter(|(addr, _)| **addr != home.addr);
-            foreign.flat_map(|(_, permit)| &permit.lenders).any(|lender| home.state.lenders.contains(lender))
-        };
-        self.lending.extend(self.roster.present().filter(is_abroad).map(|home| home.addr));
+        for home in self.roster.present().filter(|home| !home.state.is_lending) {
+            let abroad = permits.iter_mut().filter(|(addr, _)| **addr != home.addr);
+            let withheld = abroad.map(|(_, permit)| {
+                permit.lenders.extract_if(.., |lender| home.state.lenders.contains(lender)).count()
+            });
+            if withheld.sum::<usize>() > 0 && self.lending.insert(home.addr) {
+                self.roster.command(home.addr, Command::Lend(true), lines);
+            }
+        }
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);

@@ -10,4 +10,5 @@ mod topology;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;
+pub use roster::Roster;
 pub use topology::ring::MESH_WIDTH;

@@ -4,7 +4,7 @@ use chainload_model::ChunkSet;
 
 use super::domain::DomainPlanner;
 use crate::{
-    Addr, PeakRates, Want,
+    Addr, Directory, PeakRates, Want,
     health::FALLEN,
     talk::{Blame, FollowerState, Lines, LinkStats},
 };
@@ -43,7 +43,8 @@ impl DomainPlanner {
             peaks,
             is_trickling,
             has_fallen: all().all(|stats| stats.has_fallen),
-            is_stalled: is_trickling && importers().any(|stats| stats.is_stalled),
+            is_stalled: is_trickling && importers().any(|stats| stats.is_import_stalled),
+            is_import_stalled: false,
             receiving: most(|stats| stats.receiving),
             has_backlog,
             has_any_backlog: has_backlog,
@@ -75,7 +76,7 @@ impl DomainPlanner {
         self.roster.present().map(|entry| entry.state.want).max().unwrap_or_default()
     }
 
-    pub(super) fn state(&self, site: &[String], lines: &Lines) -> FollowerState {
+    pub(super) fn state(&self, directory: &Directory, lines: &Lines) -> FollowerState {
         let members = || self.roster.present().map(|entry| &entry.state);
         let loaders = || members().filter(|state| state.want == Want::Chunks);
         let accuses = |addr| loaders().any(|state| state.accused.contains(&addr));
@@ -87,10 +88,11 @@ impl DomainPlanner {
         let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
         accused.sort();
         accused.dedup();
+        let seniors = directory.members.iter().take_while(|&&addr| addr != lines.me);
         FollowerState {
             want: self.want(),
             is_bystander: false,
-            site: site.into(),
+            site: directory.site.clone(),
             since: self.roster.since(),
             chunk_count: self.roster.chunk_count(),
             manifest_at: members().find_map(|state| state.manifest_at),
@@ -106,6 +108,12 @@ impl DomainPlanner {
                 .flat_map(|entry| entry.state.lenders.clone())
                 .take(MAX_LENDERS)
                 .collect(),
+            deposed: seniors
+                .chain(members().flat_map(|state| &state.deposed))
+                .copied()
+                .filter(|&addr| addr != lines.me && self.roster.roll_call.is_complete())
+                .collect(),
+            is_lending: members().any(|state| state.is_lending),
             storage_failures: self.storage_failures(),
             blame: self.blame(),
             accused,

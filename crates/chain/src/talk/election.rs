@@ -1,84 +1,121 @@
-//! The planner is the most senior candidate that answers.
+//! The planner is the most senior candidate that answers and does not stand aside.
 //!
-//! Seniority comes from the registry and is remembered, so the rule works the same with etcd up,
-//! down or out of reach: nodes that can reach each other pick the same planner.
+//! Seniority comes from the registry and is remembered, so the rule works the same with etcd up, down or out of
+//! reach: nodes that can reach each other pick the same planner. An election never ends. We stay on the line to every
+//! candidate that we have passed over, so one that was only late is followed as soon as it is heard, and is never
+//! taken for dead.
 
-use super::{ConnId, Level, Lines, Message, Role};
+use std::collections::BTreeMap;
+
+use super::{ConnId, Level, Lines, Message, Role, Standing};
 use crate::{
     Addr, Time,
-    timing::{ANSWER, RETRY},
+    timing::{ANSWER, IDLE_BEAT, RETRY},
 };
+
+/// If this many stand aside, the trouble is everyone's, and the first of them plans after all.
+const MAX_ASIDE: usize = 4;
 
 pub struct Election {
     level: Level,
-    /// Ends with this node, which always answers.
-    candidates: Vec<Addr>,
+    knocks: BTreeMap<Addr, Knock>,
+    /// A planner that knows us for its junior, though we do not know it.
     stranger: Option<Addr>,
-    knocks: Vec<Knock>,
     widened: Time,
 }
 
 struct Knock {
-    conn: ConnId,
+    conn: Option<ConnId>,
     at: Time,
-    is_present: Option<bool>,
+    /// An earlier one went unanswered, so this is not waited for.
+    is_repeated: bool,
+    answer: Option<Standing>,
 }
 
 impl Election {
-    pub fn new(
-        level: Level,
-        stranger: Option<Addr>,
-        seniors: impl Iterator<Item = Addr>,
-        lines: &Lines,
-    ) -> Self {
-        let seniors = stranger.into_iter().chain(seniors).take_while(|&addr| addr != lines.me);
-        Self {
-            level,
-            candidates: seniors.chain([lines.me]).collect(),
-            stranger,
-            knocks: Vec::new(),
-            widened: lines.now,
-        }
+    pub fn new(level: Level) -> Self {
+        Self { level, knocks: BTreeMap::new(), stranger: None, widened: Time::ZERO }
     }
 
-    pub fn handle_answer(&mut self, conn: ConnId, is_present: bool) {
-        if let Some(knock) = self.knocks.iter_mut().find(|knock| knock.conn == conn) {
-            knock.is_present = Some(is_present);
-        }
+    pub fn handle_answer(&mut self, conn: ConnId, standing: Standing) {
+        self.knocks
+            .values_mut()
+            .filter(|knock| knock.conn == Some(conn))
+            .for_each(|k| k.answer = Some(standing));
     }
 
-    /// The winner and an open line to it, once everyone more senior has failed to answer.
-    pub fn poll_winner(&mut self, lines: &mut Lines) -> Option<(Addr, ConnId)> {
-        let is_out = |k: &Knock| {
-            k.is_present.map_or_else(|| lines.waited_for_answer(k.at) > ANSWER, |present| !present)
-        };
-        let first = self.knocks.iter().position(|knock| !is_out(knock));
-        if let Some(place) = first.filter(|&place| self.knocks[place].is_present.is_some()) {
-            let winner = self.knocks.remove(place).conn;
-            self.cancel(lines);
-            return Some((self.candidates[place], winner));
+    /// One that had answered gets a fresh chance.
+    pub fn handle_closed(&mut self, conn: ConnId) {
+        self.knocks
+            .retain(|_, knock| knock.conn.take_if(|line| *line == conn).is_none() || knock.answer.is_none());
+        self.stranger.take_if(|stranger| !self.knocks.contains_key(stranger));
+    }
+
+    /// A summons is as good as an answer, so we keep its line unless we have a live one.
+    pub fn handle_summon(&mut self, conn: ConnId, by: Addr, is_stranger: bool, lines: &mut Lines) {
+        let has_line = self.knocks.get(&by).is_some_and(|knock| knock.live(lines).is_some());
+        if has_line || by == lines.me || (is_stranger && *self.stranger.get_or_insert(by) != by) {
+            return lines.close(conn);
         }
+        lines.set_role(conn, Role::Follower(self.level));
+        let knock = Knock { conn: Some(conn), at: lines.now, is_repeated: false, answer: None };
+        self.knocks.insert(by, knock).and_then(|old| old.conn).into_iter().for_each(|old| lines.close(old));
+    }
+
+    /// The winner and an open line to it, unless someone more senior may yet answer.
+    pub fn poll_winner(&mut self, seniors: &[Addr], lines: &mut Lines) -> Option<(Addr, ConnId)> {
+        let me = lines.me;
+        let last_resort = std::iter::once(me).filter(|me| !seniors.contains(me));
+        let stranger = self.stranger.filter(|stranger| !seniors.contains(stranger));
+        let candidates = stranger.into_iter().chain(seniors.iter().copied()).chain(last_resort);
+        let (mut aside, mut winner, mut is_open, mut considered) = (Vec::new(), None, false, Vec::new());
         // While nobody answers, knock on twice as many doors each time.
-        let is_quiet = self.knocks.iter().all(|knock| knock.is_present != Some(true));
-        if first.is_none() || (is_quiet && lines.waited(self.widened) >= RETRY) {
-            if self.knocks.len() == self.candidates.len() {
-                self.cancel(lines);
+        let (mut doors, may_widen) = (self.knocks.len() + 1, lines.waited(self.widened) >= RETRY);
+        for addr in candidates {
+            considered.push(addr);
+            if !self.knocks.contains_key(&addr) {
+                if doors == 0 || (is_open && !may_widen && self.widened != lines.now) {
+                    return None;
+                }
+                (doors, self.widened) = (if is_open { doors - 1 } else { 0 }, lines.now);
             }
-            self.widened = lines.now;
-            for &addr in self.candidates.iter().skip(self.knocks.len()).take(self.knocks.len() + 1) {
-                let knock = Message::Knock { level: self.level, if_leading: self.stranger == Some(addr) };
-                let conn = lines.open(Role::Follower(self.level), addr, knock);
-                self.knocks.push(Knock { conn, at: lines.now, is_present: None });
+            let knock = self.knock(addr, lines);
+            match knock.live(lines) {
+                Some((conn, Standing::Ready)) => winner = Some((addr, conn)),
+                Some((conn, _)) => aside.push((addr, conn)),
+                None if knock.answer.is_some() || knock.conn.is_none() || knock.is_repeated => {}
+                None => is_open |= lines.waited_for_answer(knock.at) <= ANSWER,
+            }
+            if winner.is_some() || aside.len() == MAX_ASIDE {
+                break;
             }
         }
-        None
+        let winner = winner.or(aside.first().copied()).filter(|_| !is_open)?;
+        self.hang_up(|addr| !considered.contains(&addr), lines);
+        Some(winner)
     }
 
-    pub fn passed_over(&self, winner: Addr) -> impl Iterator<Item = Addr> {
-        self.candidates.iter().copied().take_while(move |&addr| addr != winner)
+    pub fn hang_up(&mut self, on: impl Fn(Addr) -> bool, lines: &mut Lines) {
+        let gone = self.knocks.extract_if(.., |&addr, _| on(addr));
+        gone.filter_map(|(_, knock)| knock.conn).for_each(|conn| lines.close(conn));
+        self.stranger.take_if(|stranger| on(*stranger));
     }
 
-    pub fn cancel(&mut self, lines: &mut Lines) {
-        self.knocks.drain(..).for_each(|knock| lines.close(knock.conn));
+    /// Knocks unless we are on the line, or have just been refused.
+    fn knock(&mut self, addr: Addr, lines: &mut Lines) -> &Knock {
+        let last = self.knocks.get(&addr);
+        if last.is_none_or(|knock| knock.conn.is_none() && knock.at + ANSWER * 2 < lines.now) {
+            let conn = Some(lines.open(Role::Follower(self.level), addr, Message::Knock(self.level)));
+            self.knocks
+                .insert(addr, Knock { conn, at: lines.now, is_repeated: last.is_some(), answer: None });
+        }
+        &self.knocks[&addr]
+    }
+}
+
+impl Knock {
+    /// Chains keep running without a planner, so there is no hurry to replace one.
+    fn live(&self, lines: &Lines) -> Option<(ConnId, Standing)> {
+        self.conn.filter(|&conn| lines.overdue(conn) <= IDLE_BEAT).zip(self.answer)
     }
 }

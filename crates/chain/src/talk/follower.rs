@@ -1,12 +1,10 @@
 //! The lower end of the conversation with a planner: finding one, joining it and reporting to it.
 
-use std::{collections::BTreeMap, mem};
+use std::mem;
 
 use chainload_model::ChunkSet;
 
-use super::{
-    Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, election::Election, retry_after,
-};
+use super::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, election::Election};
 use crate::{
     Addr, Directory, Note, Time,
     timing::{IDLE_BEAT, PENALTY},
@@ -15,13 +13,7 @@ use crate::{
 pub struct Follower {
     level: Level,
     planner: Option<(Addr, ConnId)>,
-    election: Option<Election>,
-    should_elect: bool,
-    elected: Time,
-    /// Planners that went silent: how often, and until when they may not stand.
-    lost: BTreeMap<Addr, (u32, Time)>,
-    /// A planner that knows us for its junior, though we do not know it.
-    stranger: Option<Addr>,
+    election: Election,
     alone_until: Option<Time>,
     told: FollowerState,
     reported_stats: LinkStats,
@@ -40,11 +32,7 @@ impl Follower {
         Self {
             level,
             planner: None,
-            election: None,
-            should_elect: false,
-            elected: Time::ZERO,
-            lost: BTreeMap::new(),
-            stranger: None,
+            election: Election::new(level),
             alone_until: None,
             told: FollowerState::default(),
             reported_stats: LinkStats::default(),
@@ -66,14 +54,14 @@ impl Follower {
 
     /// Returns the message if it is our planner's.
     pub fn handle_message(&mut self, conn: ConnId, message: Message) -> Option<Message> {
-        if let (Some(election), Message::Present) = (&mut self.election, &message) {
-            election.handle_answer(conn, true);
+        if let Message::Present(standing) = message {
+            self.election.handle_answer(conn, standing);
         }
         self.planner.filter(|&(_, line)| line == conn)?;
         // A planner that hears nobody else cannot know that nobody can help.
         let is_given_up = self.is_alone() && matches!(message, Message::Command(Command::GiveUp));
         if is_given_up && self.may_appeal {
-            (self.alone_until, self.should_elect) = (None, true);
+            self.alone_until = None;
             return None;
         }
         Some(message)
@@ -81,67 +69,38 @@ impl Follower {
 
     pub fn handle_closed(&mut self, conn: ConnId) {
         self.has_lost_planner |= self.planner.take_if(|(_, line)| *line == conn).is_some();
-        if let Some(election) = &mut self.election {
-            election.handle_answer(conn, false);
-        }
+        self.election.handle_closed(conn);
     }
 
     /// Groups merge under the more senior planner.
-    pub fn handle_summon(&mut self, by: Addr, is_senior: bool, directory: &Directory, me: Addr) {
-        let seniors = self.seniors(directory);
-        if seniors.contains(&by) {
-            // A junior summoner suggests that it cannot reach ours, or that seniority has changed.
-            self.should_elect |= self.planner().is_some_and(|ours| ours != by && ours != seniors[0]);
-        } else if is_senior && by != me && self.stranger.is_none() {
-            (self.stranger, self.should_elect) = (Some(by), true);
+    pub fn handle_summon(
+        &mut self,
+        conn: ConnId,
+        by: Addr,
+        is_senior: bool,
+        directory: &Directory,
+        lines: &mut Lines,
+    ) {
+        let is_known = self.seniors(directory).contains(&by);
+        if is_known || is_senior {
+            self.election.handle_summon(conn, by, !is_known, lines);
+        } else {
+            lines.close(conn);
         }
     }
 
     /// Keeps a planner. When this returns true, the caller must [`Self::join`].
     pub fn poll_election(&mut self, directory: &Directory, lines: &mut Lines) -> bool {
-        self.should_elect |= self.alone_until.take_if(|until| *until < lines.now).is_some();
-        // Chains keep running without a planner, so there is no hurry to replace one.
-        if let Some((addr, conn)) = self.planner.take_if(|(_, conn)| lines.overdue(*conn) > IDLE_BEAT) {
-            lines.close(conn);
-            self.has_lost_planner = true;
-            self.shun(addr, lines.now);
-        }
-        let (seniors, is_alone) = (self.seniors(directory), self.is_alone());
-        // Without this, two groups stay apart for as long as the senior one has no reason to call a roll.
-        let is_makeshift = !is_alone && seniors.first().is_some_and(|&first| Some(first) != self.planner());
-        self.should_elect |=
-            is_makeshift && self.election.is_none() && self.elected + retry_after(Time::ZERO) < lines.now;
-        if self.election.is_none() && (mem::take(&mut self.should_elect) || self.planner.is_none()) {
-            // One that has been lost more than once stays out for as long as it keeps stopping.
-            let is_shunned = |&addr: &Addr| {
-                self.lost.get(&addr).is_some_and(|&(times, until)| {
-                    lines.now <= until || (times > 1 && lines.has_lately_stopped(addr))
-                })
-            };
-            let may_stand = |addr: &Addr| !is_alone && !is_shunned(addr);
-            self.stranger = self.stranger.filter(|addr| may_stand(addr) && !seniors.contains(addr));
-            let seniors = seniors.iter().copied().filter(may_stand);
-            self.election = Some(Election::new(self.level, self.stranger, seniors, lines));
-        }
-        let Some((winner, conn)) = self.election.as_mut().and_then(|e| e.poll_winner(lines)) else {
+        self.alone_until.take_if(|until| *until < lines.now);
+        let seniors = if self.is_alone() { &[] } else { self.seniors(directory) };
+        let Some(winner) = self.election.poll_winner(seniors, lines).filter(|&new| Some(new) != self.planner)
+        else {
             return false;
         };
-        if let (Some(election), Some(planner)) = (self.election.take(), self.planner())
-            && election.passed_over(winner).any(|addr| addr == planner)
-        {
-            self.shun(planner, lines.now);
-        }
-        self.elected = lines.now;
-        self.stranger.take_if(|stranger| *stranger != winner && !self.should_elect);
-        if self.planner() == Some(winner) {
-            lines.close(conn);
-            return false;
-        }
-        if let Some((_, old)) = self.planner.replace((winner, conn)) {
-            lines.close(old);
-        }
-
-        lines.note(Note::Following { level: self.level, planner: winner });
+        self.send(Message::Leave, lines);
+        self.has_lost_planner |=
+            self.planner.replace(winner).is_some_and(|(_, old)| lines.overdue(old) > IDLE_BEAT);
+        lines.note(Note::Following { level: self.level, planner: winner.0 });
         true
     }
 
@@ -156,6 +115,11 @@ impl Follower {
         if chunks > 0 && !mem::replace(&mut self.has_asked, true) {
             self.news.ask = chunks;
         }
+    }
+
+    /// As the planner was last told.
+    pub fn state(&self) -> &FollowerState {
+        &self.told
     }
 
     pub fn set_state(&mut self, state: FollowerState) {
@@ -174,6 +138,7 @@ impl Follower {
             (
                 stats.is_trickling,
                 stats.is_stalled,
+                stats.is_import_stalled,
                 stats.has_fallen,
                 stats.has_backlog,
                 stats.has_any_backlog,
@@ -217,19 +182,8 @@ impl Follower {
     }
 
     pub fn leave(&mut self, lines: &mut Lines) {
-        if let Some(mut election) = self.election.take() {
-            election.cancel(lines);
-        }
-        if let Some((_, conn)) = self.planner.take() {
-            lines.close(conn);
-        }
-    }
-
-    /// A lost planner sits out one election, and longer each time it is lost again. Otherwise one that flaps
-    /// would be elected whenever it woke, and never last long enough to grant anything.
-    fn shun(&mut self, planner: Addr, now: Time) {
-        let (times, until) = self.lost.entry(planner).or_default();
-        (*until, *times) = (now + PENALTY / 2 * (*times).min(6), *times + 1);
+        self.election.hang_up(|_| true, lines);
+        self.planner = None;
     }
 
     fn seniors<'a>(&self, directory: &'a Directory) -> &'a [Addr] {

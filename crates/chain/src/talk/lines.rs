@@ -3,13 +3,13 @@
 //! The clock counts only time spent awake, and silence is judged with an allowance for our own
 //! recent delays: a node that was paused or starved of CPU accuses nobody.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::{Level, Message};
+use super::{Level, Message, Standing};
 use crate::{
     Action, Addr, Event, Node, Note, Time,
     health::Liveness,
-    timing::{BEAT, DEAD, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
+    timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,6 +24,8 @@ pub enum Role {
     Uploader,
     Follower(Level),
     Planner(Level),
+    /// From one who would follow us, or has.
+    Candidate,
     Border,
     /// To a lender that is late.
     Probe,
@@ -34,19 +36,19 @@ pub struct Lines {
     /// Our link is full and gets next to nothing through, so our round trips may be all of our own making.
     pub is_choked: bool,
     /// It was lately jammed, so what others say may be held up in our own queue.
-    pub is_aside: bool,
+    pub is_jammed: bool,
+    /// What we last told those who might follow us.
+    standing: Standing,
     pub now: Time,
     outer_now: Time,
     /// Our worst recent lateness, fading.
     lag: Time,
     /// The median over our connections, so that one bad link does not slow our judgement of the rest.
     round_trip: Time,
-    /// The least that the median has ever been.
-    least: Time,
-    /// The longest to a planner that we follow, or that a summoner has told us of. It fades.
-    reported: Time,
-    /// When a kernel last told us that each of these had stopped.
-    stopped: BTreeMap<Addr, Time>,
+    /// When a kernel last told us that each of these had stopped, or it told us itself that its link had fallen.
+    failed: BTreeMap<Addr, Time>,
+    /// When each planner, follower and candidate last spoke, and its round trip.
+    heard: BTreeMap<Addr, (Time, Time)>,
     next_id: u64,
     conns: BTreeMap<ConnId, Conn>,
     pub actions: VecDeque<Action>,
@@ -56,6 +58,7 @@ pub struct Lines {
 
 struct Conn {
     role: Role,
+    peer: Option<Addr>,
     /// The other end, when that is in this node too.
     twin: Option<ConnId>,
     liveness: Liveness,
@@ -64,24 +67,25 @@ struct Conn {
 impl Conn {
     /// Whether its delay says something of our own link. One that chunks flow beside may be the other end's.
     fn is_witness(&self) -> bool {
-        self.twin.is_none() && matches!(self.role, Role::Planner(_) | Role::Follower(_))
+        self.twin.is_none() && matches!(self.role, Role::Planner(_) | Role::Candidate | Role::Follower(_))
     }
 }
 
 impl Lines {
     pub fn new(me: Addr, outer_now: Time) -> Self {
-        let (conns, actions, inbox, lag, round_trip, reported, stopped, now, next_id) = Default::default();
+        let (conns, actions, inbox, lag, round_trip, failed, heard, standing, now, next_id) =
+            Default::default();
         Self {
             me,
-            least: FARTHEST,
-            is_aside: false,
+            standing,
+            is_jammed: false,
             is_choked: false,
             now,
             outer_now,
             lag,
             round_trip,
-            reported,
-            stopped,
+            failed,
+            heard,
             next_id,
             conns,
             actions,
@@ -94,7 +98,6 @@ impl Lines {
         let step = outer_now.saturating_sub(self.outer_now);
         self.outer_now += step;
         self.now += step.min(BEAT);
-        self.reported = self.reported.saturating_sub(step.min(BEAT) / 32);
         let faded = self.lag.saturating_sub(step.min(BEAT) / 8);
         self.lag = faded.max(step.saturating_sub(Node::TICK).min(BEAT * 2));
         step
@@ -117,10 +120,10 @@ impl Lines {
 
     /// What to expect of a peer that we have not measured.
     pub fn round_trip(&self) -> Time {
-        self.round_trip.max(self.reported)
+        if self.is_jammed { FARTHEST } else { self.round_trip }
     }
 
-    /// The same, by our own connections alone.
+    /// The same, as measured.
     pub fn typical_round_trip(&self) -> Time {
         self.round_trip
     }
@@ -148,15 +151,34 @@ impl Lines {
     }
 
     pub fn handle_stopped(&mut self, addr: Addr) {
-        self.stopped.insert(addr, self.now);
+        self.failed.insert(addr, self.now);
     }
 
     pub fn has_stopped(&self, addr: Addr, since: Time) -> bool {
-        self.stopped.get(&addr).is_some_and(|&at| at >= since)
+        self.failed.get(&addr).is_some_and(|&at| at >= since)
     }
 
-    pub fn has_lately_stopped(&self, addr: Addr) -> bool {
-        self.has_stopped(addr, self.now.saturating_sub(PENALTY))
+    /// Whether one that we have been calling since then has failed. One that is merely far, or behind a queue, has had
+    /// time to hear us and answer. If it keeps away for long all the same, then others cannot reach it.
+    pub fn has_failed(&self, addr: Addr, since: Time, round_trip: Time) -> bool {
+        let (heard, known) = self.heard.get(&addr).copied().unwrap_or_default();
+        let allowance = round_trip.max(known).max(self.round_trip()) * 8;
+        self.has_stopped(addr, since)
+            || self.waited(since.max(heard)) > PROOF + allowance
+            || self.waited(since) > PENALTY * 3 / 4 + allowance
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub fn set_standing(&mut self, standing: Standing) {
+        if std::mem::replace(&mut self.standing, standing) != standing {
+            self.send_all(
+                |role| matches!(role, Role::Planner(_) | Role::Candidate),
+                &Message::Present(standing),
+            );
+        }
     }
 
     pub fn queueing(&self, id: ConnId) -> Time {
@@ -167,34 +189,36 @@ impl Lines {
         self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.delay(self.now))
     }
 
-    /// Whether most of our peers, and at least two, have become slow to answer. The queue is then at our own end.
-    pub fn is_jammed(&self) -> bool {
-        self.are_most_late(|conn| BEAT + conn.liveness.least().unwrap_or(self.least) * 2)
+    /// Whether planners and followers that were near are now late by this much: most of them, and at least two.
+    /// The queue is then at our own end.
+    pub fn are_witnesses_late(&self, by: Time) -> bool {
+        let witnesses = || self.conns.values().filter(|conn| conn.twin.is_none() && conn.liveness.was_near());
+        let delays = || witnesses().map(|conn| (conn.peer, conn.liveness.delay(self.now)));
+        let peers = |by| {
+            let late = delays().filter(|&(_, delay)| self.waited(self.now - delay) >= by);
+            late.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len()
+        };
+        // Our own queue would spare nobody. If one gets through, the others are cut off.
+        let is_prompt =
+            |conn: &Conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 2;
+        !witnesses().any(is_prompt) && peers(by) > (peers(Time::ZERO) / 2).max(1)
     }
 
-    /// Whether they are later than distance explains.
-    pub fn is_cut_off(&self) -> bool {
-        self.are_most_late(|_| FARTHEST)
-    }
-
-    fn are_most_late(&self, by: impl Fn(&Conn) -> Time) -> bool {
-        let witnesses = || self.conns.values().filter(|conn| conn.is_witness());
-        let is_late = |conn: &&Conn| self.waited(self.now - conn.liveness.delay(self.now)) >= by(conn);
-        // Our own queue would spare nobody. If one gets through, the others are far away or cut off.
-        let is_any_prompt = witnesses()
-            .any(|conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 2);
-        !is_any_prompt && witnesses().filter(is_late).count() > (witnesses().count() / 2).max(1)
+    /// Whether we have lately been short of CPU.
+    pub fn is_lagging(&self) -> bool {
+        self.lag > Node::TICK
     }
 
     pub fn add(&mut self, role: Role) -> ConnId {
         self.next_id += 1;
-        let conn = Conn { role, twin: None, liveness: Liveness::new(self.now) };
+        let conn = Conn { role, peer: None, twin: None, liveness: Liveness::new(self.now) };
         self.conns.insert(ConnId(self.next_id), conn);
         ConnId(self.next_id)
     }
 
     pub fn open(&mut self, role: Role, addr: Addr, first: Message) -> ConnId {
         let id = self.add(role);
+        self.conns.entry(id).and_modify(|conn| conn.peer = Some(addr));
         if addr == self.me {
             let twin = self.add(Role::New);
             self.conns.entry(id).and_modify(|conn| conn.twin = Some(twin));
@@ -215,6 +239,10 @@ impl Lines {
         }
     }
 
+    pub fn send_all(&mut self, to: impl Fn(Role) -> bool, message: &Message) {
+        self.with_role(to).into_iter().for_each(|id| self.send(id, message.clone()));
+    }
+
     pub fn close(&mut self, id: ConnId) {
         match self.conns.remove(&id).map(|conn| conn.twin) {
             Some(Some(twin)) => self.inbox.push_back(Event::Closed(twin)),
@@ -224,9 +252,11 @@ impl Lines {
     }
 
     pub fn close_all(&mut self, role: Role) {
-        let ids: Vec<_> =
-            self.conns.iter().filter(|(_, conn)| conn.role == role).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.close(id));
+        self.with_role(|other| other == role).into_iter().for_each(|id| self.close(id));
+    }
+
+    fn with_role(&self, is_it: impl Fn(Role) -> bool) -> Vec<ConnId> {
+        self.conns.iter().filter(|(_, conn)| is_it(conn.role)).map(|(&id, _)| id).collect()
     }
 
     pub fn set_role(&mut self, id: ConnId, role: Role) {
@@ -243,11 +273,20 @@ impl Lines {
     }
 
     pub fn handle_message(&mut self, id: ConnId, message: &Message) {
-        if let Message::Summon { round_trip_ms, is_senior: true, .. } = *message {
-            self.reported = self.reported.max(Time::from_millis(round_trip_ms.into()).min(DEAD));
-        }
         let Some(conn) = self.conns.get_mut(&id) else { return };
         conn.liveness.handle_heard(message, self.now);
+        if let Message::Join { follower: peer, .. }
+        | Message::Summon { planner: peer, .. }
+        | Message::Subscribe { by: peer, .. } = *message
+        {
+            conn.peer = Some(peer);
+        }
+        if let Some(peer) = conn.peer.filter(|_| conn.is_witness() || conn.twin.is_some()) {
+            self.heard.insert(peer, (self.now, conn.liveness.round_trip().unwrap_or_default()));
+            if let Message::Present(Standing::Fallen) = message {
+                self.failed.insert(peer, self.now);
+            }
+        }
         // Distance is best measured before any chunks flow.
         if matches!(message, Message::Join { .. }) {
             self.ping(id);
@@ -271,7 +310,7 @@ impl Lines {
             self.conns.values_mut().for_each(|conn| conn.liveness.note_distance());
         }
         let due = self.conns.iter_mut().filter_map(|(&id, conn)| {
-            Some((id, conn.liveness.poll(self.is_choked && conn.is_witness(), self.now)?))
+            Some((id, conn.liveness.poll(self.is_choked && conn.twin.is_none(), self.now)?))
         });
         for (id, message) in Vec::from_iter(due) {
             self.send(id, message);
@@ -280,13 +319,7 @@ impl Lines {
         let mut all: Vec<_> = remote.filter_map(|conn| conn.liveness.round_trip()).collect();
         if let Some(last) = all.len().checked_sub(1) {
             self.round_trip = *all.select_nth_unstable(last / 2).1;
-            self.least = self.least.min(self.round_trip);
         }
-        let to_planners = self
-            .conns
-            .values()
-            .filter(|conn| matches!(conn.role, Role::Follower(_)) && conn.liveness.last_ping().is_some());
-        self.reported = to_planners.filter_map(|conn| conn.liveness.least()).fold(self.reported, Time::max);
         let dead: Vec<_> =
             self.conns.keys().copied().filter(|&id| self.overdue(id) + IDLE_BEAT > PROOF).collect();
         self.inbox.extend(dead.into_iter().map(Event::Closed));
@@ -309,9 +342,13 @@ impl Lines {
 mod tests {
     use super::*;
 
+    fn summon(lines: &mut Lines, port: u16) -> ConnId {
+        lines.open(Role::Planner(Level::Domain), ([10, 0, 0, 1], port).into(), Message::Pong)
+    }
+
     fn is_jammed_after_silence(hang_up: bool) -> bool {
         let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
-        let ids = [Role::Planner(Level::Domain); 2].map(|role| lines.add(role));
+        let ids = [2, 3].map(|port| summon(&mut lines, port));
         for conn in lines.conns.values_mut() {
             conn.liveness.handle_reached(Time::ZERO);
             conn.liveness.handle_heard(&Message::Pong, Time::ZERO);
@@ -324,21 +361,27 @@ mod tests {
             if pings.filter(|message| matches!(message, Message::Ping)).count() > 0 && hang_up {
                 ids.into_iter().for_each(|id| lines.close(id));
             }
-            lines.is_jammed()
+            lines.are_witnesses_late(BEAT)
         })
     }
 
     #[test]
     fn one_prompt_peer_shows_that_the_queue_is_not_ours() {
         let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
-        let ids = [Role::Planner(Level::Domain); 4].map(|role| lines.add(role));
+        let ids = [2, 3, 4, 5].map(|port| summon(&mut lines, port));
+        for conn in lines.conns.values_mut() {
+            conn.liveness.handle_reached(Time::ZERO);
+            conn.liveness.handle_heard(&Message::Pong, Time::ZERO);
+            conn.liveness.note_distance();
+            conn.liveness.ping(Time::ZERO);
+        }
         (1..=200).for_each(|ticks| _ = lines.advance(Node::TICK * ticks));
-        assert!(lines.is_jammed());
+        assert!(lines.are_witnesses_late(BEAT));
         let (near, now) = (&mut lines.conns.get_mut(&ids[0]).unwrap().liveness, lines.now);
-        near.handle_heard(&Message::Present, now);
+        near.handle_heard(&Message::Pong, now);
         near.ping(now);
         near.handle_heard(&Message::Pong, now);
-        assert!(!lines.is_jammed());
+        assert!(!lines.are_witnesses_late(BEAT));
     }
 
     #[test]

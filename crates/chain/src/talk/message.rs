@@ -15,6 +15,17 @@ pub enum Level {
     Fleet,
 }
 
+/// Whether a node is fit to plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Ready,
+    /// It would hear its followers late and misjudge them, so anyone who is ready comes first.
+    Aside,
+    /// The same, and its link is known to have fallen.
+    Fallen,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// "You will hear from me at least this often."
@@ -26,24 +37,19 @@ pub enum Message {
     Ping,
     Pong,
 
-    /// To a candidate for planner. One that we do not know is asked only if it follows itself.
-    Knock {
-        level: Level,
-        if_leading: bool,
-    },
+    /// To a candidate for planner.
+    Knock(Level),
     /// From a planner, to one who has not joined.
     Summon {
         level: Level,
         planner: Addr,
-        /// By its own directory.
+        /// It follows itself, and comes first in its own directory.
         is_senior: bool,
-        /// Its usual one, which those who call it back should allow for.
-        round_trip_ms: u16,
     },
     /// To a lender that is late. The bytes are ballast, which a failed link is slow to carry.
     Probe(Vec<u8>),
-    /// Answers any of those three.
-    Present,
+    /// Answers any of those three. A candidate also says it after a summons, and whenever its standing changes.
+    Present(Standing),
 
     /// From a follower, with all that a new planner needs to know of it.
     Join {
@@ -56,6 +62,8 @@ pub enum Message {
         spent: ChunkSet,
     },
     Report(Box<Report>),
+    /// From a follower that has found another planner. The line stays open, and it may join again.
+    Leave,
     Command(Command),
 
     /// From a domain planner, to the planner of a domain that feeds it.
@@ -115,6 +123,10 @@ pub struct FollowerState {
     pub slow: u32,
     /// Idle nodes, which can read storage for others.
     pub lenders: Vec<Addr>,
+    /// Members that a fleet planner may take for the domain's planner, though they are not.
+    pub deposed: Vec<Addr>,
+    /// It has been told that it may be reading storage for another domain.
+    pub is_lending: bool,
     /// Failed storage reads since the last good one.
     pub storage_failures: u32,
     pub blame: Blame,
@@ -175,8 +187,10 @@ pub struct LinkStats {
     pub is_trickling: bool,
     /// See [`Traffic::has_fallen`](crate::Traffic::has_fallen).
     pub has_fallen: bool,
-    /// It trickles while an upstream has more for it, and distance does not explain that.
+    /// It trickles while an upstream in its domain has more for it, and distance does not explain that.
     pub is_stalled: bool,
+    /// The same for an upstream in another domain. The narrow link may then be one that the whole domain shares.
+    pub is_import_stalled: bool,
     /// Its upstreams have more for it than it can take.
     pub has_backlog: bool,
     /// The same, counting those in other domains.
@@ -197,6 +211,8 @@ pub enum Command {
     Revoke(u32),
     /// These may be lost. Report at once any that you hold.
     Census(ChunkSet),
+    /// Your lenders are wanted by another domain, which gets them once you have said so yourself. Or no longer.
+    Lend(bool),
     /// Nobody wants this version any more.
     Dismiss,
 

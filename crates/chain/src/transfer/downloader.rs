@@ -181,7 +181,7 @@ impl Downloader {
             };
             let is_late = self.is_late(upstream, storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
-            upstream.tick(is_trickling, traffic.peaks.link as f64, needs, lines);
+            upstream.tick(is_trickling, traffic, needs, lines);
             is_eager.into_iter().for_each(|is_eager| upstream.set_eager(is_eager, lines));
             if is_late {
                 upstream.abort(lines);

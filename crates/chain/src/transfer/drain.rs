@@ -1,14 +1,14 @@
-//! Telling a link that has fallen from one that is far, or behind someone else's queue.
+//! Telling a link that has fallen from one that is far, behind someone else's queue, or asked for too little.
 //!
-//! Both give a trickle and a long round trip. But on a fallen link the queue is our own, and goes when we stop asking.
-//! So we stop, and watch the round trip. One too short to have held our window back proves that the link is full,
-//! and so does silence that is a failure by itself.
+//! All give a trickle. But on a fallen link the queue is our own, and goes when we stop asking. So we stop, and watch
+//! the round trip. If it becomes short, we ask for more than enough to fill a working link, and count what comes.
 
 use super::window::SLACK;
 use crate::{
-    Time,
+    Time, Traffic,
+    health::FALLEN,
     talk::{ConnId, Lines},
-    timing::{PENALTY, PROOF, STALL},
+    timing::{BEAT, IDLE_BEAT, PENALTY, PROOF, STALL},
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -17,6 +17,8 @@ pub enum Drain {
     Idle,
     /// Since then.
     Draining(Time),
+    /// Since then, when the node had received so many bytes.
+    Filling(Time, u64),
     Fallen,
     /// It is not tried again until then.
     Far(Time),
@@ -24,24 +26,41 @@ pub enum Drain {
 
 impl Drain {
     /// `is_trickling` if work is waiting at the other end of `conn`, and next to none gets through.
-    pub fn tick(&mut self, is_trickling: bool, conn: ConnId, lines: &mut Lines) {
+    pub fn tick(&mut self, is_trickling: bool, traffic: &Traffic, conn: ConnId, lines: &mut Lines) {
+        let is_silent = lines.waited(lines.now - lines.delay(conn)) > PROOF;
         *self = match *self {
             Self::Far(until) if lines.now < until => *self,
             _ if !is_trickling => Self::Idle,
             Self::Idle | Self::Far(_) => Self::Draining(lines.now),
+            _ if is_silent => Self::Fallen,
             Self::Draining(since) => match lines.ping(conn) {
-                _ if lines.waited(lines.now - lines.delay(conn)) > PROOF => Self::Fallen,
-                Some((sent, took)) if sent >= since && took < SLACK && lines.waited(since) > Time::ZERO => {
-                    Self::Fallen
+                Some((sent, took)) if sent >= since && took < SLACK => {
+                    Self::Filling(lines.now, traffic.received)
                 }
                 Some((sent, _)) if sent >= since + STALL => Self::Far(lines.now + PENALTY),
                 _ => *self,
             },
+            Self::Filling(since, before) => {
+                // All that is on its way may be about to land.
+                let most = (traffic.received - before + traffic.in_flight) as f64;
+                let waited = lines.waited(since);
+                let has_fallen = waited >= IDLE_BEAT && most < sliver(traffic) * waited.as_secs_f64();
+                if has_fallen { Self::Fallen } else { *self }
+            }
             Self::Fallen => Self::Fallen,
-        }
+        };
     }
 
     pub fn is_on(self) -> bool {
         matches!(self, Self::Draining(_))
     }
+}
+
+/// Bytes in flight that fill a link which has not fallen, even if its round trip grows to two beats.
+pub fn ballast(traffic: &Traffic) -> f64 {
+    sliver(traffic) * (BEAT * 2).as_secs_f64()
+}
+
+fn sliver(traffic: &Traffic) -> f64 {
+    traffic.peaks.link as f64 * FALLEN
 }

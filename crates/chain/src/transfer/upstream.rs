@@ -4,9 +4,14 @@ use std::{collections::VecDeque, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{drain::Drain, needs::Needs, spare::Allowance, window::Window};
+use super::{
+    drain::{self, Drain},
+    needs::Needs,
+    spare::Allowance,
+    window::Window,
+};
 use crate::{
-    Action, Node, Outcome, Source, Time,
+    Action, Node, Outcome, Source, Time, Traffic,
     health::Backoff,
     talk::{ConnId, Feed, Lines, Message, Offer, Role},
     timing::{BEAT, DEAD, IDLE_BEAT, RETRY},
@@ -59,6 +64,8 @@ pub struct Upstream {
     /// Since when it has always had more for us than we had room to ask for.
     backlogged: Option<Time>,
     drain: Drain,
+    /// Bytes to keep in flight while the link is being tested.
+    ballast: Option<f64>,
 
     backoff: Backoff,
     /// Fetches that we have given up on ourselves, which is no fault of its own.
@@ -85,6 +92,7 @@ impl Upstream {
             paid_until: Time::ZERO,
             backlogged: None,
             drain: Drain::Idle,
+            ballast: None,
             backoff: Backoff::default(),
             aborted: ChunkSet::default(),
             fault: None,
@@ -137,17 +145,18 @@ impl Upstream {
     }
 
     /// `is_trickling` if our node gets next to nothing, from anywhere.
-    pub fn tick(&mut self, is_trickling: bool, peak: f64, needs: &Needs, lines: &mut Lines) {
+    pub fn tick(&mut self, is_trickling: bool, traffic: &Traffic, needs: &Needs, lines: &mut Lines) {
         let round_trip =
             self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
-        self.window.set_conditions(round_trip, peak, self.feed.is_meshed);
+        self.window.set_conditions(round_trip, traffic.peaks.link as f64, self.feed.is_meshed);
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_busy = !self.window.is_empty() || self.drain.is_on();
         let is_backlogged = !self.ready.is_empty() && is_busy && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
         if let Some(conn) = self.conn {
-            self.drain.tick(is_trickling && self.is_backlogged(lines), conn, lines);
+            self.drain.tick(is_trickling && self.is_backlogged(lines), traffic, conn, lines);
         }
+        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::ballast(traffic));
         match self.conn {
             None if !self.is_retired => self.subscribe(needs, lines),
             Some(conn) if lines.overdue(conn) >= IDLE_BEAT => {
@@ -294,7 +303,8 @@ impl Upstream {
     /// A link in a ring has a chunk on its way, and its share of one more. In a mesh, other links fill the gaps.
     pub fn has_room(&self, now: Time) -> bool {
         let is_trusted = !self.feed.is_meshed && self.backoff.failures() == 0;
-        self.window.has_room(1.0 + if is_trusted { self.feed.lane.share() } else { 0.0 }, now)
+        self.ballast.is_some_and(|bytes| self.window.bytes() < bytes || self.window.len() < 3)
+            || self.window.has_room(1.0 + if is_trusted { self.feed.lane.share() } else { 0.0 }, now)
     }
 
     /// It has what we lack, and what it last sent was corrupt.

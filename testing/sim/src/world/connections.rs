@@ -107,7 +107,7 @@ impl World<'_> {
     pub(super) fn send(&mut self, host: HostId, model: ModelId, id: ConnId, message: Message) {
         let line = self.transfer(host, model).connections.get(&id).copied();
         // A real caller waits for the handshake, so a thawed host never hears the calls given up meanwhile.
-        let is_stale_answer = matches!(message, Message::Present)
+        let is_stale_answer = matches!(message, Message::Present(_))
             && line.is_some_and(|(number, _)| mem::take(&mut self.connection(number).was_abandoned));
         if !is_stale_answer {
             self.check_message(host, model, &message);
@@ -205,7 +205,9 @@ impl World<'_> {
             (self.network.latency(from, to), self.up_to(self.scenario.fleet.latency.min(MAX_JITTER)));
         let sent = sent.max(self.agenda.now + self.held_for(from).max(self.held_for(to)));
         let end = self.end(number, side);
-        let handshake = if end.state == State::Unaccepted { latency * 4 } else { Time::ZERO };
+        // The first message waits for the handshake, and the rest only for the first.
+        let is_first = end.state == State::Unaccepted && end.inbound.is_empty();
+        let handshake = if is_first { latency * 4 } else { Time::ZERO };
         end.inbound.push_back((sent + handshake + latency + jitter, message));
         self.schedule_delivery(number, side);
     }

@@ -83,6 +83,14 @@ impl GrantTable {
         all
     }
 
+    /// Whether it is waited for or not.
+    pub fn granted_to(&self, reader: Addr) -> ChunkSet {
+        self.readers
+            .get(&reader)
+            .map(|it| it.granted.iter().chain(it.forgone.iter()).collect())
+            .unwrap_or_default()
+    }
+
     pub fn is_reading(&self, reader: Addr) -> bool {
         self.readers.get(&reader).is_some_and(|reader| !reader.granted.is_empty())
     }

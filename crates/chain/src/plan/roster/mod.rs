@@ -98,6 +98,7 @@ impl Roster {
                 if !self.by_conn.contains_key(&conn) =>
             {
                 let quarantined_until = self.remove(addr, lines).and_then(|old| old.quarantined_until);
+                self.roll_call.handle_joined(addr, conn);
                 self.grants.adopt(addr, permit);
                 self.grants.forgo(addr, &state.forgone);
                 self.by_conn.insert(conn, addr);
@@ -127,19 +128,20 @@ impl Roster {
                 return Some(addr);
             }
             Message::Report(report) => self.handle_report(conn, *report, lines),
-            Message::Present => self.roll_call.handle_answer(conn, true, lines),
+            Message::Present(_) => self.roll_call.handle_answer(conn, true),
+            Message::Leave => {
+                self.handle_closed(conn);
+                lines.set_role(conn, Role::Candidate);
+            }
             _ => {}
         }
         None
     }
 
-    pub fn handle_closed(&mut self, conn: ConnId, lines: &mut Lines) {
-        self.roll_call.handle_answer(conn, false, lines);
+    pub fn handle_closed(&mut self, conn: ConnId) {
+        self.roll_call.handle_answer(conn, false);
         if let Some(entry) = self.by_conn.remove(&conn).and_then(|addr| self.entries.get_mut(&addr)) {
             (entry.is_closed, entry.health, self.is_dirty) = (true, Health::Silent, true);
-            if entry.addr == lines.me {
-                self.roll_call.reopen();
-            }
         }
     }
 
@@ -151,8 +153,21 @@ impl Roster {
     }
 
     pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
-        let is_absent =
-            |addr: &&Addr| self.entries.get(addr).is_none_or(|entry| entry.health == Health::Silent);
+        // A domain answers for those who used to plan for it.
+        let deposed: Vec<_> = self
+            .present()
+            .filter(|_| self.level == Level::Fleet)
+            .flat_map(|entry| entry.state.deposed.clone())
+            .collect();
+        for &addr in &deposed {
+            if self.entries.get(&addr).is_some_and(|entry| entry.is_closed) {
+                self.remove(addr, lines);
+            }
+        }
+        let is_absent = |addr: &&Addr| {
+            self.entries.get(addr).is_none_or(|entry| entry.health == Health::Silent)
+                && !deposed.contains(addr)
+        };
         let unlisted = self.entries.keys().filter(is_absent).filter(|addr| !known.contains(addr));
         let absent: Vec<_> = known.iter().filter(is_absent).chain(unlisted).copied().collect();
         self.roll_call.poll(&absent, known, lines);
@@ -225,7 +240,7 @@ impl Roster {
     }
 
     pub fn command(&self, addr: Addr, command: Command, lines: &mut Lines) {
-        if let Some(entry) = self.entries.get(&addr) {
+        if let Some(entry) = self.entries.get(&addr).filter(|entry| !entry.is_closed) {
             lines.send(entry.conn, Message::Command(command));
         }
     }
@@ -235,7 +250,8 @@ impl Roster {
     }
 
     pub fn dismiss(&self, lines: &mut Lines) {
-        self.tell_all(&Message::Command(Command::Dismiss), lines);
+        // One that we have summoned may be joining on that line just now.
+        lines.send_all(|role| role == Role::Planner(self.level), &Message::Command(Command::Dismiss));
         lines.close_all(Role::Planner(self.level));
     }
 
@@ -302,8 +318,10 @@ impl Roster {
 
     pub(super) fn remove(&mut self, addr: Addr, lines: &mut Lines) -> Option<Entry> {
         let entry = self.entries.remove(&addr)?;
-        self.by_conn.remove(&entry.conn);
-        lines.close(entry.conn);
+        if self.by_conn.get(&entry.conn) == Some(&addr) {
+            self.by_conn.remove(&entry.conn);
+            lines.close(entry.conn);
+        }
         self.lost.add_all(&self.grants.forget(addr));
         (self.is_dirty, self.must_recount) = (true, true);
         Some(entry)

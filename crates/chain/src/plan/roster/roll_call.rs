@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use crate::{
     Addr, Node, Time,
-    talk::{ConnId, Level, Lines, Message, Role, retry_after},
-    timing::{ANSWER, BEAT, DEAD, FARTHEST, IDLE_BEAT, PENALTY, PROOF, RETRY},
+    talk::{ConnId, Level, Lines, Message, Role},
+    timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 
 pub struct RollCall {
@@ -43,20 +43,9 @@ impl RollCall {
         self.is_complete
     }
 
-    /// Our own node has left us, which lets another planner complete its call.
-    pub fn reopen(&mut self) {
-        self.is_complete = false;
-    }
-
-    /// Whether one who has been absent since then has failed. One that is merely far has had time to hear our summons,
-    /// and to find us.
+    /// Whether one who has been absent since then has failed.
     pub fn has_failed(&self, addr: Addr, since: Time, lines: &Lines) -> bool {
-        let call = self.absent.get(&addr);
-        let allowance = match call.map_or(Time::ZERO, |call| call.round_trip).max(lines.round_trip()) {
-            FARTHEST => Time::ZERO,
-            round_trip => round_trip * 8,
-        };
-        lines.has_stopped(addr, since) || lines.waited(since) > PROOF + allowance
+        lines.has_failed(addr, since, self.absent.get(&addr).map_or(Time::ZERO, |call| call.round_trip))
     }
 
     /// Whether anyone has answered, and is yet to join.
@@ -64,55 +53,53 @@ impl RollCall {
         self.absent.values().any(|call| call.is_present == Some(true))
     }
 
-    pub fn handle_answer(&mut self, conn: ConnId, is_present: bool, lines: &mut Lines) {
-        if let Some(call) = self.absent.values_mut().find(|call| call.conn == conn) {
-            (call.is_present, call.round_trip) = (Some(is_present), lines.round_trip_of(conn));
-            lines.close(conn);
+    /// A line that ends with no answer is a refusal.
+    pub fn handle_answer(&mut self, conn: ConnId, is_present: bool) {
+        for call in self.absent.values_mut().filter(|call| call.conn == conn) {
+            call.is_present = Some(is_present || call.is_present == Some(true));
         }
     }
 
+    /// It may have joined on the line that summoned it.
+    pub fn handle_joined(&mut self, addr: Addr, conn: ConnId) {
+        self.absent.retain(|&absent, call| (absent, call.conn) != (addr, conn));
+    }
+
     pub fn poll(&mut self, absent: &[Addr], by_seniority: &[Addr], lines: &mut Lines) {
-        let waited = lines.waited_for_answer(*self.began.insert(self.began.unwrap_or(lines.now)));
+        let waited = lines.waited_for_answer(*self.began.get_or_insert(lines.now));
         self.absent.retain(|addr, call| {
             let is_current = absent.contains(addr);
             if !is_current {
                 lines.close(call.conn);
             }
-            // While our own link is jammed, nobody's absence proves anything. But a jam may never end.
-            call.first_at = if lines.is_aside && waited < PENALTY { lines.now } else { call.first_at };
             call.round_trip = call.round_trip.max(lines.round_trip_of(call.conn));
             is_current
         });
         for &addr in absent {
             let last = self.absent.get(&addr);
-            // One that has answered and not joined may have had a late dismissal from its last planner.
-            let gap = |call: &Call| {
-                if call.is_present == Some(true) && !self.is_complete {
-                    BEAT * 2
-                } else {
-                    retry_after(call.at.saturating_sub(call.first_at))
-                }
+            let gap = |call: &Call| match call.is_present {
+                // It may have had a late dismissal from its last planner.
+                Some(true) if !self.is_complete => BEAT * 2,
+                // A frozen node wakes to every call at once.
+                _ => ((call.at - call.first_at) / 16).clamp(ANSWER * 2, PENALTY / 2),
             };
             if last.is_some_and(|call| lines.role(call.conn).is_some() || lines.now < call.at + gap(call)) {
                 continue;
             }
-            let round_trip_ms =
-                if lines.is_aside { 0 } else { lines.typical_round_trip().as_millis() as u16 };
-            let is_senior =
-                by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
-            let summon = Message::Summon { level: self.level, planner: lines.me, is_senior, round_trip_ms };
+            let is_senior = !absent.contains(&lines.me)
+                && by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
+            let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
             let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);
+            lines.send(conn, Message::Present(lines.standing()));
             let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
             self.absent.insert(addr, last.map_or(first, |&last| Call { conn, at, ..last }));
         }
-        self.is_complete |= self.absent.iter().all(|(&addr, call)| {
-            // One that answers at once follows another planner, and may be keeping away from us for a while.
-            let is_elsewhere = call.is_present == Some(true)
-                && call.round_trip < BEAT
-                && lines.waited(call.first_at) < PENALTY * 3 / 4;
-            // One that has lately stopped may do so again, and is not worth that wait.
-            lines.has_lately_stopped(addr) || (!is_elsewhere && self.has_failed(addr, call.first_at, lines))
-        });
+        // One that has lately stopped may do so again, and is not worth waiting for.
+        let has_failed = |(&addr, call): (&Addr, &Call)| {
+            lines.has_stopped(addr, lines.now.saturating_sub(PENALTY))
+                || self.has_failed(addr, call.first_at, lines)
+        };
+        self.is_complete |= self.absent.iter().all(has_failed);
         // Missing a domain only costs a second copy, so the fleet planner is less patient.
         // A domain whose planner refuses us has lost it, and its deputy is about to call.
         let (for_silent, for_present, for_refusing) = match self.level {
@@ -120,7 +107,7 @@ impl RollCall {
             Level::Fleet => (ANSWER / 2 + Node::TICK, DEAD, RETRY),
         };
         self.is_over |= self.absent.values().all(|call| match call.is_present {
-            None => waited > for_silent && (lines.is_aside || lines.waited(call.first_at) > RETRY * 2),
+            None => waited > for_silent && lines.waited(call.first_at) > RETRY * 2,
             Some(true) => waited > for_present,
             Some(false) => waited >= for_refusing,
         });

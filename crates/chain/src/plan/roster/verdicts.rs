@@ -28,7 +28,7 @@ impl Roster {
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let mut changed = Vec::new();
         for entry in self.entries.values_mut() {
-            entry.heard = lines.heard(entry.conn).unwrap_or(entry.heard);
+            entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
             // A link that nobody waits for shows what is asked of it, and not what it can do.
             if entry.is_loading() || detector.is_awaited(entry.addr) {
                 entry.tested_speed = entry.stats.speed;
@@ -39,9 +39,10 @@ impl Roster {
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
             let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
             let late = lines.waited_for_answer(lines.now - delay);
-            // A link that trickles answers late again as soon as it has work.
-            let is_suspect =
-                late > IDLE_BEAT || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT));
+            // A link that trickles answers late again as soon as it has work, unless messages have priority on it.
+            let is_behind = entry.is_loading() && entry.grade.health() == Health::Slow;
+            let is_suspect = late > IDLE_BEAT
+                || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
             let health = match () {
                 _ if is_silent
                     && late > IDLE_BEAT
@@ -64,7 +65,10 @@ impl Roster {
                 changed.push(entry.addr);
             }
             let is_bystander = entry.state.want == Want::Nothing && entry.have.is_empty();
-            lines.set_beat(entry.conn, if is_bystander { beat.max(IDLE_BEAT) } else { beat });
+            lines.set_beat(
+                entry.conn,
+                if is_bystander || entry.is_closed { beat.max(IDLE_BEAT) } else { beat },
+            );
         }
         changed.into_iter().for_each(|addr| self.pass_sentence(addr, lines));
     }

@@ -18,8 +18,6 @@ pub struct Border {
 struct Neighbour {
     conn: Option<ConnId>,
     dialled: Option<Time>,
-    /// On its present connection.
-    has_answered: bool,
     heard: Time,
     /// Kept when its planner goes away: its nodes are probably still there.
     exits: Vec<Exit>,
@@ -31,7 +29,12 @@ impl Border {
     }
 
     pub fn unreachable(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
-        self.upstream.iter().filter(|(_, n)| lines.waited_for_answer(n.heard) > PROOF).map(|(&addr, _)| addr)
+        let handshake = |n: &Neighbour| n.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn) * 4);
+        let silent = self
+            .upstream
+            .iter()
+            .filter(move |(_, n)| lines.waited_for_answer(n.heard + handshake(n)) > PROOF);
+        silent.map(|(&addr, _)| addr)
     }
 
     /// Returns whether an upstream domain's exits have changed.
@@ -39,11 +42,12 @@ impl Border {
         if let Message::WatchExits = message {
             self.watchers.insert(conn);
             lines.send(conn, Message::Exits(self.ours.clone()));
-        } else if let Message::Exits(exits) = message
-            && let Some(neighbour) = self.upstream.values_mut().find(|n| n.conn == Some(conn))
-        {
-            (neighbour.exits, neighbour.has_answered) = (exits, true);
-            return true;
+        } else if let Some(neighbour) = self.upstream.values_mut().find(|n| n.conn == Some(conn)) {
+            neighbour.heard = lines.now;
+            if let Message::Exits(exits) = message {
+                neighbour.exits = exits;
+                return true;
+            }
         }
         false
     }
@@ -59,18 +63,10 @@ impl Border {
             gone.conn.into_iter().for_each(|conn| lines.close(conn));
         }
         for &addr in domains() {
-            let new = Neighbour {
-                conn: None,
-                dialled: None,
-                has_answered: false,
-                heard: lines.now,
-                exits: Vec::new(),
-            };
+            let new = Neighbour { conn: None, dialled: None, heard: lines.now, exits: Vec::new() };
             let neighbour = self.upstream.entry(addr).or_insert(new);
-            let heard = neighbour.conn.and_then(|conn| lines.heard(conn)).filter(|_| neighbour.has_answered);
-            neighbour.heard = heard.unwrap_or(neighbour.heard);
             if neighbour.conn.is_none() && neighbour.dialled.is_none_or(|at| at + BEAT <= lines.now) {
-                (neighbour.dialled, neighbour.has_answered) = (Some(lines.now), false);
+                neighbour.dialled = Some(lines.now);
                 neighbour.conn = Some(lines.open(Role::Border, addr, Message::WatchExits));
             }
         }
