@@ -96,6 +96,14 @@ fixes. The times are another user's wait for a small model, on a busy machine.
 By reading only: a user who had answered the socket in `/tmp` could move a file of root's into its place before the client looked. Both clients now
 require that what is there belongs to whoever answered.
 
+## Made-up digests
+A third attack asked for random digests, 32 to a request, and hung up. Each started a session in the relay, which lasts for seconds and runs outside the user's half
+of the thread. Once they came faster than they ended, none ended: the agent grew to 5 GB, and every other load timed out, even minutes after the attack.
+
+A limit on the agent's sessions would have let one user take them all. So each user may start 128 searches for a manifest at once, and then ten a second.
+A version that the node has, or is already looking for, costs nothing. Beside the same attack, another user's loads took 0.2 to 0.4 s, and the agent 33 MB.
+Floods of `status`, of tags, of short digests and of 14,000 leases each cost that user under 0.7 s.
+
 ## What is left
 - A bit that flips in memory without a write reaches readers until a peer or the scrub meets it.
 - A running reader sees what root writes into its files, until the next load mends them.

@@ -61,6 +61,11 @@ impl Loader {
         Self { table, metrics, slow_disk, cache, relay, me, store, restore_from_peers, manifests, transfers }
     }
 
+    /// Whether a load of it would have to search for its manifest, and be the first to.
+    pub fn is_new(&self, model: &ModelRef) -> bool {
+        self.cache.manifest(model.digest).is_none() && !self.table.has(model.digest)
+    }
+
     pub(super) async fn manifest(
         self: &Arc<Self>,
         model: &ModelRef,

@@ -8,6 +8,7 @@ use std::{
 
 use chainload_cache::{Fill, Priority};
 use chainload_client::{ModelRef, Progress, Speedometer, Stage};
+use chainload_model::Digest;
 use chainload_relay::TransferStatus;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -42,6 +43,10 @@ impl LoadTable {
     /// Oldest first.
     pub fn states(&self) -> Vec<LoadState> {
         self.0.borrow().values().cloned().collect()
+    }
+
+    pub(super) fn has(&self, version: Digest) -> bool {
+        self.0.borrow().values().any(|load| load.model.digest == version)
     }
 
     pub(super) fn watch(&self) -> watch::Receiver<BTreeMap<u64, LoadState>> {

@@ -15,6 +15,10 @@ use super::clients::max_clients;
 pub const MAX_VERSIONS: usize = 32;
 /// A user may have all of the agent's thread for this long, and then half of it.
 const BURST: Duration = Duration::from_millis(250);
+/// Looking for a version starts a session here and on the planners, which lasts for seconds even if the digest is
+/// made up, or the request withdrawn. So a user may start this many at once, and then one for each gap.
+const SEARCH_BURST: u32 = 128;
+const SEARCH_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Users(HashMap<u32, Arc<Share>>);
@@ -25,19 +29,37 @@ pub struct Share {
     versions: Semaphore,
     /// When it will have rested for as long as it has worked.
     rested: Mutex<Instant>,
+    /// When a gap will have passed for each search that it has started.
+    searches_paid: parking_lot::Mutex<Instant>,
 }
 
 impl Users {
     pub fn share_of(&mut self, user: u32) -> Arc<Share> {
         self.0.retain(|_, share| Arc::strong_count(share) > 1 || share.is_tired());
         let versions = Semaphore::new((max_clients() / 2).max(MAX_VERSIONS));
-        self.0.entry(user).or_insert_with(|| Share { versions, rested: Instant::now().into() }.into()).clone()
+        let now = Instant::now();
+        self.0
+            .entry(user)
+            .or_insert_with(|| Share { versions, rested: now.into(), searches_paid: now.into() }.into())
+            .clone()
     }
 }
 
 impl Share {
     pub async fn draw(&self, versions: usize) -> SemaphorePermit<'_> {
         self.versions.acquire_many(versions as u32).await.expect("it is never closed")
+    }
+
+    /// Waits until the user may start as many searches as `count` then says. None never waits.
+    pub async fn start_searches(&self, count: impl Fn() -> usize) {
+        while let searches @ 1.. = count() as u32 {
+            let (now, paid) = (Instant::now(), *self.searches_paid.lock());
+            if paid <= now + SEARCH_GAP * SEARCH_BURST {
+                *self.searches_paid.lock() = paid.max(now) + SEARCH_GAP * searches;
+                return;
+            }
+            sleep_until(paid - SEARCH_GAP * (SEARCH_BURST - 1)).await;
+        }
     }
 
     /// Runs a session in turn with the user's others.
@@ -60,7 +82,8 @@ impl Share {
     }
 
     fn is_tired(&self) -> bool {
-        self.rested.try_lock().is_ok_and(|rested| *rested > Instant::now())
+        let now = Instant::now();
+        self.rested.try_lock().is_ok_and(|rested| *rested > now) || *self.searches_paid.lock() > now
     }
 }
 

@@ -104,10 +104,12 @@ impl Session<'_> {
                 self.load(model, with, tier, no_wait, early).await?
             }
             Request::Wait { model, until } => {
+                self.await_searches(&[&model]).await?;
                 let load = Arc::new(Load::follow(&agent.loader, model));
                 self.attend(early::wait(&load, until), || load.progress()).await.context("it hung up")??;
             }
             Request::Describe { model, file } => {
+                self.await_searches(&[&model]).await?;
                 let load = Load::follow(&agent.loader, model);
                 let described = self.attend(early::describe(&load, &file), || load.progress()).await;
                 return Ok(described.context("it hung up")??);
@@ -160,6 +162,12 @@ impl Session<'_> {
         }
     }
 
+    async fn await_searches(&mut self, models: &[&ModelRef]) -> anyhow::Result<()> {
+        let loader = &self.agent.loader;
+        let turn = self.share.start_searches(|| models.iter().filter(|model| loader.is_new(model)).count());
+        self.attend(turn, behind_own_loads).await.context("it hung up")
+    }
+
     async fn load(
         &mut self,
         model: ModelRef,
@@ -177,9 +185,9 @@ impl Session<'_> {
             Some(Tier::Disk) => return Err(bad_request("readers are served only from memory").into()),
         };
         let (agent, asked, name) = (self.agent, Instant::now(), model.short());
-        let waiting =
-            || Progress { waiting_for: Some("this user's other loads".into()), ..Progress::default() };
-        let _drawn = self.attend(self.share.draw(with.len()), waiting).await.context("it hung up")?;
+        let _drawn =
+            self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
+        self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
         let reader = Reader::begin(&agent.loader, model.clone(), with);
         let outcome = self
             .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
@@ -224,6 +232,10 @@ impl Session<'_> {
         }
         Ok(())
     }
+}
+
+fn behind_own_loads() -> Progress {
+    Progress { waiting_for: Some("this user's other loads".into()), ..Progress::default() }
 }
 
 async fn report(progress: impl Fn() -> Progress, replies: &mut Replies<'_>) -> anyhow::Result<()> {

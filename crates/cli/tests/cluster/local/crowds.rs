@@ -75,6 +75,25 @@ fn a_mistyped_digest_does_not_make_a_short_one_ambiguous() -> Result<()> {
 }
 
 #[test]
+fn made_up_digests_that_are_withdrawn_do_not_pile_up() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let began = std::time::Instant::now();
+    host.load(&model)?;
+    for round in 0..20 {
+        let made_up = Vec::from_iter((0..32).map(|at| format!("a@{round:06}{at:06}{:052}", 0)));
+        let mut line = host.connect()?;
+        line.send(json!({"protocol": 1, "op": "load", "model": made_up[0], "with": made_up[1..]}))?;
+        line.0.read_line(&mut String::new())?;
+    }
+    let searches =
+        host.log().lines().filter(|it| it.contains("following a planner") && it.contains("domain")).count();
+    let allowed = 128 + 32 + began.elapsed().as_millis() as usize / 100;
+    assert!((32..=allowed).contains(&searches), "{searches} searches, and {allowed} allowed");
+    host.load(&model).map(drop)
+}
+
+#[test]
 fn a_client_that_keeps_talking_keeps_nobody_off_a_full_socket() -> Result<()> {
     let host = Host::new()?;
     let (a, b, agent) =
