@@ -41,3 +41,4 @@ The next load fetched only the other chunks, and called the file finished. That 
 It does not draw hostile users, manifests, credential helpers, short digests or distant storage, or `run` as process 1.
 
 The same 12 seeds passed once those bugs were fixed, and so did seeds 13 to 30 for 100 s. `scripts/test` plays seed 1 for 40 s.
+Another 54 seeds passed for 100 s each, about 17,700 loads in all: 7101 to 7118 at e39a079, 7301 to 7324 at 89aa6a1, and 7501 to 7512 at 6963245.
