@@ -101,7 +101,10 @@ impl Node {
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
         if self.lines.is_choked && self.lines.are_witnesses_late(BEAT) {
-            meter.note_jam(self.lines.are_witnesses_late(FARTHEST) && self.member.is_crawling(), now);
+            meter.note_jam(
+                self.lines.are_witnesses_late(FARTHEST) && self.member.is_crawling(self.lines.now),
+                now,
+            );
         }
         meter.read(version, now)
     }
@@ -308,7 +311,7 @@ impl Node {
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Heartbeat { .. } | Message::Ping | Message::Pong => {}
-            Message::Probe(_) if !lines.is_jammed => lines.send(conn, Message::Present(lines.standing())),
+            Message::Probe(_) => lines.send(conn, Message::Present(lines.standing())),
             Message::Knock(_) => {
                 lines.set_role(conn, Role::Candidate);
                 lines.send(conn, Message::Present(lines.standing()));

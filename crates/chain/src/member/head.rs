@@ -90,15 +90,16 @@ impl Head {
     }
 
     /// Reads one chunk from our own storage although it is blamed, unless it has failed on that one too.
-    pub fn check_own(&mut self, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) {
+    pub fn check_own(&mut self, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) -> bool {
         let own = self.channels.entry(Source::Storage).or_default();
-        if !self.doubted.contains(chunk)
+        let may_read = !self.doubted.contains(chunk)
             && !needs.restoring.contains(chunk)
-            && !own.backoff.is_resting(lines.now)
-        {
+            && !own.backoff.is_resting(lines.now);
+        if may_read {
             self.granted.remove(chunk);
             needs.fetch(chunk, Source::Storage, &mut own.window, lines);
         }
+        may_read
     }
 
     /// Whether our own storage has yet to answer for the checked chunk.

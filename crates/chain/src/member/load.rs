@@ -10,7 +10,7 @@ use crate::{
     health::{FALLEN, SLOW, StallDetector},
     ms,
     talk::{Lines, LinkStats, Plan},
-    timing::STUCK,
+    timing::{DEAD, IDLE_BEAT, PROOF, STUCK},
     transfer::{Downloader, Needs, Window},
 };
 
@@ -79,6 +79,20 @@ impl Load {
         (self.is_running, self.ceiling) = (false, None);
         self.downloader.set_feeds(&[], &self.needs, lines);
         self.head.stop();
+    }
+
+    pub fn check_own(&mut self, chunk: ChunkId, lines: &mut Lines) {
+        if self.head.check_own(chunk, &mut self.needs, lines) {
+            self.downloader.withdraw(chunk);
+        }
+    }
+
+    /// Whether a fetch is as late as a deep queue would make it. Storage may be that slow by itself.
+    pub fn is_held_up(&self, now: Time) -> bool {
+        let is_late = |window: &Window, by| window.oldest().is_some_and(|(_, asked)| asked + by < now);
+        let for_storage = if self.downloader.windows().next().is_some() { PROOF } else { DEAD };
+        self.downloader.windows().any(|window| is_late(window, IDLE_BEAT))
+            || self.head.windows().any(|window| is_late(window, for_storage))
     }
 
     pub fn is_fetching(&self) -> bool {

@@ -12,18 +12,24 @@ pub struct ManifestFetcher {
     source: Option<Source>,
     /// When to ask storage unbidden.
     fallback: Time,
+    /// The same, however often the planner sends us to another peer.
+    deadline: Time,
     fallbacks: u32,
     failures: u32,
 }
 
 impl ManifestFetcher {
     pub fn new(now: Time) -> Self {
-        Self { fallback: now + PATIENCE, ..Self::default() }
+        Self { fallback: now + PATIENCE, deadline: now + PATIENCE * 2, ..Self::default() }
     }
 
     pub fn fetch(&mut self, source: Source, lines: &mut Lines) {
         if self.source.replace(source) != Some(source) {
-            self.fallback = lines.now + PATIENCE * (1 << self.fallbacks.min(4));
+            let patience = PATIENCE * (1 << self.fallbacks.min(4));
+            self.fallback = lines.now + patience;
+            if source == Source::Storage {
+                self.deadline = lines.now + patience * 2;
+            }
             lines.act(Action::FetchManifest(source));
         }
     }
@@ -39,7 +45,7 @@ impl ManifestFetcher {
     }
 
     pub fn tick(&mut self, lines: &mut Lines) {
-        if self.fallback <= lines.now && self.source != Some(Source::Storage) {
+        if self.fallback.min(self.deadline) <= lines.now && self.source != Some(Source::Storage) {
             self.fallbacks += u32::from(self.source.is_some());
             self.fetch(Source::Storage, lines);
         }

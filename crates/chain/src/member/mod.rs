@@ -79,10 +79,11 @@ impl Member {
         &self.traffic
     }
 
-    /// Whether what we have asked for comes at a sliver of our peak rate.
-    pub fn is_crawling(&self) -> bool {
-        let Traffic { is_trickling, capacity, peaks, in_flight, .. } = self.traffic;
-        in_flight > 0 && (is_trickling || capacity < peaks.link as f64 * FALLEN)
+    /// Whether what we have asked for comes late, and at a sliver of our peak rate.
+    pub fn is_crawling(&self, now: Time) -> bool {
+        let Traffic { is_trickling, capacity, peaks, .. } = self.traffic;
+        self.load.as_ref().is_some_and(|load| load.is_held_up(now))
+            && (is_trickling || capacity < peaks.link as f64 * FALLEN)
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -203,7 +204,7 @@ impl Member {
 
     pub fn is_flapping(&self, lines: &Lines) -> bool {
         self.load.as_ref().is_some_and(|load| {
-            load.is_running && !load.is_fetching() && load.stall_detector.is_flapping(lines.now)
+            load.is_running && self.traffic.in_flight == 0 && load.stall_detector.is_flapping(lines.now)
         })
     }
 
@@ -309,7 +310,12 @@ impl Member {
         }
         if let Some(load) = &mut self.load {
             load.head.only_borrows = self.blame.is_some();
-            self.follower.ask(load.pump(&self.traffic, lines));
+            let has_lapsed = self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now));
+            if has_lapsed {
+                load.head.stop();
+            }
+            let wanted = load.pump(&self.traffic, lines);
+            self.follower.ask(if has_lapsed { 0 } else { wanted });
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.uploader.flush(load.is_running.then(|| load.needs.left()), lines);
         }
@@ -376,7 +382,7 @@ impl Member {
                 if load.needs.wanted.contains(chunk) {
                     load.head.check(chunk);
                     if is_repeated && self.blame.as_ref().is_some_and(|blame| blame.spares(chunk)) {
-                        load.head.check_own(chunk, &mut load.needs, lines);
+                        load.check_own(chunk, lines);
                     }
                 }
             }
@@ -412,9 +418,8 @@ impl Member {
                     _ => None,
                 };
                 if let Some(chunk) = failed.or(load.needs.wanted.without(&load.needs.restoring).min()) {
-                    load.head.stop();
                     load.head.check(chunk);
-                    load.head.check_own(chunk, &mut load.needs, lines);
+                    load.check_own(chunk, lines);
                 }
             }
             // A manifest fetcher has kept trying its own storage.

@@ -30,11 +30,11 @@ impl Probe {
         self.knock.take_if(|knock| *knock == conn).into_iter().for_each(|conn| lines.close(conn));
     }
 
-    /// Knocks while the lender is late. One that hangs up has stood aside, and gives no answer either.
+    /// Knocks while the lender is late.
     pub fn has_failed(&mut self, lender: Addr, is_late: bool, lines: &mut Lines) -> bool {
-        if let Some(conn) = self.knock.take_if(|_| {
+        if let Some(conn) = self.knock.take_if(|knock| {
             !is_late
-                || lines.waited_for_answer(self.knocked) > PROOF * 2
+                || lines.waited_for_answer(self.knocked) > PROOF * 2 + lines.round_trip_of(*knock) * 8
                 || lines.has_stopped(lender, self.knocked)
         }) {
             lines.close(conn);

@@ -69,11 +69,12 @@ impl DomainPlanner {
     }
 
     pub fn handle_member(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        let returned = if let Message::Report(report) = &message {
-            report.returned.clone()
-        } else {
-            ChunkSet::default()
-        };
+        let mut returned = ChunkSet::default();
+        if let Message::Report(report) = &message {
+            returned.clone_from(&report.returned);
+            // The fleet planner holds a census only of what it takes us to have had.
+            self.credit(report.lost.common(&self.follower.state().trapped));
+        }
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
@@ -121,7 +122,11 @@ impl DomainPlanner {
             self.roster.call_roll(members, lines);
         }
         self.roster.recount();
-        if self.roster.is_deserted() || (mem::take(&mut self.is_dismissed) && self.want() == Want::Nothing) {
+        // One who wants the version may still be on its way to us.
+        let is_settled = !self.is_sought || self.roster.roll_call.is_complete();
+        if self.roster.is_deserted()
+            || (is_settled && mem::take(&mut self.is_dismissed) && self.want() == Want::Nothing)
+        {
             self.roster.dismiss(lines);
             self.follower.leave(lines);
             lines.close_all(Role::Border);

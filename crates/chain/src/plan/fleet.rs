@@ -222,6 +222,24 @@ impl FleetPlanner {
         self.roster.grants.pool = pool;
     }
 
+    /// A domain's lenders read for another only once it knows, and never what it may have been granted too.
+    fn withhold_lenders(&mut self, permits: &mut BTreeMap<Addr, Permit>, lines: &mut Lines) {
+        let mut elsewhere = self.roster.trapped();
+        elsewhere.add_all(&self.roster.held);
+        for (&addr, permit) in permits.iter_mut().filter(|(_, permit)| !permit.lenders.is_empty()) {
+            let may_borrow =
+                self.roster.grants.granted_to(addr).is_disjoint(&elsewhere) || !self.can_anyone_read();
+            permit.lenders.retain(|lender| {
+                let home = self.roster.present().find(|home| home.state.lenders.contains(lender));
+                let Some(home) = home.filter(|home| home.addr != addr) else { return true };
+                if may_borrow && !home.state.is_lending && self.lending.insert(home.addr) {
+                    self.roster.command(home.addr, Command::Lend(true), lines);
+                }
+                may_borrow && home.state.is_lending
+            });
+        }
+    }
+
     fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
         let ring = Ring::new(self.roster.entries.values());
         let loaders = ring.loaders();
@@ -252,15 +270,7 @@ impl FleetPlanner {
         // If every loader blames its storage, one of them still has to borrow.
         let mut permits =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
-        for home in self.roster.present().filter(|home| !home.state.is_lending) {
-            let abroad = permits.iter_mut().filter(|(addr, _)| **addr != home.addr);
-            let withheld = abroad.map(|(_, permit)| {
-                permit.lenders.extract_if(.., |lender| home.state.lenders.contains(lender)).count()
-            });
-            if withheld.sum::<usize>() > 0 && self.lending.insert(home.addr) {
-                self.roster.command(home.addr, Command::Lend(true), lines);
-            }
-        }
+        self.withhold_lenders(&mut permits, lines);
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);

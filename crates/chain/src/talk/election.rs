@@ -24,12 +24,15 @@ pub struct Election {
     widened: Time,
 }
 
+#[derive(Default)]
 struct Knock {
     conn: Option<ConnId>,
     at: Time,
     /// An earlier one went unanswered, so this is not waited for.
     is_repeated: bool,
     answer: Option<Standing>,
+    /// A grant may still be on its way, which must not be taken for an answer to our joining again.
+    is_leaving: bool,
 }
 
 impl Election {
@@ -37,11 +40,18 @@ impl Election {
         Self { level, knocks: BTreeMap::new(), stranger: None, widened: Time::ZERO }
     }
 
-    pub fn handle_answer(&mut self, conn: ConnId, standing: Standing) {
-        self.knocks
-            .values_mut()
-            .filter(|knock| knock.conn == Some(conn))
-            .for_each(|k| k.answer = Some(standing));
+    pub fn handle_message(&mut self, conn: ConnId, message: &Message) {
+        let Some(knock) = self.knocks.values_mut().find(|knock| knock.conn == Some(conn)) else { return };
+        match *message {
+            Message::Present(standing) => knock.answer = Some(standing),
+            Message::Leave => knock.is_leaving = false,
+            _ => {}
+        }
+    }
+
+    pub fn leave(&mut self, conn: ConnId, lines: &mut Lines) {
+        lines.send(conn, Message::Leave);
+        self.knocks.values_mut().for_each(|knock| knock.is_leaving |= knock.conn == Some(conn));
     }
 
     /// One that had answered gets a fresh chance.
@@ -58,7 +68,7 @@ impl Election {
             return lines.close(conn);
         }
         lines.set_role(conn, Role::Follower(self.level));
-        let knock = Knock { conn: Some(conn), at: lines.now, is_repeated: false, answer: None };
+        let knock = Knock { conn: Some(conn), at: lines.now, ..Knock::default() };
         self.knocks.insert(by, knock).and_then(|old| old.conn).into_iter().for_each(|old| lines.close(old));
     }
 
@@ -107,7 +117,7 @@ impl Election {
         if last.is_none_or(|knock| knock.conn.is_none() && knock.at + ANSWER * 2 < lines.now) {
             let conn = Some(lines.open(Role::Follower(self.level), addr, Message::Knock(self.level)));
             self.knocks
-                .insert(addr, Knock { conn, at: lines.now, is_repeated: last.is_some(), answer: None });
+                .insert(addr, Knock { conn, at: lines.now, is_repeated: last.is_some(), ..Knock::default() });
         }
         &self.knocks[&addr]
     }
@@ -116,6 +126,6 @@ impl Election {
 impl Knock {
     /// Chains keep running without a planner, so there is no hurry to replace one.
     fn live(&self, lines: &Lines) -> Option<(ConnId, Standing)> {
-        self.conn.filter(|&conn| lines.overdue(conn) <= IDLE_BEAT).zip(self.answer)
+        self.conn.filter(|&conn| lines.overdue(conn) <= IDLE_BEAT && !self.is_leaving).zip(self.answer)
     }
 }

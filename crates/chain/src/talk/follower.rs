@@ -54,9 +54,7 @@ impl Follower {
 
     /// Returns the message if it is our planner's.
     pub fn handle_message(&mut self, conn: ConnId, message: Message) -> Option<Message> {
-        if let Message::Present(standing) = message {
-            self.election.handle_answer(conn, standing);
-        }
+        self.election.handle_message(conn, &message);
         self.planner.filter(|&(_, line)| line == conn)?;
         // A planner that hears nobody else cannot know that nobody can help.
         let is_given_up = self.is_alone() && matches!(message, Message::Command(Command::GiveUp));
@@ -97,9 +95,10 @@ impl Follower {
         else {
             return false;
         };
-        self.send(Message::Leave, lines);
-        self.has_lost_planner |=
-            self.planner.replace(winner).is_some_and(|(_, old)| lines.overdue(old) > IDLE_BEAT);
+        if let Some((_, old)) = self.planner.replace(winner).filter(|&(_, old)| lines.role(old).is_some()) {
+            self.has_lost_planner |= lines.overdue(old) > IDLE_BEAT;
+            self.election.leave(old, lines);
+        }
         lines.note(Note::Following { level: self.level, planner: winner.0 });
         true
     }

@@ -282,7 +282,12 @@ impl Lines {
             conn.peer = Some(peer);
         }
         if let Some(peer) = conn.peer.filter(|_| conn.is_witness() || conn.twin.is_some()) {
-            self.heard.insert(peer, (self.now, conn.liveness.round_trip().unwrap_or_default()));
+            let (heard, round_trip) = self.heard.entry(peer).or_default();
+            *heard = self.now;
+            *round_trip = match message {
+                Message::Present(Standing::Aside) => FARTHEST,
+                _ => conn.liveness.round_trip().unwrap_or(*round_trip),
+            };
             if let Message::Present(Standing::Fallen) = message {
                 self.failed.insert(peer, self.now);
             }

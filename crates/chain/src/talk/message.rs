@@ -62,7 +62,7 @@ pub enum Message {
         spent: ChunkSet,
     },
     Report(Box<Report>),
-    /// From a follower that has found another planner. The line stays open, and it may join again.
+    /// From a follower that has found another planner. The line stays open, and once this is echoed it may join again.
     Leave,
     Command(Command),
 

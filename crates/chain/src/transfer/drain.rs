@@ -56,9 +56,9 @@ impl Drain {
     }
 }
 
-/// Bytes in flight that fill a link which has not fallen, even if its round trip grows to two beats.
-pub fn ballast(traffic: &Traffic) -> f64 {
-    sliver(traffic) * (BEAT * 2).as_secs_f64()
+/// Bytes in flight that fill a link which has not fallen, even if our requests wait in someone else's queue.
+pub fn ballast(traffic: &Traffic, round_trip: Time) -> f64 {
+    sliver(traffic) * (BEAT * 2 + round_trip.min(IDLE_BEAT)).as_secs_f64()
 }
 
 fn sliver(traffic: &Traffic) -> f64 {

@@ -156,7 +156,7 @@ impl Upstream {
         if let Some(conn) = self.conn {
             self.drain.tick(is_trickling && self.is_backlogged(lines), traffic, conn, lines);
         }
-        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::ballast(traffic));
+        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::ballast(traffic, round_trip));
         match self.conn {
             None if !self.is_retired => self.subscribe(needs, lines),
             Some(conn) if lines.overdue(conn) >= IDLE_BEAT => {

@@ -132,6 +132,7 @@ impl Roster {
             Message::Leave => {
                 self.handle_closed(conn);
                 lines.set_role(conn, Role::Candidate);
+                lines.send(conn, Message::Leave);
             }
             _ => {}
         }
@@ -275,6 +276,8 @@ impl Roster {
         entry.have.add_all(&report.gained);
         entry.have.remove_all(&report.lost);
         entry.unanswered_censuses = entry.unanswered_censuses.saturating_sub(report.answers);
+        // Another may have fetched these since the last census.
+        self.lost.add_all(&entry.trapped.common(&report.lost));
         entry.trapped.remove_all(&report.lost);
         if !entry.trapped.is_disjoint(&report.returned) {
             entry.trapped.remove_all(&report.returned.without(&entry.have));

@@ -99,7 +99,9 @@ impl RollCall {
             lines.has_stopped(addr, lines.now.saturating_sub(PENALTY))
                 || self.has_failed(addr, call.first_at, lines)
         };
-        self.is_complete |= self.absent.iter().all(has_failed);
+        // A member that comes later reads nothing until it has joined. A domain may, under a planner of its own.
+        self.is_complete =
+            (self.is_complete && self.level == Level::Domain) || self.absent.iter().all(has_failed);
         // Missing a domain only costs a second copy, so the fleet planner is less patient.
         // A domain whose planner refuses us has lost it, and its deputy is about to call.
         let (for_silent, for_present, for_refusing) = match self.level {
