@@ -4,23 +4,6 @@
 //! its [`Action`]s. It sees chunk numbers only: the bytes travel around it, and are checked there,
 //! so no plan, however stale or wrong, can give a reader a wrong byte. All its state is soft.
 
-/// Experiments only: `K=name,other=0.5` in the environment.
-macro_rules! k {
-    ($name:literal) => {
-        k!($name, 0.0) != 0.0
-    };
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<Option<f64>> = std::sync::OnceLock::new();
-        VALUE.get_or_init(|| $crate::knob($name)).unwrap_or($default)
-    }};
-}
-
-fn knob(name: &str) -> Option<f64> {
-    let all = std::env::var("K").unwrap_or_default();
-    let mut pairs = all.split(',').map(|it| it.split_once('=').unwrap_or((it, "1")));
-    pairs.find(|(key, _)| *key == name).and_then(|(_, value)| value.parse().ok())
-}
-
 mod event;
 mod health;
 mod lanes;

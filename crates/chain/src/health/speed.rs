@@ -50,7 +50,7 @@ impl Speed {
     /// As if the link had just kept up this speed.
     pub fn presumed(speed: f64, chunk_bytes: u32) -> Self {
         let mut presumed = Self { chunk_bytes: chunk_bytes.into(), ..Self::default() };
-        if !k!("presumed") && speed > 0.0 {
+        if speed > 0.0 {
             presumed.bytes = presumed.span_bytes(speed);
             presumed.seconds = presumed.bytes / speed;
         }
@@ -99,7 +99,7 @@ impl Speed {
 
     /// A wait for one chunk that fills the whole span of time leaves only the span of chunks to remember.
     fn after(mut self, now: Time) -> Self {
-        if !k!("after") && self.waited(now) > SPAN && self.bytes > self.span_bytes(0.0) {
+        if self.waited(now) > SPAN && self.bytes > self.span_bytes(0.0) {
             let share = self.span_bytes(0.0) / self.bytes;
             (self.bytes, self.seconds) = (self.bytes * share, self.seconds * share);
         }

@@ -55,7 +55,6 @@ pub struct Grade {
     health: Health,
     /// Since when they have earned it another.
     differs_since: Option<Time>,
-    evidence: Time,
 }
 
 impl Grade {
@@ -65,18 +64,6 @@ impl Grade {
 
     /// The grade changes once it has differed for as long as the finding asks.
     pub fn update(&mut self, (health, after): (Health, Time), lines: &Lines) {
-        if k!("leaky") {
-            let tick = crate::Node::TICK;
-            self.evidence = if health != self.health {
-                self.evidence + tick
-            } else {
-                self.evidence.saturating_sub(tick.mul_f64(k!("leaky", 1.0)))
-            };
-            if health != self.health && self.evidence >= after {
-                (self.health, self.evidence) = (health, Time::ZERO);
-            }
-            return;
-        }
         self.differs_since = (health != self.health).then(|| self.differs_since.unwrap_or(lines.now));
         if self.differs_since.take_if(|since| lines.waited(*since) >= after).is_some() {
             self.health = health;
@@ -107,11 +94,7 @@ impl OutlierDetector {
                 detector.fastest = detector.fastest.max(stats.speed.min(stats.receiving) as f64);
                 (has_loaders, is_anyone_starved) = (true, is_anyone_starved || !stats.has_backlog);
                 detector.potential = detector.potential.max(stats.potential as f64);
-                if !k!("fastpat") {
-                    detector.patience = detector.patience.max(ms(stats.patience_ms.into()));
-                } else if stats.speed.min(stats.receiving) as f64 >= detector.fastest {
-                    detector.patience = ms(stats.patience_ms.into());
-                }
+                detector.patience = detector.patience.max(ms(stats.patience_ms.into()));
                 if let Some(upstream) = stats.waiting_on {
                     *detector.awaited.entry(upstream).or_default() |= stats.is_stalled;
                 }
@@ -119,7 +102,7 @@ impl OutlierDetector {
         }
         // A loader that waits for a slow one's chunks shows no rate, just when it is most needed as a yardstick.
         *peak = if has_loaders { peak.max(detector.fastest) } else { 0.0 };
-        if !k!("peak") && (is_anyone_starved || k!("allpeak")) {
+        if is_anyone_starved {
             detector.fastest = *peak;
         }
         detector
@@ -140,16 +123,7 @@ impl OutlierDetector {
             _ if is_loading => self.grade_loader(addr, stats, share, was),
             _ => self.grade_holder(addr, stats, share, was),
         };
-        (
-            health,
-            if k!("once") && is_loading && stats.has_backlog && health > was {
-                BEAT.mul_f64(k!("once", 1.0))
-            } else if health > was {
-                self.patience.div_f64(1.0 - share)
-            } else {
-                BEAT * 2
-            },
-        )
+        (health, if health > was { self.patience.div_f64(1.0 - share) } else { BEAT * 2 })
     }
 
     /// With work waiting between two idle links, one of them has failed, and it need not be known which. Nor can a
@@ -165,8 +139,7 @@ impl OutlierDetector {
 
     fn grade_loader(&self, addr: Addr, stats: &LinkStats, share: f64, was: Health) -> Health {
         // It knows that its own link is the limit. If it went ungraded, the mate who waits for it would take the blame.
-        let is_in_the_way =
-            !k!("inway") && stats.has_any_backlog && stats.waiting_on.is_none() && self.is_awaited(addr);
+        let is_in_the_way = stats.has_any_backlog && stats.waiting_on.is_none() && self.is_awaited(addr);
         match () {
             _ if !stats.has_backlog && !is_in_the_way && was == Health::Good => Health::Good,
             _ if share < SLOW / 2.0 => Health::Slow,
@@ -181,7 +154,7 @@ impl OutlierDetector {
             && stats.peaks.uplink > 0
             && stats.speed as f64 >= stats.peaks.uplink as f64 * SLOW;
         let is_wanted = was >= Health::Slow || self.is_awaited(addr);
-        if is_wanted && share < SLOW && (k!("usual") || !is_usual) { Health::Slow } else { Health::Good }
+        if is_wanted && share < SLOW && !is_usual { Health::Slow } else { Health::Good }
     }
 }
 

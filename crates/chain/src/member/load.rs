@@ -142,21 +142,12 @@ impl Load {
         let mut ask = 0;
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
-        if backlog <= read_ahead || (self.needs.first.is_some() && !k!("eread")) {
+        if backlog <= read_ahead || self.needs.first.is_some() {
             ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
             self.head
                 .windows()
                 .flat_map(Window::chunks)
                 .for_each(|(chunk, _)| self.downloader.withdraw(chunk));
-        }
-        if k!("horizon") && self.needs.first.is_some() {
-            let lead =
-                self.needs.have.max().unwrap_or(0).saturating_sub(self.needs.wanted.min().unwrap_or(0));
-            let is_ahead = f64::from(lead)
-                > self.needs.chunks_in(Time::from_secs_f64(k!("horizon", 1.0)), traffic.capacity);
-            if is_ahead && traffic.receiving > traffic.capacity * k!("full", 0.7) {
-                ask = 0;
-            }
         }
         self.downloader.pump(&mut self.needs, traffic, lines);
         self.downloader.poll_hurry(&self.needs, lines);
@@ -184,7 +175,7 @@ impl Load {
 
         let sources = self.downloader.backlogged(lines).count() + usize::from(self.head.is_backlogged(lines));
         self.ceiling = self.ceiling.filter(|ceiling| traffic.speed * SLOW < *ceiling);
-        if !k!("ceiling") && sources > 1 {
+        if sources > 1 {
             self.ceiling = Some(traffic.speed);
         }
     }
@@ -198,9 +189,8 @@ impl Load {
         // Far below our ceiling, the limit is no longer known to be ours.
         let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
         // Our requests queue behind what we send.
-        let is_sending_flat_out = !k!("flatout")
-            && traffic.sending >= potential * SLOW
-            && traffic.sending * SLOW > traffic.receiving;
+        let is_sending_flat_out =
+            traffic.sending >= potential * SLOW && traffic.sending * SLOW > traffic.receiving;
         LinkStats {
             potential: potential as u64,
             patience_ms: self.needs.patience(traffic).as_millis() as u16,
@@ -233,8 +223,7 @@ impl Load {
     /// A node with no peak rate may still have seen one upstream do far better than all of them together.
     fn is_trickling(&self, traffic: &Traffic, now: Time) -> bool {
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
-        traffic.is_trickling
-            || (!k!("shown") && is_alone && traffic.speed < self.downloader.best_speed(now) * FALLEN)
+        traffic.is_trickling || (is_alone && traffic.speed < self.downloader.best_speed(now) * FALLEN)
     }
 
     fn windows(&self) -> impl Iterator<Item = &Window> {

@@ -278,21 +278,6 @@ impl Member {
             load.downloader.handle_setback(lines.now);
         }
         load.tick(&self.traffic, lines);
-        if k!("trace") && load.is_running && (lines.now.as_millis() / 50) % 5 == 0 {
-            let t = &self.traffic;
-            eprintln!(
-                "T {:.2} {} left={} rx={:.1} tx={:.1} sp={:.1} grant={} reads={} {}",
-                std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(),
-                lines.me.ip(),
-                load.needs.left(),
-                t.receiving / 1e6,
-                t.sending / 1e6,
-                t.speed / 1e6,
-                load.head.granted.len(),
-                load.head.windows().map(|w| w.len()).sum::<usize>(),
-                load.downloader.trace(&load.needs, t, lines.now)
-            );
-        }
         let stats = if load.is_running { load.stats(stats, &self.traffic, lines) } else { stats };
         // A link that waits for our CPU shows nothing of itself.
         self.follower

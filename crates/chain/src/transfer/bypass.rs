@@ -20,19 +20,15 @@ pub fn is_needed(standby: &Upstream, all: &[Upstream], traffic: &Traffic, now: T
     if feed.distance > furthest.max(1) && ways_in.all(|primary| primary.fault().is_none()) {
         return false;
     }
-    if k!("need") {
-        return true;
-    }
     // A slow node in another domain pays back what it takes from our exit there.
-    if !k!("payback") && feed.distance > 0 && capacity < traffic.speed * SLOW {
+    if feed.distance > 0 && capacity < traffic.speed * SLOW {
         return true;
     }
     let mut alike =
         primaries().filter(|primary| (primary.feed().distance > 0) == (feed.distance > 0)).peekable();
     let is_chain_slow =
         alike.peek().is_none() || alike.any(|primary| primary.speed(traffic.memory, now) < capacity * SLOW);
-    (k!("chainslow") || is_chain_slow)
-        && (k!("short") || traffic.receiving - standby_rate(all, traffic, now) < capacity * SHORT)
+    is_chain_slow && traffic.receiving - standby_rate(all, traffic, now) < capacity * SHORT
 }
 
 /// What an operator is told.

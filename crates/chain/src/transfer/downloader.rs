@@ -93,9 +93,7 @@ impl Downloader {
 
     /// Offers a chunk whose fetch has failed to every upstream that has it.
     pub fn retry(&mut self, chunk: ChunkId, needs: &Needs) {
-        if !k!("failed") {
-            self.failed.insert(chunk);
-        }
+        self.failed.insert(chunk);
         self.upstreams.iter_mut().for_each(|upstream| upstream.restore(chunk, needs));
     }
 
@@ -145,10 +143,8 @@ impl Downloader {
             // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
             let upstream = &self.upstreams[place];
             let spare = upstream.allowance().limit.unwrap_or(0) as f64;
-            is_stopped[kind] |= !k!("stopped")
-                && is_standby
-                && !upstream.window().is_empty()
-                && upstream.window().speed(now) < spare / 2.0;
+            is_stopped[kind] |=
+                is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -183,8 +179,7 @@ impl Downloader {
                 ),
                 backlog => (backlog < well_fed || backlog > well_fed * 2.0).then_some(backlog < well_fed),
             };
-            let is_eager = if k!("eager") { Some(true) } else { is_eager };
-            let is_late = !k!("overdue") && self.is_late(upstream, storage, needs, traffic, lines);
+            let is_late = self.is_late(upstream, storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
             upstream.tick(is_trickling, traffic, needs, lines);
             is_eager.into_iter().for_each(|is_eager| upstream.set_eager(is_eager, lines));
@@ -211,12 +206,9 @@ impl Downloader {
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
         let is_ring = |up: &&Upstream| {
             up.feed().distance == 0
-                && (up.feed().is_meshed
-                    || (up.is_primary() && (k!("underused") || up.allowance().is_underused)))
+                && (up.feed().is_meshed || (up.is_primary() && up.allowance().is_underused))
         };
-        self.backlogged(lines)
-            .filter(is_ring)
-            .any(|up| up.allowance().capacity as f64 * k!("outpace", SLOW) > traffic.speed)
+        self.backlogged(lines).filter(is_ring).any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -231,8 +223,7 @@ impl Downloader {
     /// A fetch that has outlived the stall limit is slow, but getting somewhere. That explains silence
     /// from other peers, and does not explain garbage.
     pub fn is_crawling(&self, now: Time) -> bool {
-        !k!("crawling")
-            && !self.upstreams.iter().any(Upstream::is_spoiling)
+        !self.upstreams.iter().any(Upstream::is_spoiling)
             && self.windows().filter_map(Window::oldest).any(|(_, asked)| now - asked > STALL + ANSWER)
     }
 
@@ -258,33 +249,6 @@ impl Downloader {
             bypassed: self.bypass.reason(upstream.feed().from).map(|why| why.name().into()),
         };
         self.upstreams.iter().filter(|upstream| !upstream.is_retired()).map(status).collect()
-    }
-
-    pub fn trace(&self, needs: &Needs, t: &Traffic, now: Time) -> String {
-        let ups: Vec<_> = self
-            .upstreams
-            .iter()
-            .map(|u| {
-                format!(
-                    "[{} r{}d{}{} {:.1} rdy{} w{} l{}]",
-                    u.feed().from.ip(),
-                    u.feed().rank,
-                    u.feed().distance,
-                    if u.feed().is_meshed { "M" } else { "" },
-                    u.window().rate(t.memory, now) / 1e6,
-                    u.ready().len(),
-                    u.window().len(),
-                    u.allowance().limit.map_or("-".into(), |l| format!("{:.1}", l as f64 / 1e6))
-                )
-            })
-            .collect();
-        format!(
-            "first={:?} low={:?} way={} {}",
-            needs.first.as_ref().map(|f| f.without(&needs.have).len()),
-            needs.wanted.min(),
-            self.urgency.is_giving_way() as u8,
-            ups.join("")
-        )
     }
 
     fn find(&self, peer: Addr) -> Option<usize> {
@@ -314,7 +278,7 @@ impl Downloader {
         let others = || self.upstreams.iter().filter(|other| other.feed().from != feed.from);
         // With several links in use, each should carry what no other has.
         let mut rare = ChunkSet::default();
-        if !k!("rare") && (feed.is_meshed || self.bypass.is_on() || feed.distance > 1) {
+        if feed.is_meshed || self.bypass.is_on() || feed.distance > 1 {
             rare = from.ready().clone();
             others()
                 .filter(|other| !other.allowance().is_zero())
@@ -324,23 +288,19 @@ impl Downloader {
         let picker = self.picker(from, needs, traffic, lines);
         let chunk = match &needs.first {
             // Storage is read far ahead of the links, so what it has just given would put off what the reader needs.
-            Some(first) if k!("esole") => picker.pick(from, [first].into_iter().chain(urgent).chain([&rare])),
             Some(first) => picker.pick(from, [first].into_iter().chain(urgent)),
             None => picker.pick(from, [from.sole()].into_iter().chain(urgent).chain([&rare])),
         }?;
 
         // What a nearer upstream has must not cross a site's link.
         let is_nearer = |other: &&Upstream| other.is_primary() && other.feed().distance < feed.distance;
-        let is_at_hand = !k!("athand")
-            && feed.distance > 1
+        let is_at_hand = feed.distance > 1
             && others()
                 .filter(is_nearer)
                 .any(|other| other.is_usable(lines) && other.ready().contains(chunk));
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
-        let is_in_the_way = !k!("canwait")
-            && self.urgency.can_wait(chunk)
-            && from.window().len() > 1
-            && !from.window().has_room(-1.0, now);
+        let is_in_the_way =
+            self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
         (!is_at_hand && !is_in_the_way).then_some(chunk)
     }
 
@@ -355,9 +315,9 @@ impl Downloader {
             _ if is_shared => Picker::Random(lot()),
             // The node that goes around us starts at the old end, so what we relay is not what it has fetched already.
             _ if self.urgency.is_giving_way() && self.is_outpaced(traffic, lines) => {
-                if needs.first.is_some() || k!("batches") { Picker::Highest } else { Picker::Newest }
+                if needs.first.is_some() { Picker::Highest } else { Picker::Newest }
             }
-            _ if needs.first.is_some() || k!("batches") => Picker::Lowest,
+            _ if needs.first.is_some() => Picker::Lowest,
             _ => Picker::Oldest,
         }
     }
@@ -389,7 +349,7 @@ impl Downloader {
                 self.upstreams.iter().filter(|up| up.is_usable(lines) && up.can_serve(chunk, needs));
             waited > STALL && able.any(|up| is_overdue(waited, reads, up.window(), Time::ZERO, lines.now))
         };
-        !k!("replace") && !reads.is_empty() && reads.chunks().all(is_replaceable)
+        !reads.is_empty() && reads.chunks().all(is_replaceable)
     }
 
     /// Tells an upstream that is behind what it should fetch first.
@@ -401,7 +361,7 @@ impl Downloader {
             // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
             let imports =
                 self.upstreams.iter().filter(|import| import.is_primary() && import.feed().distance > 0);
-            for import in imports.filter(|_| !k!("imports") && upstream.feed().distance == 0) {
+            for import in imports.filter(|_| upstream.feed().distance == 0) {
                 awaited.remove_all(&import.feed().lane.select(&awaited.without(&needs.covered)));
             }
             awaited

@@ -60,7 +60,7 @@ impl Needs {
 
     /// How much time a slow node may cost before anything is done about it: a hiccup, and a hundredth of what is left.
     pub fn patience(&self, traffic: &Traffic) -> Time {
-        BEAT.mul_f64(k!("pat", 1.0)) + (self.time_left(traffic) / 100).min(IDLE_BEAT).mul_f64(k!("pat", 1.0))
+        BEAT + (self.time_left(traffic) / 100).min(IDLE_BEAT)
     }
 
     pub fn mean_chunk_bytes(&self) -> f64 {

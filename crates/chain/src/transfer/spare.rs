@@ -52,7 +52,6 @@ impl Allowance {
             all.iter().filter(|other| other.feed.is_standby() && precedence(other) < precedence(claim));
         let limit = match claim.feed {
             Feed { is_meshed: true, .. } | Feed { rank: 0, distance: 0, .. } => None,
-            Feed { rank: 0, .. } if k!("due") => None,
             Feed { rank: 0, .. } => {
                 Some(spare.max(due(claim))).filter(|&limit| limit < capacity * (1.0 - NOISE))
             }

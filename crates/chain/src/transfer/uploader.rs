@@ -53,7 +53,7 @@ impl Uploader {
     ) {
         let old = self.subscribers.get(&conn);
         let is_new_primary = feed.is_primary() && old.is_none_or(|old| !old.feed.is_primary());
-        if !k!("newprimary") && is_new_primary && feed.lane.share() > 0.5 {
+        if is_new_primary && feed.lane.share() > 0.5 {
             (self.shortfall, self.is_open) = Default::default();
         }
         let subscriber = Subscriber {
@@ -95,7 +95,7 @@ impl Uploader {
             claims.map(|claim| claim.rate / traffic.capacity)
         };
         let (primaries, standby) = (shares(true).sum(), shares(false).fold(0.0, f64::max));
-        let is_on_trial = !k!("trial") && self.trial.poll(primaries, standby, traffic.memory, now);
+        let is_on_trial = self.trial.poll(primaries, standby, traffic.memory, now);
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = Allowance::of(claim, &claims, traffic);
             subscriber.allowance.is_underused = self.is_open;
@@ -119,7 +119,7 @@ impl Uploader {
             self.subscribers.values_mut().filter(|subscriber| subscriber.feed.lane.contains(chunk))
         {
             subscriber.unsent.insert(chunk);
-            if is_sole && !k!("sole") {
+            if is_sole {
                 subscriber.unsent_sole.insert(chunk);
             }
         }

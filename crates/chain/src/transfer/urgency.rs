@@ -21,6 +21,9 @@ use crate::{
 
 /// Bounds a message. The least urgent are merged into one.
 const MAX_LACKS: usize = 12;
+/// An early load gives way once it is behind by one of these shares of the version: the first after a setback of its
+/// own, and the second whatever the cause.
+const EARLY_SHARES: (u32, u32) = (10, 5);
 
 #[derive(Default)]
 pub struct Urgency {
@@ -43,14 +46,12 @@ impl Urgency {
 
     pub fn refresh(&mut self, needs: &Needs, now: Time) {
         self.heard.retain(|_, (at, _)| now < *at + IDLE_BEAT);
-        #[allow(non_snake_case)]
-        let EARLY = (k!("e0", 10.0) as u32, k!("e1", 5.0) as u32);
         let mut heard: Vec<_> = self.heard.values().flat_map(|(_, lacks)| lacks).collect();
-        let has_setback = k!("setback") || self.setback.is_some_and(|at| now < at + STALL);
+        let has_setback = self.setback.is_some_and(|at| now < at + STALL);
         let least = match () {
             // Once it has begun to give way, it has chunks to go back for in any case.
-            _ if k!("least") || needs.first.is_none() || self.is_giving_way() => 0,
-            _ => needs.manifest.chunk_count() / if has_setback { EARLY.0 } else { EARLY.1 },
+            _ if needs.first.is_none() || self.is_giving_way() => 0,
+            _ => needs.manifest.chunk_count() / if has_setback { EARLY_SHARES.0 } else { EARLY_SHARES.1 },
         };
         heard.retain(|lack| needs.is_behind(needs.left(), lack.left) && needs.left() - lack.left >= least);
         if !heard.is_empty() {
@@ -61,8 +62,7 @@ impl Urgency {
         for lack in heard {
             let chunks = lack.chunks.common(&needs.wanted);
             // Early readers need the lowest chunk first, whoever lacks it.
-            let is_full = self.lacks.len()
-                >= if (needs.first.is_some() && !k!("levels")) || k!("lacks") { 1 } else { MAX_LACKS };
+            let is_full = self.lacks.len() >= if needs.first.is_some() { 1 } else { MAX_LACKS };
             match self.lacks.last_mut() {
                 Some(last) if is_full || !needs.is_behind(lack.left, last.left) => {
                     last.chunks.add_all(&chunks)
@@ -76,7 +76,7 @@ impl Urgency {
     /// What those ahead of an upstream with `left` to go, ourselves included, are waiting for it to have.
     pub fn pass_on(&self, left: u32, awaited: impl FnOnce() -> ChunkSet, needs: &Needs) -> Vec<Lack> {
         let theirs = self.lacks.iter().map(|lack| (lack.left, &lack.chunks));
-        let is_putting_off = !k!("putoff") && needs.first.is_some() && self.is_giving_way();
+        let is_putting_off = needs.first.is_some() && self.is_giving_way();
         let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
         let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };

@@ -55,16 +55,13 @@ impl Window {
         let slack = speed * SLACK.as_secs_f64()
             + (speed * (self.queueing * 2).as_secs_f64())
                 .min(self.least_bytes.max(self.speed.chunk_bytes() * MAX_QUEUEING_CHUNKS));
-        let share = if !k!("many") && self.is_one_of_many { MESH_WIDTH as f64 } else { 1.0 };
+        let share = if self.is_one_of_many { MESH_WIDTH as f64 } else { 1.0 };
         speed * self.fastest.unwrap_or_default().as_secs_f64() + slack / share
     }
 
     pub fn set_conditions(&mut self, queueing: Time, peak: f64, is_one_of_many: bool) {
-        self.least_bytes = if !k!("leastbytes") && queueing < FARTHEST {
-            peak * FALLEN * 1.5 * queueing.as_secs_f64()
-        } else {
-            0.0
-        };
+        self.least_bytes =
+            if queueing < FARTHEST { peak * FALLEN * 1.5 * queueing.as_secs_f64() } else { 0.0 };
         (self.queueing, self.is_one_of_many) = (queueing, is_one_of_many);
     }
 

@@ -42,16 +42,7 @@ impl Layout {
         let importers = ring.loaders().into_iter().filter(|entry| must_retry || !entry.state.cut_off);
         let imports = deal_lanes(importers.collect());
 
-        let mut exits = choose_exits(&ring, &upstreams);
-        let worst = if k!("allexits", 0.0) > 1.5 { Health::Slow } else { Health::Halved };
-        let able: Vec<_> = ring.places.iter().filter(|e| e.health <= worst).take(MAX_LANES).collect();
-        if k!("allexits") && route.is_meshed && ring.seeds.is_empty() && !able.is_empty() {
-            exits = able
-                .iter()
-                .zip(Lane::split(able.len()))
-                .map(|(e, lane)| Exit { addr: e.addr, lane })
-                .collect();
-        }
+        let exits = choose_exits(&ring, &upstreams);
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
@@ -63,7 +54,7 @@ impl Layout {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
             let mut feeds = Vec::new();
             // A quarantined node relays nothing in return, so everyone bears a share of feeding it.
-            if roster.entries[&addr].health == Health::Quarantined && !k!("feeders") && feeders.len() > 2 {
+            if roster.entries[&addr].health == Health::Quarantined && feeders.len() > 2 {
                 feeds.extend(
                     feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }),
                 );
@@ -97,16 +88,13 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
     let is_free = |entry: &&Entry| !upstreams.iter().any(|(_, up)| up.primaries.contains(&entry.addr));
     let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
     let tails = || ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good);
-    let has_latecomers =
-        !k!("latecomers") && ring.places.iter().any(|entry| entry.is_able() && !is_level(entry));
+    let has_latecomers = ring.places.iter().any(|entry| entry.is_able() && !is_level(entry));
     deal_lanes(match () {
         _ if !spare_seeds.is_empty() => spare_seeds,
-        _ if !k!("tailsdone") && has_latecomers && tails().any(Entry::is_complete) => {
+        _ if has_latecomers && tails().any(Entry::is_complete) => {
             tails().filter(|e| e.is_complete()).collect()
         }
-        _ if !k!("tails") && (has_latecomers || !ring.seeds.is_empty()) && tails().next().is_some() => {
-            tails().collect()
-        }
+        _ if (has_latecomers || !ring.seeds.is_empty()) && tails().next().is_some() => tails().collect(),
         _ => all().collect(),
     })
 }
@@ -135,7 +123,7 @@ fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Rout
         border.exits_of(domain).iter().for_each(|exit| add_exit(rank, domain, exit.addr, exit.lane));
     }
     // Where no other domain has a lane, the next node in its exit's ring has it too.
-    for &domain in route.primaries.iter().filter(|_| !k!("nextexit")) {
+    for &domain in &route.primaries {
         let exits = border.exits_of(domain);
         for (exit, next) in exits.iter().zip(exits.iter().cycle().skip(1)) {
             // If that is a primary already, it cannot stand by as well, so it takes over.

@@ -51,9 +51,7 @@ impl<'a> Ring<'a> {
             }
         }
         // A chain that starts at a seed has a tail, where an arrival stalls nobody.
-        let shuffle = |entry: &Entry| {
-            if !k!("shuffle") && ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 }
-        };
+        let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
         let turn = |entry: &Entry| entry.state.since.map(|since| since.saturating_add(shuffle(entry)));
         ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
         ring.is_meshed = ring.has_many_slow();
@@ -109,7 +107,7 @@ impl<'a> Ring<'a> {
             slow += u64::from(if entry.health > Health::Good { nodes } else { entry.state.slow });
             all += u64::from(nodes);
         }
-        slow * MESH_FROM > all || (k!("tenth") && slow > 3 && slow * 10 > all)
+        slow * MESH_FROM > all
     }
 
     fn before(&self, place: usize) -> Upstreams {
@@ -120,7 +118,6 @@ impl<'a> Ring<'a> {
         let is_slow = |entry: &Entry| entry.health > Health::Good;
         // But a mesh is shared out by the stream, so a node that was misjudged needs enough to earn a better verdict.
         let mut wanted = match self.places[place].health {
-            _ if k!("earn") => self.width(),
             Health::Good => self.width(),
             Health::Halved if self.is_meshed => MESH_WIDTH,
             Health::Slow if self.is_meshed => MESH_WIDTH / 2,

@@ -83,9 +83,7 @@ impl<F: Fn(Addr) -> bool> Rings<F> {
         // Whoever goes around the gateway finds nothing new inside the site.
         for addr in &part.domains {
             let Some(Upstreams { primaries, standbys }) = self.upstreams.get_mut(addr) else { continue };
-            if !k!("splice")
-                && let Some(place) =
-                    primaries.iter().take(1).chain(&*standbys).position(|&from| from == gateway)
+            if let Some(place) = primaries.iter().take(1).chain(&*standbys).position(|&from| from == gateway)
             {
                 standbys.splice(place..place, outer.primaries.iter().take(1).chain(&outer.standbys).copied());
             }
