@@ -245,7 +245,6 @@ impl Member {
                     lines.now,
                 );
             }
-            Some(Message::Eager(is_eager)) => self.uploader.set_eager(conn, is_eager),
             Some(Message::Hurry(lacks)) => {
                 if let Some(load) = &mut self.load {
                     load.downloader.handle_hurry(conn, lacks, &load.needs, lines.now);

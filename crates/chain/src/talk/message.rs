@@ -78,8 +78,6 @@ pub enum Message {
     },
     /// From downstream, to an upstream that is behind: what those ahead of it lack, most urgent first.
     Hurry(Vec<Lack>),
-    /// From downstream: whether it is waiting for offers, or has enough to get on with.
-    Eager(bool),
     Offer(Offer),
 }
 

@@ -1,9 +1,9 @@
-//! Fetching from upstreams: all that the primaries have, and from standbys what they can spare, if we are short.
+//! Fetching from upstreams: all that the primaries have, and from standbys what they can spare.
 
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::{
-    bypass::{self, Bypass},
+    bypass::Bypass,
     needs::Needs,
     overdue::is_overdue,
     picker::Picker,
@@ -127,24 +127,10 @@ impl Downloader {
                 self.fetch(place, chunk, needs, lines);
             }
         }
-        let mut is_stopped = [false; 2];
         for place in 0..self.upstreams.len() {
-            let upstream = &self.upstreams[place];
-            let (is_standby, kind) = (!upstream.is_primary(), usize::from(upstream.feed().distance > 0));
-            if upstream.ready().is_empty()
-                || (is_standby
-                    && (is_stopped[kind] || !bypass::is_needed(upstream, &self.upstreams, traffic, now)))
-            {
-                continue;
-            }
             while let Some(chunk) = self.next_from(&self.upstreams[place], needs, traffic, lines) {
                 self.fetch(place, chunk, needs, lines);
             }
-            // If a standby cannot deliver half of what it can spare, the hold-up is at our end. More would not help.
-            let upstream = &self.upstreams[place];
-            let spare = upstream.allowance().limit.unwrap_or(0) as f64;
-            is_stopped[kind] |=
-                is_standby && !upstream.window().is_empty() && upstream.window().speed(now) < spare / 2.0;
         }
     }
 
@@ -166,23 +152,11 @@ impl Downloader {
         traffic: &Traffic,
         lines: &mut Lines,
     ) {
-        let now = lines.now;
         self.upstreams.retain(|upstream| !upstream.is_retired() || !upstream.window().is_empty());
-        // With two beats' worth to get on with, offers may come in batches.
-        let well_fed = needs.chunks_in(BEAT * 2, traffic.capacity).max(2.0);
         for place in 0..self.upstreams.len() {
-            let upstream = &self.upstreams[place];
-            let is_eager = match self.urgency.count(upstream.ready()) as f64 {
-                _ if !upstream.is_primary() => Some(
-                    bypass::is_needed(upstream, &self.upstreams, traffic, now)
-                        && !upstream.allowance().is_zero(),
-                ),
-                backlog => (backlog < well_fed || backlog > well_fed * 2.0).then_some(backlog < well_fed),
-            };
-            let is_late = self.is_late(upstream, storage, needs, traffic, lines);
+            let is_late = self.is_late(&self.upstreams[place], storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
             upstream.tick(is_trickling, traffic, needs, lines);
-            is_eager.into_iter().for_each(|is_eager| upstream.set_eager(is_eager, lines));
             if is_late {
                 upstream.abort(lines);
             }
@@ -276,6 +250,15 @@ impl Downloader {
             return None;
         }
         let others = || self.upstreams.iter().filter(|other| other.feed().from != feed.from);
+        // A standby in another site would bring a second copy into ours, so it is only for when our way in has failed.
+        if !from.is_primary() && !feed.is_meshed && feed.distance > 1 {
+            let primaries = || others().filter(|other| other.is_primary());
+            let furthest = primaries().map(|primary| primary.feed().distance).max().unwrap_or(0);
+            let has_failed = |way: &Upstream| way.feed().distance == furthest && way.fault().is_some();
+            if feed.distance > furthest && !primaries().any(has_failed) {
+                return None;
+            }
+        }
         // With several links in use, each should carry what no other has.
         let mut rare = ChunkSet::default();
         if feed.is_meshed || self.bypass.is_on() || feed.distance > 1 {
@@ -387,31 +370,30 @@ mod tests {
         downloader.handle_message(conn, Some(Message::Offer(offer)), needs, lines);
     }
 
-    /// How many of these standbys, each with 100 chunks and so much to spare of 1,000,000, are asked for any.
-    fn standbys_asked(count: u8, spare: u64, receiving: f64) -> usize {
-        let feeds: Vec<_> = (1..=count).map(|rank| Feed::in_ring(addr(rank), rank)).collect();
+    /// Whether a standby so far away is asked for any of its chunks, if it has so much to spare.
+    fn is_standby_asked(distance: u8, spare: u64, has_ring_failed: bool) -> bool {
+        let feeds = [Feed::in_ring(addr(1), 0), Feed { distance, ..Feed::in_ring(addr(2), 1) }];
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut downloader, allowance) =
-            (Downloader::default(), Allowance { limit: Some(spare), capacity: 1_000_000, ..Allowance::ALL });
+            (Downloader::default(), Allowance { limit: Some(spare), ..Allowance::ALL });
         downloader.set_feeds(&feeds, &needs, &mut lines);
-        for feed in feeds {
-            let all = Offer { chunks: ChunkSet::all(100), sole: ChunkSet::default(), left: None, allowance };
-            offer(&mut downloader, feed, all, &needs, &mut lines);
+        if has_ring_failed {
+            downloader.upstreams[0].handle_closed(&mut lines);
         }
-        downloader.pump(&mut needs, &Traffic { receiving, memory: BEAT, ..Traffic::default() }, &mut lines);
-        downloader.windows().filter(|window| !window.is_empty()).count()
+        let all = Offer { chunks: ChunkSet::all(100), sole: ChunkSet::default(), left: None, allowance };
+        offer(&mut downloader, feeds[1], all, &needs, &mut lines);
+        downloader.pump(&mut needs, &Traffic { memory: BEAT, ..Traffic::default() }, &mut lines);
+        downloader.windows().any(|window| !window.is_empty())
     }
 
     #[test]
-    fn a_standby_is_asked_only_if_it_has_upload_to_spare_and_we_are_short() {
-        assert_eq!(standbys_asked(1, 500_000, 500_000.0), 1);
-        assert_eq!(standbys_asked(1, 0, 500_000.0), 0);
-        assert_eq!(standbys_asked(1, 500_000, 950_000.0), 0);
+    fn a_standby_is_asked_only_if_it_has_upload_to_spare() {
+        assert_eq!([500_000, 0].map(|spare| is_standby_asked(0, spare, false)), [true, false]);
     }
 
     #[test]
-    fn a_node_whose_own_link_crawls_does_not_ask_every_standby() {
-        assert_eq!(standbys_asked(15, 1_000_000, 0.0), 1);
+    fn only_a_failure_brings_a_second_copy_into_a_site() {
+        assert_eq!([false, true].map(|has_failed| is_standby_asked(2, 500_000, has_failed)), [false, true]);
     }
 
     #[test]

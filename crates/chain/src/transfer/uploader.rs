@@ -33,8 +33,6 @@ struct Subscriber {
     addr: Addr,
     feed: Feed,
     allowance: Allowance,
-    /// Whether it is waiting for offers. If not, it hears from us once a beat.
-    is_eager: bool,
     unsent: ChunkSet,
     unsent_sole: ChunkSet,
     /// When we last spoke, and what we allowed it then.
@@ -60,7 +58,6 @@ impl Uploader {
             addr,
             feed,
             allowance: Allowance::NONE,
-            is_eager: old.map_or(feed.is_primary(), |old| old.is_eager),
             unsent: feed.lane.select(useful),
             unsent_sole: ChunkSet::default(),
             told: None,
@@ -105,10 +102,6 @@ impl Uploader {
         }
     }
 
-    pub fn set_eager(&mut self, conn: ConnId, is_eager: bool) {
-        self.subscribers.entry(conn).and_modify(|subscriber| subscriber.is_eager = is_eager);
-    }
-
     pub fn handle_closed(&mut self, conn: ConnId) {
         self.subscribers.remove(&conn);
     }
@@ -150,11 +143,7 @@ impl Subscriber {
     fn has_news(&self, is_loading: bool, now: Time) -> bool {
         let Some((at, told)) = self.told else { return true };
         // Only a ring's own links must hear of each chunk at once. Others are many, and hear of a few at a time.
-        let gap = match (self.is_eager, self.feed.is_meshed || !self.feed.is_primary()) {
-            (false, _) => BEAT,
-            (true, true) => Node::TICK / 10,
-            (true, false) => Time::ZERO,
-        };
+        let gap = if self.feed.is_meshed || !self.feed.is_primary() { Node::TICK / 10 } else { Time::ZERO };
         let is_due = at + gap <= now;
         let has_chunks = !self.unsent.is_empty() && !self.allowance.is_zero();
         self.allowance.is_zero() != told.is_zero()

@@ -44,7 +44,6 @@ pub struct Upstream {
     /// Dropped from the plan, and kept only until its fetches end.
     is_retired: bool,
     conn: Option<ConnId>,
-    is_eager: bool,
 
     offered: ChunkSet,
     /// Offered, wanted, and ours to take from here.
@@ -55,7 +54,6 @@ pub struct Upstream {
     sole: ChunkSet,
     /// The chunks that it has yet to load. `None` if it is not loading.
     left: Option<u32>,
-    offered_at: Time,
 
     window: Window,
     allowance: Allowance,
@@ -80,13 +78,11 @@ impl Upstream {
             feed,
             is_retired: false,
             conn: None,
-            is_eager: false,
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),
             batches: VecDeque::new(),
             sole: ChunkSet::default(),
             left: None,
-            offered_at: Time::ZERO,
             window: Window::default(),
             allowance: Allowance::NONE,
             paid_until: Time::ZERO,
@@ -114,7 +110,6 @@ impl Upstream {
         let Message::Offer(Offer { chunks, sole, left, allowance }) = message else { return };
         (self.left, self.allowance) = (left, allowance);
         self.offered.add_all(&chunks);
-        self.offered_at = if chunks.is_empty() { self.offered_at } else { now };
         self.sole.add_all(&sole.common(&needs.wanted));
         let chunks = self.ours(&chunks, needs);
         self.ready.add_all(&chunks);
@@ -186,12 +181,6 @@ impl Upstream {
         self.conn.into_iter().for_each(|conn| lines.send(conn, message.clone()));
     }
 
-    pub fn set_eager(&mut self, is_eager: bool, lines: &mut Lines) {
-        if mem::replace(&mut self.is_eager, is_eager) != is_eager {
-            self.send(Message::Eager(is_eager), lines);
-        }
-    }
-
     /// Starts again from all that was offered, after the rules for what to take have changed.
     pub fn review(&mut self, needs: &Needs) {
         let ready = self.ours(&self.offered, needs);
@@ -250,18 +239,6 @@ impl Upstream {
 
     pub fn allowance(&self) -> Allowance {
         self.allowance
-    }
-
-    /// Bytes a second that its link can do, as far as we can tell.
-    pub fn speed(&self, memory: Time, now: Time) -> f64 {
-        if self.left.is_none() && !self.window.is_empty() {
-            return self.window.speed(now) / self.feed.lane.share();
-        }
-        // It may have stopped since it last spoke.
-        let gap = Time::try_from_secs_f64(memory.as_secs_f64() / self.feed.lane.share()).unwrap_or(DEAD);
-        let due = gap + if self.is_eager { Time::ZERO } else { BEAT };
-        let is_quiet = now > self.offered_at + due && (self.left.is_some() || self.ready.is_empty());
-        if is_quiet || self.fault.is_some() { 0.0 } else { self.allowance.capacity as f64 }
     }
 
     /// Whether it has had more for us than we could take, for long enough to measure.
@@ -325,14 +302,10 @@ impl Upstream {
         match self.conn {
             Some(conn) => lines.send(conn, subscribe),
             None if self.backoff.is_resting(lines.now) => return,
-            None => {
-                self.conn = Some(lines.open(Role::Downloader, self.feed.from, subscribe));
-                self.is_eager = self.feed.is_primary();
-            }
+            None => self.conn = Some(lines.open(Role::Downloader, self.feed.from, subscribe)),
         }
         if self.feed.is_primary() {
             (self.allowance.limit, self.paid_until) = (None, Time::ZERO);
-            self.set_eager(true, lines);
         }
         self.review(needs);
     }
