@@ -8,7 +8,6 @@ mod needs;
 mod overdue;
 mod picker;
 mod spare;
-mod trial;
 mod uploader;
 mod upstream;
 mod urgency;

@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::{
-    spare::{Allowance, Claim},
-    trial::Trial,
-};
+use super::spare::{Allowance, Claim};
 use crate::{
     Addr, Node, Time, Traffic,
     health::Shortfall,
@@ -26,7 +23,6 @@ pub struct Uploader {
     shortfall: Shortfall,
     /// They have lost enough for standbys to be let in.
     is_open: bool,
-    trial: Trial,
 }
 
 struct Subscriber {
@@ -40,15 +36,7 @@ struct Subscriber {
 }
 
 impl Uploader {
-    pub fn subscribe(
-        &mut self,
-        conn: ConnId,
-        addr: Addr,
-        feed: Feed,
-        useful: &ChunkSet,
-        traffic: &Traffic,
-        now: Time,
-    ) {
+    pub fn subscribe(&mut self, conn: ConnId, addr: Addr, feed: Feed, useful: &ChunkSet, traffic: &Traffic) {
         let old = self.subscribers.get(&conn);
         let is_new_primary = feed.is_primary() && old.is_none_or(|old| !old.feed.is_primary());
         if is_new_primary && feed.lane.share() > 0.5 {
@@ -63,7 +51,7 @@ impl Uploader {
             told: None,
         };
         self.subscribers.insert(conn, subscriber);
-        self.share_upload(traffic, now);
+        self.share_upload(traffic);
     }
 
     /// Due every tick. `patience` is that of our own load, if we are loading.
@@ -79,24 +67,16 @@ impl Uploader {
         } else {
             self.is_open = lost > patience.unwrap_or(BEAT).max(traffic.memory);
         }
-        self.share_upload(traffic, now);
+        self.share_upload(traffic);
     }
 
-    fn share_upload(&mut self, traffic: &Traffic, now: Time) {
+    fn share_upload(&mut self, traffic: &Traffic) {
         let claim = |&Subscriber { addr, feed, .. }| Claim { by: addr, feed, rate: traffic.served_to(addr) };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
-        let shares = |is_primary| {
-            let claims = claims
-                .iter()
-                .filter(move |claim| claim.feed.is_primary() == is_primary && !claim.feed.is_meshed);
-            claims.map(|claim| claim.rate / traffic.capacity)
-        };
-        let (primaries, standby) = (shares(true).sum(), shares(false).fold(0.0, f64::max));
-        let is_on_trial = self.trial.poll(primaries, standby, traffic.memory, now);
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = Allowance::of(claim, &claims, traffic);
             subscriber.allowance.is_underused = self.is_open;
-            if claim.feed.is_standby() && (is_on_trial || !self.is_open) {
+            if claim.feed.is_standby() && !self.is_open {
                 subscriber.allowance.limit = Some(0);
             }
         }
@@ -163,14 +143,7 @@ mod tests {
         let (mut uploader, idle) = (Uploader::default(), Traffic { capacity: 1000.0, ..Traffic::default() });
         for rank in [0, 1] {
             let feed = Feed::in_ring(addr(9), rank);
-            uploader.subscribe(
-                ConnId(rank.into()),
-                addr(rank),
-                feed,
-                &ChunkSet::default(),
-                &idle,
-                Time::ZERO,
-            );
+            uploader.subscribe(ConnId(rank.into()), addr(rank), feed, &ChunkSet::default(), &idle);
         }
         let is_allowed = |&at: &u64| {
             let (receiving, sending) = rates(at);
