@@ -132,7 +132,7 @@ impl Member {
         if !lost.is_empty() {
             self.uploader.hang_up(lines);
         }
-        gained.iter().for_each(|chunk| self.uploader.offer(chunk, false));
+        gained.iter().for_each(|chunk| self.uploader.offer(chunk));
         let news = &mut self.follower.news;
         news.lost.remove_all(&gained);
         news.gained.add_all(&gained);
@@ -161,7 +161,7 @@ impl Member {
         if outcome == Outcome::Landed {
             self.blame.iter_mut().for_each(|blame| blame.handle_landed(lines.now));
             self.gained_at = Some(lines.now);
-            self.announce(chunk, !matches!(source, Source::Peer(_)));
+            self.announce(chunk);
         }
         if is_spent {
             self.spend(chunk, lines);
@@ -171,7 +171,7 @@ impl Member {
     pub fn handle_restored(&mut self, chunk: ChunkId, lines: &mut Lines) {
         if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
             load.land(chunk, lines);
-            self.announce(chunk, false);
+            self.announce(chunk);
         }
     }
 
@@ -421,8 +421,8 @@ impl Member {
     }
 
     /// Tells subscribers and the planner of a chunk that has landed.
-    fn announce(&mut self, chunk: ChunkId, is_sole: bool) {
-        self.uploader.offer(chunk, is_sole);
+    fn announce(&mut self, chunk: ChunkId) {
+        self.uploader.offer(chunk);
         self.follower.news.gained.insert(chunk);
         self.follower.news.lost.remove(chunk);
         if self.load.as_ref().is_some_and(|load| !load.is_running) {

@@ -85,8 +85,6 @@ pub enum Message {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub chunks: ChunkSet,
-    /// Those that it read from storage.
-    pub sole: ChunkSet,
     /// Chunks that it has yet to load. `None` if it is not loading.
     pub left: Option<u32>,
     pub allowance: Allowance,

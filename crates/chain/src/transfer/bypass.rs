@@ -29,10 +29,6 @@ impl Bypass {
         }
     }
 
-    pub fn is_on(&self) -> bool {
-        self.since.is_some()
-    }
-
     pub fn reason(&self, peer: Addr) -> Option<Trouble> {
         self.around.filter(|&(around, _)| around == peer).map(|(_, why)| why)
     }

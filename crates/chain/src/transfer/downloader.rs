@@ -249,42 +249,22 @@ impl Downloader {
         if from.ready().is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines) {
             return None;
         }
-        let others = || self.upstreams.iter().filter(|other| other.feed().from != feed.from);
         // A standby in another site would bring a second copy into ours, so it is only for when our way in has failed.
         if !from.is_primary() && !feed.is_meshed && feed.distance > 1 {
-            let primaries = || others().filter(|other| other.is_primary());
+            let primaries = || self.upstreams.iter().filter(|other| other.is_primary());
             let furthest = primaries().map(|primary| primary.feed().distance).max().unwrap_or(0);
             let has_failed = |way: &Upstream| way.feed().distance == furthest && way.fault().is_some();
             if feed.distance > furthest && !primaries().any(has_failed) {
                 return None;
             }
         }
-        // With several links in use, each should carry what no other has.
-        let mut rare = ChunkSet::default();
-        if feed.is_meshed || self.bypass.is_on() || feed.distance > 1 {
-            rare = from.ready().clone();
-            others()
-                .filter(|other| !other.allowance().is_zero())
-                .for_each(|other| rare.remove_all(other.ready()));
-        }
         let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(from.ready()));
         let picker = self.picker(from, needs, traffic, lines);
-        let chunk = match &needs.first {
-            // Storage is read far ahead of the links, so what it has just given would put off what the reader needs.
-            Some(first) => picker.pick(from, [first].into_iter().chain(urgent)),
-            None => picker.pick(from, [from.sole()].into_iter().chain(urgent).chain([&rare])),
-        }?;
-
-        // What a nearer upstream has must not cross a site's link.
-        let is_nearer = |other: &&Upstream| other.is_primary() && other.feed().distance < feed.distance;
-        let is_at_hand = feed.distance > 1
-            && others()
-                .filter(is_nearer)
-                .any(|other| other.is_usable(lines) && other.ready().contains(chunk));
+        let chunk = picker.pick(from, needs.first.iter().chain(urgent))?;
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
         let is_in_the_way =
             self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
-        (!is_at_hand && !is_in_the_way).then_some(chunk)
+        (!is_in_the_way).then_some(chunk)
     }
 
     fn picker(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Picker {
@@ -380,7 +360,7 @@ mod tests {
         if has_ring_failed {
             downloader.upstreams[0].handle_closed(&mut lines);
         }
-        let all = Offer { chunks: ChunkSet::all(100), sole: ChunkSet::default(), left: None, allowance };
+        let all = Offer { chunks: ChunkSet::all(100), left: None, allowance };
         offer(&mut downloader, feeds[1], all, &needs, &mut lines);
         downloader.pump(&mut needs, &Traffic { memory: BEAT, ..Traffic::default() }, &mut lines);
         downloader.windows().any(|window| !window.is_empty())
@@ -402,7 +382,7 @@ mod tests {
         let (mut downloader, mut reads, ring) =
             (Downloader::default(), Window::default(), Feed::in_ring(addr(1), 0));
         let traffic = Traffic { memory: BEAT, ..Traffic::default() };
-        let of = |chunks| Offer { chunks, sole: ChunkSet::default(), left: None, allowance: Allowance::ALL };
+        let of = |chunks| Offer { chunks, left: None, allowance: Allowance::ALL };
         (1..3).for_each(|chunk| _ = needs.fetch(chunk, Source::Storage, &mut reads, &mut lines));
         (0..20).for_each(|beat| _ = lines.advance(BEAT * beat));
 
@@ -427,12 +407,7 @@ mod tests {
         offer(
             &mut downloader,
             ring,
-            Offer {
-                chunks: ChunkSet::default(),
-                sole: ChunkSet::default(),
-                left: Some(200),
-                allowance: Allowance::ALL,
-            },
+            Offer { chunks: ChunkSet::default(), left: Some(200), allowance: Allowance::ALL },
             &needs,
             &mut lines,
         );

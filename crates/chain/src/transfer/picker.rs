@@ -56,12 +56,7 @@ mod tests {
     fn upstream() -> Upstream {
         let mut upstream = Upstream::new(Feed::in_ring(([10, 0, 0, 1], 1).into(), 0));
         for (at, chunks) in [(0, 20..30), (100, 0..10), (200, 10..20)] {
-            let offer = Offer {
-                chunks: chunks.collect(),
-                sole: ChunkSet::default(),
-                left: None,
-                allowance: Allowance::ALL,
-            };
+            let offer = Offer { chunks: chunks.collect(), left: None, allowance: Allowance::ALL };
             upstream.handle_message(Message::Offer(offer), &Needs::of_chunks(30), ms(at));
         }
         upstream

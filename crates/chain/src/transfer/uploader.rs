@@ -30,7 +30,6 @@ struct Subscriber {
     feed: Feed,
     allowance: Allowance,
     unsent: ChunkSet,
-    unsent_sole: ChunkSet,
     /// When we last spoke, and what we allowed it then.
     told: Option<(Time, Allowance)>,
 }
@@ -47,7 +46,6 @@ impl Uploader {
             feed,
             allowance: Allowance::NONE,
             unsent: feed.lane.select(useful),
-            unsent_sole: ChunkSet::default(),
             told: None,
         };
         self.subscribers.insert(conn, subscriber);
@@ -86,16 +84,10 @@ impl Uploader {
         self.subscribers.remove(&conn);
     }
 
-    /// `is_sole` if we have just read it from storage.
-    pub fn offer(&mut self, chunk: ChunkId, is_sole: bool) {
-        for subscriber in
-            self.subscribers.values_mut().filter(|subscriber| subscriber.feed.lane.contains(chunk))
-        {
-            subscriber.unsent.insert(chunk);
-            if is_sole {
-                subscriber.unsent_sole.insert(chunk);
-            }
-        }
+    pub fn offer(&mut self, chunk: ChunkId) {
+        let interested =
+            self.subscribers.values_mut().filter(|subscriber| subscriber.feed.lane.contains(chunk));
+        interested.for_each(|subscriber| _ = subscriber.unsent.insert(chunk));
     }
 
     /// Offers cannot be taken back, so after losing chunks we make everyone subscribe again.
@@ -108,12 +100,8 @@ impl Uploader {
         for (&conn, subscriber) in &mut self.subscribers {
             if subscriber.has_news(left.is_some(), lines.now) {
                 subscriber.told = Some((lines.now, subscriber.allowance));
-                let (chunks, sole) =
-                    (mem::take(&mut subscriber.unsent), mem::take(&mut subscriber.unsent_sole));
-                lines.send(
-                    conn,
-                    Message::Offer(Offer { chunks, sole, left, allowance: subscriber.allowance }),
-                );
+                let chunks = mem::take(&mut subscriber.unsent);
+                lines.send(conn, Message::Offer(Offer { chunks, left, allowance: subscriber.allowance }));
             }
         }
     }

@@ -50,8 +50,6 @@ pub struct Upstream {
     ready: ChunkSet,
     /// Its offers, oldest first, a tick's worth to a batch.
     batches: VecDeque<(Time, ChunkSet)>,
-    /// Offers that it has just read from storage.
-    sole: ChunkSet,
     /// The chunks that it has yet to load. `None` if it is not loading.
     left: Option<u32>,
 
@@ -81,7 +79,6 @@ impl Upstream {
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),
             batches: VecDeque::new(),
-            sole: ChunkSet::default(),
             left: None,
             window: Window::default(),
             allowance: Allowance::NONE,
@@ -107,10 +104,9 @@ impl Upstream {
 
     pub fn handle_message(&mut self, message: Message, needs: &Needs, now: Time) {
         self.fault.take_if(|(_, trouble)| matches!(trouble, Trouble::Silent | Trouble::Unreachable));
-        let Message::Offer(Offer { chunks, sole, left, allowance }) = message else { return };
+        let Message::Offer(Offer { chunks, left, allowance }) = message else { return };
         (self.left, self.allowance) = (left, allowance);
         self.offered.add_all(&chunks);
-        self.sole.add_all(&sole.common(&needs.wanted));
         let chunks = self.ours(&chunks, needs);
         self.ready.add_all(&chunks);
         match self.batches.back_mut() {
@@ -198,7 +194,6 @@ impl Upstream {
 
     pub fn withdraw(&mut self, chunk: ChunkId) {
         self.ready.remove(chunk);
-        self.sole.remove(chunk);
     }
 
     /// Forgets offers of chunks that need no importing after all.
@@ -222,10 +217,6 @@ impl Upstream {
 
     pub fn ready(&self) -> &ChunkSet {
         &self.ready
-    }
-
-    pub fn sole(&self) -> &ChunkSet {
-        &self.sole
     }
 
     /// Oldest first. They may hold chunks that are no longer ready.
