@@ -74,7 +74,7 @@ impl Grade {
 /// What all the stats say, taken together.
 #[derive(Default)]
 pub struct OutlierDetector {
-    /// Bytes a second: the most that any loader is receiving, and that any could.
+    /// Bytes a second: the most that any loader has received, and that any could.
     fastest: f64,
     potential: f64,
     /// That of the loader with most left.
@@ -87,12 +87,12 @@ pub struct OutlierDetector {
 impl OutlierDetector {
     /// Each follower comes with whether it is loading. `peak` carries the fastest rate from one detector to the next.
     pub fn new<'a>(followers: impl Iterator<Item = (Addr, &'a LinkStats, bool)>, peak: &mut f64) -> Self {
-        let (mut detector, mut has_loaders, mut is_anyone_starved) = (Self::default(), false, false);
+        let (mut detector, mut has_loaders) = (Self::default(), false);
         for (addr, stats, is_loading) in followers {
             detector.trickling.insert(addr, stats.is_trickling);
             if is_loading {
                 detector.fastest = detector.fastest.max(stats.speed.min(stats.receiving) as f64);
-                (has_loaders, is_anyone_starved) = (true, is_anyone_starved || !stats.has_backlog);
+                has_loaders = true;
                 detector.potential = detector.potential.max(stats.potential as f64);
                 detector.patience = detector.patience.max(ms(stats.patience_ms.into()));
                 if let Some(upstream) = stats.waiting_on {
@@ -102,9 +102,7 @@ impl OutlierDetector {
         }
         // A loader that waits for a slow one's chunks shows no rate, just when it is most needed as a yardstick.
         *peak = if has_loaders { peak.max(detector.fastest) } else { 0.0 };
-        if is_anyone_starved {
-            detector.fastest = *peak;
-        }
+        detector.fastest = *peak;
         detector
     }
 

@@ -49,9 +49,6 @@ impl Load {
         needs.wanted = ChunkSet::all(needs.manifest.chunk_count()).without(&needs.have);
         needs.wanted.remove_all(&in_flight);
         self.stall_detector = StallDetector::new(lines.now);
-        if !self.is_running {
-            self.downloader.handle_setback(lines.now);
-        }
         self.stop(lines);
         self.is_running = should_run && !self.needs.is_complete();
     }
@@ -199,10 +196,10 @@ impl Load {
             has_any_backlog: awaited.is_some(),
             waiting_on: awaited
                 .filter(|_| !is_at_ceiling && !is_sending_flat_out)
-                .map(|upstream| upstream.feed().from),
+                .map(|upstream| upstream.feed.from),
             is_trickling: self.is_trickling(traffic, lines.now),
-            is_stalled: fallen().any(|upstream| upstream.feed().distance == 0),
-            is_import_stalled: fallen().any(|upstream| upstream.feed().distance > 0),
+            is_stalled: fallen().any(|upstream| upstream.feed.distance == 0),
+            is_import_stalled: fallen().any(|upstream| upstream.feed.distance > 0),
             ..own
         }
     }

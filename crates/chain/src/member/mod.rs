@@ -189,11 +189,10 @@ impl Member {
         }
     }
 
-    pub fn handle_stop(&mut self, length: Time, now: Time) {
+    pub fn handle_stop(&mut self, length: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         if let Some(load) = &mut self.load {
             load.stall_detector.handle_stop();
-            load.downloader.handle_setback(now);
         }
     }
 
@@ -266,9 +265,6 @@ impl Member {
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
-        if self.plan.is_slow {
-            load.downloader.handle_setback(lines.now);
-        }
         load.tick(&self.traffic, lines);
         let stats = if load.is_running { load.stats(stats, &self.traffic, lines) } else { stats };
         // A link that waits for our CPU shows nothing of itself.

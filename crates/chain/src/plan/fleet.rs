@@ -282,7 +282,6 @@ impl FleetPlanner {
             let crossings =
                 sources.map(|&from| (from, sites::crossings(&entries[&from], &entries[&addr]))).collect();
             let route = Route {
-                is_slow: entries[&addr].health > Health::Halved,
                 is_meshed,
                 primaries: upstreams.primaries,
                 standbys: upstreams.standbys,

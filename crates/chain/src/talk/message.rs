@@ -232,8 +232,6 @@ pub enum Command {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub feeds: Vec<Feed>,
-    /// It or its domain has been judged slow.
-    pub is_slow: bool,
     pub permit: Permit,
 }
 
@@ -269,7 +267,6 @@ impl Feed {
 pub struct Route {
     pub primaries: Vec<Addr>,
     pub standbys: Vec<Addr>,
-    pub is_slow: bool,
     /// So many of the fleet's nodes are slow that every feed is used in full.
     pub is_meshed: bool,
     /// For each of those, how many sites a chunk enters on its way from there.

@@ -16,14 +16,14 @@ pub struct Bypass {
 
 impl Bypass {
     pub fn tick(&mut self, all: &[Upstream], traffic: &Traffic, lines: &mut Lines) {
-        let standbys = all.iter().filter(|upstream| upstream.feed().is_standby());
-        let rate: f64 = standbys.map(|standby| standby.window().rate(traffic.memory, lines.now)).sum();
+        let standbys = all.iter().filter(|upstream| upstream.feed.is_standby());
+        let rate: f64 = standbys.map(|standby| standby.window.rate(traffic.memory, lines.now)).sum();
         let is_leaning = rate > traffic.receiving * LEANING;
         self.since = is_leaning.then(|| self.since.unwrap_or(lines.now));
         let has_lasted = self.since.is_some_and(|since| lines.now - since > ANSWER);
         let primaries = all.iter().filter(|upstream| has_lasted && upstream.is_primary());
-        let worst = primaries.max_by_key(|upstream| (upstream.fault().is_some(), upstream.left()));
-        let around = worst.map(|up| (up.feed().from, up.fault().map_or(Trouble::Slow, |(_, why)| why)));
+        let worst = primaries.max_by_key(|upstream| (upstream.fault.is_some(), upstream.left));
+        let around = worst.map(|up| (up.feed.from, up.fault.map_or(Trouble::Slow, |(_, why)| why)));
         if let (None, Some((peer, reason))) = (std::mem::replace(&mut self.around, around), around) {
             lines.note(Note::Bypass { peer, reason });
         }

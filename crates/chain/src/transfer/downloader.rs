@@ -38,13 +38,9 @@ impl Downloader {
             }
         }
         for upstream in &mut self.upstreams {
-            upstream.follow(
-                feeds.iter().copied().find(|feed| feed.from == upstream.feed().from),
-                needs,
-                lines,
-            );
+            upstream.follow(feeds.iter().copied().find(|feed| feed.from == upstream.feed.from), needs, lines);
         }
-        self.upstreams.sort_by_key(|upstream| (upstream.feed().rank, upstream.feed().distance == 0));
+        self.upstreams.sort_by_key(|upstream| (upstream.feed.rank, upstream.feed.distance == 0));
     }
 
     /// `None` is the end of the connection.
@@ -55,11 +51,11 @@ impl Downloader {
         needs: &Needs,
         lines: &mut Lines,
     ) {
-        let Some(place) = self.upstreams.iter().position(|upstream| upstream.conn() == Some(conn)) else {
+        let Some(place) = self.upstreams.iter().position(|upstream| upstream.conn == Some(conn)) else {
             return;
         };
         let upstream = &mut self.upstreams[place];
-        let is_first = upstream.left().is_none();
+        let is_first = upstream.left.is_none();
         match message {
             Some(message) => upstream.handle_message(message, needs, lines.now),
             None => upstream.handle_closed(lines),
@@ -72,10 +68,6 @@ impl Downloader {
     pub fn handle_hurry(&mut self, conn: ConnId, lacks: Vec<Lack>, needs: &Needs, now: Time) {
         self.urgency.handle_hurry(conn, lacks, needs, now);
         self.has_news = true;
-    }
-
-    pub fn handle_setback(&mut self, now: Time) {
-        self.urgency.handle_setback(now);
     }
 
     pub fn handle_fetched(
@@ -104,7 +96,7 @@ impl Downloader {
 
     /// Has every upstream say again what it holds.
     pub fn ask_again(&mut self, needs: &Needs, lines: &mut Lines) {
-        self.upstreams.iter_mut().filter(|up| !up.is_retired()).for_each(|up| up.subscribe(needs, lines));
+        self.upstreams.iter_mut().filter(|up| !up.is_retired).for_each(|up| up.subscribe(needs, lines));
     }
 
     pub fn cover(&mut self, chunks: &ChunkSet) {
@@ -120,9 +112,9 @@ impl Downloader {
     pub fn pump(&mut self, needs: &mut Needs, traffic: &Traffic, lines: &mut Lines) {
         let now = lines.now;
         for chunk in self.failed.common(&needs.wanted).iter() {
-            let able = |(_, up): &(usize, &Upstream)| up.ready().contains(chunk) && up.is_usable(lines);
+            let able = |(_, up): &(usize, &Upstream)| up.ready.contains(chunk) && up.is_usable(lines);
             let quickest =
-                self.upstreams.iter().enumerate().filter(able).min_by_key(|(_, up)| up.window().latest());
+                self.upstreams.iter().enumerate().filter(able).min_by_key(|(_, up)| up.window.latest());
             if let Some((place, _)) = quickest.filter(|(_, upstream)| upstream.has_room(now)) {
                 self.fetch(place, chunk, needs, lines);
             }
@@ -152,7 +144,7 @@ impl Downloader {
         traffic: &Traffic,
         lines: &mut Lines,
     ) {
-        self.upstreams.retain(|upstream| !upstream.is_retired() || !upstream.window().is_empty());
+        self.upstreams.retain(|upstream| !upstream.is_retired || !upstream.window.is_empty());
         for place in 0..self.upstreams.len() {
             let is_late = self.is_late(&self.upstreams[place], storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
@@ -166,9 +158,9 @@ impl Downloader {
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
     pub fn backlog(&self, lines: &Lines) -> u64 {
-        let is_flowing = |up: &&Upstream| up.is_primary() && up.is_usable(lines) && up.fault().is_none();
-        let relays = self.upstreams.iter().filter(is_flowing).filter(|upstream| upstream.left().is_some());
-        relays.map(|upstream| self.urgency.count(upstream.ready())).sum()
+        let is_flowing = |up: &&Upstream| up.is_primary() && up.is_usable(lines) && up.fault.is_none();
+        let relays = self.upstreams.iter().filter(is_flowing).filter(|upstream| upstream.left.is_some());
+        relays.map(|upstream| self.urgency.count(&upstream.ready)).sum()
     }
 
     /// Upstreams that have more for us than we can take.
@@ -179,19 +171,18 @@ impl Downloader {
     /// Whether one of them is in our own domain, has a faster link than ours, and is not using it.
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
         let is_ring = |up: &&Upstream| {
-            up.feed().distance == 0
-                && (up.feed().is_meshed || (up.is_primary() && up.allowance().is_underused))
+            up.feed.distance == 0 && (up.feed.is_meshed || (up.is_primary() && up.allowance.is_underused))
         };
-        self.backlogged(lines).filter(is_ring).any(|up| up.allowance().capacity as f64 * SLOW > traffic.speed)
+        self.backlogged(lines).filter(is_ring).any(|up| up.allowance.capacity as f64 * SLOW > traffic.speed)
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
     pub fn best_speed(&self, now: Time) -> f64 {
-        self.upstreams.iter().map(|upstream| upstream.window().speed(now)).fold(0.0, f64::max)
+        self.upstreams.iter().map(|upstream| upstream.window.speed(now)).fold(0.0, f64::max)
     }
 
     pub fn windows(&self) -> impl Iterator<Item = &Window> {
-        self.upstreams.iter().map(Upstream::window)
+        self.upstreams.iter().map(|upstream| &upstream.window)
     }
 
     /// A fetch that has outlived the stall limit is slow, but getting somewhere. That explains silence
@@ -203,40 +194,40 @@ impl Downloader {
 
     /// Upstreams from which nothing good has come for a while.
     pub fn accused(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
-        self.faulty(lines).map(Upstream::feed)
+        self.faulty(lines).map(|upstream| upstream.feed)
     }
 
     /// Those of them that stop us: the chain itself, or a standby that has what we lack and spoils it.
     pub fn culprits(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
         self.faulty(lines)
             .filter(|upstream| upstream.is_primary() || upstream.is_spoiling())
-            .map(Upstream::feed)
+            .map(|upstream| upstream.feed)
     }
 
     pub fn status(&self, traffic: &Traffic, now: Time) -> Vec<UpstreamStatus> {
         let status = |upstream: &Upstream| UpstreamStatus {
-            addr: upstream.feed().from,
-            in_domain: upstream.feed().distance == 0,
+            addr: upstream.feed.from,
+            in_domain: upstream.feed.distance == 0,
             standby: !upstream.is_primary(),
-            rate: upstream.window().rate(traffic.memory, now) as u64,
-            backlog: upstream.ready().len(),
-            bypassed: self.bypass.reason(upstream.feed().from).map(|why| why.name().into()),
+            rate: upstream.window.rate(traffic.memory, now) as u64,
+            backlog: upstream.ready.len(),
+            bypassed: self.bypass.reason(upstream.feed.from).map(|why| why.name().into()),
         };
-        self.upstreams.iter().filter(|upstream| !upstream.is_retired()).map(status).collect()
+        self.upstreams.iter().filter(|upstream| !upstream.is_retired).map(status).collect()
     }
 
     fn find(&self, peer: Addr) -> Option<usize> {
-        self.upstreams.iter().position(|upstream| upstream.feed().from == peer)
+        self.upstreams.iter().position(|upstream| upstream.feed.from == peer)
     }
 
     /// A fault is noted after two seconds of silence at the earliest, so these have failed as promise 5 has it.
     fn faulty(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
         let has_lasted = |up: &&Upstream| {
-            up.fault().is_some_and(|(since, why)| {
+            up.fault.is_some_and(|(since, why)| {
                 lines.waited_for_answer(since) > if why == Trouble::Corrupt { DEAD } else { STALL }
             })
         };
-        self.upstreams.iter().filter(|upstream| !upstream.is_retired()).filter(has_lasted)
+        self.upstreams.iter().filter(|upstream| !upstream.is_retired).filter(has_lasted)
     }
 
     fn fetch(&mut self, place: usize, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) {
@@ -245,30 +236,30 @@ impl Downloader {
     }
 
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {
-        let (feed, now) = (from.feed(), lines.now);
-        if from.ready().is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines) {
+        let (feed, now) = (from.feed, lines.now);
+        if from.ready.is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines) {
             return None;
         }
         // A standby in another site would bring a second copy into ours, so it is only for when our way in has failed.
         if !from.is_primary() && !feed.is_meshed && feed.distance > 1 {
             let primaries = || self.upstreams.iter().filter(|other| other.is_primary());
-            let furthest = primaries().map(|primary| primary.feed().distance).max().unwrap_or(0);
-            let has_failed = |way: &Upstream| way.feed().distance == furthest && way.fault().is_some();
+            let furthest = primaries().map(|primary| primary.feed.distance).max().unwrap_or(0);
+            let has_failed = |way: &Upstream| way.feed.distance == furthest && way.fault.is_some();
             if feed.distance > furthest && !primaries().any(has_failed) {
                 return None;
             }
         }
-        let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(from.ready()));
+        let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(&from.ready));
         let picker = self.picker(from, needs, traffic, lines);
         let chunk = picker.pick(from, needs.first.iter().chain(urgent))?;
         // Each hop's queue delays every node below it, so a chunk that can wait leaves the way clear.
         let is_in_the_way =
-            self.urgency.can_wait(chunk) && from.window().len() > 1 && !from.window().has_room(-1.0, now);
+            self.urgency.can_wait(chunk) && from.window.len() > 1 && !from.window.has_room(-1.0, now);
         (!is_in_the_way).then_some(chunk)
     }
 
     fn picker(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Picker {
-        let is_shared = from.feed().is_meshed || (!from.is_primary() && from.left().is_none());
+        let is_shared = from.feed.is_meshed || (!from.is_primary() && from.left.is_none());
         let lot = || crate::lot(lines.me, needs.wanted.len());
         match () {
             // A reader that takes files as they land is served from about the next second's worth.
@@ -294,14 +285,14 @@ impl Downloader {
         traffic: &Traffic,
         lines: &Lines,
     ) -> bool {
-        let Some((chunk, asked)) = from.window().oldest() else { return false };
+        let Some((chunk, asked)) = from.window.oldest() else { return false };
         let able = |other: &&Upstream| {
-            other.feed().from != from.feed().from && other.is_usable(lines) && other.can_serve(chunk, needs)
+            other.feed.from != from.feed.from && other.is_usable(lines) && other.can_serve(chunk, needs)
         };
         let storage = storage.1.contains(chunk).then_some(storage.0);
         let left = needs.time_left(traffic);
-        let mut others = self.upstreams.iter().filter(able).map(Upstream::window).chain(storage);
-        others.any(|other| is_overdue(lines.waited(asked), from.window(), other, left, lines.now))
+        let mut others = self.upstreams.iter().filter(able).map(|upstream| &upstream.window).chain(storage);
+        others.any(|other| is_overdue(lines.waited(asked), &from.window, other, left, lines.now))
     }
 
     /// Whether our reads of storage have stalled, and upstreams have every one of those chunks by now.
@@ -310,22 +301,22 @@ impl Downloader {
             let waited = lines.waited(asked);
             let mut able =
                 self.upstreams.iter().filter(|up| up.is_usable(lines) && up.can_serve(chunk, needs));
-            waited > STALL && able.any(|up| is_overdue(waited, reads, up.window(), Time::ZERO, lines.now))
+            waited > STALL && able.any(|up| is_overdue(waited, reads, &up.window, Time::ZERO, lines.now))
         };
         !reads.is_empty() && reads.chunks().all(is_replaceable)
     }
 
     /// Tells an upstream that is behind what it should fetch first.
     fn hurry(&self, upstream: &Upstream, needs: &Needs, lines: &mut Lines) {
-        let is_in_use = upstream.is_primary() || upstream.feed().is_meshed;
-        let Some(left) = upstream.left().filter(|_| is_in_use) else { return };
+        let is_in_use = upstream.is_primary() || upstream.feed.is_meshed;
+        let Some(left) = upstream.left.filter(|_| is_in_use) else { return };
         let awaited = || {
             let mut awaited = upstream.awaited(needs);
             // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
             let imports =
-                self.upstreams.iter().filter(|import| import.is_primary() && import.feed().distance > 0);
-            for import in imports.filter(|_| upstream.feed().distance == 0) {
-                awaited.remove_all(&import.feed().lane.select(&awaited.without(&needs.covered)));
+                self.upstreams.iter().filter(|import| import.is_primary() && import.feed.distance > 0);
+            for import in imports.filter(|_| upstream.feed.distance == 0) {
+                awaited.remove_all(&import.feed.lane.select(&awaited.without(&needs.covered)));
             }
             awaited
         };
@@ -346,7 +337,7 @@ mod tests {
     }
 
     fn offer(downloader: &mut Downloader, feed: Feed, offer: Offer, needs: &Needs, lines: &mut Lines) {
-        let conn = downloader.upstreams[downloader.find(feed.from).unwrap()].conn().unwrap();
+        let conn = downloader.upstreams[downloader.find(feed.from).unwrap()].conn.unwrap();
         downloader.handle_message(conn, Some(Message::Offer(offer)), needs, lines);
     }
 

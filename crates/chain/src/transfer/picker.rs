@@ -26,12 +26,12 @@ impl Picker {
     ) -> Option<ChunkId> {
         let mut narrowed: Option<ChunkSet> = None;
         for preferred in preferences {
-            let candidates = narrowed.as_ref().unwrap_or(from.ready());
+            let candidates = narrowed.as_ref().unwrap_or(&from.ready);
             if !candidates.is_disjoint(preferred) {
                 narrowed = Some(candidates.common(preferred));
             }
         }
-        let candidates = narrowed.as_ref().unwrap_or(from.ready());
+        let candidates = narrowed.as_ref().unwrap_or(&from.ready);
         let overlap = |batch: &ChunkSet| (!batch.is_disjoint(candidates)).then(|| batch.common(candidates));
         match self {
             Self::Oldest => from.batches().find_map(overlap).as_ref().unwrap_or(candidates).min(),

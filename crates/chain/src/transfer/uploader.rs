@@ -36,11 +36,6 @@ struct Subscriber {
 
 impl Uploader {
     pub fn subscribe(&mut self, conn: ConnId, addr: Addr, feed: Feed, useful: &ChunkSet, traffic: &Traffic) {
-        let old = self.subscribers.get(&conn);
-        let is_new_primary = feed.is_primary() && old.is_none_or(|old| !old.feed.is_primary());
-        if is_new_primary && feed.lane.share() > 0.5 {
-            (self.shortfall, self.is_open) = Default::default();
-        }
         let subscriber = Subscriber {
             addr,
             feed,

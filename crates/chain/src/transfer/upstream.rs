@@ -40,21 +40,21 @@ impl Trouble {
 }
 
 pub struct Upstream {
-    feed: Feed,
+    pub feed: Feed,
     /// Dropped from the plan, and kept only until its fetches end.
-    is_retired: bool,
-    conn: Option<ConnId>,
+    pub is_retired: bool,
+    pub conn: Option<ConnId>,
 
     offered: ChunkSet,
     /// Offered, wanted, and ours to take from here.
-    ready: ChunkSet,
+    pub ready: ChunkSet,
     /// Its offers, oldest first, a tick's worth to a batch.
     batches: VecDeque<(Time, ChunkSet)>,
     /// The chunks that it has yet to load. `None` if it is not loading.
-    left: Option<u32>,
+    pub left: Option<u32>,
 
-    window: Window,
-    allowance: Allowance,
+    pub window: Window,
+    pub allowance: Allowance,
     /// When the allowance next covers a fetch.
     paid_until: Time,
     /// Since when it has always had more for us than we had room to ask for.
@@ -67,7 +67,7 @@ pub struct Upstream {
     /// Fetches that we have given up on ourselves, which is no fault of its own.
     aborted: ChunkSet,
     /// Since when, and why, nothing good has come from it.
-    fault: Option<(Time, Trouble)>,
+    pub fault: Option<(Time, Trouble)>,
 }
 
 impl Upstream {
@@ -203,33 +203,9 @@ impl Upstream {
         }
     }
 
-    pub fn feed(&self) -> Feed {
-        self.feed
-    }
-
-    pub fn conn(&self) -> Option<ConnId> {
-        self.conn
-    }
-
-    pub fn window(&self) -> &Window {
-        &self.window
-    }
-
-    pub fn ready(&self) -> &ChunkSet {
-        &self.ready
-    }
-
     /// Oldest first. They may hold chunks that are no longer ready.
     pub fn batches(&self) -> impl DoubleEndedIterator<Item = &ChunkSet> {
         self.batches.iter().map(|(_, batch)| batch)
-    }
-
-    pub fn left(&self) -> Option<u32> {
-        self.left
-    }
-
-    pub fn allowance(&self) -> Allowance {
-        self.allowance
     }
 
     /// Whether it has had more for us than we could take, for long enough to measure.
@@ -242,17 +218,9 @@ impl Upstream {
         self.drain == Drain::Fallen
     }
 
-    pub fn fault(&self) -> Option<(Time, Trouble)> {
-        self.fault
-    }
-
     /// What we want from here, and it has yet to offer.
     pub fn awaited(&self, needs: &Needs) -> ChunkSet {
         self.ours(&needs.wanted, needs).without(&self.offered)
-    }
-
-    pub fn is_retired(&self) -> bool {
-        self.is_retired
     }
 
     pub fn is_primary(&self) -> bool {

@@ -46,19 +46,12 @@ impl Layout {
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
-        let feeders = deal_lanes(ring.places.iter().copied().filter(|entry| entry.is_able()).collect());
         // Lanes change hands, and each new importer would have to find a bad exit out for itself.
         let accused: Vec<_> = roster.present().flat_map(|entry| &entry.state.accused).copied().collect();
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
             let mut feeds = Vec::new();
-            // A quarantined node relays nothing in return, so everyone bears a share of feeding it.
-            if roster.entries[&addr].health == Health::Quarantined && feeders.len() > 2 {
-                feeds.extend(
-                    feeders.iter().map(|exit| Feed { lane: exit.lane, ..Feed::in_ring(exit.addr, 0) }),
-                );
-            }
             ranked.for_each(|(rank, from)| add(&mut feeds, Feed::in_ring(from, rank)));
             if let Some(import) = imports.iter().find(|import| import.addr == addr && !has_all) {
                 add_imports(&mut feeds, import.lane, &accused, route, border);
@@ -69,8 +62,7 @@ impl Layout {
                 feed.is_meshed =
                     if feed.distance == 0 { ring.is_meshed } else { route.is_meshed && feed.distance == 1 };
             }
-            let is_slow = route.is_slow || roster.entries[&addr].health > Health::Good;
-            plans.insert(addr, Plan { feeds, is_slow, permit: permits.remove(&addr).unwrap_or_default() });
+            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
         }
         Self { plans, imports, exits }
     }
@@ -91,9 +83,6 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
     let has_latecomers = ring.places.iter().any(|entry| entry.is_able() && !is_level(entry));
     deal_lanes(match () {
         _ if !spare_seeds.is_empty() => spare_seeds,
-        _ if has_latecomers && tails().any(Entry::is_complete) => {
-            tails().filter(|e| e.is_complete()).collect()
-        }
         _ if (has_latecomers || !ring.seeds.is_empty()) && tails().next().is_some() => tails().collect(),
         _ => all().collect(),
     })
