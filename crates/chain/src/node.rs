@@ -122,7 +122,7 @@ impl Node {
         let step = self.lines.advance(now);
         // Others may have found us silent, and after twice as long may have written us off.
         if step > ANSWER {
-            self.member.handle_stop(step);
+            self.member.handle_stop(step, self.lines.now);
         }
         if step > IDLE_BEAT {
             self.aside_until = self.lines.now + PENALTY;

@@ -49,6 +49,9 @@ impl Load {
         needs.wanted = ChunkSet::all(needs.manifest.chunk_count()).without(&needs.have);
         needs.wanted.remove_all(&in_flight);
         self.stall_detector = StallDetector::new(lines.now);
+        if !self.is_running {
+            self.downloader.handle_setback(lines.now);
+        }
         self.stop(lines);
         self.is_running = should_run && !self.needs.is_complete();
     }

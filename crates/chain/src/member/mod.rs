@@ -189,10 +189,11 @@ impl Member {
         }
     }
 
-    pub fn handle_stop(&mut self, length: Time) {
+    pub fn handle_stop(&mut self, length: Time, now: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         if let Some(load) = &mut self.load {
             load.stall_detector.handle_stop();
+            load.downloader.handle_setback(now);
         }
     }
 

@@ -70,6 +70,10 @@ impl Downloader {
         self.has_news = true;
     }
 
+    pub fn handle_setback(&mut self, now: Time) {
+        self.urgency.handle_setback(now);
+    }
+
     pub fn handle_fetched(
         &mut self,
         peer: Addr,
@@ -168,11 +172,9 @@ impl Downloader {
         self.upstreams.iter().filter(|upstream| upstream.is_backlogged(lines))
     }
 
-    /// Whether one of them is in our own domain, has a faster link than ours, and is not using it.
+    /// Whether one of them is in our own domain, and has a faster link than ours.
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
-        let is_ring = |up: &&Upstream| {
-            up.feed.distance == 0 && (up.feed.is_meshed || (up.is_primary() && up.allowance.is_underused))
-        };
+        let is_ring = |up: &&Upstream| up.feed.distance == 0 && !up.feed.is_standby();
         self.backlogged(lines).filter(is_ring).any(|up| up.allowance.capacity as f64 * SLOW > traffic.speed)
     }
 

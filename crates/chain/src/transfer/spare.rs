@@ -18,8 +18,6 @@ pub struct Allowance {
     pub limit: Option<u64>,
     /// What we could send in all.
     pub capacity: u64,
-    /// Our primaries have long taken less than we had for them.
-    pub is_underused: bool,
 }
 
 /// One downstream's use of our upload.
@@ -31,8 +29,8 @@ pub struct Claim {
 }
 
 impl Allowance {
-    pub const NONE: Self = Self { limit: Some(0), capacity: 0, is_underused: false };
-    pub const ALL: Self = Self { limit: None, capacity: 0, is_underused: false };
+    pub const NONE: Self = Self { limit: Some(0), capacity: 0 };
+    pub const ALL: Self = Self { limit: None, capacity: 0 };
 
     /// What one claim is allowed, while the upload is used like this.
     pub fn of(claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
@@ -60,7 +58,7 @@ impl Allowance {
             // Many importers may stand by at once, and each needs only its lane.
             _ => Some(spare.min(due(claim)).max(0.0)),
         };
-        Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64, is_underused: false }
+        Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
     }
 
     pub fn is_zero(self) -> bool {
@@ -71,7 +69,6 @@ impl Allowance {
     pub fn differs_from(self, old: Self) -> bool {
         let has_moved = |new: u64, old: u64| new.abs_diff(old) as f64 > new.max(old) as f64 * NOISE * 2.0;
         match (self.limit, old.limit) {
-            _ if self.is_underused != old.is_underused && !self.is_zero() => true,
             (Some(0), Some(0)) => false,
             (Some(new), Some(old)) if has_moved(new, old) => true,
             (new, before) => new.is_some() != before.is_some() || has_moved(self.capacity, old.capacity),

@@ -68,7 +68,6 @@ impl Uploader {
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = Allowance::of(claim, &claims, traffic);
-            subscriber.allowance.is_underused = self.is_open;
             if claim.feed.is_standby() && !self.is_open {
                 subscriber.allowance.limit = Some(0);
             }

@@ -16,16 +16,19 @@ use super::needs::Needs;
 use crate::{
     Time,
     talk::{ConnId, Lack},
-    timing::IDLE_BEAT,
+    timing::{IDLE_BEAT, STALL},
 };
 
 /// Bounds a message. The least urgent are merged into one.
 const MAX_LACKS: usize = 12;
-/// An early load gives way once it is behind by one in this many of the version's chunks.
-const EARLY_SHARE: u32 = 5;
+/// An early load gives way once it is behind by one of these shares of the version: the first after a setback of its
+/// own, and the second whatever the cause.
+const EARLY_SHARES: (u32, u32) = (10, 5);
 
 #[derive(Default)]
 pub struct Urgency {
+    /// When it last began, woke or gave way.
+    setback: Option<Time>,
     heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
     /// Of nodes well ahead of us, most urgent first.
     lacks: Vec<Lack>,
@@ -37,13 +40,23 @@ impl Urgency {
         self.refresh(needs, now);
     }
 
+    pub fn handle_setback(&mut self, now: Time) {
+        self.setback = Some(now);
+    }
+
     pub fn refresh(&mut self, needs: &Needs, now: Time) {
         self.heard.retain(|_, (at, _)| now < *at + IDLE_BEAT);
         let mut heard: Vec<_> = self.heard.values().flat_map(|(_, lacks)| lacks).collect();
-        // Once it has begun to give way, it has chunks to go back for in any case.
-        let is_in_order = needs.first.is_some() && !self.is_giving_way();
-        let least = if is_in_order { needs.manifest.chunk_count() / EARLY_SHARE } else { 0 };
+        let has_setback = self.setback.is_some_and(|at| now < at + STALL);
+        let least = match () {
+            // Once it has begun to give way, it has chunks to go back for in any case.
+            _ if needs.first.is_none() || self.is_giving_way() => 0,
+            _ => needs.manifest.chunk_count() / if has_setback { EARLY_SHARES.0 } else { EARLY_SHARES.1 },
+        };
         heard.retain(|lack| needs.is_behind(needs.left(), lack.left) && needs.left() - lack.left >= least);
+        if !heard.is_empty() {
+            self.setback = Some(now);
+        }
         heard.sort_by_key(|lack| lack.left);
         self.lacks.clear();
         for lack in heard {
@@ -111,10 +124,16 @@ mod tests {
     }
 
     #[test]
-    fn an_early_load_gives_way_only_if_far_behind() {
+    fn an_early_load_gives_way_only_if_far_behind_and_sooner_after_a_setback() {
         let needs = Needs { first: Some(ChunkSet::default()), ..Needs::of_chunks(200) };
-        let gives_way = |behind: u32| hurried(&[(200 - behind, behind..200)], &needs).is_giving_way();
-        assert_eq!([15, 30, 50].map(gives_way), [false, false, true]);
+        let gives_way = |behind: u32, has_setback: bool| {
+            let mut urgency = Urgency { setback: has_setback.then_some(Time::ZERO), ..Urgency::default() };
+            let lack = Lack { left: 200 - behind, chunks: (behind..200).collect() };
+            urgency.handle_hurry(ConnId(1), vec![lack], &needs, Time::ZERO);
+            urgency.is_giving_way()
+        };
+        assert_eq!([15, 30, 50].map(|behind| gives_way(behind, true)), [false, true, true]);
+        assert_eq!([15, 30, 50].map(|behind| gives_way(behind, false)), [false, false, true]);
     }
 
     #[test]
