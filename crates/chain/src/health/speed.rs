@@ -20,12 +20,9 @@ impl Rate {
         Time::try_from_secs_f64(SPAN_CHUNKS * chunk_bytes / speed).map_or(SPAN, |span| span.max(SPAN))
     }
 
-    pub fn starting_at(bytes_per_second: f64, now: Time) -> Self {
-        Self { bytes_per_second, at: now }
-    }
-
     pub fn add(&mut self, bytes: u32, memory: Time, now: Time) {
-        *self = Self::starting_at(self.get(memory, now) + f64::from(bytes) / memory.as_secs_f64(), now);
+        let bytes_per_second = self.get(memory, now) + f64::from(bytes) / memory.as_secs_f64();
+        *self = Self { bytes_per_second, at: now };
     }
 
     pub fn get(&self, memory: Time, now: Time) -> f64 {

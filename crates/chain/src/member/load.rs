@@ -67,11 +67,10 @@ impl Load {
     pub fn cover(&mut self, chunks: ChunkSet, replace: bool) {
         if replace {
             self.needs.covered = chunks;
-            self.downloader.review(&self.needs);
         } else {
             self.needs.covered.add_all(&chunks);
-            self.downloader.cover(&chunks);
         }
+        self.downloader.review(&self.needs);
     }
 
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.

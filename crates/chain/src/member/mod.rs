@@ -236,7 +236,7 @@ impl Member {
             None => self.uploader.handle_closed(conn),
             Some(Message::Subscribe { by, feed, have }) => {
                 let useful = self.load.as_ref().map(|load| load.needs.have.without(&have));
-                self.uploader.subscribe(conn, by, feed, &useful.unwrap_or_default(), &self.traffic);
+                self.uploader.subscribe(conn, by, feed, &useful.unwrap_or_default());
             }
             Some(Message::Hurry(lacks)) => {
                 if let Some(load) = &mut self.load {

@@ -90,10 +90,10 @@ impl Downloader {
     /// Offers a chunk whose fetch has failed to every upstream that has it.
     pub fn retry(&mut self, chunk: ChunkId, needs: &Needs) {
         self.failed.insert(chunk);
-        self.upstreams.iter_mut().for_each(|upstream| upstream.restore(chunk, needs));
+        self.review(needs);
     }
 
-    /// Call when chunks have left `wanted` or changed in `covered` other than through us.
+    /// Call when chunks have come back to `wanted`, or changed in `covered`.
     pub fn review(&mut self, needs: &Needs) {
         self.upstreams.iter_mut().for_each(|upstream| upstream.review(needs));
     }
@@ -101,10 +101,6 @@ impl Downloader {
     /// Has every upstream say again what it holds.
     pub fn ask_again(&mut self, needs: &Needs, lines: &mut Lines) {
         self.upstreams.iter_mut().filter(|up| !up.is_retired).for_each(|up| up.subscribe(needs, lines));
-    }
-
-    pub fn cover(&mut self, chunks: &ChunkSet) {
-        self.upstreams.iter_mut().for_each(|upstream| upstream.cover(chunks));
     }
 
     pub fn withdraw(&mut self, chunk: ChunkId) {

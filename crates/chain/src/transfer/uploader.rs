@@ -35,16 +35,15 @@ struct Subscriber {
 }
 
 impl Uploader {
-    pub fn subscribe(&mut self, conn: ConnId, addr: Addr, feed: Feed, useful: &ChunkSet, traffic: &Traffic) {
+    pub fn subscribe(&mut self, conn: ConnId, addr: Addr, feed: Feed, useful: &ChunkSet) {
         let subscriber = Subscriber {
             addr,
             feed,
-            allowance: Allowance::NONE,
+            allowance: if feed.is_standby() { Allowance::NONE } else { Allowance::ALL },
             unsent: feed.lane.select(useful),
             told: None,
         };
         self.subscribers.insert(conn, subscriber);
-        self.share_upload(traffic);
     }
 
     /// Due every tick. `patience` is that of our own load, if we are loading.
@@ -60,10 +59,7 @@ impl Uploader {
         } else {
             self.is_open = lost > patience.unwrap_or(BEAT).max(traffic.memory);
         }
-        self.share_upload(traffic);
-    }
 
-    fn share_upload(&mut self, traffic: &Traffic) {
         let claim = |&Subscriber { addr, feed, .. }| Claim { by: addr, feed, rate: traffic.served_to(addr) };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
@@ -125,7 +121,7 @@ mod tests {
         let (mut uploader, idle) = (Uploader::default(), Traffic { capacity: 1000.0, ..Traffic::default() });
         for rank in [0, 1] {
             let feed = Feed::in_ring(addr(9), rank);
-            uploader.subscribe(ConnId(rank.into()), addr(rank), feed, &ChunkSet::default(), &idle);
+            uploader.subscribe(ConnId(rank.into()), addr(rank), feed, &ChunkSet::default());
         }
         let is_allowed = |&at: &u64| {
             let (receiving, sending) = rates(at);

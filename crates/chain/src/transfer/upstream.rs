@@ -177,30 +177,15 @@ impl Upstream {
         self.conn.into_iter().for_each(|conn| lines.send(conn, message.clone()));
     }
 
-    /// Starts again from all that was offered, after the rules for what to take have changed.
+    /// Starts again from all that was offered, after what we want has changed. What is ready again comes first.
     pub fn review(&mut self, needs: &Needs) {
         let ready = self.ours(&self.offered, needs);
         self.batches.push_front((Time::ZERO, ready.without(&self.ready)));
         self.ready = ready;
     }
 
-    /// Takes back a chunk whose fetch has failed, ahead of all others.
-    pub fn restore(&mut self, chunk: ChunkId, needs: &Needs) {
-        if self.can_serve(chunk, needs) {
-            self.ready.insert(chunk);
-            self.batches.push_front((Time::ZERO, [chunk].into_iter().collect()));
-        }
-    }
-
     pub fn withdraw(&mut self, chunk: ChunkId) {
         self.ready.remove(chunk);
-    }
-
-    /// Forgets offers of chunks that need no importing after all.
-    pub fn cover(&mut self, chunks: &ChunkSet) {
-        if self.feed.distance > 0 {
-            self.ready.remove_all(chunks);
-        }
     }
 
     /// Oldest first. They may hold chunks that are no longer ready.
