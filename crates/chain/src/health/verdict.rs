@@ -77,7 +77,7 @@ pub struct OutlierDetector {
     /// Bytes a second: the most that any loader has received, and that any could.
     fastest: f64,
     potential: f64,
-    /// That of the loader with most left.
+    /// That of the fastest loader, who has most to lose. A slow one's own is longer.
     patience: Time,
     trickling: BTreeMap<Addr, bool>,
     /// Those that a loader waits on in vain, and whether that loader is stalled.
@@ -91,10 +91,12 @@ impl OutlierDetector {
         for (addr, stats, is_loading) in followers {
             detector.trickling.insert(addr, stats.is_trickling);
             if is_loading {
-                detector.fastest = detector.fastest.max(stats.speed.min(stats.receiving) as f64);
+                let rate = stats.speed.min(stats.receiving) as f64;
+                if rate >= detector.fastest {
+                    (detector.fastest, detector.patience) = (rate, ms(stats.patience_ms.into()));
+                }
                 has_loaders = true;
                 detector.potential = detector.potential.max(stats.potential as f64);
-                detector.patience = detector.patience.max(ms(stats.patience_ms.into()));
                 if let Some(upstream) = stats.waiting_on {
                     *detector.awaited.entry(upstream).or_default() |= stats.is_stalled;
                 }
