@@ -1,4 +1,4 @@
-//! Fetching from upstreams: all that the primaries have, and from standbys what they can spare.
+//! Fetching from upstreams: all that the primaries have, and from standbys what they can spare, if we are short.
 
 use chainload_model::{ChunkId, ChunkSet};
 
@@ -238,14 +238,8 @@ impl Downloader {
         if from.ready.is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines) {
             return None;
         }
-        // A standby in another site would bring a second copy into ours, so it is only for when our way in has failed.
-        if !from.is_primary() && !feed.is_meshed && feed.distance > 1 {
-            let primaries = || self.upstreams.iter().filter(|other| other.is_primary());
-            let furthest = primaries().map(|primary| primary.feed.distance).max().unwrap_or(0);
-            let has_failed = |way: &Upstream| way.feed.distance == furthest && way.fault.is_some();
-            if feed.distance > furthest && !primaries().any(has_failed) {
-                return None;
-            }
+        if feed.is_standby() && !self.bypass.is_needed(from, &self.upstreams, traffic) {
+            return None;
         }
         let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(&from.ready));
         let picker = self.picker(from, needs, traffic, lines);
@@ -339,30 +333,32 @@ mod tests {
         downloader.handle_message(conn, Some(Message::Offer(offer)), needs, lines);
     }
 
-    /// Whether a standby so far away is asked for any of its chunks, if it has so much to spare.
-    fn is_standby_asked(distance: u8, spare: u64, has_ring_failed: bool) -> bool {
+    /// Whether a standby so far away is asked for any of its chunks, if it has so much to spare of 1,000.
+    fn is_standby_asked(distance: u8, spare: u64, receiving: f64, has_ring_failed: bool) -> bool {
         let feeds = [Feed::in_ring(addr(1), 0), Feed { distance, ..Feed::in_ring(addr(2), 1) }];
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut downloader, allowance) =
-            (Downloader::default(), Allowance { limit: Some(spare), ..Allowance::ALL });
+            (Downloader::default(), Allowance { limit: Some(spare), capacity: 1000 });
         downloader.set_feeds(&feeds, &needs, &mut lines);
         if has_ring_failed {
             downloader.upstreams[0].handle_closed(&mut lines);
         }
         let all = Offer { chunks: ChunkSet::all(100), left: None, allowance };
         offer(&mut downloader, feeds[1], all, &needs, &mut lines);
-        downloader.pump(&mut needs, &Traffic { memory: BEAT, ..Traffic::default() }, &mut lines);
+        downloader.pump(&mut needs, &Traffic { receiving, memory: BEAT, ..Traffic::default() }, &mut lines);
         downloader.windows().any(|window| !window.is_empty())
     }
 
     #[test]
-    fn a_standby_is_asked_only_if_it_has_upload_to_spare() {
-        assert_eq!([500_000, 0].map(|spare| is_standby_asked(0, spare, false)), [true, false]);
+    fn a_standby_is_asked_only_if_it_has_upload_to_spare_and_we_are_short() {
+        assert!(is_standby_asked(0, 500, 500.0, false));
+        assert!(!is_standby_asked(0, 0, 500.0, false));
+        assert!(!is_standby_asked(0, 500, 950.0, false));
     }
 
     #[test]
     fn only_a_failure_brings_a_second_copy_into_a_site() {
-        assert_eq!([false, true].map(|has_failed| is_standby_asked(2, 500_000, has_failed)), [false, true]);
+        assert_eq!([false, true].map(|has_failed| is_standby_asked(2, 500, 0.0, has_failed)), [false, true]);
     }
 
     #[test]

@@ -36,6 +36,11 @@ struct Subscriber {
 
 impl Uploader {
     pub fn subscribe(&mut self, conn: ConnId, addr: Addr, feed: Feed, useful: &ChunkSet) {
+        // A new successor does not answer for what the last one lost.
+        let was_primary = self.subscribers.get(&conn).is_some_and(|old| old.feed.is_primary());
+        if feed.is_primary() && !was_primary && feed.lane.share() > 0.5 {
+            (self.shortfall, self.is_open) = Default::default();
+        }
         let subscriber = Subscriber {
             addr,
             feed,
