@@ -172,7 +172,10 @@ impl Load {
             self.head.abandon_reads(lines);
         }
 
-        let sources = self.downloader.backlogged(lines).count() + usize::from(self.head.is_backlogged(lines));
+        // Peers in other domains count as one, since they may all be behind one narrow uplink.
+        let near = self.downloader.backlogged(lines).filter(|upstream| upstream.feed.distance == 0).count();
+        let sources = self.downloader.backlogged(lines).count().min(near + 1)
+            + usize::from(self.head.is_backlogged(lines));
         self.ceiling = self.ceiling.filter(|ceiling| traffic.speed * SLOW < *ceiling);
         if sources > 1 {
             self.ceiling = Some(traffic.speed);
