@@ -258,6 +258,12 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_loader_is_not_waited_for_by_its_own_long_patience() {
+        let slow = LinkStats { patience_ms: 1250, ..loader(0) };
+        assert_eq!(findings(&[loader(1000), slow], Health::Good)[1], (Health::Slow, ms(600)));
+    }
+
+    #[test]
     fn a_grade_changes_only_if_the_finding_lasts() {
         let (mut grade, mut lines) = (Grade::default(), Lines::new(addr(0), Time::ZERO));
         for at in (0..=1100).step_by(50) {

@@ -306,7 +306,7 @@ impl Member {
             let wanted = load.pump(&self.traffic, lines);
             self.follower.ask(if has_lapsed { 0 } else { wanted });
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
-            self.uploader.flush(load.is_running.then(|| load.needs.left()), lines);
+            self.uploader.flush(load.is_running.then(|| load.needs.left()), load.needs.first.as_ref(), lines);
         }
         self.follower.set_state(self.state(lines));
         self.follower.poll_report(lines);

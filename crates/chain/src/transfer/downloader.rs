@@ -18,6 +18,9 @@ use crate::{
     timing::{ANSWER, BEAT, DEAD, STALL},
 };
 
+/// An early reader's last so many small chunks are too few to be worth sparing anyone.
+const SMALL_CHUNKS: u64 = 16;
+
 #[derive(Default)]
 pub struct Downloader {
     /// In order of rank.
@@ -111,11 +114,14 @@ impl Downloader {
     /// Fills every window.
     pub fn pump(&mut self, needs: &mut Needs, traffic: &Traffic, lines: &mut Lines) {
         let now = lines.now;
-        for chunk in self.failed.common(&needs.wanted).iter() {
+        // No engine starts without its small files, and in the ring they would queue behind weights at every hop.
+        let small = needs.first.as_ref().map(|first| first.common(&needs.wanted));
+        let small = small.filter(|small| small.len() <= SMALL_CHUNKS).unwrap_or_default();
+        for chunk in small.iter().chain(self.failed.common(&needs.wanted).iter()) {
             let able = |(_, up): &(usize, &Upstream)| up.ready.contains(chunk) && up.is_usable(lines);
             let quickest =
                 self.upstreams.iter().enumerate().filter(able).min_by_key(|(_, up)| up.window.latest());
-            if let Some((place, _)) = quickest.filter(|(_, upstream)| upstream.has_room(now)) {
+            if let Some((place, _)) = quickest.filter(|(_, up)| up.has_room(now) || small.contains(chunk)) {
                 self.fetch(place, chunk, needs, lines);
             }
         }
@@ -354,6 +360,21 @@ mod tests {
         assert!(is_standby_asked(0, 500, 500.0, false));
         assert!(!is_standby_asked(0, 0, 500.0, false));
         assert!(!is_standby_asked(0, 500, 950.0, false));
+    }
+
+    #[test]
+    fn a_few_small_files_are_taken_even_from_a_standby_with_nothing_to_spare() {
+        let fetched = |first: u32| {
+            let mut needs = Needs { first: Some((50..50 + first).collect()), ..Needs::of_chunks(100) };
+            let (mut downloader, mut lines) = (Downloader::default(), Lines::new(addr(0), Time::ZERO));
+            let standby = Feed::in_ring(addr(1), 1);
+            downloader.set_feeds(&[standby], &needs, &mut lines);
+            let all = Offer { chunks: ChunkSet::all(100), left: None, allowance: Allowance::NONE };
+            offer(&mut downloader, standby, all, &needs, &mut lines);
+            downloader.pump(&mut needs, &Traffic::default(), &mut lines);
+            Vec::from_iter(ChunkSet::all(100).without(&needs.wanted).iter())
+        };
+        assert_eq!([3, 40].map(fetched), [vec![50, 51, 52], vec![]]);
     }
 
     #[test]

@@ -90,10 +90,11 @@ impl Uploader {
         mem::take(&mut self.subscribers).into_keys().for_each(|conn| lines.close(conn));
     }
 
-    /// `left` is `None` once we have stopped loading, and then nothing is worth holding back.
-    pub fn flush(&mut self, left: Option<u32>, lines: &mut Lines) {
+    /// `left` is `None` once we have stopped loading. Even standbys that may take nothing hear of `first`.
+    pub fn flush(&mut self, left: Option<u32>, first: Option<&ChunkSet>, lines: &mut Lines) {
         for (&conn, subscriber) in &mut self.subscribers {
-            if subscriber.has_news(left.is_some(), lines.now) {
+            let has_first = first.is_some_and(|first| !first.is_disjoint(&subscriber.unsent));
+            if has_first || subscriber.has_news(left.is_some(), lines.now) {
                 subscriber.told = Some((lines.now, subscriber.allowance));
                 let chunks = mem::take(&mut subscriber.unsent);
                 lines.send(conn, Message::Offer(Offer { chunks, left, allowance: subscriber.allowance }));
@@ -118,7 +119,7 @@ impl Subscriber {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ms;
+    use crate::{ms, talk::Role};
 
     /// The milliseconds at which a standby is allowed anything, while we receive and our successor takes these rates of 1,000.
     fn allowed(rates: impl Fn(u64) -> (f64, f64)) -> Vec<u64> {
@@ -135,6 +136,34 @@ mod tests {
             !uploader.subscribers[&ConnId(1)].allowance.is_zero()
         };
         (0..10_000).step_by(50).filter(is_allowed).collect()
+    }
+
+    #[test]
+    fn a_standby_that_may_take_nothing_hears_only_of_small_files() {
+        let addr = Addr::from(([10, 0, 0, 1], 1));
+        let (mut uploader, mut lines) = (Uploader::default(), Lines::new(addr, Time::ZERO));
+        let conn = lines.add(Role::Uploader);
+        uploader.subscribe(conn, addr, Feed::in_ring(addr, 1), &ChunkSet::default());
+        let is_told = |chunk| {
+            uploader.offer(chunk);
+            uploader.flush(Some(9), Some(&(5..6).collect()), &mut lines);
+            lines.actions.drain(..).count() > 0
+        };
+        // Its subscription is always answered.
+        assert_eq!([1, 2, 5].map(is_told), [true, false, true]);
+    }
+
+    #[test]
+    fn a_new_successor_starts_with_no_standby_in_its_way() {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (mut uploader, none) = (Uploader::default(), ChunkSet::default());
+        let idle = Traffic { capacity: 1000.0, receiving: 1000.0, ..Traffic::default() };
+        uploader.subscribe(ConnId(1), addr(1), Feed::in_ring(addr(9), 1), &none);
+        (0..20).for_each(|tick| uploader.watch(Some(BEAT), &idle, Node::TICK * tick));
+        assert!(!uploader.subscribers[&ConnId(1)].allowance.is_zero());
+        uploader.subscribe(ConnId(2), addr(2), Feed::in_ring(addr(9), 0), &none);
+        uploader.watch(Some(BEAT), &idle, Node::TICK * 20);
+        assert!(uploader.subscribers[&ConnId(1)].allowance.is_zero());
     }
 
     #[test]

@@ -32,6 +32,17 @@ fn a_crawling_uplink_is_not_waited_for_though_its_planner_is_new() {
 }
 
 #[test]
+fn holders_behind_one_crawling_uplink_are_not_taken_for_the_loaders_own_limit() {
+    let mut scenario = racks(&[4, 16, 16]).at(0.0, Step::Hold(Who::Rack(0), 0, 1.0));
+    scenario.models[0] = Model { bytes: 160_000_000, files: 80, chunk_bytes: 256 << 10 };
+    let scenario = scenario.at(0.1, Step::Load(Who::Hosts((4..36).collect()), 0));
+    // The floor is 12.8 s, and at the uplink's pace it would take over 100.
+    for report in play(scenario.at(3.0, for_good(Who::Host(0), Fault::SlowUplink(0.05)))) {
+        assert!(report.slowest(false) < 18.0, "{report}");
+    }
+}
+
+#[test]
 fn a_crawling_loader_goes_back_to_its_holder() {
     assert_copies_at_most(0.25, held(&[4], &[1]).at(1.0, for_good(Who::Host(1), CRAWL)));
 }
