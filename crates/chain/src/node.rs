@@ -235,7 +235,14 @@ impl Node {
                 self.announce_standing();
                 (self.due.planners, self.due.tick) = (true, true);
             }
-            Event::Directory(directory) => (self.directory, self.due.planners) = (Some(directory), true),
+            Event::Directory(directory) => {
+                // Whoever took our word that we were its senior would follow us for good.
+                let is_seat = |directory: &Directory| directory.seats.contains(&self.config.me);
+                if self.directory.as_deref().is_some_and(is_seat) && !is_seat(&directory) {
+                    self.resign(Level::Fleet);
+                }
+                (self.directory, self.due.planners) = (Some(directory), true);
+            }
             Event::Budget(budget) => {
                 self.config.budget = budget;
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
