@@ -8,6 +8,7 @@ mod needs;
 mod overdue;
 mod picker;
 mod spare;
+mod trial;
 mod uploader;
 mod upstream;
 mod urgency;

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::spare::{Allowance, Claim};
+use super::{
+    spare::{Allowance, Claim},
+    trial::Trial,
+};
 use crate::{
     Addr, Node, Time, Traffic,
     health::Shortfall,
@@ -23,6 +26,7 @@ pub struct Uploader {
     shortfall: Shortfall,
     /// They have lost enough for standbys to be let in.
     is_open: bool,
+    trial: Trial,
 }
 
 struct Subscriber {
@@ -67,9 +71,17 @@ impl Uploader {
 
         let claim = |&Subscriber { addr, feed, .. }| Claim { by: addr, feed, rate: traffic.served_to(addr) };
         let claims: Vec<_> = self.subscribers.values().map(claim).collect();
+        let shares = |is_primary| {
+            let claims = claims
+                .iter()
+                .filter(move |claim| claim.feed.is_primary() == is_primary && !claim.feed.is_meshed);
+            claims.map(|claim| claim.rate / traffic.capacity)
+        };
+        let (primaries, standby) = (shares(true).sum(), shares(false).fold(0.0, f64::max));
+        let is_on_trial = self.trial.poll(primaries, standby, traffic.memory, now);
         for (subscriber, claim) in self.subscribers.values_mut().zip(&claims) {
             subscriber.allowance = Allowance::of(claim, &claims, traffic);
-            if claim.feed.is_standby() && !self.is_open {
+            if claim.feed.is_standby() && (is_on_trial || !self.is_open) {
                 subscriber.allowance.limit = Some(0);
             }
         }
