@@ -40,11 +40,9 @@ impl Layout {
         // With no storage to fall back on, even those who have failed as importers must keep trying.
         let must_retry = ring.loaders().iter().all(|entry| entry.state.cut_off && entry.state.blame.by_any);
         let importers = ring.loaders().into_iter().filter(|entry| must_retry || !entry.state.cut_off);
-        let imports = deal_lanes(importers.collect(), Health::Good);
+        let imports = deal_lanes(importers.collect());
 
-        // In a mesh of domains a lane has several ways in, so the upload of a slower exit is all gain.
-        let good_enough = if route.is_meshed { Health::Halved } else { Health::Good };
-        let exits = choose_exits(&ring, &upstreams, good_enough);
+        let exits = choose_exits(&ring, &upstreams);
 
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
@@ -71,7 +69,7 @@ impl Layout {
 }
 
 /// Exports go to those with upload to spare, and while all are level, to all.
-fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)], good_enough: Health) -> Vec<Exit> {
+fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
     if ring.places.is_empty() && ring.seeds.is_empty() {
         return ring.partial.iter().map(|entry| Exit { addr: entry.addr, lane: Lane::ALL }).collect();
     }
@@ -83,18 +81,17 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)], good_enough: Healt
     let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
     let tails = || ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good);
     let has_latecomers = ring.places.iter().any(|entry| entry.is_able() && !is_level(entry));
-    let exits = match () {
+    deal_lanes(match () {
         _ if !spare_seeds.is_empty() => spare_seeds,
         _ if (has_latecomers || !ring.seeds.is_empty()) && tails().next().is_some() => tails().collect(),
         _ => all().collect(),
-    };
-    deal_lanes(exits, good_enough)
+    })
 }
 
 /// Lanes go to the healthiest, since a lane is only as fast as the node that it passes through.
-fn deal_lanes(mut entries: Vec<&Entry>, good_enough: Health) -> Vec<Exit> {
-    let best = entries.iter().map(|entry| entry.health.max(good_enough)).min();
-    entries.retain(|entry| Some(entry.health) <= best);
+fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
+    let best = entries.iter().map(|entry| entry.health).min();
+    entries.retain(|entry| Some(entry.health) == best);
     entries.truncate(MAX_LANES);
     entries
         .iter()
