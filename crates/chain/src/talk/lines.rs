@@ -165,7 +165,7 @@ impl Lines {
         let allowance = round_trip.max(known).max(self.round_trip()) * 8;
         self.has_stopped(addr, since)
             || self.waited(since.max(heard)) > PROOF + allowance
-            || self.waited(since) > PENALTY * 3 / 4 + allowance
+            || self.waited(since) > (PENALTY * 3 / 4).max(PROOF + allowance)
     }
 
     pub fn standing(&self) -> Standing {
