@@ -87,3 +87,55 @@ We kept the others because they were dear to lose. Without grading a loader that
   relays too little to free the next. The simulator does not fall into that. The rule is back, with a test.
 - **"A holder's speed can be read at any time."** Once judged slow it was asked for nothing, so it stayed slow. It is now judged by when it last had work.
 - **"Patience will make the core smaller."** It has 7,233 lines, up from 6,608. [Proofs of failure](proof-of-failure.md) added more than this removed.
+
+## A second pass
+
+Real agents on kernel-shaped links, one fleet to an 8-core machine. "Before" is d622e39, or e0879fe where that had more runs. The figures are the lowest and highest
+of two to nine runs, side by side on like machines; "after" spans the last few commits. Nothing here was run on 400 nodes.
+
+| slowest healthy node, s | before | after | goal |
+| --- | --- | --- | --- |
+| 96 nodes in 37 racks, early, to the last file | 45.5 to 46.3 | 45.1 to 45.6 | |
+| the same, until every engine has its small files | 1.9 to 2.7 | 1.4 to 1.6 | about 1 |
+| 96 nodes in whole racks with faults, to the last file | 45.2 to 46.0 | 45.0 to 45.7 | |
+| 96 nodes, of which 24 dip for a second or two | 41.3 to 43.7 | 41.6 to 43.6, and once **48.4** | |
+| 48 nodes with hiccups, early | 22.1 to 23.7 | 22.1 to 22.3 | 23.5 |
+| small files across sites 80 ms apart, with the manifest's own 0.8 s | 3.9 to 4.6 | **2.5 to 3.1** | about 2 |
+| a quarter of 40 nodes at half speed | 15.7 to 16.8 | **16.0 to 17.3** | 15.6 |
+| some at a quarter and a tenth | 16.8 to 17.2 | **16.0 to 17.0** | 15.6 |
+| a third at quarter speed, behind plain queues | 20.3 to 21.4 | **19.2 to 20.8**, and on one seed **22.6 to 23.6** | 18.5 |
+| loads that trickle into thin uplinks | 22.8 to 23.6 | **22.7 to 23.2** | 20 |
+
+### Causes
+
+- **Small files queued behind weights at every hop,** and no engine starts without them. That, and not the hiccups, made the early load with hiccups miss.
+  They now come from any upstream, standbys too. Holding weights back until they had come was about as quick, but idles the links.
+- **Patience was spent twice,** by the sender and then by the planner, who used the slow node's own, which is the longest. Both are mended, but a mixed fleet hardly
+  gains. Slow nodes are found one after another, since a node behind a slow one is no yardstick for the next: in a rack of twelve that took until 3.6, 6.9 and 8.8 s.
+  After that the fleet has no upload to spare, so nobody catches up. Remembering verdicts would not help a first load, and is still not built.
+- **A rack that comes late stands in the ring between earlier ones.** With an uplink that is just enough, it can relay for them or fetch its own first files, and not both.
+  Ten ways of ordering its chunks gave 1.37 to 1.47 floors (simulated). It would take a ring that leaves latecomers out.
+- **Early loads read storage far ahead of the links,** so a head that crashes takes seconds' worth with it, and 1.08 to 1.19 copies are read. Reading at most 1 to 3 s ahead
+  gave 1.01 to 1.10, but cost small racks up to a third in the simulator unless it applied only to full links. We left it out.
+- **Two holders behind one crawling uplink looked like a loader's own limit,** so nobody turned to storage: 36 to 41 s against 17, on 2 of 12 simulated seeds. Far peers now count as one.
+
+### What each rule had bought
+
+"Put a switch on each rule of transfer, and on some new ones" has the switches, and "Take the switches out again" removes them.
+
+| rule | without it | |
+| --- | --- | --- |
+| Receivers say when they want offers | Nothing that we could repeat. It may be behind the 48.4 above: with this alone off, one such run took 46.7. | gone |
+| A receiver guesses its primary's speed, pays back slow exits, and stops at the first standby that delivers little | Nothing, once far peers count as one. | gone |
+| Prefer chunks fresh from storage, or that one upstream alone has, and never import what a nearer one has | Nothing beyond noise. | gone |
+| Everyone feeds a quarantined node; finished tails are the best exits; the yardstick is the peak only while someone starves | Nothing. | gone |
+| A verdict counts as a setback | Nothing. | gone |
+| **Trials** | Nothing in the simulator, on 16 nodes, or on a bad night of 96. But with the dips above, **45 to 58 s**. | back |
+| A new successor starts afresh | With trials off, the node behind a frozen one lost 1 s. | back |
+| Setbacks | Early latecomers took 20.4 s against 17.6. | back |
+| Take from a standby only when short | Latecomers took 18.0 to 18.5 s. | back |
+| Small windows in a mesh, and few streams for slow nodes | Up to 1.5 s behind plain queues. | kept |
+
+Half-speed exits in a mesh, verdicts that forgive a flicker, meshing from a tenth, and half the patience each gained under half a second, which is noise here.
+
+**We guessed wrongly again** that a rule which buys nothing in any scenario can go. No scenario had many healthy nodes slow down for a moment, and that is what trials are for.
