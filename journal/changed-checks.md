@@ -97,3 +97,15 @@ that earns its excuses, and their seeds, workloads and limits are unchanged.
 - **The delay line's devices (9312374): as strict.** They come up before any frame is copied, which ends a crash of the rig. Delays and limits are the same.
 - **The protocol's snapshot (4077bd5): stricter.** `PeakRates` was sent but exempt, as `Record`, and is now pinned. The rest is renaming.
 - **Competing flows in `stalls` (97330a5): weaker than its uncommitted draft, which the system failed.** They end after 30 s, and a load then gets 120 s more, so one that stands still beside them passes. Repeated reads are still judged, but under flows for 30 s at most. No older check is loosened.
+
+## A review of the hung store's and the packing's tests
+
+By someone who wrote none of them. One had lost something, and is restored.
+
+- **The idle lender ("Give up on a hung store directory before a read has begun"): as strict.** "It has not yet logged a hang" became "served within 12 s". The hang used to be
+  logged after 12 s, so both race the same timeout, and the new clock starts sooner. The old form cannot return, since the hang is now logged after a second. It bounds a timeout and not a speed:
+  it fails if opening is given 12 s, and passed three times of three on two busy cores, where the whole test took 5.6 s. Neither form would notice a wait of 10 s.
+- **Packing against brute force ("Bound the work of fitting a large set…"): stricter.** A third kind of set joined the draw, and the cases rose from 3,000 to 4,500, so each old kind keeps its 1,500.
+  "Decide whether a set fits as if nothing evictable were cached" changed no draw, and only added the next test.
+- **Large sets beside leases (the same two commits): weaker, and restored.** It went from 6 to 8 versions to 9 to 11. Smaller sets of many files are not searched exactly either, and no test drew them.
+  It now draws 6 to 11, with twice the cases.

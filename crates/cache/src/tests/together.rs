@@ -88,12 +88,12 @@ proptest! {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 200, max_shrink_time: 30_000, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 400, max_shrink_time: 30_000, ..ProptestConfig::default() })]
 
     /// Too large for the search to be exact, so a node that has only the leased versions is the judge.
     #[test]
     fn nor_does_it_for_a_large_set_in_any_order_or_beside_leases(
-        (sizes, order) in (vec(vec(0..3 * CHUNK, 1..4), 9..12)).prop_flat_map(|sizes| {
+        (sizes, order) in (vec(vec(0..3 * CHUNK, 1..4), 6..12)).prop_flat_map(|sizes| {
             (Just(sizes.clone()), Just(Vec::from_iter(0..sizes.len())).prop_shuffle())
         }),
         accel_percent in 50..=100u64,
