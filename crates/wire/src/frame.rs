@@ -37,27 +37,40 @@ pub async fn read<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
 ) -> io::Result<T> {
-    let len = read_len(stream).await?;
-    if len > max_bytes as u64 {
-        return Err(malformed(format!("a frame of {len} bytes is over the limit of {max_bytes}")));
-    }
-    let mut body = Vec::with_capacity(UP_FRONT_BYTES.min(len as usize));
-    if stream.take(len).read_to_end(&mut body).await? < len as usize {
+    let len = read_len(stream, max_bytes).await?;
+    decode(&read_body(stream, len).await?)
+}
+
+/// The second step of [`read`].
+pub async fn read_body(stream: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Vec<u8>> {
+    let mut body = Vec::with_capacity(UP_FRONT_BYTES.min(len));
+    if stream.take(len as u64).read_to_end(&mut body).await? < len {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    match postcard::take_from_bytes(&body).map_err(malformed)? {
+    Ok(body)
+}
+
+/// The last step of [`read`].
+pub fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
+    match postcard::take_from_bytes(body).map_err(malformed)? {
         (message, []) => Ok(message),
         _ => Err(malformed("a frame goes on after its message")),
     }
 }
 
-async fn read_len(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<u64> {
+/// The first step of [`read`].
+pub async fn read_len(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<usize> {
     let mut len = 0;
     for shift in (0..35).step_by(7) {
         let byte = stream.read_u8().await?;
         len |= u64::from(byte & 0x7f) << shift;
+        if len > max_bytes as u64 {
+            return Err(malformed(format!(
+                "a frame of {len} bytes or more is over the limit of {max_bytes}"
+            )));
+        }
         if byte < 0x80 {
-            return Ok(len);
+            return Ok(len as usize);
         }
     }
     Err(malformed("a frame's length does not end"))

@@ -13,6 +13,7 @@ mod dashboard;
 mod doctor;
 mod early;
 mod fleet;
+mod greedy_peer;
 mod hanging_disk;
 mod local;
 mod monitoring;

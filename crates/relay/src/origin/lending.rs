@@ -17,12 +17,14 @@ use crate::{
     origin::storage::Attempt,
     peers::{
         alarm::Alarm,
+        allowance::Use,
         protocol::{Hello, step},
     },
     session::{self, input::Input, job::Job},
 };
 
-/// All that lending may hold at once, but for a single larger chunk: eight of the default size.
+/// What lending may hold for one borrower, but for a single larger chunk: eight of the default size. All together
+/// may have twice that, so one that does not read stops no other.
 pub const BUFFER_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: usize = 16 << 10;
 const STILL_READING: Duration = Duration::from_secs(1);
@@ -121,9 +123,9 @@ async fn receive(
 }
 
 /// After a failure that would come again, the planner has to find another lender.
-pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Arc<Shared>) {
+pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Shared) {
     if let Some(failure) = failure {
-        session::send(shared, model.digest, Input::Event(Event::LendingFailed(failure)));
+        session::send_if_running(shared, model.digest, Input::Event(Event::LendingFailed(failure)));
     }
 }
 
@@ -150,6 +152,7 @@ pub async fn lend(
         return frame::write(connection, &Reply::Failed).await;
     };
     let turn = pacer.admit(connection, (model.digest, len, is_background), &shared.background)?;
+    let allowance = shared.allowances.of(connection, Use::LentBytes)?;
     let mut read = std::pin::pin!(async {
         turn.await;
         let attempt = Attempt { version: model.digest, chunk: id, shared };
@@ -162,7 +165,8 @@ pub async fn lend(
             }
         };
         let path = known.1.path_of(&file);
-        let room = shared.lending_bytes.acquire_many(len.min(BUFFER_BYTES)).await;
+        let size = len.min(BUFFER_BYTES);
+        let room = (allowance.take(size).await, shared.lending_bytes.acquire_many(size).await);
         let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
         *folder = Some(known);
         shared.troubles.handle_good_read();

@@ -1,6 +1,7 @@
 //! Chunks and manifests, to and from other agents.
 
 pub mod alarm;
+pub mod allowance;
 pub mod call;
 mod congestion;
 pub mod manifests;

@@ -14,12 +14,12 @@ use crate::{
     coding::Content,
     origin::lending,
     peers::{
+        allowance::Use,
         congestion,
         manifests::manifest_from_storage,
-        protocol::{Hello, MAX_MESSAGE_BYTES, Request, step},
+        protocol::{Hello, Request, step},
     },
-    session::{self, input::Input},
-    threads,
+    session, threads,
 };
 
 /// Frees what a peer that vanished without a word would hold for ever.
@@ -33,28 +33,37 @@ pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
 }
 
 async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
-    let hello = step(frame::read(&mut connection, MAX_MESSAGE_BYTES)).await?;
+    let open = shared.allowances.of(&connection, Use::Connections)?.try_one()?;
+    let (hello, room) = step(shared.allowances.messages(&connection)?.read(&mut connection)).await?;
+    // Only a question may be of any length.
+    let _room = matches!(hello, Hello::Ask(_)).then_some(room);
     match hello {
-        Hello::Control(version) => session::send(&shared, version, Input::Accepted(connection)),
-        Hello::Chunks { version, by, is_bulk: false } => {
-            serve_chunks(connection, version, by, &shared).await?
-        }
-        Hello::Chunks { version, by, is_bulk: true } => {
+        Hello::Control(version) => session::accept(&shared, version, connection, open)?,
+        Hello::Chunks { version, by, is_bulk } => {
+            let thread = shared.allowances.of(&connection, Use::Threads)?.try_one();
+            let Some(thread) = thread.ok().filter(|_| is_bulk) else {
+                return serve_chunks(connection, version, by, &shared).await;
+            };
             let detached = connection.detach()?;
             threads::spawn("send", move || async move {
+                let _held = (open, thread);
                 serve_chunks(detached.attach()?, version, by, &shared).await
             });
         }
         Hello::Manifest(version) => {
+            let _turn = shared.allowances.of(&connection, Use::Manifests)?.take(1).await;
             let in_session = shared.sessions.lock().get(&version).and_then(|handle| handle.manifest.clone());
             if let Some(manifest) = in_session.or_else(|| shared.cache.manifest(version)) {
                 send_manifest(&mut connection, &manifest, &shared).await?;
             }
         }
-        Hello::LendManifest(model) => match manifest_from_storage(&model, &shared).await {
-            Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
-            Err(failure) => lending::stop_lending(&model, failure, &shared),
-        },
+        Hello::LendManifest(model) => {
+            let _turn = shared.allowances.of(&connection, Use::Manifests)?.take(1).await;
+            match manifest_from_storage(&model, &shared).await {
+                Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
+                Err(failure) => lending::stop_lending(&model, failure, &shared),
+            }
+        }
         Hello::Rotten(version, chunk) => {
             tracing::warn!(
                 version = version.short(),
@@ -70,6 +79,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             }
         }
         Hello::Ask(question) => {
+            let _turn = shared.allowances.of(&connection, Use::Questions)?.take(1).await;
             if let Some(answerer) = shared.answerer.get() {
                 unless_abandoned(frame::write(&mut connection, &answerer(question).await)).await?;
             }

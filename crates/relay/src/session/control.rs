@@ -13,7 +13,7 @@ use tokio_util::io::InspectReader;
 
 use crate::{
     Count, Shared,
-    peers::protocol::MAX_MESSAGE_BYTES,
+    peers::allowance::Share,
     session::input::{Backlog, Inbox, Input},
 };
 
@@ -36,6 +36,7 @@ impl Control {
     pub fn start(
         id: ConnId,
         connect: impl Future<Output = io::Result<Connection>> + Send + 'static,
+        share: Option<Share>,
         inbox: Inbox,
         shared: Arc<Shared>,
     ) -> Self {
@@ -44,6 +45,7 @@ impl Control {
         let backlog = Backlog::default();
         let control = Self { outbox, backlog: backlog.clone(), _open };
         tokio::spawn(async move {
+            let _share = share;
             let farewell = async {
                 _ = closed.await;
                 tokio::time::sleep(FAREWELL).await;
@@ -70,6 +72,7 @@ async fn converse(
     inbox: &Inbox,
     shared: &Shared,
 ) -> io::Result<()> {
+    let heard = shared.allowances.messages(&connection)?;
     let (reader, mut writer) = tokio::io::split(connection);
     // It owns the queue, so that a failed write clears the backlog.
     let speak = async move {
@@ -87,9 +90,9 @@ async fn converse(
     let listen = async {
         let count = |bytes: &[u8]| _ = shared.counters.add(Count::ControlBytesReceived, bytes.len() as u64);
         let mut reader = BufReader::with_capacity(2048, InspectReader::new(reader, count));
-        while let Ok(message) = frame::read(&mut reader, MAX_MESSAGE_BYTES).await {
+        while let Ok((message, _room)) = heard.read(&mut reader).await {
             shared.counters.add(Count::ControlMessagesReceived, 1);
-            _ = inbox.send(Input::Heard { conn: id, message, _backlog: backlog.clone() });
+            _ = inbox.send(Input::Heard { conn: id, message, _backlog: backlog.clone(), _room });
             while Arc::strong_count(backlog) >= MAX_BACKLOG {
                 tokio::time::sleep(PAUSE).await;
             }

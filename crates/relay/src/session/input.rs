@@ -8,7 +8,7 @@ use chainload_model::{ChunkId, Manifest, ModelRef};
 use chainload_wire::Connection;
 use tokio::sync::mpsc;
 
-use crate::{RelayError, session::waiters::Reply};
+use crate::{RelayError, peers::allowance::Share, session::waiters::Reply};
 
 /// Each queued message of a control connection has a clone, so its count is the backlog.
 pub type Backlog = Arc<()>;
@@ -21,8 +21,9 @@ pub enum Input {
         conn: ConnId,
         message: Message,
         _backlog: Backlog,
+        _room: Share,
     },
-    Accepted(Connection),
+    Accepted(Connection, Share),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
     Manifest(Manifest),

@@ -9,6 +9,7 @@ mod waiters;
 
 use std::{
     collections::HashMap,
+    io,
     net::SocketAddr,
     sync::Arc,
     time::{Instant, SystemTime},
@@ -20,13 +21,19 @@ use chainload_chain::{
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
+use chainload_wire::Connection;
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
     Count, RelayError, Shared, Supplier, TransferStatus,
     origin::{restorer::Restorer, storage::Origin},
-    peers::call::Sign,
-    peers::{manifests::fetch_manifest, pipe::Pipe, protocol::Hello},
+    peers::{
+        allowance::{Share, Use},
+        call::Sign,
+        manifests::fetch_manifest,
+        pipe::Pipe,
+        protocol::Hello,
+    },
     session::{
         control::Control,
         input::{Inbox, Input},
@@ -44,15 +51,31 @@ pub struct Handle {
     pub manifest: Option<Arc<Manifest>>,
     pub status: Option<TransferStatus>,
     is_granting: bool,
+    /// From the allowance of the peer that started it.
+    _share: Option<Share>,
 }
 
 /// Starts the version's session if there is none.
 pub fn send(shared: &Arc<Shared>, version: Digest, input: Input) {
+    deliver(shared, version, input, None);
+}
+
+/// Hands a peer's control connection to the version's session, unless that peer has started too many.
+pub fn accept(shared: &Arc<Shared>, version: Digest, connection: Connection, open: Share) -> io::Result<()> {
+    let is_running = shared.sessions.lock().contains_key(&version);
+    let is_known = is_running || shared.cache.manifest(version).is_some();
+    let share =
+        if is_known { None } else { Some(shared.allowances.of(&connection, Use::Sessions)?.try_one()?) };
+    deliver(shared, version, Input::Accepted(connection, open), share);
+    Ok(())
+}
+
+fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<Share>) {
     let mut sessions = shared.sessions.lock();
     let handle = sessions.entry(version).or_insert_with(|| {
         let (inbox, inputs) = mpsc::unbounded_channel();
         tokio::spawn(Session::new(shared.clone(), version, inbox.clone()).run(inputs));
-        Handle { inbox, manifest: None, status: None, is_granting: false }
+        Handle { inbox, manifest: None, status: None, is_granting: false, _share }
     });
     _ = handle.inbox.send(input);
 }
@@ -196,10 +219,15 @@ impl Session {
                 }
             }
             Input::Heard { conn, message, .. } => return self.tell(Event::Message(conn, message)),
-            Input::Accepted(connection) => {
+            Input::Accepted(connection, share) => {
                 let conn = self.node.accept(self.began.elapsed());
-                let control =
-                    Control::start(conn, async { Ok(connection) }, self.inbox.clone(), self.shared.clone());
+                let control = Control::start(
+                    conn,
+                    async { Ok(connection) },
+                    Some(share),
+                    self.inbox.clone(),
+                    self.shared.clone(),
+                );
                 self.controls.insert(conn, control);
                 return;
             }
@@ -292,7 +320,7 @@ impl Session {
                 };
                 let connect =
                     async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
-                self.controls.insert(conn, Control::start(conn, connect, inbox, self.shared.clone()));
+                self.controls.insert(conn, Control::start(conn, connect, None, inbox, self.shared.clone()));
             }
             Action::Send(conn, message) => {
                 if let Some(control) = self.controls.get(&conn) {

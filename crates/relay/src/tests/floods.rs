@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use chainload_chain::{Level, Message};
 use chainload_model::Digest;
-use chainload_wire::{Connection, frame};
+use chainload_wire::{Connection, Dialer, Security, frame};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use tempfile::TempDir;
 use tokio::{
@@ -14,8 +14,9 @@ use tokio::{
 
 use super::{listener, relay};
 use crate::{
-    Count, Shared,
-    session::{self, control::MAX_BACKLOG, input::Input},
+    Count, Hello, Shared,
+    peers::allowance::Use,
+    session::{self, control::MAX_BACKLOG},
 };
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -26,7 +27,8 @@ async fn join(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     let follower = listener.local_addr();
     let (ours, theirs) = tokio::join!(relay.dialer.dial(follower), listener.accept());
     set_socket_send_buffer_size(theirs.tcp(), 16 << 10).unwrap();
-    session::send(relay, Digest::of(b""), Input::Accepted(theirs));
+    let open = relay.allowances.of(&theirs, Use::Connections).unwrap().try_one().unwrap();
+    session::accept(relay, Digest::of(b""), theirs, open).unwrap();
     let (mut ours, (state, have, permit)) = (ours.unwrap(), Default::default());
     let join =
         Message::Join { level: Level::Domain, follower, state, have, permit, spent: Default::default() };
@@ -95,4 +97,37 @@ async fn a_peer_that_reads_late_gets_every_answer() {
         caught_up = timeout(MINUTE, async { tokio::join!(ask, catch_up).1 }) => caught_up.unwrap(),
         () = watch_backlog(&relay) => {}
     }
+}
+
+/// Whether the relay will speak of this version to this address on loopback. If so, the line is kept.
+async fn is_heard(relay: &Shared, host: u8, version: u32, lines: &mut Vec<Connection>) -> bool {
+    let dialer = Dialer::new(Security::default(), Some([127, 0, 0, host].into()));
+    let mut line = dialer.dial(relay.me).await.unwrap();
+    let mut bytes = Vec::new();
+    frame::encode(&Hello::Control(Digest::of(&version.to_le_bytes())), &mut bytes);
+    for message in [Message::Knock(Level::Domain), Message::Heartbeat { every_ms: u16::MAX }] {
+        frame::encode(&message, &mut bytes);
+    }
+    line.write_all(&bytes).await.unwrap();
+    let answer = frame::read::<Message>(&mut line, 1 << 10).await;
+    answer.map(|_| lines.push(line)).is_ok()
+}
+
+#[tokio::test]
+async fn a_peer_that_makes_up_digests_is_refused_and_no_other_is() {
+    let dir = TempDir::new().unwrap();
+    let (relay, mut lines) = (relay(dir.path()), Vec::new());
+    while is_heard(&relay, 66, lines.len() as u32, &mut lines).await {
+        assert!(relay.sessions.lock().len() <= 256);
+    }
+    assert!(is_heard(&relay, 67, u32::MAX, &mut lines).await, "another peer may start a session");
+    assert!(is_heard(&relay, 66, u32::MAX, &mut lines).await, "and the first may join it");
+    lines.clear();
+    let ended = async {
+        while !relay.sessions.lock().is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(MINUTE, ended).await.unwrap();
+    assert!(is_heard(&relay, 66, 0, &mut lines).await, "sessions that have ended no longer count");
 }

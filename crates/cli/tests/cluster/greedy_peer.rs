@@ -1,0 +1,206 @@
+//! A peer that knows the secret takes all that it can from one agent, while that agent and its neighbour load.
+
+use std::{
+    fs, io,
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use chainload_chain::{Level, Message};
+use chainload_lab::{Cluster, Shape, Spec};
+use chainload_model::{ChunkSet, Digest};
+use chainload_relay::{Hello, LenderReply};
+use chainload_wire::{Connection, Dialer, Secret, Security, frame};
+use rustix::process::{Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    runtime::{Builder, Runtime},
+    time::{sleep, timeout},
+};
+
+use crate::{BINARY, MODEL_BYTES, all_served};
+
+/// The victim's limit.
+const DESCRIPTORS: u64 = 2048;
+
+#[derive(Clone)]
+struct Peer {
+    dialer: Dialer,
+    victim: SocketAddr,
+}
+
+/// The most that the victim had at once.
+#[derive(Debug, Default)]
+struct Peak {
+    megabytes: usize,
+    threads: usize,
+    descriptors: usize,
+}
+
+impl Peak {
+    fn note(&mut self, process: &Path) -> Result<()> {
+        let status = fs::read_to_string(process.join("status"))?;
+        let field = |name| status.split_whitespace().skip_while(|&it| it != name).nth(1)?.parse().ok();
+        self.megabytes = field("VmHWM:").map(|kb: usize| kb >> 10).context("its memory")?;
+        self.threads = self.threads.max(field("Threads:").context("its threads")?);
+        self.descriptors = self.descriptors.max(fs::read_dir(process.join("fd"))?.count());
+        Ok(())
+    }
+}
+
+impl Peer {
+    /// It calls the first node, from this address on loopback.
+    fn at(host: u8, cluster: &Cluster) -> Result<Self> {
+        let command = cluster.agent_command(0);
+        let secret =
+            command.get_args().skip_while(|&arg| arg != "--secret-file").nth(1).context("a secret")?;
+        let security = Security::new(Some(Secret::read(Path::new(secret))?), None)?;
+        Ok(Self {
+            dialer: Dialer::new(security, Some([127, 0, 0, host].into())),
+            victim: cluster.nodes[0].addr,
+        })
+    }
+
+    async fn call(&self, hello: Option<Hello>) -> io::Result<Connection> {
+        let mut connection = self.dialer.dial(self.victim).await.map_err(io::Error::other)?;
+        if let Some(hello) = hello {
+            frame::write(&mut connection, &hello).await?;
+        }
+        Ok(connection)
+    }
+}
+
+fn made_up() -> Digest {
+    Digest::of(&fastrand::u128(..).to_le_bytes())
+}
+
+async fn until_hung_up_on(mut connection: Connection) -> io::Result<()> {
+    while connection.read(&mut [0; 256]).await? > 0 {}
+    Ok(())
+}
+
+/// Keeps `count` of these attacks going, before and during a load on each node.
+fn survive<F>(
+    cluster: &Cluster,
+    count: usize,
+    attack: impl Fn(Peer) -> F + Clone + Send + 'static,
+) -> Result<(Peak, Runtime)>
+where
+    F: Future<Output = io::Result<()>> + Send,
+{
+    let (pid, maximum) =
+        (cluster.nodes[0].pid().context("the agent runs")?, getrlimit(Resource::Nofile).maximum);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    prlimit(Some(pid), Resource::Nofile, Rlimit { current: Some(DESCRIPTORS), maximum })?;
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    for (attacker, attack) in vec![(Peer::at(66, cluster)?, attack); count] {
+        runtime.spawn(async move {
+            loop {
+                _ = attack(attacker.clone()).await;
+                sleep(Duration::from_millis(count as u64)).await;
+            }
+        });
+    }
+    let mut peak = Peak::default();
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(200));
+        peak.note(Path::new(&format!("/proc/{}", pid.as_raw_nonzero())))?;
+    }
+    all_served(&[cluster.load(0, &model)?, cluster.load(1, &model)?])?;
+    cluster.check_agents()?;
+    Ok((peak, runtime))
+}
+
+fn pair() -> Result<Cluster> {
+    Cluster::start(Spec::new(BINARY, &[2]))
+}
+
+#[test]
+fn idle_connections_leave_descriptors_for_others() -> Result<()> {
+    let attack = async |peer: Peer| until_hung_up_on(peer.call(Some(Hello::Lend)).await?).await;
+    survive(&pair()?, DESCRIPTORS as usize + 200, attack).map(drop)
+}
+
+#[test]
+fn questions_about_silent_nodes_leave_descriptors_for_others() -> Result<()> {
+    let silent = TcpListener::bind("127.0.0.1:0")?;
+    // The first kind of question asks for the status of these nodes.
+    let question = postcard::to_stdvec(&(0u8, vec![silent.local_addr()?; 64], false))?;
+    let attack = move |peer: Peer| {
+        let hello = Hello::Ask(question.clone());
+        async move { until_hung_up_on(peer.call(Some(hello)).await?).await }
+    };
+    let (peak, _) = survive(&pair()?, 100, attack)?;
+    ensure!(peak.descriptors < DESCRIPTORS as usize / 2, "{peak:?}");
+    Ok(())
+}
+
+#[test]
+fn bulk_streams_take_few_threads() -> Result<()> {
+    let (peak, _) = survive(&pair()?, 300, async |peer: Peer| {
+        let hello = Hello::Chunks { version: made_up(), by: peer.victim, is_bulk: true };
+        until_hung_up_on(peer.call(Some(hello)).await?).await
+    })?;
+    ensure!(peak.threads < 100, "{peak:?}");
+    Ok(())
+}
+
+#[test]
+fn huge_messages_that_never_end_take_little_memory() -> Result<()> {
+    let (peak, _) = survive(&pair()?, 40, async |peer: Peer| {
+        let mut connection = peer.call(fastrand::bool().then(|| Hello::Control(made_up()))).await?;
+        // A length of 16 MiB.
+        connection.write_all(&[0x80, 0x80, 0x80, 0x08]).await?;
+        connection.write_all(&vec![0; 15 << 20]).await?;
+        until_hung_up_on(connection).await
+    })?;
+    ensure!(peak.megabytes < 200, "{peak:?}");
+    Ok(())
+}
+
+#[test]
+fn messages_that_are_slow_to_decode_leave_time_for_others() -> Result<()> {
+    let (have, mut bytes) = (ChunkSet::from_iter((0..1 << 18).step_by(2)), Vec::new());
+    let (follower, (state, permit, spent)) = (([127, 0, 0, 66], 1).into(), Default::default());
+    frame::encode(&Message::Join { level: Level::Domain, follower, state, have, permit, spent }, &mut bytes);
+    let bytes: &[u8] = bytes.leak();
+    let attack = move |peer: Peer| async move {
+        let mut connection = peer.call(Some(Hello::Control(made_up()))).await?;
+        loop {
+            connection.write_all(bytes).await?;
+        }
+    };
+    survive(&pair()?, 100, attack).map(drop)
+}
+
+#[test]
+fn a_borrower_that_never_reads_stops_no_other() -> Result<()> {
+    let cluster = pair()?;
+    let model = cluster.publish("lent", Shape { files: 1, ..Shape::of(MODEL_BYTES) })?;
+    let (file, reference) = ("part-00000.bin", &model.reference);
+    let (hash, by) = (Digest::of(&fs::read(model.source.join(file))?), cluster.nodes[1].addr);
+    let mut errand = Vec::new();
+    frame::encode(&(reference, file, 0u32, 0u64, MODEL_BYTES as u32, hash, false, false, by), &mut errand);
+    let errand: &[u8] = errand.leak();
+    let (_, runtime) = survive(&cluster, 16, move |peer: Peer| async move {
+        let mut connection = peer.call(Some(Hello::Lend)).await?;
+        connection.write_all(&errand.repeat(100)).await?;
+        std::future::pending().await
+    })?;
+    let borrow = async {
+        let mut connection = Peer::at(67, &cluster)?.call(Some(Hello::Lend)).await?;
+        connection.write_all(errand).await?;
+        loop {
+            match frame::read(&mut connection, 16).await? {
+                LenderReply::StillReading => {}
+                // On a busy machine the store may be late.
+                LenderReply::Failed => connection.write_all(errand).await?,
+                LenderReply::Read | LenderReply::ReadCoded => return Ok(()),
+            }
+        }
+    };
+    runtime.block_on(async { timeout(Duration::from_secs(60), borrow).await? })
+}

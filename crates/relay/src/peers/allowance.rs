@@ -1,0 +1,140 @@
+//! What one peer may hold of this agent at once. Peers share a secret, so only their addresses tell them apart.
+//!
+//! Each allowance is large enough for a test fleet of thousands at one address.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::IpAddr,
+    sync::{Arc, Weak},
+};
+
+use chainload_wire::{Connection, frame};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use serde::de::DeserializeOwned;
+use tokio::{
+    io::AsyncRead,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep},
+};
+
+use crate::{origin::lending, peers::protocol::MAX_MESSAGE_BYTES};
+
+/// The least that a message counts for. So at most 1,024 from one address are ahead of another's.
+const MIN_MESSAGE_BYTES: usize = 32 << 10;
+/// Longer ones are rare, and may hold chunk sets that are slow to decode.
+const QUICK_MESSAGE_BYTES: usize = 4 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Use {
+    /// Those that it has opened. One more is closed.
+    Connections,
+    /// Those that it has started, for versions that we do not have. A call that would start one more is closed.
+    Sessions,
+    /// For its bulk streams. One more is served on the agent's own thread.
+    Threads,
+    /// Those being answered. One more waits, as with all the uses below.
+    Questions,
+    /// Those being read or sent.
+    Manifests,
+    /// Announced, and not yet dealt with.
+    MessageBytes,
+    /// Of long messages. Each is followed by a rest as long as it took, which leaves half of the thread to others.
+    Decodings,
+    /// Read from storage, and not yet sent.
+    LentBytes,
+}
+
+/// An entry lives for as long as some of it is held or awaited.
+#[derive(Default)]
+pub struct Allowances(Mutex<HashMap<(IpAddr, Use), Weak<Semaphore>>>);
+
+/// One address's, for one use.
+pub struct Allowance(Arc<Semaphore>);
+
+/// What one address needs to be heard.
+pub struct Messages {
+    bytes: Allowance,
+    decoding: Allowance,
+}
+
+/// Dropping it gives it back.
+pub type Share = OwnedSemaphorePermit;
+
+impl Use {
+    /// Connections may take half of the descriptors, threads (four each) an eighth, and questions (64 each) a quarter.
+    fn limit(self) -> usize {
+        let one_in = |descriptors: u64, most| {
+            (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / descriptors).clamp(1, most) as usize
+        };
+        match self {
+            Self::Connections => one_in(2, 8192),
+            // Twice what a user of that peer may start at once.
+            Self::Sessions => 256,
+            Self::Threads => one_in(32, 256),
+            Self::Questions => one_in(256, 64),
+            Self::Manifests => 64,
+            Self::MessageBytes => 2 * MAX_MESSAGE_BYTES,
+            Self::Decodings => 1,
+            Self::LentBytes => lending::BUFFER_BYTES as usize,
+        }
+    }
+}
+
+impl Allowances {
+    pub fn of(&self, connection: &Connection, what: Use) -> io::Result<Allowance> {
+        let key = (connection.tcp().peer_addr()?.ip(), what);
+        let mut all = self.0.lock();
+        if all.len() == all.capacity() {
+            all.retain(|_, allowance| allowance.strong_count() > 0);
+        }
+        let entry = all.entry(key).or_default();
+        let allowance = entry.upgrade().unwrap_or_else(|| Semaphore::new(what.limit()).into());
+        *entry = Arc::downgrade(&allowance);
+        Ok(Allowance(allowance))
+    }
+
+    pub fn messages(&self, connection: &Connection) -> io::Result<Messages> {
+        Ok(Messages {
+            bytes: self.of(connection, Use::MessageBytes)?,
+            decoding: self.of(connection, Use::Decodings)?,
+        })
+    }
+}
+
+impl Allowance {
+    pub fn try_one(&self) -> io::Result<Share> {
+        self.0.clone().try_acquire_owned().map_err(|_| io::ErrorKind::QuotaExceeded.into())
+    }
+
+    /// First come, first served.
+    pub async fn take(&self, amount: u32) -> Share {
+        self.0.clone().acquire_many_owned(amount).await.expect("it is never closed")
+    }
+}
+
+impl Messages {
+    /// Reads one, once there is room for it.
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<(T, Share)> {
+        let len = frame::read_len(stream, MAX_MESSAGE_BYTES).await?;
+        let room = self.bytes.take(len.max(MIN_MESSAGE_BYTES) as u32).await;
+        let body = frame::read_body(stream, len).await?;
+        if len <= QUICK_MESSAGE_BYTES {
+            return Ok((frame::decode(&body)?, room));
+        }
+        let turn = self.decoding.take(1).await;
+        let began = Instant::now();
+        let message = frame::decode(&body);
+        // In a task, so that hanging up does not cut the rest short.
+        let rest = sleep(began.elapsed());
+        tokio::spawn(async move {
+            rest.await;
+            drop(turn);
+        });
+        Ok((message?, room))
+    }
+}

@@ -1,0 +1,31 @@
+# A peer that takes too much
+
+The handshake keeps strangers out, but nothing limited a peer that knew the secret. We attacked one of two real agents as such a peer, while both loaded
+8 MB. These are single runs of debug builds on a busy machine, and the victim had 2,048 descriptors. The attacks are in `crates/cli/tests/cluster/greedy_peer.rs`.
+
+| attack | before | now |
+| --- | --- | --- |
+| 2,200 idle connections | no descriptor left, and the load timed out | served in 0.5 s |
+| 400 bulk streams | 401 threads, and the load failed for want of descriptors | 65 threads, 0.6 s |
+| 900 made-up digests, kept open | 1,818 descriptors, 78 MB | 531 descriptors, 45 MB |
+| 40 messages of 16 MiB that never end | 663 MB | 62 MB |
+| 100 requests for the status of 64 silent nodes | the load failed | 724 descriptors, 0.8 s |
+| 100 streams of ragged chunk sets | the load timed out | served |
+| 16 borrowers that never read | another borrower got nothing in 60 s | it gets its chunk |
+| 900 streams of pings (no test) | 4.7 s, 98 MB | 1.6 s, 40 MB |
+
+Made-up digests that were dropped at once, to join or to borrow a manifest, did no harm at the rate that one thread could send them.
+
+## The choice
+
+A limit for the whole agent would bound its memory, but one peer could fill it and so fail the others. Displacing the oldest, as we do with strangers, would
+cut honest lines in a test fleet that shares an address. So each address has a semaphore for each thing that it can hold, and
+[the limits](../docs/security.md#what-one-peer-may-take) leave room for thousands of agents. Only connections and new versions are refused, and the rest waits its turn.
+
+A version that the agent has, or is already moving, costs nothing. So a planner that an attacker has made to call others about made-up versions can still fetch real ones from them.
+
+## What is left
+
+A `Join` of a few dozen bytes can claim four million chunks, and the planners then visit each. With 900 such connections to a release build, the honest load took 9.5 s once, and
+timed out after 20 s twice. We tried encoding and splitting a `ChunkSet` by runs. Three more loads timed out, since most of the time went on collecting sets
+chunk by chunk elsewhere, so that was not kept. The planners need to work by runs, or a session's time must be charged to the peer that caused it.
