@@ -99,7 +99,8 @@ impl Simd for Neon {
     }
 
     #[inline(always)]
-    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
+    fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
+        let mask = a & b;
         shuffle::expand(self, packed, mask)
     }
 }
