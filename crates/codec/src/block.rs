@@ -40,7 +40,7 @@ pub fn encode(simd: impl Simd, raw: &[u8], scratch: &mut Scratch, coded: &mut Ve
         let symbols = &mut scratch.0.0[..count];
         layout.split(&raw[floats.clone()], symbols, grow(coded, floats.len() - count));
         remove_noise(simd, layout.noise_bits, symbols, grow(coded, count / 8 * layout.noise_bits));
-        cascade::encode(simd, &mut scratch.0, &mut scratch.1, count, coded, cascade::Ahead(raw.as_ptr_range().end.addr(), raw.as_ptr_range().end.addr() + if chainload_model::knob!("map", 0) > 1.0 { BLOCK_BYTES } else { 0 }));
+        cascade::encode(simd, &mut scratch.0, &mut scratch.1, count, coded);
         if coded.len() - start < raw.len() {
             return;
         }
@@ -69,7 +69,7 @@ pub fn decode(
     raw[floats.end..].copy_from_slice(take(coded, len - floats.end)?);
     let rest = take(coded, floats.len() - count)?;
     let noise = take(coded, count / 8 * layout.noise_bits)?;
-    let symbols = &mut cascade::decode(simd, coded, count, &mut scratch.0, &mut scratch.1, cascade::Ahead(raw.as_ptr().addr(), raw.as_ptr().addr() + if chainload_model::knob!("pd", 0) > 0.0 { len } else { 0 }))?.0[..count];
+    let symbols = &mut cascade::decode(simd, coded, count, &mut scratch.0, &mut scratch.1)?.0[..count];
     restore_noise(simd, layout.noise_bits, noise, symbols);
     layout.join(symbols, rest, &mut raw[floats]);
     Ok(())

@@ -37,7 +37,6 @@ pub fn encode<'a>(
     mut escapes: &'a mut Symbols,
     mut count: usize,
     coded: &mut Vec<u8>,
-    mut ahead: Ahead,
 ) {
     let ranking = rank(&symbols.0[..count]);
     let header = coded.len();
@@ -48,7 +47,7 @@ pub fn encode<'a>(
         symbols.0[count..padded].fill(first);
         coded.extend(common);
         let codes = grow(coded, padded / 4).as_chunks_mut().0.as_chunks_mut().0;
-        let escaped = encode_level(simd, common, &symbols.0[..padded], codes, escapes, &mut ahead);
+        let escaped = encode_level(simd, common, &symbols.0[..padded], codes, escapes);
         if coded.len() - start + escaped >= count {
             coded.truncate(start);
             break;
@@ -68,7 +67,6 @@ pub fn decode<'a>(
     mut count: usize,
     mut symbols: &'a mut Symbols,
     mut escapes: &'a mut Symbols,
-    mut ahead: Ahead,
 ) -> Result<&'a mut Symbols, Malformed> {
     let mut levels: [([u8; 3], &[Codes]); MAX_LEVELS] = Default::default();
     let levels = levels.get_mut(..usize::from(take(coded, 1)?[0])).ok_or(Malformed)?;
@@ -83,7 +81,7 @@ pub fn decode<'a>(
     symbols.0[..count].copy_from_slice(take(coded, count)?);
     for &(common, codes) in levels.iter().rev() {
         mem::swap(&mut symbols, &mut escapes);
-        decode_level(simd, common, codes, escapes, symbols, &mut ahead);
+        decode_level(simd, common, codes, escapes, symbols);
     }
     Ok(symbols)
 }
@@ -96,12 +94,10 @@ fn encode_level(
     symbols: &[u8],
     codes: &mut [Codes],
     escapes: &mut Symbols,
-    ahead: &mut Ahead,
 ) -> usize {
     let (first, second, third) = (simd.splat(first), simd.splat(second), simd.splat(third));
     let mut escaped = 0;
     for (group, codes) in symbols.as_chunks().0.iter().zip(codes) {
-        ahead.step();
         let group = simd.load(group);
         let is_first = simd.equal(group, first);
         let (low, high) = (!(is_first | simd.equal(group, third)), !(is_first | simd.equal(group, second)));
@@ -119,14 +115,12 @@ fn decode_level(
     codes: &[Codes],
     escapes: &Symbols,
     symbols: &mut Symbols,
-    ahead: &mut Ahead,
 ) {
     let (first, second, third) = (simd.splat(first), simd.splat(second), simd.splat(third));
     let mut escaped = 0;
     for (group, &[low, high]) in symbols.0.as_chunks_mut().0.iter_mut().zip(codes) {
         let (low, high) = (u64::from_le_bytes(low), u64::from_le_bytes(high));
-        ahead.step();
-        let rare = simd.expand(escapes.0[escaped..].first_chunk().expect("a group to spare"), [low, high]);
+        let rare = simd.expand(escapes.0[escaped..].first_chunk().expect("a group to spare"), low & high);
         simd.store(simd.select(high, simd.select(low, rare, third), simd.select(low, second, first)), group);
         escaped += (low & high).count_ones() as usize;
     }
@@ -155,20 +149,4 @@ fn rank(symbols: &[u8]) -> [u8; 3 * MAX_LEVELS] {
     let unseen = (0..=u8::MAX).filter(|&symbol| counts[usize::from(symbol)] == 0);
     let mut ranked = seen.iter().copied().chain(unseen);
     std::array::from_fn(|_| ranked.next().expect("there are 256 symbols"))
-}
-
-pub struct Ahead(pub usize, pub usize);
-impl Ahead {
-    #[inline(always)]
-    #[allow(unsafe_code, reason = "trial")]
-    fn step(&mut self) {
-        use std::arch::x86_64::*;
-        if self.0 < self.1 {
-            unsafe {
-                _mm_prefetch::<_MM_HINT_T1>(self.0 as *const i8);
-                _mm_prefetch::<_MM_HINT_T1>((self.0 + 64) as *const i8);
-            }
-            self.0 += 128;
-        }
-    }
 }

@@ -20,14 +20,3 @@ pub type ChunkId = u32;
 
 /// Bounds every decoder. At the default 4 MiB a chunk, this is a version of 17 TB.
 pub const MAX_CHUNKS: u32 = 1 << 22;
-
-/// A trial's switch, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $name)).map_or($default as f64, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

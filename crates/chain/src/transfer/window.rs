@@ -46,7 +46,7 @@ impl Window {
             self.speed.chunk_bytes(),
             self.bytes_for(self.speed(now).min(self.rate(self.memory, now) * 2.0)),
         );
-        self.is_empty() || self.bytes() < chainload_model::knob!("win", 0) * 1e6
+        self.is_empty()
             || self.bytes() + chunk / 2.0 < spare_chunks * chunk + path.min(self.landed_bytes as f64)
     }
 

@@ -99,8 +99,7 @@ impl Simd for Neon {
     }
 
     #[inline(always)]
-    fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
-        let mask = a & b;
+    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
         shuffle::expand(self, packed, mask)
     }
 }

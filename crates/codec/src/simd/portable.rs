@@ -68,8 +68,7 @@ impl Simd for Portable {
     }
 
     #[inline]
-    fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
-        let mask = a & b;
+    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
         let mut bytes = [0; GROUP];
         places(mask).zip(packed).for_each(|(at, &byte)| bytes[at] = byte);
         self.load(&bytes)

@@ -29,8 +29,6 @@ enum Next {
     /// Of this coded length.
     Piece(usize),
     Bare,
-    /// Coded from, coded to, raw left.
-    Rest(usize, usize, usize),
 }
 
 impl Decoder {
@@ -63,20 +61,6 @@ impl Decoder {
                 Next::Header => {
                     self.fill(from, HEADER_BYTES).await?;
                     self.read_header(0, self.left)?;
-                }
-                Next::Rest(at, len, left) => {
-                    let count = left.min(chainload_codec::BLOCK_BYTES);
-                    let rest = chainload_codec::best().decode(&self.coded[at..len], &mut raw[..count]).map_err(|_| malformed())?;
-                    self.next = Next::Rest(len - rest.len(), len, left - count);
-                    if left == count && self.left > count {
-                        self.read_header(len, self.left - count)?;
-                    }
-                    break count;
-                }
-                Next::Piece(len) if chainload_model::knob!("ds", 1) > 0.0 => {
-                    let raw_len = self.left.min(PIECE_BYTES);
-                    self.fill(from, if raw_len == self.left { len } else { len + HEADER_BYTES }).await?;
-                    self.next = Next::Rest(0, len, raw_len);
                 }
                 Next::Piece(len) => {
                     if let count @ 1.. = self.read_piece(from, len, raw).await? {

@@ -77,11 +77,11 @@ impl Gauge {
     fn may_code(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
         self.update(now, read);
         self.bytes += bytes;
-        chainload_model::knob!("all", 0) > 0.0 || self.pace.queueing < self.pace.running.max(CHANCE_QUEUEING) || self.is_coding_negligible()
+        self.pace.queueing < self.pace.running.max(CHANCE_QUEUEING) || self.is_coding_negligible()
     }
 
     fn may_decode(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
-        self.may_code(bytes, now, read) && (chainload_model::knob!("all", 0) > 0.0 || self.demand() < chainload_model::knob!("sat", SATURATED) || self.is_coding_negligible())
+        self.may_code(bytes, now, read) && (self.demand() < SATURATED || self.is_coding_negligible())
     }
 
     fn demand(&self) -> f64 {

@@ -102,13 +102,7 @@ impl Sender {
             parts(0..content.len(), PIECE_BYTES).take_while(|piece| piece.start == 0 || self.may_code(0))
         {
             coded.resize(HEADER_BYTES, 0);
-            if let (Content::Cached(extent), true) = (content, chainload_model::knob!("map", 0) > 0.0) {
-                chainload_codec::best().encode(&mapped(extent)[piece.clone()], coded);
-            } else {
-                for part in parts(piece.clone(), chainload_model::knob!("es", 256) as usize * 1024) {
-                    content.inspect(part, |raw| chainload_codec::best().encode(raw, coded))?;
-                }
-            }
+            content.inspect(piece.clone(), |raw| chainload_codec::best().encode(raw, coded))?;
             let header = ((coded.len() - HEADER_BYTES) as u32).to_le_bytes();
             coded[..HEADER_BYTES].copy_from_slice(&header);
             self.send_for(connection, coded, piece.len()).await?;
@@ -196,16 +190,4 @@ impl Drop for Buffer<'_> {
 fn parts(whole: Range<usize>, most: usize) -> impl Iterator<Item = Range<usize>> {
     let end = whole.end;
     whole.step_by(most).map(move |start| start..end.min(start + most))
-}
-
-/// Leaks, and is for trials only.
-#[allow(unsafe_code, reason = "trial")]
-fn mapped(extent: &Extent) -> &'static [u8] {
-    use std::os::{fd::AsRawFd, unix::fs::MetadataExt};
-    static MAPS: Mutex<std::collections::BTreeMap<u64, usize>> = Mutex::new(std::collections::BTreeMap::new());
-    let meta = extent.file.metadata().unwrap();
-    let at = *MAPS.lock().entry(meta.ino()).or_insert_with(|| unsafe {
-        libc::mmap(std::ptr::null_mut(), meta.len() as usize, libc::PROT_READ, libc::MAP_SHARED, extent.file.as_raw_fd(), 0) as usize
-    });
-    unsafe { std::slice::from_raw_parts((at + extent.offset as usize) as *const u8, extent.len as usize) }
 }

@@ -40,7 +40,6 @@ impl Alarm {
         match tokio::time::timeout(SNOOZE, from.read(buffer)).await {
             Ok(read) => read,
             Err(_) => {
-                eprintln!("!snooze{}/{}", self.socket.as_ref().map_or(0, |s| rustix::io::ioctl_fionread(s).unwrap()), self.bytes);
                 self.set(1)?;
                 step(from.read(buffer)).await
             }

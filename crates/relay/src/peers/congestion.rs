@@ -12,8 +12,6 @@ const PACED: &str = "bbr";
 const UNPACED: [&str; 2] = ["cubic", "reno"];
 
 pub fn avoid_bbr(listener: &Listener) {
-    if chainload_model::knob!("bbr", 0) > 0.0 { return }
-    if chainload_model::knob!("reno", 0) > 0.0 { _ = set_tcp_congestion(listener.tcp(), "reno"); return }
     if tcp_congestion(listener.tcp()).is_ok_and(|name| name == PACED) {
         _ = UNPACED.iter().any(|name| set_tcp_congestion(listener.tcp(), name).is_ok());
     }

@@ -71,7 +71,7 @@ impl Queue {
     /// `best_speed` is in bytes a second. Room for only half a window at that speed means that another stream is
     /// always tried, in case the network limits each connection.
     fn set_room(&self, best_speed: f64, is_waiting: bool) {
-        let room = if is_waiting && chainload_model::knob!("even", 0) == 0.0 { best_speed * (WINDOW_SLACK / 2).as_secs_f64() } else { 0.0 };
+        let room = if is_waiting { best_speed * (WINDOW_SLACK / 2).as_secs_f64() } else { 0.0 };
         self.room.store(room as u64, Relaxed);
     }
 }
@@ -101,7 +101,6 @@ impl Pipe {
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
         let most = ((cores as f64 * STREAMS_A_CORE) as usize).clamp(*MAX_STREAMS.start(), *MAX_STREAMS.end());
-        let most = if chainload_model::knob!("n", 0) > 0.0 { chainload_model::knob!("n", 0) as usize } else { most };
         let in_use =
             self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0)).take(most);
         let full_bytes = if bulk < PROVEN_STREAMS { STREAM_BYTES } else { STREAM_BYTES / 2 };
@@ -131,10 +130,6 @@ impl Pipe {
     }
 }
 
-fn mixed(job: &Job, takes: bool) -> bool {
-    takes && (f64::from(job.id) * 0.618034).fract() < chainload_model::knob!("mix", 1)
-}
-
 async fn stream(
     peer: SocketAddr,
     (version, is_bulk): (Digest, bool),
@@ -143,10 +138,6 @@ async fn stream(
     shared: &Shared,
 ) -> io::Result<()> {
     let connection = shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk }).await?;
-    if is_bulk && chainload_model::knob!("rb", 0) > 0.0 {
-        rustix::net::sockopt::set_socket_recv_buffer_size_force(connection.tcp(), chainload_model::knob!("rb", 0) as usize * 512)?;
-    }
-    if is_bulk { crate::peers::socket_option::set_rto(connection.tcp()); }
     let mut decoder = Decoder::new(Alarm::new(&connection)?);
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();
@@ -160,9 +151,9 @@ async fn stream(
             let is_background = shared.background.contains(version);
             let takes_coding = shared.config.coding
                 && coding::may_decode(batch.iter().map(|job| job.chunk.len as usize).sum());
-            let request = |job: &Job| Request { chunk: job.id, takes_coding: mixed(job, takes_coding), is_background }.to_bytes();
+            let request = |job: &Job| Request { chunk: job.id, takes_coding, is_background }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
-            batch.drain(..).for_each(|job| { let t = mixed(&job, takes_coding); _ = asked.send((job, t, Instant::now())) });
+            batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));
             writer.write_all(&requests).await?;
             writer.flush().await?;
         }

@@ -23,16 +23,3 @@ fn set(socket: impl AsFd, option: libc::c_int, value: &[u8]) -> io::Result<()> {
         _ => Err(io::Error::last_os_error()),
     }
 }
-
-#[allow(unsafe_code, reason = "trial")]
-pub fn set_unsent(socket: impl AsFd, bytes: i32) {
-    unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, (&raw const bytes).cast(), 4) };
-}
-
-#[allow(unsafe_code, reason = "trial")]
-pub fn set_rto(socket: impl AsFd) {
-    let us = chainload_model::knob!("rto", 0) as i32 * 1000;
-    if us > 0 {
-        assert_eq!(0, unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), libc::IPPROTO_TCP, 45, (&raw const us).cast(), 4) });
-    }
-}

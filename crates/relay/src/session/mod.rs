@@ -395,7 +395,6 @@ impl Session {
         let status = &mut self.status;
         if self.have.insert(chunk) {
             status.held_bytes += bytes;
-            if status.held_bytes == status.total_bytes { eprintln!("!end{}", self.began.elapsed().as_millis()); }
         }
         let (supplier, total) = match source {
             Source::Peer(peer) if self.directory.members.contains(&peer) => {
