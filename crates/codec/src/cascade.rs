@@ -120,7 +120,7 @@ fn decode_level(
     let mut escaped = 0;
     for (group, &[low, high]) in symbols.0.as_chunks_mut().0.iter_mut().zip(codes) {
         let (low, high) = (u64::from_le_bytes(low), u64::from_le_bytes(high));
-        let rare = simd.expand(escapes.0[escaped..].first_chunk().expect("a group to spare"), low & high);
+        let rare = simd.expand(escapes.0[escaped..].first_chunk().expect("a group to spare"), [low, high]);
         simd.store(simd.select(high, simd.select(low, rare, third), simd.select(low, second, first)), group);
         escaped += (low & high).count_ones() as usize;
     }

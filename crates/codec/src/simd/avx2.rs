@@ -24,32 +24,32 @@ impl Avx2 {
 
     /// A byte of ones for each set bit.
     #[inline(always)]
-    fn widen(self, mask: u32) -> __m256i {
+    fn widen(self, mask: u64) -> Vector {
         const ONES: i64 = 0x0101_0101_0101_0101;
         unsafe {
             let bits = _mm256_set1_epi64x(i64::from_le_bytes([1, 2, 4, 8, 16, 32, 64, 128]));
-            let places = _mm256_setr_epi64x(0, ONES, 2 * ONES, 3 * ONES);
-            let bytes = _mm256_shuffle_epi8(_mm256_set1_epi32(mask as i32), places);
-            _mm256_cmpeq_epi8(_mm256_and_si256(bytes, bits), bits)
+            let places = [
+                _mm256_setr_epi64x(0, ONES, 2 * ONES, 3 * ONES),
+                _mm256_setr_epi64x(4 * ONES, 5 * ONES, 6 * ONES, 7 * ONES),
+            ];
+            let bytes = self.and(self.shuffle([_mm256_set1_epi64x(mask as i64); 2], places), [bits; 2]);
+            [_mm256_cmpeq_epi8(bytes[0], bits), _mm256_cmpeq_epi8(bytes[1], bits)]
         }
     }
 
     /// Each byte's place among the packed ones is a running count of the mask, which is quicker to sum than to look up.
     #[inline(always)]
-    fn expand_half(self, packed: &[u8], mask: u32) -> __m256i {
+    fn expand_half(self, packed: &[u8], mask: u32, widened: __m256i) -> __m256i {
         let lane = |start: u32| *packed[start as usize..].first_chunk::<16>().expect("within a group");
         let lanes = [lane(0), lane((mask as u16).count_ones())];
         unsafe {
-            // Counting down, so the complement of a sum is one less than the count.
-            let mut sums = self.widen(mask);
-            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<1>(sums));
-            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<2>(sums));
-            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<4>(sums));
-            sums = _mm256_add_epi8(sums, _mm256_slli_si256::<8>(sums));
-            _mm256_shuffle_epi8(
-                transmute::<[[u8; 16]; 2], __m256i>(lanes),
-                _mm256_xor_si256(sums, _mm256_set1_epi8(-1)),
-            )
+            // One multiplication counts within each four bytes, and the rest carries those counts on.
+            let mut sums = _mm256_mullo_epi32(_mm256_abs_epi8(widened), _mm256_set1_epi8(1));
+            for carry in [[-1, 0x0303_0303, -1, 0x0b0b_0b0b], [-1, -1, 0x0707_0707, 0x0707_0707]] {
+                let carried = _mm256_shuffle_epi8(sums, transmute::<[[i32; 4]; 2], __m256i>([carry; 2]));
+                sums = _mm256_add_epi8(sums, carried);
+            }
+            _mm256_shuffle_epi8(transmute::<[[u8; 16]; 2], __m256i>(lanes), _mm256_add_epi8(sums, widened))
         }
     }
 }
@@ -104,7 +104,7 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn select(self, mask: u64, set: Vector, clear: Vector) -> Vector {
-        let masks = [self.widen(mask as u32), self.widen((mask >> 32) as u32)];
+        let masks = self.widen(mask);
         unsafe {
             [_mm256_blendv_epi8(clear[0], set[0], masks[0]), _mm256_blendv_epi8(clear[1], set[1], masks[1])]
         }
@@ -116,9 +116,13 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
-        let (low, high) = (mask as u32, (mask >> 32) as u32);
-        [self.expand_half(packed, low), self.expand_half(&packed[low.count_ones() as usize..], high)]
+    fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
+        let (low, high) = ((a & b) as u32, ((a & b) >> 32) as u32);
+        let widened = self.and(self.widen(a), self.widen(b));
+        [
+            self.expand_half(packed, low, widened[0]),
+            self.expand_half(&packed[low.count_ones() as usize..], high, widened[1]),
+        ]
     }
 }
 

@@ -80,8 +80,8 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
+    fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
         let packed = self.load(packed);
-        unsafe { _mm512_mask_expand_epi8(packed, mask, packed) }
+        unsafe { _mm512_mask_expand_epi8(packed, a & b, packed) }
     }
 }

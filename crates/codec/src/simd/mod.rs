@@ -42,8 +42,9 @@ pub trait Simd: Copy {
     fn select(self, mask: u64, set: Self::Vector, clear: Self::Vector) -> Self::Vector;
     /// Packs the masked bytes at the start of `packed`, and leaves anything after them.
     fn compress(self, vector: Self::Vector, mask: u64, packed: &mut [u8; GROUP]);
-    /// Spreads the first bytes of `packed` over the masked places, and leaves anything between them.
-    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Self::Vector;
+    /// Spreads the first bytes of `packed` over the places that are in both masks, and leaves anything between them.
+    /// AVX2 works on a mask only once it has widened it, which it can then share with [`Self::select`].
+    fn expand(self, packed: &[u8; GROUP], masks: [u64; 2]) -> Self::Vector;
 }
 
 /// The codec, in one instruction set.

@@ -99,8 +99,8 @@ impl Simd for Neon {
     }
 
     #[inline(always)]
-    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
-        shuffle::expand(self, packed, mask)
+    fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
+        shuffle::expand(self, packed, a & b)
     }
 }
 

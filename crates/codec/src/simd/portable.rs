@@ -68,9 +68,9 @@ impl Simd for Portable {
     }
 
     #[inline]
-    fn expand(self, packed: &[u8; GROUP], mask: u64) -> Vector {
+    fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
         let mut bytes = [0; GROUP];
-        places(mask).zip(packed).for_each(|(at, &byte)| bytes[at] = byte);
+        places(a & b).zip(packed).for_each(|(at, &byte)| bytes[at] = byte);
         self.load(&bytes)
     }
 }
