@@ -13,11 +13,13 @@ use chainload_model::Digest;
 
 use super::size;
 
-/// In CPU-seconds a byte: TCP both ways, and zeroing pages.
-const MOVING: f64 = 0.6e-9;
+/// In CPU-seconds a byte, for a thread that has a core to itself: TCP both ways, and zeroing pages.
+const MOVING: f64 = 0.35e-9;
 /// What coded bytes add to that, since they cannot leave by `sendfile`.
-const COPYING: f64 = 0.25e-9;
-const ENCRYPTING: f64 = 1.2e-9;
+const COPYING: f64 = 0.2e-9;
+const ENCRYPTING: f64 = 1.05e-9;
+/// The share of its cores that a load keeps busy at best, since its threads also wait for each other.
+const BUSY: f64 = 0.8;
 /// A load starts no more threads than would keep this many busy.
 const MAX_CORES: f64 = 64.0;
 const PIECE_BYTES: usize = 256 << 10;
@@ -38,14 +40,18 @@ impl Capacity {
         let threads = thread::available_parallelism().map_or(1.0, |it| it.get() as f64).min(MAX_CORES);
         let cores = cpu_limit.map_or(threads, |limit| limit.min(threads));
         let piece = Weights::new(Format::Bf16).draw(PIECE_BYTES, 1);
-        let hashing = seconds_a_byte(threads as usize, |_, _| _ = black_box(Digest::of(&piece)));
+        let hash = |threads| seconds_a_byte(threads, |_, _| _ = black_box(Digest::of(&piece)));
+        let hashing = hash(threads as usize);
+        // Threads that share a core slow each other in the kernel too.
+        let crowding = (hashing / hash(1)).max(1.0);
         let coding = seconds_a_byte(threads as usize, |coded, raw| {
             coded.clear();
             chainload_codec::best().encode(&piece, coded);
             _ = black_box(chainload_codec::best().decode(coded, raw));
         });
-        let bare = hashing + MOVING + if is_encrypted { ENCRYPTING } else { 0.0 };
-        Self { cores, bare: cores / bare, coded: cores / (bare + coding + COPYING) }
+        let bare = hashing + crowding * (MOVING + if is_encrypted { ENCRYPTING } else { 0.0 });
+        let coded = bare + coding + crowding * COPYING;
+        Self { cores, bare: BUSY * cores / bare, coded: BUSY * cores / coded }
     }
 
     /// The speed of a load over `link`, if coding leaves `size` of its bytes, and whether the link is what limits it.
