@@ -25,6 +25,7 @@ use crate::{
     coding::{self, Decoder},
     peers::{
         alarm::Alarm,
+        congestion,
         protocol::{Hello, Request},
     },
     session::job::Job,
@@ -138,6 +139,9 @@ async fn stream(
     shared: &Shared,
 ) -> io::Result<()> {
     let connection = shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk }).await?;
+    if is_bulk {
+        congestion::recover_quickly(&connection);
+    }
     let mut decoder = Decoder::new(Alarm::new(&connection)?);
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();

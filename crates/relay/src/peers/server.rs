@@ -44,6 +44,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             let Some(thread) = thread.ok().filter(|_| is_bulk) else {
                 return serve_chunks(connection, version, by, &shared).await;
             };
+            congestion::recover_quickly(&connection);
             let detached = connection.detach()?;
             threads::spawn("send", move || async move {
                 let _held = (open, thread);
