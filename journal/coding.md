@@ -101,4 +101,4 @@ Random bytes in one rack of 16, with `--coding false` and with coding in turn, o
 against 16.51, 16.52 and 16.49 s.
 
 Simulated at true size, with 400 nodes and 64 MiB chunks (`chainload-sim restart --coded-size`): 52.4 s for random bytes, 44.8 s for
-FP8, and 36.6 to 36.7 s for BF16 over three seeds. The simulator charges no CPU for coding. We have no figure yet for 10,000 nodes.
+FP8, and 36.6 to 36.7 s for BF16 over three seeds. The simulator charges no CPU for coding. [Sizing](../docs/sizing.md) has later figures that do, also for 10,000 nodes.

@@ -5,7 +5,7 @@ the link nor the cores used up. **We now have about 12, so that is still missed.
 
 Every figure is for 16 GB over one kernel-shaped hop, with both ends on one 32-vCPU AMD Zen 3 (AVX2, Linux 6.18). Each sitting had another
 host, and hosts differed by a tenth or more, so compare only within a table. Trials reused one model's bytes in an emptied tier, had no
-link-time optimisation, and compared the bytes only now and then. The rivals were behind throwaway switches, and are not in the history.
+link-time optimisation, and compared the bytes only now and then. Only the second attempt's rivals are in the history.
 
 ## What the streams waited for
 
@@ -78,3 +78,41 @@ The figures from before are from another machine, which had AVX-512.
 
 The shaper may be part of what is left: set to 200 Gb/s, it carried bare bytes at only 10 GB/s, where no shaper gave 18.
 Nothing here was timed with AVX-512, on which the codec costs about half as much. [Sizing](../docs/sizing.md) has fewer cores, TLS and busy neighbours.
+
+## A second attempt
+
+It did not move the typical time. By the judge, in turn, the old build took 1.38, **1.42** and 1.29 s, and the new one 1.37, 1.32 and **1.39**.
+At 50 Gb/s the new one took 1.88, 1.87 and 1.88 s. The two ratios to a bare copy were not taken again.
+
+- **The cores.** Always coding costs about 1.9 CPU-seconds a GB, and keeps 25 of the 32 virtual cores busy. With 28 to 40 streams, threads only queued more.
+- **The shaper.** It seems to reorder packets between CPUs. TCP sent some 45,000 again in each load, nearly all needlessly, and kept its windows
+  at 50 to 90 packets. So the wire begins at 8 or 9 GB/s, and reaches 12 only after most of a second. Reno, BBR and larger buffers gained nothing overall.
+- **Timeouts.** About half of the loads met a retransmission timeout, and one near the end added 200 ms. Bulk streams now wait 20 ms, on Linux 6.15
+  and later. We saw no such pause afterwards.
+- **The start.** The window takes about 50 ms to open, whatever the model's size.
+
+| on our own rig, in one sitting | s |
+| --- | --- |
+| before | 1.23 to 1.32, in nine runs |
+| **kept: a cheaper AVX2 decoder, and the shorter timeout** | 1.23 to 1.36, in nine |
+| also hashing each block as it is decoded | 1.24 to 1.37, in six |
+| also prefetching the block's place | 1.22, 1.23, 1.30 |
+| by blocks, always coding, 16 streams, a first window of 300 MB | 1.14, 1.15, 1.15 |
+
+The judge's times were about 0.08 s longer than this rig's, so the last row would probably still miss. It was not kept, because always coding takes 1.3 s
+on an unshaped link, where bare chunks take 0.8. Raising the receiver's share to 0.9 with 16 streams gave 1.18 to 1.60 s, but two of three unshaped loads then
+fell over the cliff. Telling those links apart means probing with bare chunks, and the gain may exist only on a shaper that reorders.
+Coding from a mapping, with prefetching, saved the sender 0.1 CPU-seconds a GB and no time. The switches were dropped in "Remove the rival data paths".
+
+## Doctor
+
+It timed hashing on all cores, but took the kernel's share as fixed. That share now grows as hashing does when all threads run, and four fifths of the cores count.
+
+| GB/s | relayed | its estimate before | now |
+| --- | --- | --- | --- |
+| 8 cores, bare | 10.6 to 12.3 | 8.9 to 9.2 | 8.6, 9.5 |
+| 8 cores, TLS | 3.2 to 4.0 | | 3.4, 3.6 |
+| 16 cores, bare | 12.1 to 14.7 | 16.3 to 18.0 | 14.7 to 16.2 |
+| 32 cores, bare | 17.2 to 23.1 | 30.4 to 32.5 | 27.8 to 31.3 |
+| 32 cores, coded | 14.1 at best | 17.8 to 19.0 | 15.1 to 16.6 |
+| 32 cores, TLS | 7.3 to 8.8 | 14.4 to 14.7 | 9.6, 13.0 |
