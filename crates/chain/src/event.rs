@@ -49,7 +49,7 @@ pub enum Event {
     ManifestFailed(Option<Failure>),
     /// Our own storage gave this when we read it for another node.
     LendingFailed(Failure),
-    /// We have read this chunk from storage for another node.
+    /// We are about to read this chunk from storage for another node. One that wants the version must refuse instead.
     Lent(ChunkId),
 }
 

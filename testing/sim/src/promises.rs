@@ -137,7 +137,11 @@ impl World<'_> {
         let is_reread = !account.read_by[rack].insert(chunk);
         self.report.rereads += u64::from(is_reread);
         if is_reread && !self.has_failures {
-            self.violate("promise 5", format!("rack {rack} read chunk {chunk} again, for host {host}"));
+            let silence = self.longest_silence;
+            let detail = format!(
+                "rack {rack} read chunk {chunk} again, for host {host}; longest silence {silence:.1?}"
+            );
+            self.violate("promise 5", detail);
         }
     }
 

@@ -83,8 +83,9 @@ impl Liveness {
         self.round_trip
     }
 
-    pub fn was_near(&self) -> bool {
-        self.least.is_some_and(|least| least < BEAT / 2)
+    /// By the best round trip that it has ever had.
+    pub fn is_near(&self) -> Option<bool> {
+        self.least.map(|least| least < BEAT / 2)
     }
 
     pub fn last_ping(&self) -> Option<(Time, Time)> {

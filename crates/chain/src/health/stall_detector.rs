@@ -21,6 +21,11 @@ impl StallDetector {
         self.stops += 1;
     }
 
+    /// That also happens while a distant fleet settles on one, so it counts only once.
+    pub fn handle_lost_planner(&mut self) {
+        self.stops = self.stops.max(1);
+    }
+
     /// Whether to ask our upstreams again. An offer is made only once, and may have been garbled on its way.
     pub fn should_ask_again(&mut self, now: Time) -> bool {
         let is_due = self.asked + STUCK < now;
@@ -33,9 +38,9 @@ impl StallDetector {
         self.progressed
     }
 
-    /// Whether that is why nothing comes.
+    /// Whether that is why nothing comes. The fewer the stops, the longer we wait.
     pub fn is_flapping(&self, now: Time) -> bool {
-        self.stops >= STOPS && now - self.progressed > STUCK * 2
+        (now - self.progressed) * self.stops.min(STOPS) > STUCK * 2 * STOPS
     }
 }
 

@@ -201,8 +201,13 @@ impl Load {
             has_any_backlog: awaited.is_some(),
             waiting_on: awaited
                 .filter(|_| !is_at_ceiling && !is_sending_flat_out)
+                // A mate that is only far away must not be taken for slow, or all that it holds is imported again.
+                .filter(|upstream| {
+                    upstream.feed.distance > 0 || upstream.conn.is_none_or(|conn| !lines.is_far(conn))
+                })
                 .map(|upstream| upstream.feed.from),
             is_trickling: self.is_trickling(traffic, lines.now),
+            has_fallen: own.has_fallen || (traffic.is_jammed && fallen().next().is_some()),
             is_stalled: fallen().any(|upstream| upstream.feed.distance == 0),
             is_import_stalled: fallen().any(|upstream| upstream.feed.distance > 0),
             ..own

@@ -283,7 +283,7 @@ impl Member {
         if let Some(directory) = directory.filter(|_| self.is_active()) {
             if mem::take(&mut self.follower.has_lost_planner) {
                 self.is_sought = true;
-                self.load.iter_mut().for_each(|load| load.stall_detector.handle_stop());
+                self.load.iter_mut().for_each(|load| load.stall_detector.handle_lost_planner());
             }
             if self.follower.poll_election(directory, lines) {
                 let (have, permit) = self.load.as_mut().map_or_else(Default::default, |load| {
@@ -448,7 +448,8 @@ impl Member {
             }
             _ => None,
         };
-        let can_lend = self.want == Want::Nothing && self.blame.is_none() && !self.traffic.is_jammed;
+        let is_behind = self.traffic.is_jammed || (self.traffic.is_trickling && self.traffic.in_flight > 0);
+        let can_lend = self.want == Want::Nothing && self.blame.is_none() && !is_behind;
         FollowerState {
             want: self.want,
             is_bystander: !self.is_sought,
@@ -460,7 +461,7 @@ impl Member {
             loaders: u32::from(running.is_some() && !is_blaming),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
             deposed: self.has_planned.then_some(lines.me).into_iter().collect(),
-            is_lending: self.is_lending,
+            is_lending: self.is_lending && self.want == Want::Nothing,
             storage_failures: match self.want {
                 Want::Manifest => self.manifest_fetcher.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),

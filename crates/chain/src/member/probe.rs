@@ -1,7 +1,8 @@
 //! Whether a lender that keeps us waiting has failed, or is only busy.
 //!
 //! Giving up on a busy one would read a chunk twice with nothing wrong. So it is sent as much ballast as a link that
-//! has not fallen carries in a moment, and given up only if it cannot answer in time.
+//! has not fallen carries in a moment, and given up only if it cannot answer in time. One that knows itself to be busy
+//! answers ahead of the ballast.
 
 use crate::{
     Addr, Time,
@@ -42,8 +43,10 @@ impl Probe {
         }
         if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
             let bytes = (self.peak * FALLEN * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
-            let knock = Message::Probe(vec![0; bytes as usize]);
-            (self.knock, self.knocked) = (Some(lines.open(Role::Probe, lender, knock)), lines.now);
+            let knock =
+                lines.open(Role::Probe, lender, Message::Probe((bytes / ANSWER.as_secs_f64()) as u64));
+            lines.send(knock, Message::Ballast(vec![0; bytes as usize]));
+            (self.knock, self.knocked) = (Some(knock), lines.now);
         }
         false
     }

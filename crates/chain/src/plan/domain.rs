@@ -117,7 +117,7 @@ impl DomainPlanner {
         let roll_call = &self.roster.roll_call;
         if self.is_sought
             && (!(roll_call.is_over() && roll_call.is_complete())
-                || (is_tick && self.want() != Want::Nothing))
+                || ((is_tick || self.roster.is_dirty) && self.want() != Want::Nothing))
         {
             self.roster.call_roll(members, lines);
         }
@@ -278,10 +278,10 @@ impl DomainPlanner {
         let awaits_census = self.roster.awaits_census();
         let offered = self.roster.grants.pool.len();
         let mut spent = self.roster.trapped();
-        spent.add_all(&self.relief);
         if self.is_unsure() {
             self.roster.grants.pool.remove_all(&spent);
         }
+        spent.add_all(&self.relief);
         let grants = &mut self.roster.grants;
         spent = spent.common(&self.roster.spent);
         spent.add_all(&grants.forgone());

@@ -37,6 +37,8 @@ pub struct FleetPlanner {
     lending: BTreeSet<Addr>,
     /// Chunks that have yet to land, and that a domain may be reading through another's lenders.
     borrowed: ChunkSet,
+    /// Chunks that a census has not found. A domain that joins later may have imported them.
+    missed: ChunkSet,
     inquiry: Inquiry,
     last_wanted: Time,
 }
@@ -49,6 +51,7 @@ impl FleetPlanner {
             routes: BTreeMap::new(),
             lending: BTreeSet::new(),
             borrowed: ChunkSet::default(),
+            missed: ChunkSet::default(),
             inquiry: Inquiry::default(),
             last_wanted: now,
         }
@@ -63,6 +66,7 @@ impl FleetPlanner {
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.routes.remove(&joined);
+            self.roster.lost.add_all(&self.missed.common(&self.roster.grants.pool));
             self.lending.remove(&joined);
             self.borrowed.add_all(&self.roster.grants.granted_to(joined));
         }
@@ -77,7 +81,7 @@ impl FleetPlanner {
         let was_calling = !self.roster.roll_call.is_over() || !self.roster.roll_call.is_complete();
         if is_wanted {
             self.last_wanted = lines.now;
-            if is_tick || was_calling {
+            if is_tick || was_calling || self.roster.is_dirty {
                 self.roster.call_roll(seats, lines);
             }
         }
@@ -86,7 +90,7 @@ impl FleetPlanner {
             return false;
         }
         self.roster.recount();
-        self.roster.take_census(lines);
+        self.missed.add_all(&self.roster.take_census(lines).unwrap_or_default());
         if !self.roster.roll_call.is_over() {
             return true;
         }
@@ -104,13 +108,13 @@ impl FleetPlanner {
         true
     }
 
-    fn is_complete(&self) -> bool {
-        self.roster.roll_call.is_complete() && !self.roster.present().any(|entry| entry.state.is_incomplete)
+    fn is_complete(&self, lines: &Lines) -> bool {
+        self.roster.is_whole(lines) && !self.roster.present().any(|entry| entry.state.is_incomplete)
     }
 
     /// Lending is over once nobody borrows from another domain, and all that was borrowed has landed.
     fn track_lending(&mut self, lines: &mut Lines) {
-        let mut is_over = self.is_complete();
+        let mut is_over = self.is_complete(lines);
         for (addr, route) in &self.routes {
             let own = self.roster.entries.get(addr).map_or(&[][..], |entry| &entry.state.lenders);
             if route.permit.lenders.iter().any(|lender| !own.contains(lender)) {
@@ -129,32 +133,29 @@ impl FleetPlanner {
 
     /// What may exist somewhere goes only to a domain that has never read it.
     fn grant(&mut self, lines: &mut Lines) {
-        let is_complete = self.is_complete();
-        let mut trapped = if is_complete {
-            self.roster.trapped()
-        } else {
-            ChunkSet::all(self.roster.chunk_count().unwrap_or(0))
-        };
+        let is_complete = self.is_complete(lines);
+        let mut known = self.roster.trapped();
+        known.add_all(&self.roster.grants.forgone());
+        let trapped =
+            if is_complete { known.clone() } else { ChunkSet::all(self.roster.chunk_count().unwrap_or(0)) };
         let under_census =
             if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
         let Roster { entries, grants, .. } = &mut self.roster;
-        trapped.add_all(&grants.forgone());
         let barred = |addr| {
             let entry = entries
                 .get(&addr)
                 .filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
             // Its lenders may be reading for a domain that we have yet to hear from.
             let is_lent_away = entry.state.is_lending && !is_complete && !self.lending.contains(&addr);
-            let mut barred = if entry.state.is_unsure || is_lent_away {
-                trapped.clone()
-            } else {
-                entry.declined.common(&trapped)
-            };
+            let mut barred = if is_lent_away { trapped.clone() } else { entry.declined.common(&trapped) };
+            if entry.state.is_unsure {
+                barred.add_all(&known);
+            }
             barred.add_all(&entry.have);
             barred.add_all(&under_census);
             barred.add_all(&entry.state.forgone);
             if entry.state.is_lending {
-                barred.add_all(&self.borrowed.common(&trapped));
+                barred.add_all(&self.borrowed.common(&known));
             }
             Some(barred)
         };

@@ -113,7 +113,7 @@ impl DomainPlanner {
                 .copied()
                 .filter(|&addr| addr != lines.me && self.roster.roll_call.is_complete())
                 .collect(),
-            is_lending: members().any(|state| state.is_lending),
+            is_lending: self.roster.entries.values().any(|entry| entry.state.is_lending),
             storage_failures: self.storage_failures(),
             blame: self.blame(),
             accused,
@@ -125,7 +125,7 @@ impl DomainPlanner {
                 .count() as u32,
             trapped: self.roster.trapped(),
             forgone: self.roster.grants.forgone(),
-            is_incomplete: !self.roster.roll_call.is_complete(),
+            is_incomplete: !self.roster.is_whole(lines),
             is_unsure: self.is_unsure(),
         }
     }

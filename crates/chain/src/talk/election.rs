@@ -49,6 +49,10 @@ impl Election {
         }
     }
 
+    pub fn expects_answer(&self) -> bool {
+        self.knocks.values().any(|knock| knock.conn.is_some() && knock.answer.is_none() && !knock.is_repeated)
+    }
+
     pub fn leave(&mut self, conn: ConnId, lines: &mut Lines) {
         lines.send(conn, Message::Leave);
         self.knocks.values_mut().for_each(|knock| knock.is_leaving |= knock.conn == Some(conn));

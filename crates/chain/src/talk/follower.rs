@@ -56,6 +56,10 @@ impl Follower {
     pub fn handle_message(&mut self, conn: ConnId, message: Message) -> Option<Message> {
         self.election.handle_message(conn, &message);
         self.planner.filter(|&(_, line)| line == conn)?;
+        // A senior who is far away may want us yet.
+        if matches!(message, Message::Command(Command::Dismiss)) && self.election.expects_answer() {
+            return None;
+        }
         // A planner that hears nobody else cannot know that nobody can help.
         let is_given_up = self.is_alone() && matches!(message, Message::Command(Command::GiveUp));
         if is_given_up && self.may_appeal {

@@ -165,7 +165,7 @@ impl Lines {
         let allowance = round_trip.max(known).max(self.round_trip()) * 8;
         self.has_stopped(addr, since)
             || self.waited(since.max(heard)) > PROOF + allowance
-            || self.waited(since) > (PENALTY * 3 / 4).max(PROOF + allowance)
+            || self.waited(since) > PENALTY * 3 / 4 + allowance
     }
 
     pub fn standing(&self) -> Standing {
@@ -181,6 +181,10 @@ impl Lines {
         }
     }
 
+    pub fn is_far(&self, id: ConnId) -> bool {
+        self.conns.get(&id).is_some_and(|conn| conn.liveness.is_near() == Some(false))
+    }
+
     pub fn queueing(&self, id: ConnId) -> Time {
         self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.queueing(self.now))
     }
@@ -192,7 +196,9 @@ impl Lines {
     /// Whether planners and followers that were near are now late by this much: most of them, and at least two.
     /// The queue is then at our own end.
     pub fn are_witnesses_late(&self, by: Time) -> bool {
-        let witnesses = || self.conns.values().filter(|conn| conn.twin.is_none() && conn.liveness.was_near());
+        let witnesses = || {
+            self.conns.values().filter(|conn| conn.twin.is_none() && conn.liveness.is_near() == Some(true))
+        };
         let delays = || witnesses().map(|conn| (conn.peer, conn.liveness.delay(self.now)));
         let peers = |by| {
             let late = delays().filter(|&(_, delay)| self.waited(self.now - delay) >= by);
@@ -284,10 +290,7 @@ impl Lines {
         if let Some(peer) = conn.peer.filter(|_| conn.is_witness() || conn.twin.is_some()) {
             let (heard, round_trip) = self.heard.entry(peer).or_default();
             *heard = self.now;
-            *round_trip = match message {
-                Message::Present(Standing::Aside) => FARTHEST,
-                _ => conn.liveness.round_trip().unwrap_or(*round_trip),
-            };
+            *round_trip = conn.liveness.round_trip().unwrap_or(*round_trip);
             if let Message::Present(Standing::Fallen) = message {
                 self.failed.insert(peer, self.now);
             }
@@ -326,7 +329,19 @@ impl Lines {
             self.round_trip = *all.select_nth_unstable(last / 2).1;
         }
         let dead: Vec<_> =
-            self.conns.keys().copied().filter(|&id| self.overdue(id) + IDLE_BEAT > PROOF).collect();
+            self.conns.keys().copied().filter(|&id| self.overdue(id) + self.their_beat(id) > PROOF).collect();
+        // We have listened on such a line all along, so its silence needs no allowance for a call to get through.
+        for conn in dead
+            .iter()
+            .map(|id| &self.conns[id])
+            .filter(|conn| conn.is_witness() && conn.liveness.is_near() == Some(true))
+        {
+            let is_silent =
+                |peer: &Addr| self.heard.get(peer).is_some_and(|&(at, _)| self.waited(at) > PROOF);
+            self.failed.extend(
+                conn.peer.filter(|peer| !self.is_jammed && is_silent(peer)).map(|peer| (peer, self.now)),
+            );
+        }
         self.inbox.extend(dead.into_iter().map(Event::Closed));
     }
 

@@ -46,9 +46,11 @@ pub enum Message {
         /// It follows itself, and comes first in its own directory.
         is_senior: bool,
     },
-    /// To a lender that is late. The bytes are ballast, which a failed link is slow to carry.
-    Probe(Vec<u8>),
-    /// Answers any of those three. A candidate also says it after a summons, and whenever its standing changes.
+    /// To a lender that is late: is it moving this many bytes a second?
+    Probe(u64),
+    /// Follows a probe. A link that has fallen is slow to carry it.
+    Ballast(Vec<u8>),
+    /// Answers any of those. A candidate also says it after a summons, and whenever its standing changes.
     Present(Standing),
 
     /// From a follower, with all that a new planner needs to know of it.
@@ -121,7 +123,7 @@ pub struct FollowerState {
     pub lenders: Vec<Addr>,
     /// Members that a fleet planner may take for the domain's planner, though they are not.
     pub deposed: Vec<Addr>,
-    /// It has been told that it may be reading storage for another domain.
+    /// It has been told that it may be reading storage for another domain, and is still idle.
     pub is_lending: bool,
     /// Failed storage reads since the last good one.
     pub storage_failures: u32,

@@ -344,7 +344,7 @@ mod tests {
         let feeds = [Feed::in_ring(addr(1), 0), Feed { distance, ..Feed::in_ring(addr(2), 1) }];
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut downloader, allowance) =
-            (Downloader::default(), Allowance { limit: Some(spare), capacity: 1000 });
+            (Downloader::default(), Allowance { limit: Some(spare), capacity: 1000, spare });
         downloader.set_feeds(&feeds, &needs, &mut lines);
         if has_ring_failed {
             downloader.upstreams[0].handle_closed(&mut lines);

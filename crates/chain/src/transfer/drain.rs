@@ -26,7 +26,13 @@ pub enum Drain {
 
 impl Drain {
     /// `is_trickling` if work is waiting at the other end of `conn`, and next to none gets through.
-    pub fn tick(&mut self, is_trickling: bool, traffic: &Traffic, conn: ConnId, lines: &mut Lines) {
+    pub fn tick(
+        &mut self,
+        [is_trickling, is_holder]: [bool; 2],
+        traffic: &Traffic,
+        conn: ConnId,
+        lines: &mut Lines,
+    ) {
         let is_silent = lines.waited(lines.now - lines.delay(conn)) > PROOF;
         *self = match *self {
             Self::Far(until) if lines.now < until => *self,
@@ -34,8 +40,10 @@ impl Drain {
             Self::Idle | Self::Far(_) => Self::Draining(lines.now),
             _ if is_silent => Self::Fallen,
             Self::Draining(since) => match lines.ping(conn) {
+                // A queue that held up all our peers, or one who was only sending, was on a link that was full already.
                 Some((sent, took)) if sent >= since && took < SLACK => {
-                    Self::Filling(lines.now, traffic.received)
+                    let was_full = traffic.is_jammed || (is_holder && lines.round_trip_of(conn) > BEAT);
+                    if was_full { Self::Fallen } else { Self::Filling(lines.now, traffic.received) }
                 }
                 Some((sent, _)) if sent >= since + STALL => Self::Far(lines.now + PENALTY),
                 _ => *self,
@@ -56,11 +64,7 @@ impl Drain {
     }
 }
 
-/// Bytes in flight that fill a link which has not fallen, even if our requests wait in someone else's queue.
-pub fn ballast(traffic: &Traffic, round_trip: Time) -> f64 {
-    sliver(traffic) * (BEAT * 2 + round_trip.min(IDLE_BEAT)).as_secs_f64()
-}
-
-fn sliver(traffic: &Traffic) -> f64 {
+/// The most bytes a second that our link would carry, had it fallen.
+pub fn sliver(traffic: &Traffic) -> f64 {
     traffic.peaks.link as f64 * FALLEN
 }

@@ -18,6 +18,8 @@ pub struct Allowance {
     pub limit: Option<u64>,
     /// What we could send in all.
     pub capacity: u64,
+    /// The part of that which others leave.
+    pub spare: u64,
 }
 
 /// One downstream's use of our upload.
@@ -29,8 +31,8 @@ pub struct Claim {
 }
 
 impl Allowance {
-    pub const NONE: Self = Self { limit: Some(0), capacity: 0 };
-    pub const ALL: Self = Self { limit: None, capacity: 0 };
+    pub const NONE: Self = Self { limit: Some(0), capacity: 0, spare: 0 };
+    pub const ALL: Self = Self { limit: None, capacity: 0, spare: 0 };
 
     /// What one claim is allowed, while the upload is used like this.
     pub fn of(claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
@@ -58,7 +60,7 @@ impl Allowance {
             // Many importers may stand by at once, and each needs only its lane.
             _ => Some(spare.min(due(claim)).max(0.0)),
         };
-        Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64 }
+        Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64, spare: spare as u64 }
     }
 
     pub fn is_zero(self) -> bool {

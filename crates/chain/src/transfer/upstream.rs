@@ -60,7 +60,7 @@ pub struct Upstream {
     /// Since when it has always had more for us than we had room to ask for.
     backlogged: Option<Time>,
     drain: Drain,
-    /// Bytes to keep in flight while the link is being tested.
+    /// While the link is being tested, half a second of the least that it should carry is kept in flight.
     ballast: Option<f64>,
 
     backoff: Backoff,
@@ -145,9 +145,15 @@ impl Upstream {
         let is_backlogged = !self.ready.is_empty() && is_busy && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
         if let Some(conn) = self.conn {
-            self.drain.tick(is_trickling && self.is_backlogged(lines), traffic, conn, lines);
+            // If its link works and others are using it up, our trickle says nothing of either link.
+            let (sliver, Allowance { capacity, spare, .. }) = (drain::sliver(traffic) as u64, self.allowance);
+            let is_held_up = is_trickling
+                && !lines.is_lagging()
+                && self.is_backlogged(lines)
+                && (capacity < sliver || spare > sliver * 2);
+            self.drain.tick([is_held_up, self.left.is_none()], traffic, conn, lines);
         }
-        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::ballast(traffic, round_trip));
+        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::sliver(traffic) / 2.0);
         match self.conn {
             None if !self.is_retired => self.subscribe(needs, lines),
             Some(conn) if lines.overdue(conn) >= IDLE_BEAT => {

@@ -167,6 +167,10 @@ pub async fn lend(
         let path = known.1.path_of(&file);
         let size = len.min(BUFFER_BYTES);
         let room = (allowance.take(size).await, shared.lending_bytes.acquire_many(size).await);
+        if session::is_loading(shared, model.digest) {
+            return Err(None);
+        }
+        session::send(shared, model.digest, Input::Event(Event::Lent(id)));
         let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
         *folder = Some(known);
         shared.troubles.handle_good_read();
@@ -176,7 +180,6 @@ pub async fn lend(
     loop {
         let reply = match tokio::time::timeout(STILL_READING, &mut read).await {
             Ok(Ok((chunk, _room))) => {
-                session::send(shared, model.digest, Input::Event(Event::Lent(id)));
                 shared.link.serve(model.digest, by, len);
                 frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;
                 return shared

@@ -80,6 +80,15 @@ fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<S
     _ = handle.inbox.send(input);
 }
 
+pub fn is_loading(shared: &Shared, version: Digest) -> bool {
+    shared
+        .sessions
+        .lock()
+        .get(&version)
+        .and_then(|handle| handle.status.as_ref())
+        .is_some_and(|status| status.loading)
+}
+
 pub fn send_if_running(shared: &Shared, version: Digest, input: Input) {
     if let Some(handle) = shared.sessions.lock().get(&version) {
         _ = handle.inbox.send(input);

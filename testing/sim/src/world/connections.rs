@@ -120,7 +120,13 @@ impl World<'_> {
             self.report.traffic[host].bytes += bytes as u64;
         }
         let passage = self.network.carry(host, to, Payload::Message(bytes), self.agenda.now);
-        self.post(number, 1 - side, self.network.due(&passage), Some(message));
+        let due = self.network.due(&passage);
+        let last = self.last_due.entry((host, to)).or_default();
+        // Hosts that are in touch speak every second.
+        let since = if self.agenda.now <= *last + ms(1100) { *last } else { self.agenda.now };
+        self.longest_silence = self.longest_silence.max(due.saturating_sub(since));
+        *last = due.max(*last);
+        self.post(number, 1 - side, due, Some(message));
     }
 
     /// Without notice, the other end finds out only by being reset when it next speaks.

@@ -51,6 +51,10 @@ pub struct World<'a> {
     last_waited: Time,
     /// Whether anything has happened yet that frees the fleet from promise 5.
     pub has_failures: bool,
+    /// When the last message from each host to each will be through the queues, and the longest that queues have
+    /// kept one host from hearing another. That excuses nothing, but helps to explain a breach.
+    last_due: FxHashMap<(HostId, HostId), Time>,
+    pub longest_silence: Time,
     pub accounts: Vec<Account>,
     pub uplink_bytes: Vec<u64>,
     pub site_bytes: Vec<u64>,
@@ -160,6 +164,8 @@ impl<'a> World<'a> {
             strikes: Vec::new(),
             last_waited: Time::ZERO,
             has_failures: false,
+            last_due: FxHashMap::default(),
+            longest_silence: Time::ZERO,
             uplink_bytes: vec![0; racks],
             site_bytes: vec![0; fleet.sites.count()],
             dropped_bytes: vec![0; racks],

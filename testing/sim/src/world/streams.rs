@@ -256,7 +256,15 @@ impl<'a> World<'a> {
         };
         let reader = from.unwrap_or(to);
         let copy = &self.hosts[reader].copies[model];
-        let is_there = reads_storage || chunk.map_or(copy.has_manifest, |chunk| copy.have.contains(chunk));
+        let refuses = from.is_some()
+            && chunk.is_some()
+            && copy.asked.is_some()
+            && (copy.is_admitted || !copy.has_manifest);
+        let is_there = if reads_storage {
+            !refuses
+        } else {
+            chunk.map_or(copy.has_manifest, |chunk| copy.have.contains(chunk))
+        };
         let errors = self.share_of(reader, |f| if let Fault::StorageErrors(share) = f { share } else { 0.0 });
         if !is_there || !self.hosts[reader].is_running || (reads_storage && self.rng.f64() < errors) {
             return Flight::failed(cargo, now + fleet.latency * 2);
@@ -282,7 +290,7 @@ impl<'a> World<'a> {
         if let Some((from, chunk)) = from.zip(chunk).filter(|_| failure.is_none()) {
             self.hosts[from].meter.serve(manifest.digest(), addr_of(to), bytes as u32, now);
             if reads_storage {
-                self.agenda.after(fleet.storage_latency, Due::Agent(from, Task::Lent(model, chunk)));
+                self.agenda.after(Time::ZERO, Due::Agent(from, Task::Lent(model, chunk)));
             }
         }
         if reads_storage {

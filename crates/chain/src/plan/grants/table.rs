@@ -110,12 +110,15 @@ impl GrantTable {
         reader.forgone.remove_all(returned);
         let returned = returned.common(&reader.granted);
         reader.granted.remove_all(&returned);
-        self.pool.add_all(&returned);
-        if !returned.is_empty() {
-            reader.returned = self.updated;
-        }
         reader.asked = reader.asked.max(ask);
-        if reader.robbed.is_some() { returned.len() } else { 0 }
+        if returned.is_empty() {
+            return 0;
+        }
+        reader.returned = self.updated;
+        let stolen = if reader.robbed.is_some() { returned.len() } else { 0 };
+        // One who was not waited for may have them too.
+        self.pool.add_all(&returned.without(&self.granted()));
+        stolen
     }
 
     /// Chunks asked for and not yet granted.

@@ -27,7 +27,7 @@ impl ManifestScheduler {
         now: Time,
     ) -> Vec<(Addr, Source)> {
         let is_of_use = |source, is_blamed: bool| match source {
-            Source::Peer(_) => true,
+            Source::Peer(holder) => source == outside || holders.contains(&holder),
             Source::Storage => !is_blamed,
             Source::Lender(_) => source == outside,
         };

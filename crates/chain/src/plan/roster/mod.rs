@@ -87,6 +87,12 @@ impl Roster {
         self.present().filter_map(|entry| entry.state.since).min()
     }
 
+    /// Whether we know what everyone holds. One who comes after the roll call may bring anything.
+    pub fn is_whole(&self, lines: &Lines) -> bool {
+        self.roll_call.is_complete()
+            && self.roll_call.missing(lines).all(|addr| self.entries.contains_key(&addr))
+    }
+
     pub fn is_deserted(&self) -> bool {
         self.by_conn.is_empty()
     }

@@ -48,6 +48,15 @@ impl RollCall {
         lines.has_failed(addr, since, self.absent.get(&addr).map_or(Time::ZERO, |call| call.round_trip))
     }
 
+    /// Those who are absent, and have not failed. One that has lately stopped may do so again, and is not waited for.
+    pub fn missing(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
+        let has_failed = move |addr, call: &Call| {
+            lines.has_stopped(addr, lines.now.saturating_sub(PENALTY))
+                || self.has_failed(addr, call.first_at, lines)
+        };
+        self.absent.iter().filter(move |(addr, call)| !has_failed(**addr, call)).map(|(&addr, _)| addr)
+    }
+
     /// Whether anyone has answered, and is yet to join.
     pub fn expects_more(&self) -> bool {
         self.absent.values().any(|call| call.is_present == Some(true))
@@ -94,14 +103,7 @@ impl RollCall {
             let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
             self.absent.insert(addr, last.map_or(first, |&last| Call { conn, at, ..last }));
         }
-        // One that has lately stopped may do so again, and is not worth waiting for.
-        let has_failed = |(&addr, call): (&Addr, &Call)| {
-            lines.has_stopped(addr, lines.now.saturating_sub(PENALTY))
-                || self.has_failed(addr, call.first_at, lines)
-        };
-        // A member that comes later reads nothing until it has joined. A domain may, under a planner of its own.
-        self.is_complete =
-            (self.is_complete && self.level == Level::Domain) || self.absent.iter().all(has_failed);
+        self.is_complete = self.is_complete || self.missing(lines).next().is_none();
         // Missing a domain only costs a second copy, so the fleet planner is less patient.
         // A domain whose planner refuses us has lost it, and its deputy is about to call.
         let (for_silent, for_present, for_refusing) = match self.level {

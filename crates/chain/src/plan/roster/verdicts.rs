@@ -81,7 +81,10 @@ impl Roster {
         // A slow member has read little that is not on its way round.
         let is_trap = entry.health == Health::Slow && (self.level == Level::Fleet || !entry.is_loading());
         match entry.health {
-            Health::Dead => return drop(self.remove(addr, lines)),
+            Health::Dead => {
+                lines.handle_stopped(addr);
+                return drop(self.remove(addr, lines));
+            }
             Health::Failed | Health::Quarantined => {
                 entry.is_counted = false;
                 self.lost.add_all(&self.grants.cancel(addr));
