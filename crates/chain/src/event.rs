@@ -87,9 +87,10 @@ pub enum Want {
     Chunks,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
     Peer(Addr),
+    #[default]
     Storage,
     /// Storage, through an idle agent's link to it.
     Lender(Addr),

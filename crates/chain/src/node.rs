@@ -100,9 +100,9 @@ impl Node {
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
-        if self.lines.is_choked && self.lines.are_witnesses_late(BEAT) {
+        if self.lines.is_choked && self.lines.are_peers_late(BEAT) {
             meter.note_jam(
-                self.lines.are_witnesses_late(FARTHEST) && self.member.is_crawling(self.lines.now),
+                self.lines.are_peers_late(FARTHEST) && self.member.is_crawling(self.lines.now),
                 now,
             );
         }
@@ -248,7 +248,7 @@ impl Node {
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
             Event::Reached(conn) => return lines.handle_reached(conn),
-            Event::Stopped(addr) => return lines.handle_stopped(addr),
+            Event::Stopped(addr) => return lines.note_failure(addr),
             Event::Traffic(traffic) => {
                 (lines.is_choked, lines.is_jammed) = (traffic.is_choked, traffic.is_jammed);
                 return self.member.handle_traffic(traffic, lines.now);

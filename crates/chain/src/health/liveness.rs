@@ -11,6 +11,7 @@ use crate::{
 
 const BEATS_PER_PING: u32 = 2;
 
+#[derive(Default)]
 pub struct Liveness {
     heard: Time,
     has_heard: bool,
@@ -31,15 +32,11 @@ impl Liveness {
     pub fn new(now: Time) -> Self {
         Self {
             heard: now,
-            has_heard: false,
             spoke: now,
+            pinged: now,
             our_beat: IDLE_BEAT,
             their_beat: IDLE_BEAT,
-            pinged: now,
-            is_pong_due: false,
-            round_trip: None,
-            least: None,
-            last_ping: None,
+            ..Self::default()
         }
     }
 

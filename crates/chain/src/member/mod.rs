@@ -19,6 +19,7 @@ use crate::{
     transfer::Uploader,
 };
 
+#[derive(Default)]
 pub struct Member {
     pub follower: Follower,
     /// Summoned, and not yet dismissed.
@@ -50,25 +51,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(spent: ChunkSet) -> Self {
-        Self {
-            follower: Follower::new(Level::Domain),
-            is_enlisted: false,
-            is_sought: false,
-            has_planned: false,
-            is_lending: false,
-            want: Want::Nothing,
-            since: None,
-            traffic: Traffic::default(),
-            spent,
-            load: None,
-            uploader: Uploader::default(),
-            plan: Plan::default(),
-            manifest_fetcher: ManifestFetcher::default(),
-            blame: None,
-            checked: None,
-            gained_at: None,
-            cut_off_until: None,
-        }
+        Self { follower: Follower::new(Level::Domain), spent, ..Self::default() }
     }
 
     pub fn is_active(&self) -> bool {

@@ -16,6 +16,7 @@ use crate::{
     timing::{BEAT, DEAD, IDLE_BEAT, STUCK},
 };
 
+#[derive(Default)]
 pub struct DomainPlanner {
     pub roster: Roster,
     pub follower: Follower,
@@ -49,22 +50,10 @@ impl DomainPlanner {
         Self {
             roster: Roster::new(Level::Domain),
             follower: Follower::new(Level::Fleet),
-            border: Border::default(),
             stealing,
             born: now,
-            route: Route::default(),
-            layout: Layout::default(),
-            covered: ChunkSet::default(),
-            fleet_grant: ChunkSet::default(),
-            fleet_credit: ChunkSet::default(),
-            censuses: Vec::new(),
-            owed: None,
-            manifest_from: (Source::Storage, 0),
             grew: now,
-            relief: ChunkSet::default(),
-            has_declined: false,
-            is_sought: false,
-            is_dismissed: false,
+            ..Self::default()
         }
     }
 

@@ -1,17 +1,14 @@
 //! The fleet planner orders domains into a ring, and shares one read of storage among them. It
 //! talks only to domain planners, and hears of chunks only in batches, as they leave storage.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    mem,
-};
+use std::{cmp::Reverse, collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{
     grants::{
         inquiry::{Hope, Inquiry, Missing},
+        lending::Lending,
         permits,
     },
     roster::{Roster, entry::Entry},
@@ -29,14 +26,12 @@ const LINGER: Time = ms(2000);
 /// Each costs a connection between planners, and one for each lane.
 const MAX_STANDBYS: usize = 4;
 
+#[derive(Default)]
 pub struct FleetPlanner {
     pub roster: Roster,
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
-    /// Domains that we have told to lend. Any other that is lending does so under an earlier planner.
-    lending: BTreeSet<Addr>,
-    /// Chunks that have yet to land, and that a domain may be reading through another's lenders.
-    borrowed: ChunkSet,
+    lending: Lending,
     /// Chunks that a census has not found. A domain that joins later may have imported them.
     missed: ChunkSet,
     inquiry: Inquiry,
@@ -45,16 +40,7 @@ pub struct FleetPlanner {
 
 impl FleetPlanner {
     pub fn new(stealing: bool, now: Time) -> Self {
-        Self {
-            roster: Roster::new(Level::Fleet),
-            stealing,
-            routes: BTreeMap::new(),
-            lending: BTreeSet::new(),
-            borrowed: ChunkSet::default(),
-            missed: ChunkSet::default(),
-            inquiry: Inquiry::default(),
-            last_wanted: now,
-        }
+        Self { roster: Roster::new(Level::Fleet), stealing, last_wanted: now, ..Self::default() }
     }
 
     /// Whether this version is drawing on the storage budget.
@@ -67,8 +53,7 @@ impl FleetPlanner {
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.routes.remove(&joined);
             self.roster.lost.add_all(&self.missed.common(&self.roster.grants.pool));
-            self.lending.remove(&joined);
-            self.borrowed.add_all(&self.roster.grants.granted_to(joined));
+            self.lending.handle_joined(joined, &self.roster);
         }
     }
 
@@ -104,31 +89,12 @@ impl FleetPlanner {
             self.inquire(lines);
         }
         self.grant(lines);
-        self.track_lending(lines);
+        self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
         true
     }
 
     fn is_complete(&self, lines: &Lines) -> bool {
         self.roster.is_whole(lines) && !self.roster.present().any(|entry| entry.state.is_incomplete)
-    }
-
-    /// Lending is over once nobody borrows from another domain, and all that was borrowed has landed.
-    fn track_lending(&mut self, lines: &mut Lines) {
-        let mut is_over = self.is_complete(lines);
-        for (addr, route) in &self.routes {
-            let own = self.roster.entries.get(addr).map_or(&[][..], |entry| &entry.state.lenders);
-            if route.permit.lenders.iter().any(|lender| !own.contains(lender)) {
-                self.borrowed.add_all(&self.roster.grants.granted_to(*addr));
-                is_over = false;
-            }
-        }
-        self.borrowed.remove_all(&self.roster.held);
-        if is_over && self.borrowed.is_empty() {
-            let ended = self.lending.extract_if(.., |addr| {
-                self.roster.entries.get(addr).is_none_or(|entry| entry.state.is_lending)
-            });
-            ended.for_each(|addr| self.roster.command(addr, Command::Lend(false), lines));
-        }
     }
 
     /// What may exist somewhere goes only to a domain that has never read it.
@@ -145,8 +111,7 @@ impl FleetPlanner {
             let entry = entries
                 .get(&addr)
                 .filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
-            // Its lenders may be reading for a domain that we have yet to hear from.
-            let is_lent_away = entry.state.is_lending && !is_complete && !self.lending.contains(&addr);
+            let is_lent_away = !is_complete && self.lending.is_inherited(entry);
             let mut barred = if is_lent_away { trapped.clone() } else { entry.declined.common(&trapped) };
             if entry.state.is_unsure {
                 barred.add_all(&known);
@@ -155,7 +120,7 @@ impl FleetPlanner {
             barred.add_all(&under_census);
             barred.add_all(&entry.state.forgone);
             if entry.state.is_lending {
-                barred.add_all(&self.borrowed.common(&known));
+                barred.add_all(&self.lending.borrowed().common(&known));
             }
             Some(barred)
         };
@@ -223,24 +188,6 @@ impl FleetPlanner {
         self.roster.grants.pool = pool;
     }
 
-    /// A domain's lenders read for another only once it knows, and never what it may have been granted too.
-    fn withhold_lenders(&mut self, permits: &mut BTreeMap<Addr, Permit>, lines: &mut Lines) {
-        let mut elsewhere = self.roster.trapped();
-        elsewhere.add_all(&self.roster.held);
-        for (&addr, permit) in permits.iter_mut().filter(|(_, permit)| !permit.lenders.is_empty()) {
-            let may_borrow =
-                self.roster.grants.granted_to(addr).is_disjoint(&elsewhere) || !self.can_anyone_read();
-            permit.lenders.retain(|lender| {
-                let home = self.roster.present().find(|home| home.state.lenders.contains(lender));
-                let Some(home) = home.filter(|home| home.addr != addr) else { return true };
-                if may_borrow && !home.state.is_lending && self.lending.insert(home.addr) {
-                    self.roster.command(home.addr, Command::Lend(true), lines);
-                }
-                may_borrow && home.state.is_lending
-            });
-        }
-    }
-
     fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
         let ring = Ring::new(self.roster.entries.values());
         let loaders = ring.loaders();
@@ -271,7 +218,7 @@ impl FleetPlanner {
         // If every loader blames its storage, one of them still has to borrow.
         let mut permits =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
-        self.withhold_lenders(&mut permits, lines);
+        self.lending.withhold(&mut permits, !self.can_anyone_read(), &self.roster, lines);
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);

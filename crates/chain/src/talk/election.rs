@@ -16,6 +16,7 @@ use crate::{
 /// If this many stand aside, the trouble is everyone's, and the first of them plans after all.
 const MAX_ASIDE: usize = 4;
 
+#[derive(Default)]
 pub struct Election {
     level: Level,
     knocks: BTreeMap<Addr, Knock>,
@@ -37,7 +38,7 @@ struct Knock {
 
 impl Election {
     pub fn new(level: Level) -> Self {
-        Self { level, knocks: BTreeMap::new(), stranger: None, widened: Time::ZERO }
+        Self { level, ..Self::default() }
     }
 
     pub fn handle_message(&mut self, conn: ConnId, message: &Message) {
@@ -49,6 +50,7 @@ impl Election {
         }
     }
 
+    /// Whether someone senior to our planner may have been too far away to answer yet.
     pub fn expects_answer(&self) -> bool {
         self.knocks.values().any(|knock| knock.conn.is_some() && knock.answer.is_none() && !knock.is_repeated)
     }

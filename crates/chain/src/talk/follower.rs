@@ -10,6 +10,7 @@ use crate::{
     timing::{IDLE_BEAT, PENALTY},
 };
 
+#[derive(Default)]
 pub struct Follower {
     level: Level,
     planner: Option<(Addr, ConnId)>,
@@ -29,19 +30,7 @@ pub struct Follower {
 
 impl Follower {
     pub fn new(level: Level) -> Self {
-        Self {
-            level,
-            planner: None,
-            election: Election::new(level),
-            alone_until: None,
-            told: FollowerState::default(),
-            reported_stats: LinkStats::default(),
-            reported: Time::ZERO,
-            news: Report::default(),
-            has_asked: false,
-            may_appeal: false,
-            has_lost_planner: false,
-        }
+        Self { level, election: Election::new(level), ..Self::default() }
     }
 
     pub fn planner(&self) -> Option<Addr> {

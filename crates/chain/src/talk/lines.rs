@@ -45,7 +45,7 @@ pub struct Lines {
     lag: Time,
     /// The median over our connections, so that one bad link does not slow our judgement of the rest.
     round_trip: Time,
-    /// When a kernel last told us that each of these had stopped, or it told us itself that its link had fallen.
+    /// When each was last proven to have failed: by its kernel's word, by its own, or by its silence.
     failed: BTreeMap<Addr, Time>,
     /// When each planner, follower and candidate last spoke, and its round trip.
     heard: BTreeMap<Addr, (Time, Time)>,
@@ -65,8 +65,8 @@ struct Conn {
 }
 
 impl Conn {
-    /// Whether its delay says something of our own link. One that chunks flow beside may be the other end's.
-    fn is_witness(&self) -> bool {
+    /// Only a word on such a line shows that a node could join us. One that has seceded still trades chunks.
+    fn is_for_planning(&self) -> bool {
         self.twin.is_none() && matches!(self.role, Role::Planner(_) | Role::Candidate | Role::Follower(_))
     }
 }
@@ -150,11 +150,11 @@ impl Lines {
         self.conns.entry(id).and_modify(|conn| conn.liveness.handle_reached(self.now));
     }
 
-    pub fn handle_stopped(&mut self, addr: Addr) {
+    pub fn note_failure(&mut self, addr: Addr) {
         self.failed.insert(addr, self.now);
     }
 
-    pub fn has_stopped(&self, addr: Addr, since: Time) -> bool {
+    pub fn is_proven_failed(&self, addr: Addr, since: Time) -> bool {
         self.failed.get(&addr).is_some_and(|&at| at >= since)
     }
 
@@ -163,7 +163,7 @@ impl Lines {
     pub fn has_failed(&self, addr: Addr, since: Time, round_trip: Time) -> bool {
         let (heard, known) = self.heard.get(&addr).copied().unwrap_or_default();
         let allowance = round_trip.max(known).max(self.round_trip()) * 8;
-        self.has_stopped(addr, since)
+        self.is_proven_failed(addr, since)
             || self.waited(since.max(heard)) > PROOF + allowance
             || self.waited(since) > PENALTY * 3 / 4 + allowance
     }
@@ -193,13 +193,13 @@ impl Lines {
         self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.delay(self.now))
     }
 
-    /// Whether planners and followers that were near are now late by this much: most of them, and at least two.
+    /// Whether peers that were near are now late by this much: most of them, and at least two.
     /// The queue is then at our own end.
-    pub fn are_witnesses_late(&self, by: Time) -> bool {
-        let witnesses = || {
+    pub fn are_peers_late(&self, by: Time) -> bool {
+        let near = || {
             self.conns.values().filter(|conn| conn.twin.is_none() && conn.liveness.is_near() == Some(true))
         };
-        let delays = || witnesses().map(|conn| (conn.peer, conn.liveness.delay(self.now)));
+        let delays = || near().map(|conn| (conn.peer, conn.liveness.delay(self.now)));
         let peers = |by| {
             let late = delays().filter(|&(_, delay)| self.waited(self.now - delay) >= by);
             late.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len()
@@ -207,7 +207,7 @@ impl Lines {
         // Our own queue would spare nobody. If one gets through, the others are cut off.
         let is_prompt =
             |conn: &Conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 2;
-        !witnesses().any(is_prompt) && peers(by) > (peers(Time::ZERO) / 2).max(1)
+        !near().any(is_prompt) && peers(by) > (peers(Time::ZERO) / 2).max(1)
     }
 
     /// Whether we have lately been short of CPU.
@@ -287,7 +287,7 @@ impl Lines {
         {
             conn.peer = Some(peer);
         }
-        if let Some(peer) = conn.peer.filter(|_| conn.is_witness() || conn.twin.is_some()) {
+        if let Some(peer) = conn.peer.filter(|_| conn.is_for_planning() || conn.twin.is_some()) {
             let (heard, round_trip) = self.heard.entry(peer).or_default();
             *heard = self.now;
             *round_trip = conn.liveness.round_trip().unwrap_or(*round_trip);
@@ -334,7 +334,7 @@ impl Lines {
         for conn in dead
             .iter()
             .map(|id| &self.conns[id])
-            .filter(|conn| conn.is_witness() && conn.liveness.is_near() == Some(true))
+            .filter(|conn| conn.is_for_planning() && conn.liveness.is_near() == Some(true))
         {
             let is_silent =
                 |peer: &Addr| self.heard.get(peer).is_some_and(|&(at, _)| self.waited(at) > PROOF);
@@ -381,7 +381,7 @@ mod tests {
             if pings.filter(|message| matches!(message, Message::Ping)).count() > 0 && hang_up {
                 ids.into_iter().for_each(|id| lines.close(id));
             }
-            lines.are_witnesses_late(BEAT)
+            lines.are_peers_late(BEAT)
         })
     }
 
@@ -396,12 +396,12 @@ mod tests {
             conn.liveness.ping(Time::ZERO);
         }
         (1..=200).for_each(|ticks| _ = lines.advance(Node::TICK * ticks));
-        assert!(lines.are_witnesses_late(BEAT));
+        assert!(lines.are_peers_late(BEAT));
         let (near, now) = (&mut lines.conns.get_mut(&ids[0]).unwrap().liveness, lines.now);
         near.handle_heard(&Message::Pong, now);
         near.ping(now);
         near.handle_heard(&Message::Pong, now);
-        assert!(!lines.are_witnesses_late(BEAT));
+        assert!(!lines.are_peers_late(BEAT));
     }
 
     #[test]

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Addr, PeakRates, Source, Want, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Level {
+    #[default]
     Domain,
     Fleet,
 }

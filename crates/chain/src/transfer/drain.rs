@@ -28,7 +28,8 @@ impl Drain {
     /// `is_trickling` if work is waiting at the other end of `conn`, and next to none gets through.
     pub fn tick(
         &mut self,
-        [is_trickling, is_holder]: [bool; 2],
+        is_trickling: bool,
+        is_holder: bool,
         traffic: &Traffic,
         conn: ConnId,
         lines: &mut Lines,
@@ -56,7 +57,7 @@ impl Drain {
                 if has_fallen { Self::Fallen } else { *self }
             }
             Self::Fallen => Self::Fallen,
-        };
+        }
     }
 
     pub fn is_on(self) -> bool {

@@ -151,7 +151,7 @@ impl Upstream {
                 && !lines.is_lagging()
                 && self.is_backlogged(lines)
                 && (capacity < sliver || spare > sliver * 2);
-            self.drain.tick([is_held_up, self.left.is_none()], traffic, conn, lines);
+            self.drain.tick(is_held_up, self.left.is_none(), traffic, conn, lines);
         }
         self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::sliver(traffic) / 2.0);
         match self.conn {

@@ -21,6 +21,7 @@ use crate::{
 /// planner answers at once until it has planned for this many, and then waits for the next tick.
 const PLANS_PER_TICK: usize = 160;
 
+#[derive(Default)]
 pub struct Roster {
     pub(super) level: Level,
     pub entries: BTreeMap<Addr, Entry>,
@@ -48,23 +49,7 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(level: Level) -> Self {
-        Self {
-            level,
-            entries: BTreeMap::new(),
-            by_conn: BTreeMap::new(),
-            held: ChunkSet::default(),
-            lost: ChunkSet::default(),
-            trapped: ChunkSet::default(),
-            queried: ChunkSet::default(),
-            spent: ChunkSet::default(),
-            grants: GrantTable::default(),
-            roll_call: RollCall::new(level),
-            manifest_scheduler: ManifestScheduler::default(),
-            is_dirty: true,
-            peak: 0.0,
-            plans_this_tick: 0,
-            must_recount: false,
-        }
+        Self { level, roll_call: RollCall::new(level), is_dirty: true, ..Self::default() }
     }
 
     /// Those who have not gone quiet.

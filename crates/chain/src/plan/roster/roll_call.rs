@@ -12,6 +12,7 @@ use crate::{
     timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 
+#[derive(Default)]
 pub struct RollCall {
     level: Level,
     began: Option<Time>,
@@ -31,7 +32,7 @@ struct Call {
 
 impl RollCall {
     pub fn new(level: Level) -> Self {
-        Self { level, began: None, is_over: false, is_complete: false, absent: BTreeMap::new() }
+        Self { level, ..Self::default() }
     }
 
     pub fn is_over(&self) -> bool {
@@ -51,7 +52,7 @@ impl RollCall {
     /// Those who are absent, and have not failed. One that has lately stopped may do so again, and is not waited for.
     pub fn missing(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
         let has_failed = move |addr, call: &Call| {
-            lines.has_stopped(addr, lines.now.saturating_sub(PENALTY))
+            lines.is_proven_failed(addr, lines.now.saturating_sub(PENALTY))
                 || self.has_failed(addr, call.first_at, lines)
         };
         self.absent.iter().filter(move |(addr, call)| !has_failed(**addr, call)).map(|(&addr, _)| addr)

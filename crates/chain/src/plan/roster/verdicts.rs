@@ -82,7 +82,7 @@ impl Roster {
         let is_trap = entry.health == Health::Slow && (self.level == Level::Fleet || !entry.is_loading());
         match entry.health {
             Health::Dead => {
-                lines.handle_stopped(addr);
+                lines.note_failure(addr);
                 return drop(self.remove(addr, lines));
             }
             Health::Failed | Health::Quarantined => {
