@@ -44,3 +44,16 @@ Measured with real processes, 40 nodes and a 9.6 s floor, at about 50d8df1:
   member under 8% of its neighbours has, or is reading, are read again. Sixteen runs of that test took 6 to 10 s; before,
   six took 23 to 42 s and two were stopped at 60 s. A first, looser rule also made healthy nodes that were merely waiting
   stand aside, one after another, until each was reading storage alone. The simulator found that in 1 seed of 100,000.
+
+## An election never ends
+
+A follower used to hang up on a planner that was a second late, hold an election, and shun that planner for a while. A jammed planner refused all callers.
+Each had grown patches: for two mates that both refused, for a planner that flapped, and for distance, which looked like a jam. With round trips over a second,
+planners stood aside for each other, and 6 MB took over two minutes in the checker.
+
+Now every candidate announces its *standing*: ready, aside or fallen. The planner is the first by seniority that is on the line and ready, or else the first that is aside.
+That is one order for everyone, so groups always merge. A node stands aside while peers that were near are late and its link is choked, and for 20 s after a pause of its own.
+That replaces shunning, since a node knows best that it has paused. Followers stay on the line to those whom they pass over, and join on the line that summoned them.
+
+The checker's `delays` passed on both seeds that had failed. With faults, 7,000 simulated runs were within 2% of before in every family.
+[Proofs of failure](proof-of-failure.md#a-second-pass-false-proofs) has the rest.

@@ -42,11 +42,54 @@ reads granted. That is what keeps two planners in one domain from both reading.
   site read 3.6 copies. One prompt peer now clears a node.
 - Pinging a late peer more often crowded out the heartbeats by which a neighbouring domain was known to be alive, and healthy domains were quarantined.
 
+## A second pass: false proofs
+
+About 1 in 1,000 calm seeds of `uneven` and `delayed` still read a chunk twice, and the checker's `delays` failed. Breaches were too rare to steer by, so we counted *false proofs*:
+runs with no failure in which anyone was written off or found to have all but stopped. All figures are simulated, unless they name the checker or real links.
+
+| calm runs with a false proof | e0879fe | with the three cures below |
+| --- | --- | --- |
+| written off, of 2,000 `delayed` | 448 | 1 |
+| written off, of 1,354 `uneven` | 17 | 0 |
+| all but stopped, of 1,354 `uneven` | 13 | 2 |
+
+Three principles were wrong.
+
+1. **We hung up on a guess, and then took the next call's handshake for silence.** On a far or queued link an open line is late by one trip, and a new one by four.
+   So [an election never ends](planners.md#an-election-never-ends), and the line to a late planner stays open.
+2. **A low rate and a short round trip do not show that a link is full.** A link at a tenth, used at half its rate, looks like one at a twentieth.
+   Now the link is filled first, and what comes is counted (`transfer/drain.rs`). That is skipped only where a queue has shown it to be full already.
+   An upstream that others are using up, or a node that is short of CPU, proves nothing.
+3. **What a lender might read was known only to the fleet's planner.** Now a domain must say that it knows before its lenders are used, and a node that wants the version refuses
+   to lend (`plan/grants/lending.rs`).
+
+Fresh seeds then found races, each of which had a small cure.
+
+- A grant crossed a follower's leaving and joining again on one line. Leaving is now echoed.
+- A chunk that had been trapped on a slow node, and was no longer, was never reported as held again.
+- A domain that joined after a census, or a member that registered after the roll call, held a chunk that was taken for dropped.
+- An idle domain far away planned for itself, dismissed itself 2 s later, and so never joined.
+
+### What lost
+
+| option | result |
+| --- | --- |
+| A jammed head reads one chunk at a time | Its queue is then too short to prove anything. The checker's `crawl` missed 9 of 80 times, by up to 22 s, against 5 of 80 and 15 s. |
+| Size the fill by the last fetch's time | A head that collapses cost 9.4 s against 4.8, and the seed that it was meant for still failed. |
+| No fall is proven unless both ends trickle | 7 to 12 s for that head, in a rack of two. |
+| A node is aside whenever all its peers are late, unless it plans | Needless once only peers that were near count as late. |
+| A member that may ever have lent makes its domain unsure | In a mass start that is every member, so no domain could relieve another: 6 to 15 s on real links. |
+| Wait 20 s longer for one that has stood aside | A collapsed planner cost its mate 13 to 21 s on real links. |
+| A window of one and a half round trips on far links | 52 s against 55 for the mean `delayed` load. Windows are not what is slow there. |
+
+Only the wait for one that has stood aside is in history, from "Close the holes in promises 4 and 5…" until "Let a collapsed link hold up fewer chunks…". The others were never committed.
+
+### Wrong guesses
+
+- **"Lenders must keep a copy."** We had blamed that for the wait beside a crawler. The cause was that the first loader of a mass start borrowed from every domain.
+- **"This will delete code."** Shunning and the patches for standing aside went, but lending and the fill added more.
+- **"A list of mended seeds is a good test."** Any change of timing replays a seed as another story. `uneven` 3303 was mended twice, and then failed in a third way.
+
 ## What is left
 
-**A crawling loader still costs its neighbours 10 s and more in a small fleet.** In a trace of that, lenders in the healthy node's own rack had read chunks for the crawler and
-kept no copy. So the rack could not read them again without proof. The crawler, meanwhile, had briefly planned for itself, and the fleet's planner took 8 s to write off that
-second identity. If a lender kept each chunk until its borrower had passed it on, neither that wait nor the breach of `uneven` seed 1593 would arise. That is not built.
-
-The simulator has a new family, `delayed`, with far hosts, jitter and stalls, and no faults. [Known limits](../docs/limits.md#open-bugs) lists the seeds that still fail.
-We have not played a million seeds, nor repeated the run on 24 machines with added delay.
+[Known limits](../docs/limits.md#open-bugs) has the seeds that still fail, and the times beside a link that collapses.
