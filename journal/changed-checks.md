@@ -109,3 +109,21 @@ By someone who wrote none of them. One had lost something, and is restored.
   "Decide whether a set fits as if nothing evictable were cached" changed no draw, and only added the next test.
 - **Large sets beside leases (the same two commits): weaker, and restored.** It went from 6 to 8 versions to 9 to 11. Smaller sets of many files are not searched exactly either, and no test drew them.
   It now draws 6 to 11, with twice the cases.
+
+## A review of the simulator's and the chain's tests, after e0879fe
+
+By someone who wrote none of it, up to "Give lending a type of its own". This one was only read, and nothing was run. No limit or random draw of the
+simulator changed, and it has no new excuse. **One failing seed was set aside, two rules went with their tests, and the model of lenders has a gap.**
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| Seeds that once failed | `uneven` 3303 joined this new list, then failed in another way and was taken off. | **Weaker than its draft, and the system still fails it.** A crawling host goes a minute without a chunk, which the judge calls a breach of promise 4. It is an [open bug](../docs/limits.md), and nothing now guards what the seed first found. The other twelve only add. |
+| The simulated handshake | Only a connection's first message waits for it. Every message used to, until the call was accepted. | Kinder, and right. Messages stay in order, so none arrives before the handshake's two round trips are over, as with TCP. |
+| Simulated lenders | One that wants the version refuses, and `Lent` is told before the read. | The refusal matches `origin/lending.rs`, and reads are counted as before. **The model is still kinder in one way:** it tells `Lent` only of reads that succeed, and a real lender tells it of those that fail too. So no seed has a domain that wrongly believes that it has read a chunk. |
+| Promise 5's message | It names the longest silence. | As strict. The figure is only printed. |
+| The table of grades | A failed link is graded so after 250 ms, not 500. | As strict: the times are still exact. It is the rule that became hastier. |
+| A jam (`talk/lines.rs`) | Each line has its own peer, and is first measured as near. | The same assertions, on a narrower case, and the prompt peer still decides the second. Lines that were never answered no longer show a jam. No unit test shows that they, or far peers, or two lines to one peer, do not count. |
+| `a_node_whose_own_link_crawls_does_not_ask_every_standby` | Deleted with its rule. | **Lost,** though the first review counted on it. Such a node now asks every standby that has upload to spare, which [once filled queues for a minute](bypass.md#behind-a-jammed-uplink). Only the simulator's stalls and time limits would notice. |
+| The three tests in `transfer/bypass.rs` | Deleted. | **Partly lost.** A node that is slow itself may now take from a standby, so that assertion went with its rule. A silent primary, having enough, and no second copy in a site are tested in `downloader.rs`, the last more strictly. No unit test has a primary that is only slow. |
+| Large sets beside leases | 6 to 11 versions, not 9 to 11. | Stricter. With 400 cases for 200, each old size is drawn as often as before. |
+| The other unit tests | They follow new names and messages. | The same assertions. Four new ones and two new scenarios only add. |
