@@ -32,7 +32,7 @@ pub struct FleetPlanner {
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
     lending: Lending,
-    /// Chunks that a census has not found. A domain that joins later may have imported them.
+    /// Chunks that a census has asked about. A domain that joins later may have imported them.
     missed: ChunkSet,
     inquiry: Inquiry,
     last_wanted: Time,

@@ -274,6 +274,11 @@ impl Lines {
         self.conns.get(&id).is_some_and(|conn| conn.twin.is_some())
     }
 
+    /// Whom we called, or who the caller first said that it was.
+    pub fn peer(&self, id: ConnId) -> Option<Addr> {
+        self.conns.get(&id)?.peer
+    }
+
     pub fn role(&self, id: ConnId) -> Option<Role> {
         self.conns.get(&id).map(|conn| conn.role)
     }
@@ -285,7 +290,7 @@ impl Lines {
         | Message::Summon { planner: peer, .. }
         | Message::Subscribe { by: peer, .. } = *message
         {
-            conn.peer = Some(peer);
+            conn.peer.get_or_insert(peer);
         }
         if let Some(peer) = conn.peer.filter(|_| conn.is_for_planning() || conn.twin.is_some()) {
             let (heard, round_trip) = self.heard.entry(peer).or_default();
@@ -328,8 +333,14 @@ impl Lines {
         if let Some(last) = all.len().checked_sub(1) {
             self.round_trip = *all.select_nth_unstable(last / 2).1;
         }
-        let dead: Vec<_> =
-            self.conns.keys().copied().filter(|&id| self.overdue(id) + self.their_beat(id) > PROOF).collect();
+        self.heard.retain(|_, (at, _)| self.now < *at + PENALTY * 2);
+        self.failed.retain(|_, at| self.now < *at + PENALTY * 2);
+        let dead: Vec<_> = self
+            .conns
+            .keys()
+            .copied()
+            .filter(|&id| self.overdue(id) + self.their_beat(id).min(IDLE_BEAT) > PROOF)
+            .collect();
         // We have listened on such a line all along, so its silence needs no allowance for a call to get through.
         for conn in dead
             .iter()
@@ -402,6 +413,19 @@ mod tests {
         near.ping(now);
         near.handle_heard(&Message::Pong, now);
         assert!(!lines.are_peers_late(BEAT));
+    }
+
+    #[test]
+    fn the_slow_beat_of_a_planner_with_many_followers_is_no_silence() {
+        let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
+        let id = summon(&mut lines, 2);
+        lines.handle_message(id, &Message::Heartbeat { every_ms: 6000 });
+        let hung_up = (1..400).find(|&ticks| {
+            lines.advance(Node::TICK * ticks);
+            lines.tick();
+            !lines.inbox.is_empty()
+        });
+        assert_eq!(hung_up.map(|ticks| (Node::TICK * ticks).as_secs()), Some(10));
     }
 
     #[test]

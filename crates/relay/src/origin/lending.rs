@@ -4,7 +4,7 @@
 use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_chain::{Event, Failure, Node};
-use chainload_model::{ChunkId, Digest, Manifest, ModelRef, VerifiedChunk};
+use chainload_model::{ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
 use chainload_store::Location;
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
@@ -145,7 +145,7 @@ pub async fn lend(
 ) -> io::Result<()> {
     let Errand { model, file, id, offset, len, hash, takes_coding, is_background, by } =
         frame::read(connection, MAX_FRAME_BYTES).await?;
-    if len > Manifest::MAX_CHUNK_BYTES {
+    if len > Manifest::MAX_CHUNK_BYTES || id >= MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
     }
     let Some(_reading) = shared.departure.begin_read() else {

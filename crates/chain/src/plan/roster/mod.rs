@@ -86,7 +86,7 @@ impl Roster {
     pub fn handle_message(&mut self, conn: ConnId, message: Message, lines: &mut Lines) -> Option<Addr> {
         match message {
             Message::Join { follower: addr, state, have, permit, spent, .. }
-                if !self.by_conn.contains_key(&conn) =>
+                if !self.by_conn.contains_key(&conn) && lines.peer(conn).is_none_or(|peer| peer == addr) =>
             {
                 let quarantined_until = self.remove(addr, lines).and_then(|old| old.quarantined_until);
                 self.roll_call.handle_joined(addr, conn);

@@ -2,7 +2,8 @@
 //! reading it. That is how promise 5 survives staggered arrivals and a change of planner. It goes
 //! on summoning the absent, which is how groups merge when a partition heals, and how kernels get to speak.
 //!
-//! Planning begins once the call is *over*, which is a guess. A second read needs it to be *complete*, which is not.
+//! Planning begins once the call is *over*, which is a guess. A second read needs it to be *complete*: everyone has
+//! joined, has failed, or has kept away for so long that others must be unable to reach it.
 
 use std::collections::BTreeMap;
 
