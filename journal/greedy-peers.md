@@ -24,8 +24,30 @@ cut honest lines in a test fleet that shares an address. So each address has a s
 
 A version that the agent has, or is already moving, costs nothing. So a planner that an attacker has made to call others about made-up versions can still fetch real ones from them.
 
-## What is left
+## A few bytes that name millions of chunks
 
 A `Join` of a few dozen bytes can claim four million chunks, and the planners then visit each. With 900 such connections to a release build, the honest load took 9.5 s once, and
-timed out after 20 s twice. We tried encoding and splitting a `ChunkSet` by runs. Three more loads timed out, since most of the time went on collecting sets
-chunk by chunk elsewhere, so that was not kept. The planners need to work by runs, or a session's time must be charged to the peer that caused it.
+timed out after 20 s twice. Encoding and splitting a `ChunkSet` by runs did not help alone, since most of the time went on collecting sets chunk by chunk elsewhere.
+
+So the relay counts chunks, unless it has the manifest and they are in it. A connection holds the largest size that it has claimed, which bounds what the planners keep.
+A message holds the chunks that it names for a second, which bounds how often they start again. These are single runs of debug builds, as above.
+
+| attack | before | now |
+| --- | --- | --- |
+| 900 streams of such joins | 24 s of the victim's CPU | 0.5 s |
+| 900 followers, of which a few keep losing four million chunks | 42 s | 0.5 s |
+| one `Hurry` of 1 MB that lists 150,000 such sets | 701 MB | under 200 MB, the test's limit |
+| 60 streams that ask for a chunk of 16 MiB from disk, and never read | 1,025 MB | under 500 MB, the test's limit |
+
+The second also needed sets to be encoded by runs, as each loss is told to every follower. The third is refused before it is decoded.
+
+We did not hang up on every claim beyond the manifest: a planner that has none passes on what it is told, and would be cut off for another's lie.
+Nor did we rest a session for as long as it worked, since a single step over 900 followers can take many seconds.
+
+## What is left
+
+None of these has been tried.
+
+- Chunks that exist cost nothing, and a short `Subscribe` makes an agent visit all that it holds. Only charging a session's time to the peer would bound a flood of those.
+- A ragged set is long however it is encoded, and a planner copies a census for each follower.
+- A planner passes claims on under its own address. So an attacker can use up that planner's allowance at another agent, for versions whose manifest that agent lacks.

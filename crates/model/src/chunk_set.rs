@@ -71,13 +71,10 @@ impl FromIterator<ChunkId> for ChunkSet {
 impl Serialize for ChunkSet {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut gaps_and_lengths: Vec<(u32, u32)> = Vec::new();
-        let mut next = 0;
-        for chunk in self.iter() {
-            match gaps_and_lengths.last_mut() {
-                Some((_, length)) if chunk == next => *length += 1,
-                _ => gaps_and_lengths.push((chunk - next, 1)),
-            }
-            next = chunk + 1;
+        let (mut chunks, mut next) = (self.iter(), 0);
+        while let Some(run) = chunks.next_range() {
+            gaps_and_lengths.push((run.start() - next, run.end() - run.start() + 1));
+            next = run.end() + 1;
         }
         gaps_and_lengths.serialize(to)
     }
@@ -109,6 +106,13 @@ mod tests {
             let bytes = postcard::to_stdvec(&set).unwrap();
             assert_eq!(postcard::from_bytes::<ChunkSet>(&bytes).unwrap(), set);
         }
+    }
+
+    #[test]
+    fn long_runs_and_ragged_stretches_travel_as_gaps_and_lengths() {
+        let set: ChunkSet = (5..200_000).chain((200_001..260_000).step_by(2)).collect();
+        let runs = [vec![(5u32, 199_995u32)], vec![(1, 1); 30_000]].concat();
+        assert_eq!(postcard::to_stdvec(&set).unwrap(), postcard::to_stdvec(&runs).unwrap());
     }
 
     #[test]

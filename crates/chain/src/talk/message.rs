@@ -84,6 +84,28 @@ pub enum Message {
     Offer(Offer),
 }
 
+impl Message {
+    /// Every set of chunks in it, and how many chunks it says that the version has.
+    pub fn claims(&self) -> (Vec<&ChunkSet>, Option<u32>) {
+        let (mut sets, state) = match self {
+            Self::Join { state, have, permit, spent, .. } => (vec![have, permit, spent], Some(&**state)),
+            Self::Report(it) => (vec![&it.gained, &it.lost, &it.returned, &it.spent], it.state.as_ref()),
+            Self::Hurry(lacks) => (lacks.iter().map(|lack| &lack.chunks).collect(), None),
+            Self::Subscribe { have: chunks, .. }
+            | Self::Offer(Offer { chunks, .. })
+            | Self::Command(
+                Command::Grant(chunks)
+                | Command::Relieve(chunks)
+                | Command::Census(chunks)
+                | Command::Covered { chunks, .. },
+            ) => (vec![chunks], None),
+            _ => (Vec::new(), None),
+        };
+        sets.extend(state.into_iter().flat_map(|it| [&it.restoring, &it.first, &it.trapped, &it.forgone]));
+        (sets, state.and_then(|state| state.chunk_count))
+    }
+}
+
 /// From upstream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {

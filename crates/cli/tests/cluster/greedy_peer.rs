@@ -8,9 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use chainload_chain::{Level, Message};
-use chainload_lab::{Cluster, Shape, Spec};
-use chainload_model::{ChunkSet, Digest};
+use chainload_chain::{FollowerState, Level, Message, Report, Want};
+use chainload_client::Tier;
+use chainload_lab::{Cluster, Fault, Shape, Spec, Tiers, wait_until};
+use chainload_model::{ChunkSet, Digest, MAX_CHUNKS, ModelRef};
 use chainload_relay::{Hello, LenderReply};
 use chainload_wire::{Connection, Dialer, Secret, Security, frame};
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit, setrlimit};
@@ -20,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{BINARY, MODEL_BYTES, all_served};
+use crate::{BINARY, MODEL_BYTES, all_served, tiers::bytes_in};
 
 /// The victim's limit.
 const DESCRIPTORS: u64 = 2048;
@@ -114,6 +115,20 @@ where
     Ok((peak, runtime))
 }
 
+/// A victim that is kept busy still serves in the end, so this goes by its CPU time.
+fn survive_with_little_work<F>(attack: impl Fn(Peer) -> F + Clone + Send + 'static) -> Result<()>
+where
+    F: Future<Output = io::Result<()>> + Send,
+{
+    let cluster = pair()?;
+    survive(&cluster, 900, attack)?;
+    let pid = cluster.nodes[0].pid().context("the agent runs")?;
+    let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()))?;
+    let centiseconds: u64 = stat.split(' ').nth(13).context("its user time")?.parse()?;
+    ensure!(centiseconds < 1000, "it worked for {} s", centiseconds / 100);
+    Ok(())
+}
+
 fn pair() -> Result<Cluster> {
     Cluster::start(Spec::new(BINARY, &[2]))
 }
@@ -174,6 +189,89 @@ fn messages_that_are_slow_to_decode_leave_time_for_others() -> Result<()> {
         }
     };
     survive(&pair()?, 100, attack).map(drop)
+}
+
+#[test]
+fn joins_that_claim_millions_of_chunks_leave_time_for_others() -> Result<()> {
+    let (have, mut join) = (ChunkSet::all(MAX_CHUNKS), Vec::new());
+    let state =
+        FollowerState { want: Want::Chunks, chunk_count: Some(MAX_CHUNKS), loaders: 1, ..Default::default() };
+    let (follower, permit, spent) = (([127, 0, 0, 66], 1).into(), have.clone(), have.clone());
+    let (level, state) = (Level::Domain, state.into());
+    frame::encode(&Message::Join { level, follower, state, have, permit, spent }, &mut join);
+    let join: &[u8] = join.leak();
+    let attack = move |peer: Peer| async move {
+        let mut connection = peer.call(Some(Hello::Control(made_up()))).await?;
+        loop {
+            connection.write_all(join).await?;
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    survive_with_little_work(attack)
+}
+
+#[test]
+fn a_huge_census_of_many_followers_leaves_time_for_others() -> Result<()> {
+    let (version, all) = (made_up(), ChunkSet::all(MAX_CHUNKS));
+    let mut loss = Vec::new();
+    for report in
+        [Report { gained: all.clone(), ..Report::default() }, Report { lost: all, ..Report::default() }]
+    {
+        frame::encode(&Message::Report(report.into()), &mut loss);
+    }
+    let loss: &[u8] = loss.leak();
+    let attack = move |peer: Peer| async move {
+        let mut connection = peer.call(Some(Hello::Control(version))).await?;
+        let (follower, (state, have, permit, spent)) = (connection.tcp().local_addr()?, Default::default());
+        let join = Message::Join { level: Level::Domain, follower, state, have, permit, spent };
+        frame::write(&mut connection, &join).await?;
+        // The rest name nothing, and are told of every loss.
+        let is_loser = fastrand::u8(..50) == 0;
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            frame::write(&mut connection, &Message::Heartbeat { every_ms: 1000 }).await?;
+            if is_loser {
+                connection.write_all(loss).await?;
+            }
+        }
+    };
+    survive_with_little_work(attack)
+}
+
+#[test]
+fn a_message_of_many_huge_sets_takes_little_memory() -> Result<()> {
+    let (kind, mut hurry) = (postcard::to_stdvec(&Message::Hurry(Vec::new()))?[0], Vec::new());
+    frame::encode(&(kind, vec![(0u32, vec![(0u32, MAX_CHUNKS)]); 150_000]), &mut hurry);
+    let hurry: &[u8] = hurry.leak();
+    let (peak, _) = survive(&pair()?, 1, move |peer: Peer| async move {
+        let mut connection = peer.call(Some(Hello::Control(made_up()))).await?;
+        connection.write_all(hurry).await?;
+        std::future::pending().await
+    })?;
+    ensure!(peak.megabytes < 200, "{peak:?}");
+    Ok(())
+}
+
+#[test]
+fn chunks_from_disk_that_are_never_taken_take_little_memory() -> Result<()> {
+    const BYTES: u64 = 16 << 20;
+    let tiers = Tiers { accel: 0, ram: 2 * BYTES, disk: 2 * BYTES };
+    let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
+    let model = cluster.publish("on-disk", Shape { files: 1, chunk_bytes: BYTES, ..Shape::of(BYTES) })?;
+    cluster.load(0, &model)?.served()?;
+    wait_until("the disk has it all", || bytes_in(&cluster, &model, Tier::Disk) == model.bytes)?;
+    cluster.strike(Fault::Reboot, &[0])?.heal()?;
+    let version = model.reference.parse::<ModelRef>()?.digest;
+    let (peak, _attack) = survive(&cluster, 60, move |peer: Peer| async move {
+        let hello = Hello::Chunks { version, by: ([127, 0, 0, 66], 1).into(), is_bulk: false };
+        let mut connection = peer.call(Some(hello)).await?;
+        // A request for the first chunk.
+        connection.write_all(&[0; 4]).await?;
+        std::future::pending().await
+    })?;
+    ensure!(peak.megabytes < 500, "{peak:?}");
+    cluster.load(1, &model)?.served()?;
+    Ok(())
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use chainload_model::{MAX_CHUNKS, Manifest};
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -25,6 +26,10 @@ use crate::{origin::lending, peers::protocol::MAX_MESSAGE_BYTES};
 const MIN_MESSAGE_BYTES: usize = 32 << 10;
 /// Longer ones are rare, and may hold chunk sets that are slow to decode.
 const QUICK_MESSAGE_BYTES: usize = 4 << 10;
+/// A hundred versions of 640 GB, or four of the largest.
+pub const MAX_CLAIMED_CHUNKS: u32 = 4 * MAX_CHUNKS;
+/// Enough for forty streams of the default chunk, or for the largest chunk.
+pub const MAX_DISK_BYTES: u32 = Manifest::MAX_CHUNK_BYTES;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Use {
@@ -32,6 +37,8 @@ pub enum Use {
     Connections,
     /// Those that it has started, for versions that we do not have. A call that would start one more is closed.
     Sessions,
+    /// The sizes that its connections have claimed for versions, where no manifest of ours agrees. One that claims more is closed.
+    ClaimedChunks,
     /// For its bulk streams. One more is served on the agent's own thread.
     Threads,
     /// Those being answered. One more waits, as with all the uses below.
@@ -44,6 +51,10 @@ pub enum Use {
     Decodings,
     /// Read from storage, and not yet sent.
     LentBytes,
+    /// Read from the disk tier, and not yet sent.
+    DiskBytes,
+    /// Those that it has named in the last second, where no manifest of ours agrees.
+    NamedChunks,
 }
 
 /// An entry lives for as long as some of it is held or awaited.
@@ -78,6 +89,8 @@ impl Use {
             Self::MessageBytes => 2 * MAX_MESSAGE_BYTES,
             Self::Decodings => 1,
             Self::LentBytes => lending::BUFFER_BYTES as usize,
+            Self::DiskBytes => MAX_DISK_BYTES as usize,
+            Self::ClaimedChunks | Self::NamedChunks => MAX_CLAIMED_CHUNKS as usize,
         }
     }
 }
@@ -105,7 +118,11 @@ impl Allowances {
 
 impl Allowance {
     pub fn try_one(&self) -> io::Result<Share> {
-        self.0.clone().try_acquire_owned().map_err(|_| io::ErrorKind::QuotaExceeded.into())
+        self.try_take(1)
+    }
+
+    pub fn try_take(&self, amount: u32) -> io::Result<Share> {
+        self.0.clone().try_acquire_many_owned(amount).map_err(|_| io::ErrorKind::QuotaExceeded.into())
     }
 
     /// First come, first served.
@@ -115,14 +132,16 @@ impl Allowance {
 }
 
 impl Messages {
-    /// Reads one, once there is room for it.
+    /// Reads one, once there is room for it. It is decoded only if its bytes pass `check`.
     pub async fn read<T: DeserializeOwned>(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
+        check: fn(&[u8]) -> io::Result<()>,
     ) -> io::Result<(T, Share)> {
         let len = frame::read_len(stream, MAX_MESSAGE_BYTES).await?;
         let room = self.bytes.take(len.max(MIN_MESSAGE_BYTES) as u32).await;
         let body = frame::read_body(stream, len).await?;
+        check(&body)?;
         if len <= QUICK_MESSAGE_BYTES {
             return Ok((frame::decode(&body)?, room));
         }

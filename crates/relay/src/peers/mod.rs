@@ -3,6 +3,7 @@
 pub mod alarm;
 pub mod allowance;
 pub mod call;
+pub mod claims;
 mod congestion;
 pub mod manifests;
 pub mod pipe;

@@ -14,7 +14,7 @@ use crate::{
     coding::Content,
     origin::lending,
     peers::{
-        allowance::Use,
+        allowance::{MAX_DISK_BYTES, Use},
         congestion,
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
@@ -24,6 +24,8 @@ use crate::{
 
 /// Frees what a peer that vanished without a word would hold for ever.
 const ABANDONED: std::time::Duration = std::time::Duration::from_secs(300);
+/// The least that a read from disk counts for, since each takes two threads.
+const MIN_DISK_BYTES: u32 = MAX_DISK_BYTES / 64;
 
 pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
     congestion::avoid_bbr(&listener);
@@ -34,7 +36,8 @@ pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
 
 async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
     let open = shared.allowances.of(&connection, Use::Connections)?.try_one()?;
-    let (hello, room) = step(shared.allowances.messages(&connection)?.read(&mut connection)).await?;
+    let (hello, room) =
+        step(shared.allowances.messages(&connection)?.read(&mut connection, |_| Ok(()))).await?;
     // Only a question may be of any length.
     let _room = matches!(hello, Hello::Ask(_)).then_some(room);
     match hello {
@@ -121,7 +124,11 @@ async fn serve_chunks(
                     shared.link.serve(version, by, extent.len);
                     send_extent(connection.get_mut(), extent, request, shared).await
                 }
-                None => send_from_disk(connection.get_mut(), (version, by), request, shared).await,
+                None => {
+                    let allowance = shared.allowances.of(connection.get_ref(), Use::DiskBytes)?;
+                    let _room = allowance.take(len.clamp(MIN_DISK_BYTES, MAX_DISK_BYTES)).await;
+                    send_from_disk(connection.get_mut(), (version, by), request, shared).await
+                }
             }
             .inspect(|()| shared.departure.note_sent(version, request.chunk))
         })

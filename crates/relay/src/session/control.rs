@@ -4,6 +4,7 @@
 use std::{future::Future, io, sync::Arc, time::Duration};
 
 use chainload_chain::{ConnId, Event, Message};
+use chainload_model::Digest;
 use chainload_wire::{Connection, frame};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -13,7 +14,10 @@ use tokio_util::io::InspectReader;
 
 use crate::{
     Count, Shared,
-    peers::allowance::Share,
+    peers::{
+        allowance::Share,
+        claims::{Claims, has_few_sets},
+    },
     session::input::{Backlog, Inbox, Input},
 };
 
@@ -34,7 +38,7 @@ pub struct Control {
 
 impl Control {
     pub fn start(
-        id: ConnId,
+        (version, id): (Digest, ConnId),
         connect: impl Future<Output = io::Result<Connection>> + Send + 'static,
         share: Option<Share>,
         inbox: Inbox,
@@ -51,7 +55,7 @@ impl Control {
                 tokio::time::sleep(FAREWELL).await;
             };
             tokio::select! {
-                _ = async { converse(id, connect.await?, queued, &backlog, &inbox, &shared).await } => {}
+                _ = async { converse((version, id), connect.await?, queued, &backlog, &inbox, &shared).await } => {}
                 () = farewell => {}
             }
             _ = inbox.send(Input::Event(Event::Closed(id)));
@@ -65,7 +69,7 @@ impl Control {
 }
 
 async fn converse(
-    id: ConnId,
+    (version, id): (Digest, ConnId),
     connection: Connection,
     mut queued: mpsc::UnboundedReceiver<(Message, Backlog)>,
     backlog: &Backlog,
@@ -73,6 +77,7 @@ async fn converse(
     shared: &Shared,
 ) -> io::Result<()> {
     let heard = shared.allowances.messages(&connection)?;
+    let mut claims = Claims::new(&connection, version, shared)?;
     let (reader, mut writer) = tokio::io::split(connection);
     // It owns the queue, so that a failed write clears the backlog.
     let speak = async move {
@@ -90,7 +95,9 @@ async fn converse(
     let listen = async {
         let count = |bytes: &[u8]| _ = shared.counters.add(Count::ControlBytesReceived, bytes.len() as u64);
         let mut reader = BufReader::with_capacity(2048, InspectReader::new(reader, count));
-        while let Ok((message, _room)) = heard.read(&mut reader).await {
+        while let Ok((message, _room)) = heard.read(&mut reader, has_few_sets).await
+            && claims.admit(&message).await.is_ok()
+        {
             shared.counters.add(Count::ControlMessagesReceived, 1);
             _ = inbox.send(Input::Heard { conn: id, message, _backlog: backlog.clone(), _room });
             while Arc::strong_count(backlog) >= MAX_BACKLOG {

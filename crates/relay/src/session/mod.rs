@@ -231,7 +231,7 @@ impl Session {
             Input::Accepted(connection, share) => {
                 let conn = self.node.accept(self.began.elapsed());
                 let control = Control::start(
-                    conn,
+                    (self.status.version, conn),
                     async { Ok(connection) },
                     Some(share),
                     self.inbox.clone(),
@@ -329,7 +329,8 @@ impl Session {
                 };
                 let connect =
                     async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
-                self.controls.insert(conn, Control::start(conn, connect, None, inbox, self.shared.clone()));
+                let control = Control::start((version, conn), connect, None, inbox, self.shared.clone());
+                self.controls.insert(conn, control);
             }
             Action::Send(conn, message) => {
                 if let Some(control) = self.controls.get(&conn) {

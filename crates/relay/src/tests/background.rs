@@ -13,7 +13,7 @@ use crate::{Count, Hello, Relay, Shared, peers::protocol::Request};
 const CHUNK: [u8; 1000] = [7; 1000];
 
 /// A relay that holds a version of one chunk, and has seen its link carry 1 MB/s.
-async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
+pub async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
     let relay = relay(dir.path());
     let files = vec![FileEntry { path: "a".into(), size: CHUNK.len() as u64 }];
     let manifest = Arc::new(Manifest::new(CHUNK.len() as u32, files, vec![Digest::of(&CHUNK)]).unwrap());

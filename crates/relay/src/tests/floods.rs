@@ -2,17 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use chainload_chain::{Level, Message};
-use chainload_model::Digest;
+use chainload_chain::{Level, Message, Report};
+use chainload_model::{ChunkSet, Digest, MAX_CHUNKS};
 use chainload_wire::{Connection, Dialer, Security, frame};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt, BufReader},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use super::{listener, relay};
+use super::{background::holder, listener, relay};
 use crate::{
     Count, Hello, Shared,
     peers::allowance::Use,
@@ -130,4 +130,61 @@ async fn a_peer_that_makes_up_digests_is_refused_and_no_other_is() {
     };
     timeout(MINUTE, ended).await.unwrap();
     assert!(is_heard(&relay, 66, 0, &mut lines).await, "sessions that have ended no longer count");
+}
+
+/// A follower at this address on loopback.
+async fn follow(relay: &Shared, host: u8, version: Digest) -> Connection {
+    let dialer = Dialer::new(Security::default(), Some([127, 0, 0, host].into()));
+    let mut line = dialer.dial(relay.me).await.unwrap();
+    let (follower, (state, have, permit, spent)) = (line.tcp().local_addr().unwrap(), Default::default());
+    frame::write(&mut line, &Hello::Control(version)).await.unwrap();
+    let join = Message::Join { level: Level::Domain, follower, state, have, permit, spent };
+    frame::write(&mut line, &join).await.unwrap();
+    line
+}
+
+/// Whether the relay is still on the line after a report of this many chunks.
+async fn may_gain(line: &mut Connection, chunks: u32) -> bool {
+    let (report, mut bytes) = (Report { gained: ChunkSet::all(chunks), ..Report::default() }, Vec::new());
+    frame::encode(&Message::Report(report.into()), &mut bytes);
+    frame::encode(&Message::Ping, &mut bytes);
+    line.write_all(&bytes).await.unwrap();
+    loop {
+        match timeout(MINUTE, frame::read(line, 1 << 10)).await.unwrap() {
+            Ok(Message::Pong) => return true,
+            Ok(_) => {}
+            Err(_) => return false,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_makes_up_chunks_is_refused_and_no_other_is() {
+    let dir = TempDir::new().unwrap();
+    let (relay, fill) = holder(&dir).await;
+    let (real, made_up, mut lines) = (fill.manifest().digest(), Digest::of(b""), Vec::new());
+    for version in [made_up, made_up, real, real] {
+        lines.push(follow(&relay, 66, version).await);
+        assert!(may_gain(lines.last_mut().unwrap(), MAX_CHUNKS).await);
+    }
+    for (host, version, chunks, is_heard) in
+        [(66, made_up, 1, false), (66, real, 2, false), (66, real, 1, true), (67, made_up, MAX_CHUNKS, true)]
+    {
+        let mut line = follow(&relay, host, version).await;
+        assert_eq!(may_gain(&mut line, chunks).await, is_heard, "{chunks} chunks from {host}");
+    }
+    assert!(may_gain(&mut lines[0], 1).await, "a connection counts once");
+}
+
+#[tokio::test]
+async fn a_peer_that_keeps_naming_made_up_chunks_has_to_wait() {
+    let dir = TempDir::new().unwrap();
+    let relay = relay(dir.path());
+    let mut line = follow(&relay, 66, Digest::of(b"")).await;
+    let (report, mut bytes) = (Report { lost: ChunkSet::all(MAX_CHUNKS), ..Report::default() }, Vec::new());
+    frame::encode(&Message::Report(report.into()), &mut bytes);
+    let began = Instant::now();
+    line.write_all(&bytes.repeat(8)).await.unwrap();
+    assert!(may_gain(&mut line, MAX_CHUNKS).await);
+    assert!(began.elapsed() >= Duration::from_secs(2));
 }
