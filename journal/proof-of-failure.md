@@ -90,6 +90,32 @@ Only the wait for one that has stood aside is in history, from "Close the holes 
 - **"This will delete code."** Shunning and the patches for standing aside went, but lending and the fill added more.
 - **"A list of mended seeds is a good test."** Any change of timing replays a seed as another story. `uneven` 3303 was mended twice, and then failed in a third way.
 
+## 24 machines far apart
+
+Ten fleets of 24 separate machines ran four calm loads each at b61206e. Every machine's packets were held for 400 to 700 ms, from outside it.
+All 40 loads finished with the right bytes, and **by storage's own log no rack read a chunk twice**. Before, 3 of 39 did.
+
+They were slow: 75 to 134 s, against a floor of 8. Storage served up to 1.11 copies. Each load logged 29 to 214 verdicts and up to 34 bypasses, all false,
+so patience does not yet reach links like these.
+
+## A million seeds
+
+At b61206e we played 143,000 fresh seeds of each family, from 1,000,000 on. **147 of those 1,001,000 failed,** where the goal was none. About 1 in 3,000 did before.
+
+| rule broken | roomy | crowded | wide | uneven | sited | views | delayed |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| promise 4: a minute without a chunk | 4 | 13 | 3 | 50 | 1 | 1 | 9 |
+| promise 5 | 1 | | | 21 | 1 | | 5 |
+| crossing once | | | | 11 | 4 | | 3 |
+| keeping quiet | | | 8 | | | | |
+| no stampede | | | | 3 | 1 | | 2 |
+| going idle | 1 | | | 2 | | | |
+| loading from peers | | | | | | 3 | |
+
+In 13 of the 21 `uneven` breaches of promise 5, some node had gone unheard for 5 s behind a queue. No fault had been injected, so the simulator counts them.
+
+We replayed a few, and mended none. One lead: `transfer/drain.rs` skips the fill for a holder whose round trip was long, and jitter alone can make it so.
+
 ## What is left
 
 [Known limits](../docs/limits.md#open-bugs) has the seeds that still fail, and the times beside a link that collapses.
