@@ -139,3 +139,16 @@ of two to nine runs, side by side on like machines; "after" spans the last few c
 Half-speed exits in a mesh, verdicts that forgive a flicker, meshing from a tenth, and half the patience each gained under half a second, which is noise here.
 
 **We guessed wrongly again** that a rule which buys nothing in any scenario can go. No scenario had many healthy nodes slow down for a moment, and that is what trials are for.
+
+### At 400 nodes
+
+400 real agents on one quiet machine of 32 cores, scaled 10,000 times, with old and new alternated. Seconds until the last healthy server is serving, on three seeds.
+
+| | 0de7aac | b61206e | verdicts, old and new | bypasses, old and new |
+| --- | --- | --- | --- | --- |
+| 25 whole racks | **98.7**, 84.6, **91.2** | 84.7, 84.4, 84.7 | 60 to 139; 0 to 1 | 329 to 674; 1 to 13 |
+| over 150 racks | **110.1, 106.1, 103.1** | 84.9, 84.6, 86.3 | 126 to 459; 0 to 6 | 601 to 1,628; 9 to 14 |
+| with faults | not run | 86.0, 84.5, 84.7 | | |
+| FP8 | not run | 88.0, 89.0, **90.1** | 0 | 5 to 10 |
+
+The FP8 miss was the whole fleet's: its median rose with it, as did the CPU spent on each byte, and nobody was judged slow. We do not know whether the host caused that.
