@@ -595,3 +595,27 @@ That commit clears a node of a jam when one peer answers promptly. All 22 stretc
 
 The delay line crashed once before that, by writing to a device that was not yet up. It now brings its devices up first. One later change to behaviour, which bounds
 the roll call of a jammed node, has been through the simulator and not through the checker.
+
+## After the planners' and peers' last fixes (3409d9d)
+
+A fourth checker, who did not read the implementation, ran the unchanged checker: all 22 stretches, once each, with `--apart --jobs 22`.
+**64 of 66 passed. `crawl` failed on two seeds of three.**
+
+| build | seeds | faults | loads | served | stretches that failed |
+| --- | --- | --: | --: | --: | --- |
+| b61206e | 1010 | 245 | 4,260 | 3,520 | 1 of 22 |
+| 3409d9d | 5010 and 6010, both new | 478 | 6,853 | 5,628 | 1 of 44 |
+
+None of the five promises was broken. At 3409d9d that covers 5,696 leases, 12,997 samples of caps and 5,659 scripted expectations.
+No agent died unasked, and every planted lie was caught.
+
+- **A crawling node still holds up a healthy one.** Four of 60 loads that need 1 s took over 10 s: 10.1 and 18.5 s on seed 1010, and 10.7 and 14.7 s on 5010.
+  The median was 5.4 and 5.5 s in the two rounds. The machine did not stall in those stretches, so these breaches are the system's.
+- `delays` now passes, but slowly. Its slowest loads took 91, 46 and 96 s on the three seeds, where 120 are allowed.
+- Beside a hung store directory, a load took 1.0 to 2.4 s. The check still allows 22 s, and then 10, so it does not hold the system to the new "second or two".
+- **`upgrade` was weaker than before.** `scripts/test-upgrade`, with no argument, has been unable to make its rehearsal since 4054575 changed a line that it edits.
+  So the next build differed only in its protocol number, and lacked the extra frame. In the first round it was built from 48a47b7.
+
+The five promises are worded as before. These newer claims of the documents have **no check here**: a peer's allowances; a user's 128 unknown
+versions; `ls`, `pin` and `evict` with `--fleet`; `run --early` staying for a daemon; deleted marks, and a file that the agent may not mend;
+that a large `--with` set fits or not whatever is cached; and that a node without storage is not sent for the manifest again and again.
