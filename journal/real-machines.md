@@ -184,3 +184,22 @@ All 672 loads matched the source. Replayed at 25 MB/s, no uplink's queue reached
   and lost the whole 20 s. We then added the second, which is the one to compare with d3321e3.
 - **The power** went at 17 s, and the machines were back with nothing at 21 s. At d3321e3 they were back at 24 s, which explains most of
   the struck machines' gain. The slowest healthy wait is 0.7 s worse than then, in one run of each.
+
+## 400 machines, until serving (b61206e)
+
+One core each, at 1/1000 with 128 KiB chunks, and uplinks counted but not limited. Replayed at 25 MB/s, none fell behind. Storage served one copy in every run.
+
+| run | records | last healthy server serving, s | median | verdicts | bypasses |
+| --- | --: | --: | --: | --: | --: |
+| `serving` | 400 | **91.4** | 84.8 | 4 | 14 |
+| `nightly` | 400 | 89.1 | 88.2 | 10 | 51 |
+| `bad-night` | 388 | 83.9 | 83.1 | 54 | 131 |
+| `fp8` | 388 | **90.9** | 88.1 | 9 | 5 |
+| `serving` | 388 | 84.2 | 83.0 | 13 | 7 |
+| `nightly` | 388 | 84.0 | 83.2 | 1 | 58 |
+| `serving`, losing a machine | 388 | 83.9 | 83.0 | 3 | 2 |
+
+- Before the patient rules, a healthy fleet of this size logged 128 to 211 verdicts and 386 to 532 bypasses.
+- The 91.4 was one server's. Its weights were whole with everyone else's, but its stand-in engine took 6 s longer, on a core that was 82% busy. The next was serving after 85.4 s.
+- **Five times are only lower bounds.** Twelve machines were lost before we had collected their records. We should have collected after every run.
+- A third `nightly`, `incompressible` and the whole fleet of 2,400 were not run. Six machines that were still busy with other work, and so probably slow ones, were replaced by spares beforehand.
