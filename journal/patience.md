@@ -86,7 +86,7 @@ We kept the others because they were dear to lose. Without grading a loader that
   of four bad nights then took 95 to 104 s. TCP gives three standbys a third each, so the nearest never shows that it could use it all, and each
   relays too little to free the next. The simulator does not fall into that. The rule is back, with a test.
 - **"A holder's speed can be read at any time."** Once judged slow it was asked for nothing, so it stayed slow. It is now judged by when it last had work.
-- **"Patience will make the core smaller."** It has 7,233 lines, up from 6,608. [Proofs of failure](proof-of-failure.md) added more than this removed.
+- **"Patience will make the core smaller."** It had 7,233 lines, up from 6,608, and has 7,362 after the second pass. [Proofs of failure](proof-of-failure.md) added more than this removed.
 
 ## A second pass
 
