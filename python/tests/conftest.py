@@ -1,5 +1,6 @@
 """Real agent processes, from the binary that `CHAINLOAD_TEST_BINARY` names."""
 
+import contextlib
 import os
 import subprocess
 import tempfile
@@ -21,6 +22,21 @@ def require(ability, is_there):
     with open(os.environ.get("CHAINLOAD_TEST_SKIPS", os.devnull), "a") as skips:
         print(os.environ["PYTEST_CURRENT_TEST"].split()[0], f"(needs {ability})", file=skips)
     pytest.skip(f"needs {ability}")
+
+
+@contextlib.contextmanager
+def known_bug(bug, reason):
+    """The one way to expect a failure, as in testing/abilities: the block must fail, and say `reason`."""
+    try:
+        yield
+    except AssertionError as failure:
+        if reason not in str(failure):
+            raise
+    else:
+        pytest.fail(f"this test of {bug} passes now: remove its mark, and its known issue in the README")
+    with open(os.environ.get("CHAINLOAD_TEST_KNOWN_BUGS", os.devnull), "a") as bugs:
+        print(bug, os.environ["PYTEST_CURRENT_TEST"].split()[0], file=bugs)
+    pytest.xfail(f"{bug}: {reason}")
 
 
 class Agent:

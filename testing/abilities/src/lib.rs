@@ -1,14 +1,16 @@
-//! The one way for a test to be skipped. Rust's runners count a test that returns early as passed, so
-//! a test that lacks an ability fails here, unless `CHAINLOAD_TEST_WITHOUT` names that ability.
+//! The one way for a test to be skipped, and the one way for it to be expected to fail. Rust's runners count a test
+//! that returns early as passed, so a test that lacks an ability fails here, unless `CHAINLOAD_TEST_WITHOUT`
+//! names that ability.
 //!
-//! Each skip is added to the file that `CHAINLOAD_TEST_SKIPS` names, which `scripts/test` prints last.
-//! `python/tests/conftest.py` reads the same variables.
+//! Skips are added to the file that `CHAINLOAD_TEST_SKIPS` names, and expected failures to that of
+//! `CHAINLOAD_TEST_KNOWN_BUGS`. `scripts/test` prints both last. `python/tests/conftest.py` does the same.
 
 use std::{
     env,
     fs::{self, File},
     io::Write,
     os::unix::fs::MetadataExt,
+    panic::{self, AssertUnwindSafe},
     process::Command,
     thread,
 };
@@ -34,6 +36,20 @@ pub fn has_fuse() -> bool {
     can_mount() && has("fuse", File::options().read(true).write(true).open("/dev/fuse").is_ok())
 }
 
+/// Runs a test that shows an open bug, named as in `journal/bugs/`. It must panic with a message that
+/// contains `reason`. Any other panic is a failure, and so is none: the bug is then fixed, and the mark must go.
+pub fn known_bug(bug: &str, reason: &str, test: impl FnOnce()) {
+    let Err(panic) = panic::catch_unwind(AssertUnwindSafe(test)) else {
+        panic!("this test of {bug} passes now: remove its mark, and take it off the README's known issues");
+    };
+    let said = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    if !said.is_some_and(|said| said.contains(reason)) {
+        eprintln!("this test of {bug} was expected to fail with `{reason}`");
+        panic::resume_unwind(panic);
+    }
+    note("CHAINLOAD_TEST_KNOWN_BUGS", &format!("{bug} {}", test_name()));
+}
+
 fn has(ability: &str, is_there: bool) -> bool {
     if is_there {
         return true;
@@ -43,13 +59,36 @@ fn has(ability: &str, is_there: bool) -> bool {
         waived.split(',').any(|it| it == ability),
         "this test needs {ability}; to skip such tests, add it to CHAINLOAD_TEST_WITHOUT, as in `root,mount,fuse`"
     );
-    let line = format!("{} (needs {ability})\n", thread::current().name().unwrap_or("a test"));
-    eprint!("skipped: {line}");
-    if let Some(path) = env::var_os("CHAINLOAD_TEST_SKIPS") {
-        let skips = File::options().create(true).append(true).open(path);
-        skips
-            .and_then(|mut skips| skips.write_all(line.as_bytes()))
-            .expect("the list of skips can be written");
-    }
+    note("CHAINLOAD_TEST_SKIPS", &format!("{} (needs {ability})", test_name()));
     false
+}
+
+fn test_name() -> String {
+    thread::current().name().unwrap_or("a test").to_owned()
+}
+
+fn note(list: &str, line: &str) {
+    let line = format!("{line}\n");
+    eprint!("{list}: {line}");
+    if let Some(path) = env::var_os(list) {
+        let list = File::options().create(true).append(true).open(path);
+        list.and_then(|mut list| list.write_all(line.as_bytes())).expect("the list can be written");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::known_bug;
+
+    #[test]
+    #[should_panic = "passes now"]
+    fn a_known_bug_that_no_longer_shows_fails() {
+        known_bug("X1", "wrong bytes", || ());
+    }
+
+    #[test]
+    #[should_panic = "no such file"]
+    fn a_known_bug_does_not_excuse_another_failure() {
+        known_bug("X1", "wrong bytes", || panic!("no such file"));
+    }
 }
