@@ -12,7 +12,7 @@ use chainload_client::status::Member;
 use chainload_registry::{Backend, Peer, Registry, RegistryConfig};
 use chainload_relay::Relay;
 use chainload_store::Store;
-use chainload_wire::{Dialer, Listener};
+use chainload_wire::{Advertised, Dialer, Listener};
 use rustix::process::getegid;
 use tracing::warn;
 
@@ -63,11 +63,13 @@ impl Agent {
             }
             bound => bound,
         };
-        let listener = listener.with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
+        let mut listener =
+            listener.with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
         let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
         let dialer = Dialer::new(config.security.clone(), source);
         let (node, domain) = (config.node.clone(), config.domain.clone());
         let addr = config.advertised(listener.local_addr())?;
+        listener.advertise(Advertised { addr, trusts_proxy: config.trust_proxy });
 
         if let Backend::Directory(dir) = &config.registry {
             make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;

@@ -15,6 +15,7 @@ pub struct Config {
     pub domain: String,
     pub listen: SocketAddr,
     pub advertise: Option<SocketAddr>,
+    pub trust_proxy: bool,
     pub metrics_listen: Option<SocketAddr>,
     pub security: Security,
     /// How often the files behind `security` are read again, besides on SIGHUP.
@@ -41,7 +42,11 @@ pub struct Config {
 impl Config {
     /// Where peers reach an agent that listens on `bound`.
     pub(crate) fn advertised(&self, bound: SocketAddr) -> anyhow::Result<SocketAddr> {
-        if let Some(addr) = self.advertise {
+        if let Some(mut addr) = self.advertise {
+            // Our port was taken, and peers must not be sent to whoever took it.
+            if ![0, bound.port()].contains(&self.listen.port()) {
+                addr.set_port(bound.port());
+            }
             return Ok(addr);
         }
         if !bound.ip().is_unspecified() || matches!(self.registry, Backend::Alone) {

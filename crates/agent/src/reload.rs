@@ -4,9 +4,13 @@ use std::{future::pending, io, time::Duration};
 
 use chainload_wire::Security;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::blocking;
+
+/// Issuers that renew by themselves have done so by then, unless their certificates last only days.
+pub const EXPIRY_NOTICE: Duration = Duration::from_secs(14 * 86_400);
+const EXPIRY_REMINDER: Duration = Duration::from_secs(3600);
 
 /// From its return on, SIGHUP no longer ends the process.
 pub fn start(security: Security, period: Option<Duration>) -> io::Result<()> {
@@ -15,6 +19,7 @@ pub fn start(security: Security, period: Option<Duration>) -> io::Result<()> {
         Some(period) => tokio::time::sleep(period).await,
         None => pending().await,
     };
+    tokio::spawn(warn_of_expiry(security.clone()));
     tokio::spawn(async move {
         loop {
             let was_asked = tokio::select! {
@@ -32,4 +37,15 @@ pub fn start(security: Security, period: Option<Duration>) -> io::Result<()> {
         }
     });
     Ok(())
+}
+
+async fn warn_of_expiry(security: Security) {
+    loop {
+        if security.expires_within(Duration::ZERO) {
+            error!("our TLS certificate has expired, and peers refuse it; renew it, and send SIGHUP");
+        } else if security.expires_within(EXPIRY_NOTICE) {
+            warn!("our TLS certificate expires within 14 days; renew it, and send SIGHUP");
+        }
+        tokio::time::sleep(EXPIRY_REMINDER).await;
+    }
 }

@@ -14,6 +14,10 @@ pub enum WireError {
     Version { ours: u16, theirs: u16 },
     #[error("the peer does not have this agent's cluster secret; give every agent the same --secret-file")]
     WrongSecret,
+    #[error(
+        "the call reached an agent that has another address; check that agent's --advertise, and who listens at the address that was called"
+    )]
+    Misdirected,
     #[error("only {} uses TLS; turn it on for every agent or for none", if *.ours { "this agent" } else { "the peer" })]
     TlsOnOneSide { ours: bool },
     #[error("TLS with the peer failed: {0}; check both agents' certificates against the cluster's CA")]

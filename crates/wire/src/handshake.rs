@@ -2,9 +2,9 @@
 //!
 //! ```text
 //! dialer                                       listener
-//!   greeting, prove("knock", its greeting)  ->
-//!                                           <-  greeting, prove("answer", both greetings)
-//!   prove("dialer", both greetings)         ->
+//!   greeting, route, prove("knock", these)  ->
+//!                                           <-  greeting, prove("answer", all of that)
+//!   prove("dialer", all of that)            ->
 //! ```
 //!
 //! Each greeting has a fresh nonce, so the last two proofs cannot be replayed, and each proof names its
@@ -15,10 +15,13 @@
 //! A client hello's proof is two halves, one for each of the dialer's secrets. The listener goes on with any
 //! that it has too, so a secret is changed with no extra round trip. The proofs cover the version in each
 //! greeting, so nobody in between can talk two agents down to an older one. This exchange is the same in every
-//! version.
+//! version from 6 on.
+//!
+//! The route is the connection's two addresses. From it the listener learns [whether the call was passed
+//! on](crate::route), and its greeting says what follows from that: plain TCP, TLS, or a refusal.
 //!
 //! TLS starts after the answer. The dialer's proof then also covers the TLS session, and the listener returns
-//! one like it, so a certificate without the secret is not enough to sit between two agents.
+//! one like it, so nobody without the secret can sit between two agents, even with a certificate.
 
 use std::io;
 use std::sync::Arc;
@@ -27,9 +30,10 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::route::{Advertised, Path, Route};
 use crate::security::{Credentials, Key};
-use crate::tls::channel_binding;
-use crate::{Connection, PROTOCOL_VERSION, Security, WireError, version};
+use crate::tls::{Ends, channel_binding};
+use crate::{Connection, PROTOCOL_VERSION, Security, WireError, throwaway, version};
 
 const MAGIC: [u8; 6] = *b"CHAINL";
 const NO_PROOF: [u8; 32] = [0; 32];
@@ -37,15 +41,20 @@ const NO_PROOF: [u8; 32] = [0; 32];
 /// The dialer's whole part.
 pub(crate) async fn introduce(mut tcp: TcpStream, security: &Security) -> Result<Connection, WireError> {
     let credentials = security.current();
-    let (ours, keys) = (Greeting::new(&credentials)?, credentials.keys());
-    ours.send(&mut tcp, keys.map(|key| ours.client_hello(&key).to_le_bytes()).as_flattened()).await?;
-    let (theirs, answer) = Greeting::receive(&mut tcp).await?;
+    let (ours, keys) = (Greeting::new(Mode::of(&credentials))?, credentials.keys());
+    let opening = [ours.bytes(), Route::of_dialer(&tcp)?.bytes()].concat();
+    let halves = keys.map(|key| client_hello(&opening, &key).to_le_bytes());
+    tcp.write_all(&[&opening, halves.as_flattened()].concat()).await?;
+    let (theirs, answer) = (Greeting::receive(&mut tcp).await?, read_array::<32>(&mut tcp).await?);
+    if theirs.mode == Mode::Misdirected {
+        return Err(WireError::Misdirected);
+    }
     let protocol = ours.agree_with(&theirs)?;
-    let greetings = [ours.bytes(), theirs.bytes()].concat();
+    let greetings = [opening, theirs.bytes()].concat();
     let key = keys.into_iter().find(|key| key.prove("answer", &[&greetings]) == answer);
     let key = key.ok_or(WireError::WrongSecret)?;
 
-    let Some(tls) = &credentials.tls else {
+    let Some(tls) = theirs.mode.tls(&credentials)? else {
         tcp.write_all(key.prove("dialer", &[&greetings]).as_bytes()).await?;
         return Ok(Connection::plain(tcp, protocol));
     };
@@ -65,44 +74,68 @@ pub(crate) struct Caller {
     credentials: Arc<Credentials>,
     key: Key,
     protocol: u16,
+    mode: Mode,
     greetings: Vec<u8>,
 }
 
 impl Caller {
     /// The listener's first step.
-    pub async fn answer(mut tcp: TcpStream, security: &Security) -> Result<Self, WireError> {
-        let heard = Greeting::receive(&mut tcp).await;
+    pub async fn answer(
+        mut tcp: TcpStream,
+        security: &Security,
+        advertised: Option<Advertised>,
+    ) -> Result<Self, WireError> {
+        let heard = async {
+            let theirs = Greeting::receive(&mut tcp).await?;
+            Ok((theirs, Route::from_bytes(read_array(&mut tcp).await?), read_array::<32>(&mut tcp).await?))
+        };
+        let heard = heard.await;
         if let Err(error @ (WireError::Io(_) | WireError::NotAnAgent)) = heard {
             return Err(error);
         }
         let credentials = security.current();
-        let ours = Greeting::new(&credentials)?;
-        let verdict = heard.and_then(|(theirs, client_hello)| {
+        let mut ours = Greeting::new(Mode::of(&credentials))?;
+        let verdict = heard.and_then(|(theirs, route, proof)| {
             let protocol = ours.agree_with(&theirs)?;
+            let opening = [theirs.bytes(), route.bytes()].concat();
             // Whole numbers compare in constant time.
-            let halves = client_hello.as_chunks().0.iter().map(|&half| u128::from_le_bytes(half));
-            let key = credentials
-                .keys()
-                .into_iter()
-                .find(|key| halves.clone().any(|half| half == theirs.client_hello(key)));
-            Ok((key.ok_or(WireError::WrongSecret)?, protocol, [theirs.bytes(), ours.bytes()].concat()))
+            let halves = proof.as_chunks().0.iter().map(|&half| u128::from_le_bytes(half));
+            let is_shared = |key: &Key| halves.clone().any(|half| half == client_hello(&opening, key));
+            let key = credentials.keys().into_iter().find(is_shared).ok_or(WireError::WrongSecret)?;
+            match route.judge(tcp.peer_addr()?, tcp.local_addr()?, advertised) {
+                Path::Misdirected => {
+                    ours.mode = Mode::Misdirected;
+                    return Err(WireError::Misdirected);
+                }
+                // With no secret there is nothing to protect.
+                Path::Indirect if ours.mode == Mode::Plain && credentials.secret.is_some() => {
+                    ours.mode = Mode::Throwaway;
+                }
+                Path::Indirect | Path::Direct => {}
+            }
+            Ok((key, protocol, [opening, ours.bytes()].concat()))
         });
         // A refused agent still gets our greeting, from which it can tell its operator what is wrong.
-        let answer = verdict.as_ref().map_or(NO_PROOF, |(key, _, both)| key.prove("answer", &[both]).into());
-        ours.send(&mut tcp, &answer).await?;
+        let answer = verdict.as_ref().map_or(NO_PROOF, |(key, _, all)| key.prove("answer", &[all]).into());
+        tcp.write_all(&[&ours.bytes()[..], &answer].concat()).await?;
         let (key, protocol, greetings) = verdict?;
-        Ok(Self { tcp, credentials, key, protocol, greetings })
+        Ok(Self { tcp, credentials, key, protocol, mode: ours.mode, greetings })
     }
 
     /// No dialer sends the same one twice.
     pub fn greeting(&self) -> &[u8] {
-        &self.greetings[..self.greetings.len() / 2]
+        &self.greetings[..Greeting::BYTES]
+    }
+
+    /// Whether the connection is to be encrypted only because it was passed on.
+    pub fn is_indirect(&self) -> bool {
+        self.mode == Mode::Throwaway
     }
 
     /// The listener's second step.
     pub async fn admit(self) -> Result<Connection, WireError> {
-        let Self { mut tcp, credentials, key, protocol, greetings } = self;
-        let Some(tls) = &credentials.tls else {
+        let Self { mut tcp, credentials, key, protocol, mode, greetings } = self;
+        let Some(tls) = mode.tls(&credentials)? else {
             check(read_array(&mut tcp).await?, key.prove("dialer", &[&greetings]))?;
             return Ok(Connection::plain(tcp, protocol));
         };
@@ -115,51 +148,74 @@ impl Caller {
     }
 }
 
+/// What follows the answer. A dialer says one of the first two, and the listener decides.
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    Plain,
+    Certificates,
+    Throwaway,
+    Misdirected,
+}
+
+impl Mode {
+    const ALL: [Self; 4] = [Self::Plain, Self::Certificates, Self::Throwaway, Self::Misdirected];
+
+    fn of(credentials: &Credentials) -> Self {
+        if credentials.tls.is_some() { Self::Certificates } else { Self::Plain }
+    }
+
+    fn tls(self, credentials: &Credentials) -> io::Result<Option<&Ends>> {
+        match &credentials.tls {
+            Some(tls) => Ok(Some(&tls.ends)),
+            None => (self == Self::Throwaway).then(throwaway::ends).transpose(),
+        }
+    }
+}
+
 /// On the wire it follows the magic.
 struct Greeting {
     version: u16,
-    tls: bool,
+    mode: Mode,
     nonce: [u8; 16],
 }
 
 impl Greeting {
-    fn new(credentials: &Credentials) -> io::Result<Self> {
+    const BYTES: usize = MAGIC.len() + 2 + 1 + 16;
+
+    fn new(mode: Mode) -> io::Result<Self> {
         let mut nonce = [0; 16];
         // The kernel never cuts short a request of up to 256 bytes.
         getrandom(&mut nonce, GetRandomFlags::empty())?;
-        Ok(Self { version: PROTOCOL_VERSION, tls: credentials.tls.is_some(), nonce })
+        Ok(Self { version: PROTOCOL_VERSION, mode, nonce })
     }
 
     fn bytes(&self) -> Vec<u8> {
-        [&MAGIC[..], &self.version.to_be_bytes(), &[self.tls.into()], &self.nonce].concat()
+        [&MAGIC[..], &self.version.to_be_bytes(), &[self.mode as u8], &self.nonce].concat()
     }
 
-    fn client_hello(&self, key: &Key) -> u128 {
-        u128::from_le_bytes(key.prove("knock", &[&self.bytes()]).as_bytes().as_chunks().0[0])
-    }
-
-    async fn send(&self, tcp: &mut TcpStream, proof: &[u8]) -> io::Result<()> {
-        tcp.write_all(&[&self.bytes()[..], proof].concat()).await
-    }
-
-    async fn receive(tcp: &mut TcpStream) -> Result<(Self, [u8; 32]), WireError> {
+    async fn receive(tcp: &mut TcpStream) -> Result<Self, WireError> {
         let [magic @ .., high, low] = read_array::<8>(tcp).await?;
         if magic != MAGIC {
             return Err(WireError::NotAnAgent);
         }
         let version = u16::from_be_bytes([high, low]);
         version::agree(PROTOCOL_VERSION, version)?;
-        let [tls, nonce @ ..] = read_array::<17>(tcp).await?;
-        Ok((Self { version, tls: tls != 0, nonce }, read_array(tcp).await?))
+        let [mode, nonce @ ..] = read_array::<17>(tcp).await?;
+        Ok(Self { version, mode: *Mode::ALL.get(usize::from(mode)).ok_or(WireError::NotAnAgent)?, nonce })
     }
 
     /// The protocol that both will speak.
     fn agree_with(&self, theirs: &Self) -> Result<u16, WireError> {
-        if self.tls != theirs.tls {
-            return Err(WireError::TlsOnOneSide { ours: self.tls });
+        let ours = self.mode == Mode::Certificates;
+        if ours != (theirs.mode == Mode::Certificates) {
+            return Err(WireError::TlsOnOneSide { ours });
         }
         version::agree(self.version, theirs.version)
     }
+}
+
+fn client_hello(opening: &[u8], key: &Key) -> u128 {
+    u128::from_le_bytes(key.prove("knock", &[opening]).as_bytes().as_chunks().0[0])
 }
 
 fn check(shown: [u8; 32], expected: blake3::Hash) -> Result<(), WireError> {
@@ -178,5 +234,38 @@ fn blame_tls(error: io::Error) -> WireError {
     match error.get_ref() {
         Some(cause) if cause.is::<rustls::Error>() => WireError::Tls(error),
         _ => WireError::Io(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::Secret;
+
+    /// Anyone can be an end of a session with a throwaway key. This proxy has one with each agent.
+    #[tokio::test]
+    async fn a_proof_from_one_session_is_refused_in_another() -> io::Result<()> {
+        let security = Security::new(Some(Secret::new(b"s")), None).unwrap();
+        let (proxy, door) =
+            (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
+        let advertised = Advertised { addr: proxy.local_addr()?, trusts_proxy: false };
+        let dial = async { introduce(TcpStream::connect(advertised.addr).await?, &security).await };
+        let admit = async {
+            Caller::answer(door.accept().await?.0, &security, Some(advertised)).await?.admit().await
+        };
+        let attack = async {
+            let (mut near, mut far) =
+                (proxy.accept().await?.0, TcpStream::connect(door.local_addr()?).await?);
+            far.write_all(&read_array::<{ Greeting::BYTES + Route::BYTES + 32 }>(&mut near).await?).await?;
+            near.write_all(&read_array::<{ Greeting::BYTES + 32 }>(&mut far).await?).await?;
+            let (mut near, mut far) =
+                (throwaway::ends()?.accept(near).await?, throwaway::ends()?.connect(far).await?);
+            tokio::io::copy_bidirectional(&mut near, &mut far).await
+        };
+        let (dialed, admitted, _) = tokio::join!(dial, admit, attack);
+        assert!(matches!(admitted, Err(WireError::WrongSecret)) && dialed.is_err());
+        Ok(())
     }
 }

@@ -10,8 +10,10 @@ mod error;
 pub mod frame;
 mod handshake;
 mod listener;
+mod route;
 mod security;
 mod throttle;
+mod throwaway;
 mod tls;
 mod version;
 
@@ -20,6 +22,7 @@ pub use crowd::Crowd;
 pub use dialer::Dialer;
 pub use error::{SecurityError, WireError};
 pub use listener::Listener;
+pub use route::Advertised;
 pub use security::{Secret, Security};
 pub use throttle::Throttle;
 pub use tls::TlsFiles;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::dialer::socket_for;
 use crate::handshake::Caller;
-use crate::{Connection, Crowd, Security, WireError};
+use crate::{Advertised, Connection, Crowd, Security, WireError};
 
 /// A whole fleet may dial one planner at once. The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
@@ -40,6 +40,8 @@ pub struct Listener {
     socket: TcpListener,
     local_addr: SocketAddr,
     security: Security,
+    advertised: Option<Advertised>,
+    has_met_proxy: bool,
     capacity: usize,
     strangers: JoinSet<Step<Progress>>,
     stranger_crowd: Crowd,
@@ -75,6 +77,8 @@ impl Listener {
             local_addr: socket.local_addr()?,
             socket,
             security,
+            advertised: None,
+            has_met_proxy: false,
             capacity,
             strangers: JoinSet::new(),
             stranger_crowd: Crowd::new(capacity),
@@ -88,6 +92,11 @@ impl Listener {
             paused_until: None,
             quiet_until: Instant::now(),
         })
+    }
+
+    /// Calls to any other address but the socket's own are refused.
+    pub fn advertise(&mut self, advertised: Advertised) {
+        self.advertised = Some(advertised);
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -161,9 +170,9 @@ impl Listener {
     }
 
     fn greet(&mut self, tcp: TcpStream, peer: SocketAddr) {
-        let security = self.security.clone();
+        let (security, advertised) = (self.security.clone(), self.advertised);
         let task = self.strangers.spawn(step(peer, async move {
-            let caller = Caller::answer(tcp, &security).await?;
+            let caller = Caller::answer(tcp, &security, advertised).await?;
             match security.secret_count() {
                 // Anyone can send a client hello, so one earns nothing.
                 0 => Box::pin(caller.admit()).await.map(Progress::Admitted),
@@ -184,6 +193,9 @@ impl Listener {
         match outcome {
             Ok(Progress::Admitted(connection)) => return Some(connection),
             Ok(Progress::Greeted(caller)) => {
+                if caller.is_indirect() && !std::mem::replace(&mut self.has_met_proxy, true) {
+                    tracing::warn!(%peer, "a peer's call came through a proxy or NAT; such connections are encrypted, which costs CPU");
+                }
                 if self.heard.iter().any(|greeting| greeting == caller.greeting()) {
                     self.distrusts_until = Instant::now() + DISTRUST;
                 }

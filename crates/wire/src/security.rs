@@ -1,5 +1,6 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, fs};
 
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ pub struct Security(Arc<Mutex<Arc<Credentials>>>);
 /// One handshake uses one of these from start to end.
 #[derive(Default)]
 pub(crate) struct Credentials {
-    secret: Option<Secret>,
+    pub secret: Option<Secret>,
     pub tls: Option<Tls>,
 }
 
@@ -51,6 +52,11 @@ impl Security {
         let has_changed = contents(&new) != contents(&old);
         *self.0.lock() = new.into();
         Ok(has_changed)
+    }
+
+    /// Whether our certificate, if there is one, will have expired after this long.
+    pub fn expires_within(&self, time: Duration) -> bool {
+        self.current().tls.as_ref().is_some_and(|tls| tls.check_in(time).is_err())
     }
 
     /// Whether a stranger is turned away.

@@ -4,8 +4,10 @@ use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use rustls::client::Resumption;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -40,12 +42,18 @@ pub(crate) struct Tls {
     files: TlsFiles,
     chain: Vec<CertificateDer<'static>>,
     authorities: Vec<CertificateDer<'static>>,
-    verifier: Arc<dyn ClientCertVerifier>,
+    verifiers: (Arc<dyn ClientCertVerifier>, Arc<WebPkiServerVerifier>),
+    pub ends: Ends,
+}
+
+/// Both parts in a TLS handshake.
+pub(crate) struct Ends {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
 impl Tls {
+    /// Refuses a certificate that an agent with these same files would not admit, or not call: it would cut us off.
     pub fn load(files: &TlsFiles) -> Result<Self, SecurityError> {
         let bad_ca = |problem: &dyn Display| unusable("TLS authority", &files.ca, problem);
         let bad_key = |problem: &dyn Display| unusable("TLS key", &files.key, problem);
@@ -63,31 +71,37 @@ impl Tls {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(|error| bad_ca(&error))?;
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .map_err(|error| bad_ca(&error))?;
+        let server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain.clone(), key.clone_key())
             .map_err(|error| bad_key(&error))?;
-        let mut client = ClientConfig::builder_with_provider(provider)
+        let client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key)
             .map_err(|error| bad_key(&error))?;
-        // All peers go by one name, so a ticket would nearly always be offered to the wrong one.
-        server.send_tls13_tickets = 0;
-        client.resumption = Resumption::disabled();
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { files: files.clone(), chain, authorities, verifier, connector, acceptor })
+        let (verifiers, ends) = ((verifier, server_verifier), Ends::new(client, server));
+        let tls = Self { files: files.clone(), chain, authorities, verifiers, ends };
+        tls.check_in(Duration::ZERO).map(|()| tls)
     }
 
-    /// Refuses a certificate that an agent with these same files would not admit: it would cut us off.
     pub fn reload(&self) -> Result<Self, SecurityError> {
-        let new = Self::load(&self.files)?;
-        let verdict = new.verifier.verify_client_cert(&new.chain[0], &new.chain[1..], UnixTime::now());
-        verdict.map_err(|error| unusable("TLS certificate", &self.files.cert, &error))?;
-        Ok(new)
+        Self::load(&self.files)
+    }
+
+    /// Whether peers will take our certificate after this long, at both ends of a connection.
+    pub fn check_in(&self, time: Duration) -> Result<(), SecurityError> {
+        let then = UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
+        let (own, issuers) = (&self.chain[0], &self.chain[1..]);
+        let as_client = self.verifiers.0.verify_client_cert(own, issuers, then).map(drop);
+        let as_server = self.verifiers.1.verify_server_cert(own, issuers, &agent_name(), &[], then).map(drop);
+        as_client.and(as_server).map_err(|error| unusable("TLS certificate", &self.files.cert, &error))
     }
 
     pub fn fingerprint(&self) -> blake3::Hash {
@@ -95,15 +109,27 @@ impl Tls {
         self.chain.iter().chain(&self.authorities).for_each(|certificate| _ = hasher.update(certificate));
         hasher.finalize()
     }
+}
+
+impl Ends {
+    pub fn new(mut client: ClientConfig, mut server: ServerConfig) -> Self {
+        // All peers go by one name, so a ticket would nearly always be offered to the wrong one.
+        server.send_tls13_tickets = 0;
+        client.resumption = Resumption::disabled();
+        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+    }
 
     pub async fn connect(&self, tcp: TcpStream) -> io::Result<Encrypted> {
-        let name = ServerName::try_from(AGENT_NAME).expect("a valid DNS name");
-        Ok(self.connector.connect(name, buffered(tcp)).await?.into())
+        Ok(self.connector.connect(agent_name(), buffered(tcp)).await?.into())
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Encrypted> {
         Ok(self.acceptor.accept(buffered(tcp)).await?.into())
     }
+}
+
+fn agent_name() -> ServerName<'static> {
+    ServerName::try_from(AGENT_NAME).expect("a valid DNS name")
 }
 
 fn buffered(tcp: TcpStream) -> BufReader<Socket> {

@@ -6,10 +6,10 @@
 use crate::WireError;
 
 /// Raise this when any message between agents changes its meaning or its encoding, once for each release.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 6;
 
-/// Those before it spoke only their own version, and no later one speaks theirs.
-const FIRST_NEIGHBOURLY: u16 = 4;
+/// Those before it had a handshake that could be passed on. There was no 5, which builds of 4 would have admitted.
+const FIRST_NEIGHBOURLY: u16 = 6;
 
 pub(crate) fn agree(ours: u16, theirs: u16) -> Result<u16, WireError> {
     let older = ours.min(theirs);
@@ -26,7 +26,7 @@ mod tests {
 
     #[test]
     fn neighbours_speak_the_older_version_and_others_do_not_speak() {
-        let spoken = [(4, 4), (4, 5), (5, 4), (9, 8), (4, 6), (6, 4), (4, 3)].map(|(a, b)| agree(a, b).ok());
-        assert_eq!(spoken, [Some(4), Some(4), Some(4), Some(8), None, None, None]);
+        let spoken = [(6, 6), (6, 7), (7, 6), (9, 8), (6, 8), (6, 4), (6, 5)].map(|(a, b)| agree(a, b).ok());
+        assert_eq!(spoken, [Some(6), Some(6), Some(6), Some(8), None, None, None]);
     }
 }

@@ -54,6 +54,13 @@ pub async fn examine(doctor: &Doctor) -> Report {
     let mut findings = vec![finding];
     findings.extend(judge_peers(&calls.await));
     findings.push(secret(doctor));
+    if doctor.config.security.expires_within(crate::reload::EXPIRY_NOTICE) {
+        findings.push(Finding::warn(
+            "tls",
+            "the certificate has under 14 days left",
+            "renew it, and send SIGHUP",
+        ));
+    }
     Report { findings, nodes: peers.len() as u64 + 1 }
 }
 

@@ -44,6 +44,9 @@ pub struct Args {
     /// Where peers reach this agent [default: --listen, or for 0.0.0.0 what the node's name resolves to]
     #[arg(long, env = "CHAINLOAD_ADVERTISE", value_name = "IP:PORT")]
     advertise: Option<SocketAddr>,
+    /// Do not encrypt calls that come through a proxy or NAT. Whoever can stand in for it can then act as an agent
+    #[arg(long, env = "CHAINLOAD_TRUST_PROXY")]
+    trust_proxy: bool,
     /// Where to listen for this node's readers
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
     socket: PathBuf,
@@ -207,6 +210,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         domain: args.domain,
         listen: args.listen,
         advertise: args.advertise,
+        trust_proxy: args.trust_proxy,
         metrics_listen: monitoring.metrics_listen,
         security: access.security(args.listen, &registry)?,
         reload_period: access.reload_every.filter(|period| !period.is_zero()),

@@ -16,6 +16,7 @@ mod fleet;
 mod greedy_peer;
 mod hanging_disk;
 mod local;
+mod middleman;
 mod monitoring;
 mod node_faults;
 mod pressure;

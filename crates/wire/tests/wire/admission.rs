@@ -5,7 +5,7 @@ use chainload_wire::{Dialer, Listener, PROTOCOL_VERSION, Secret, Security, TlsFi
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Authority, OPENING_BYTES, Server, pass_on, read, secret};
+use crate::{ANSWER_BYTES, Authority, OPENING_BYTES, Server, pass_on, read, secret};
 
 #[tokio::test]
 async fn only_the_same_secret_is_admitted() {
@@ -23,15 +23,15 @@ async fn only_the_same_secret_is_admitted() {
 #[tokio::test]
 async fn a_stranger_gets_no_proof_to_guess_against() {
     let server = Server::start(secret("s"));
-    let opening = [&b"CHAINL"[..], &PROTOCOL_VERSION.to_be_bytes(), &[0; 49]].concat();
+    let opening = [&b"CHAINL"[..], &PROTOCOL_VERSION.to_be_bytes(), &[0; OPENING_BYTES - 8]].concat();
     assert_eq!(exchange(server.addr, &opening).await[25..], [0; 32]);
 }
 
 #[tokio::test]
 async fn a_recorded_handshake_shows_no_secret_and_fools_neither_side() {
     const SECRET: &str = "the cluster's secret";
-    let mut server = Server::start(secret(SECRET));
-    let (opening, answer, proof) = record(&mut server, secret(SECRET)).await;
+    let (mut server, tap) = Server::behind_proxy(secret(SECRET)).await;
+    let (opening, answer, proof) = record(&mut server, tap, secret(SECRET)).await;
     let heard = [&opening[..], &answer, &proof].concat();
     assert!(!heard.windows(8).any(|window| SECRET.as_bytes().starts_with(window)));
 
@@ -43,13 +43,14 @@ async fn a_recorded_handshake_shows_no_secret_and_fools_neither_side() {
 
 #[tokio::test]
 async fn a_reflected_proof_fools_neither_side() {
-    assert!(matches!(dial_impostor(secret("s"), |opening| opening).await, WireError::WrongSecret));
+    let reflect = |opening: Vec<u8>| [&opening[..25], &opening[OPENING_BYTES - 32..]].concat();
+    assert!(matches!(dial_impostor(secret("s"), reflect).await, WireError::WrongSecret));
 
-    let mut server = Server::start(secret("s"));
-    let (opening, ..) = record(&mut server, secret("s")).await;
+    let (mut server, tap) = Server::behind_proxy(secret("s")).await;
+    let (opening, ..) = record(&mut server, tap, secret("s")).await;
     let mut impostor = TcpStream::connect(server.addr).await.unwrap();
     impostor.write_all(&opening).await.unwrap();
-    let answer = read(&mut impostor, OPENING_BYTES).await;
+    let answer = read(&mut impostor, ANSWER_BYTES).await;
     impostor.write_all(&answer[25..]).await.unwrap();
     assert_eq!(impostor.read(&mut [0]).await.unwrap(), 0);
     server.connect(secret("s")).await.unwrap();
@@ -81,7 +82,8 @@ async fn tls_needs_the_clusters_authority_on_both_sides() {
         let mut server = Server::start(ours.member(shared));
         let foreign_dialer = server.connect(other.member_trusting(&ours, shared)).await;
         assert!(foreign_dialer.is_err());
-        let foreign_listener = server.connect(ours.member_trusting(&other, shared)).await;
+        let foreign_listener =
+            Server::start(other.member_trusting(&ours, shared)).connect(ours.member(shared)).await;
         assert!(matches!(foreign_listener, Err(WireError::Tls(_))));
         server.connect(ours.member(shared)).await.unwrap();
     }
@@ -124,14 +126,13 @@ async fn a_restarted_listener_gets_its_port_back_at_once() {
 }
 
 /// Eavesdrops on the three messages of a good handshake.
-async fn record(server: &mut Server, security: Security) -> (Vec<u8>, Vec<u8>, Vec<u8>) {
-    let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
+async fn record(server: &mut Server, tap: TcpListener, security: Security) -> (Vec<u8>, Vec<u8>, Vec<u8>) {
     let (dialer, addr) = (Dialer::new(security, None), tap.local_addr().unwrap());
     let (dialed, messages) = tokio::join!(dialer.dial(addr), async {
         let mut near = tap.accept().await.unwrap().0;
         let mut far = TcpStream::connect(server.addr).await.unwrap();
         let opening = pass_on(&mut near, &mut far, OPENING_BYTES).await;
-        let answer = pass_on(&mut far, &mut near, OPENING_BYTES).await;
+        let answer = pass_on(&mut far, &mut near, ANSWER_BYTES).await;
         (opening, answer, pass_on(&mut near, &mut far, 32).await)
     });
     dialed.unwrap();
@@ -181,8 +182,21 @@ async fn agents_talk_if_they_have_any_secret_in_common() {
 
 #[tokio::test]
 async fn a_version_that_is_altered_on_the_way_admits_nobody() {
-    let mut server = Server::start(secret("s"));
-    let (mut opening, ..) = record(&mut server, secret("s")).await;
+    let (mut server, tap) = Server::behind_proxy(secret("s")).await;
+    let (mut opening, ..) = record(&mut server, tap, secret("s")).await;
     opening[6..8].copy_from_slice(&(PROTOCOL_VERSION + 1).to_be_bytes());
-    assert_eq!(exchange(server.addr, &opening).await[OPENING_BYTES - 32..], [0; 32]);
+    assert_eq!(exchange(server.addr, &opening).await[ANSWER_BYTES - 32..], [0; 32]);
+}
+
+#[tokio::test]
+async fn the_builds_whose_handshake_could_be_passed_on_are_refused_by_name() {
+    let server = Server::start(secret("s"));
+    for old in [4u16, 5] {
+        let greeting = [&b"CHAINL"[..], &old.to_be_bytes()].concat();
+        let error = dial_impostor(secret("s"), |_| greeting.clone()).await;
+        assert!(matches!(error, WireError::Version { theirs, .. } if theirs == old), "{error}");
+        // A build of 4 admits its neighbours, and names any other version.
+        let ours = exchange(server.addr, &greeting).await;
+        assert!(u16::from_be_bytes([ours[6], ours[7]]) > 5);
+    }
 }

@@ -3,11 +3,11 @@ use std::time::Duration;
 use chainload_wire::{Dialer, Security};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::{Authority, OPENING_BYTES, Server, pass_on, secret};
+use crate::{ANSWER_BYTES, Authority, OPENING_BYTES, Server, pass_on, secret};
 
 const MAX_STRANGERS: usize = 512;
 /// Shorter than a handshake's own timeout, so that it is the cap which has closed connections.
@@ -16,13 +16,12 @@ const PATIENCE: Duration = Duration::from_secs(25);
 #[tokio::test]
 async fn a_flood_displaces_itself_and_not_a_slow_member() {
     allow_many_descriptors();
-    let mut server = Server::start(secret("s"));
+    let (mut server, proxy) = Server::behind_proxy(secret("s")).await;
     // A member that has connected, and whose first packet is held up until the flood is in.
     let mut held_up = TcpStream::connect(server.addr).await.unwrap();
 
     let _flood = flood(&server, [127, 0, 0, 66]).await;
 
-    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let addr = proxy.local_addr().unwrap();
     tokio::spawn(async move {
         tokio::io::copy_bidirectional(&mut proxy.accept().await.unwrap().0, &mut held_up).await
@@ -37,14 +36,13 @@ async fn a_flood_displaces_itself_and_not_a_slow_member() {
 #[tokio::test]
 async fn a_member_that_has_sent_its_client_hello_outlasts_a_flood_from_its_own_address() {
     allow_many_descriptors();
-    let mut server = Server::start(secret("s"));
-    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (mut server, proxy) = Server::behind_proxy(secret("s")).await;
     let (dialer, addr) = (Dialer::new(secret("s"), None), proxy.local_addr().unwrap());
     let _member = tokio::spawn(async move { dialer.dial(addr).await });
     let mut near = proxy.accept().await.unwrap().0;
     let mut far = TcpStream::connect(server.addr).await.unwrap();
     pass_on(&mut near, &mut far, OPENING_BYTES).await;
-    pass_on(&mut far, &mut near, OPENING_BYTES).await;
+    pass_on(&mut far, &mut near, ANSWER_BYTES).await;
 
     let _flood = flood(&server, [127, 0, 0, 1]).await;
     pass_on(&mut near, &mut far, 32).await;
@@ -54,8 +52,8 @@ async fn a_member_that_has_sent_its_client_hello_outlasts_a_flood_from_its_own_a
 #[tokio::test]
 async fn replayed_client_hellos_do_not_keep_members_out() {
     allow_many_descriptors();
-    let mut server = Server::start(secret("s"));
-    let (decoy, mut replays) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Vec::new());
+    let (mut server, decoy) = Server::behind_proxy(secret("s")).await;
+    let mut replays = Vec::new();
     // No two are alike, as when a stranger has held a member's port for a while.
     for _ in 0..3 * MAX_STRANGERS {
         let (dialer, addr) = (Dialer::new(secret("s"), None), decoy.local_addr().unwrap());

@@ -1,22 +1,26 @@
 //! Connections over real loopback sockets.
 
 mod admission;
+mod certificates;
 mod flood;
 mod frames;
+mod middleman;
 mod streams;
 mod throttle;
 
 use std::fs;
 use std::net::SocketAddr;
 
-use chainload_wire::{Connection, Dialer, Listener, Secret, Security, TlsFiles, WireError};
+use chainload_wire::{Advertised, Connection, Dialer, Listener, Secret, Security, TlsFiles, WireError};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 /// A greeting and the proof that follows it.
-const OPENING_BYTES: usize = 25 + 32;
+const ANSWER_BYTES: usize = 25 + 32;
+/// The same, with a route between them.
+const OPENING_BYTES: usize = ANSWER_BYTES + 36;
 
 fn secret(text: &str) -> Security {
     Security::new(Some(Secret::new(text.as_bytes())), None).unwrap()
@@ -42,7 +46,23 @@ struct Server {
 
 impl Server {
     fn start(security: Security) -> Self {
+        Self::advertising(None, security)
+    }
+
+    /// With the proxy's door. It is trusted, so what passes it is a plain handshake.
+    async fn behind_proxy(security: Security) -> (Self, TcpListener) {
+        let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let advertised = Advertised { addr: door.local_addr().unwrap(), trusts_proxy: true };
+        (Self::advertising(Some(advertised), security), door)
+    }
+
+    fn advertising(advertised: Option<Advertised>, security: Security) -> Self {
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), security).unwrap();
+        advertised.into_iter().for_each(|advertised| listener.advertise(advertised));
+        Self::serve(listener)
+    }
+
+    fn serve(mut listener: Listener) -> Self {
         let addr = listener.local_addr();
         let (sender, admitted) = mpsc::unbounded_channel();
         tokio::spawn(async move { while sender.send(listener.accept().await).is_ok() {} });
@@ -72,15 +92,17 @@ impl Authority {
         self.member_trusting(self, secret)
     }
 
+    /// As well as its own authority.
     fn member_trusting(&self, trusted: &Self, secret: Option<&str>) -> Security {
         let key = KeyPair::generate().unwrap();
         let cert = CertificateParams::new(["chainload".into()]).unwrap().signed_by(&key, &self.0).unwrap();
         let dir = tempfile::tempdir().unwrap();
-        let [ca, cert, key] = [("ca", trusted.0.pem()), ("cert", cert.pem()), ("key", key.serialize_pem())]
-            .map(|(name, pem)| {
-                fs::write(dir.path().join(name), pem).unwrap();
-                dir.path().join(name)
-            });
+        let [ca, cert, key] =
+            [("ca", self.0.pem() + &trusted.0.pem()), ("cert", cert.pem()), ("key", key.serialize_pem())]
+                .map(|(name, pem)| {
+                    fs::write(dir.path().join(name), pem).unwrap();
+                    dir.path().join(name)
+                });
         let secret = secret.map(|text| Secret::new(text.as_bytes()));
         Security::new(secret, Some(TlsFiles { ca, cert, key })).unwrap()
     }

@@ -1,0 +1,110 @@
+//! Somebody with no secret is called by an agent, and passes the call on to another.
+
+use std::net::SocketAddr;
+
+use chainload_wire::{Advertised, Connection, Dialer, Listener, WireError};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::io::InspectReader;
+
+use crate::{ANSWER_BYTES, OPENING_BYTES, Server, pass_on, secret};
+
+const MODEL: &[u8] = b"the weights of a private model";
+
+async fn door() -> (TcpListener, SocketAddr) {
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addr = door.local_addr().unwrap();
+    (door, addr)
+}
+
+async fn dial(addr: SocketAddr) -> Result<Connection, WireError> {
+    Dialer::new(secret("s"), None).dial(addr).await
+}
+
+/// Passes the handshake on, drops its dialer, and speaks in its place. Returns whether it was admitted.
+async fn take_over(mut dialer: TcpStream, server: &mut Server) -> bool {
+    let mut victim = TcpStream::connect(server.addr).await.unwrap();
+    pass_on(&mut dialer, &mut victim, OPENING_BYTES).await;
+    pass_on(&mut victim, &mut dialer, ANSWER_BYTES).await;
+    let mut third = vec![0; 1 << 16];
+    let len = dialer.read(&mut third).await.unwrap_or(0);
+    drop(dialer);
+    _ = victim.write_all(&[&third[..len], b"evict"].concat()).await;
+    _ = victim.shutdown().await;
+    let mut answer = Vec::new();
+    tokio::select! {
+        biased;
+        _ = server.admitted.recv() => true,
+        _ = victim.read_to_end(&mut answer) => false,
+    }
+}
+
+#[tokio::test]
+async fn the_attack_works_from_a_proxy_that_the_operator_has_vouched_for() {
+    let (mut server, door) = Server::behind_proxy(secret("s")).await;
+    tokio::spawn(dial(door.local_addr().unwrap()));
+    assert!(take_over(door.accept().await.unwrap().0, &mut server).await);
+}
+
+/// As a writer to etcd can arrange.
+#[tokio::test]
+async fn a_call_to_another_address_admits_nobody() {
+    let trusting = Server::behind_proxy(secret("s")).await.0;
+    for mut server in [Server::start(secret("s")), trusting] {
+        let (bait, addr) = door().await;
+        let dialed = tokio::spawn(dial(addr));
+        assert!(!take_over(bait.accept().await.unwrap().0, &mut server).await);
+        assert!(matches!(dialed.await.unwrap(), Err(WireError::Misdirected)));
+        assert!(!server.connect(secret("s")).await.unwrap().0.is_encrypted());
+    }
+}
+
+#[tokio::test]
+async fn whoever_holds_the_advertised_address_cannot_take_a_call_over() {
+    let (squatter, addr) = door().await;
+    let mut server = Server::advertising(Some(Advertised { addr, trusts_proxy: false }), secret("s"));
+    tokio::spawn(dial(addr));
+    assert!(!take_over(squatter.accept().await.unwrap().0, &mut server).await);
+}
+
+/// The dialer has then called the very address at which the agent listens.
+#[tokio::test]
+async fn whoever_holds_the_port_until_its_agent_is_back_cannot_take_a_call_over() {
+    // No other test is given a port at this address.
+    let squatter = TcpListener::bind("127.0.0.77:0").await.unwrap();
+    let addr = squatter.local_addr().unwrap();
+    tokio::spawn(dial(addr));
+    let caught = squatter.accept().await.unwrap().0;
+    drop(squatter);
+    let mut server = Server::serve(Listener::bind(addr, secret("s")).unwrap());
+    assert!(!take_over(caught, &mut server).await);
+    server.connect(secret("s")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_proxy_carries_a_call_and_can_neither_read_it_nor_add_to_it() {
+    let (proxy, addr) = door().await;
+    let mut server = Server::advertising(Some(Advertised { addr, trusts_proxy: false }), secret("s"));
+    let (mut onward, mut seen) = (TcpStream::connect(server.addr).await.unwrap(), Vec::new());
+    let carry = async {
+        let (reader, writer) = onward.split();
+        let mut tapped =
+            tokio::io::join(InspectReader::new(reader, |bytes| seen.extend_from_slice(bytes)), writer);
+        copy_bidirectional(&mut proxy.accept().await.unwrap().0, &mut tapped).await
+    };
+    let talk = async {
+        let (mut near, mut far) = (dial(addr).await.unwrap(), server.admitted.recv().await.unwrap());
+        far.write_all(MODEL).await.and(far.flush().await).unwrap();
+        let mut got = [0; MODEL.len()];
+        near.read_exact(&mut got).await.unwrap();
+        assert_eq!(got, MODEL);
+        (near, far)
+    };
+    let (_near, mut far) = tokio::select! {
+        ends = talk => ends,
+        ended = carry => panic!("{ended:?}"),
+    };
+    assert!(!seen.windows(MODEL.len()).any(|bytes| bytes == MODEL));
+    onward.write_all(b"evict every model").await.unwrap();
+    far.read_u8().await.unwrap_err();
+}
