@@ -22,11 +22,13 @@ impl Access {
 
     pub async fn require_admin(&self, client: UCred) -> Result<(), Refusal> {
         let uid = Uid::from_raw(client.uid());
-        if uid.is_root() || uid == Uid::effective() {
+        // Such a client could be anybody, even if we are shown by the same number.
+        let is_known = !chainload_paths::is_unmapped(client.uid());
+        if uid.is_root() || (is_known && uid == Uid::effective()) {
             return Ok(());
         }
         if let Some(gid) = self.admin_group
-            && (gid.as_raw() == client.gid() || self.is_member(uid, gid).await)
+            && (gid.as_raw() == client.gid() || (is_known && self.is_member(uid, gid).await))
         {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 
 use std::{fs, path::PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Command;
 use toml::{Table, Value};
 
@@ -26,6 +26,7 @@ fn with_defaults(mut agent: Command, settings: Table) -> anyhow::Result<Command>
         let Some(flag) = agent.get_arguments().find(|flag| flag.get_long() == Some(&key)) else {
             bail!("`{key}` is not a setting; the keys are the flags in `chainload agent --help`");
         };
+        ensure!(key != "config", "a config file cannot name another");
         let id = flag.get_id().clone();
         agent = agent.mut_arg(id, |flag| flag.required(false).default_value(text(value)));
     }

@@ -5,6 +5,7 @@ mod config_file;
 mod exit;
 mod output;
 mod progress;
+mod signals;
 mod units;
 
 use std::process::ExitCode;
@@ -24,6 +25,7 @@ fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<()> {
-    let matches = config_file::apply(Cli::command())?.get_matches();
-    Cli::from_arg_matches(&matches)?.command.run()
+    let mut cli = config_file::apply(Cli::command())?;
+    let matches = cli.get_matches_mut();
+    Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut cli).exit()).command.run()
 }

@@ -34,7 +34,6 @@ impl CachedVersion {
 
 impl fmt::Display for Holder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let program = self.command.split_whitespace().next().unwrap_or_default();
-        write!(f, "pid {} ({})", self.pid, program.rsplit('/').next().unwrap_or_default())
+        write!(f, "pid {} ({})", self.pid, self.command)
     }
 }

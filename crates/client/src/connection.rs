@@ -1,12 +1,15 @@
 use std::{
     io::{self, BufRead, BufReader, ErrorKind, Write},
-    os::unix::net::UnixStream,
+    os::{fd::AsRawFd, unix::net::UnixStream},
     path::Path,
     time::{Duration, Instant},
 };
 
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::{
+    fs::{Mode, OFlags},
+    net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
+};
 
 use crate::{
     AGENT_UID, Error,
@@ -83,7 +86,14 @@ fn connect(socket: &Path, deadline: Option<Instant>) -> io::Result<(UnixStream, 
     let left =
         |deadline: Instant| deadline.saturating_duration_since(Instant::now()).max(Duration::from_millis(1));
     stream.set_write_timeout(deadline.map(left))?;
-    rustix::net::connect(&stream, &SocketAddrUnix::new(socket)?)?;
+    if let Ok(address) = SocketAddrUnix::new(socket) {
+        rustix::net::connect(&stream, &address)?;
+    } else {
+        // An address holds 107 bytes, which the path may exceed. Its descriptor's is short.
+        let handle = rustix::fs::open(socket, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let short = format!("/proc/self/fd/{}", handle.as_raw_fd());
+        rustix::net::connect(&stream, &SocketAddrUnix::new(short)?)?;
+    }
     // Not through rustix, which cannot hold the pid of 0 that an agent in another container has.
     let user = getsockopt(&stream, PeerCredentials)?.uid();
     Ok((stream, user))

@@ -4,6 +4,9 @@
 //! belongs to one of them, and is either closed to others' writes or sticky, as `/tmp` is. Each step is checked
 //! before the next is taken, so nobody else can change what has been checked.
 
+mod handles;
+mod users;
+
 use std::{
     ffi::OsString,
     fs::{self, DirBuilder, Metadata},
@@ -17,6 +20,9 @@ use rustix::{
     process::geteuid,
     rand::{GetRandomFlags, getrandom},
 };
+
+use self::users::{is_trusted, owns_the_top};
+pub use self::{handles::open_dirs, users::is_unmapped};
 
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;
@@ -83,11 +89,14 @@ fn walk(path: &Path, guest: Option<u32>, makes_missing: bool) -> io::Result<Path
             }
             found => found?,
         };
-        let is_by_permission = !found.is_dir() || Some(found.uid()) == guest;
+        // It may be root's or anybody's, so it counts as root's only where nobody could have made it unasked.
+        let may_be_roots = is_unmapped(found.uid()) && owns_the_top(found.uid());
+        let is_by_permission = !found.is_dir() || Some(found.uid()) == guest || may_be_roots;
         if !is_trusted(found.uid()) && (!is_by_permission || is_shared(&fs::metadata(&at)?)) {
             return Err(unsafe_step(&next, format_args!("belongs to user {}", found.uid())));
         }
-        if found.is_dir() && is_shared(&found) && (found.mode() & STICKY == 0 || !is_trusted(found.uid())) {
+        let is_guarded = found.mode() & STICKY != 0 && (is_trusted(found.uid()) || may_be_roots);
+        if found.is_dir() && is_shared(&found) && !is_guarded {
             return Err(unsafe_step(&next, format_args!("has mode {:o}", found.mode() & 0o7777)));
         }
         if !found.is_symlink() {
@@ -100,11 +109,6 @@ fn walk(path: &Path, guest: Option<u32>, makes_missing: bool) -> io::Result<Path
         }
     }
     Ok(at)
-}
-
-/// In a user namespace, root may go by another number. Whoever owns `/` can replace anything anyway.
-fn is_trusted(user: u32) -> bool {
-    user == 0 || user == geteuid().as_raw() || fs::metadata("/").is_ok_and(|root| root.uid() == user)
 }
 
 fn make_dir(path: &Path) -> io::Result<()> {

@@ -14,6 +14,9 @@ from ._paths import is_entrusted_to
 
 PROTOCOL = 1
 AGENT_UID = "CHAINLOAD_AGENT_UID"
+MAX_ADDRESS = 107
+# A socket refuses a longer timeout, such as `math.inf`.
+MAX_SECONDS = 10**9
 
 
 class AgentGone(Exception):
@@ -34,7 +37,13 @@ class Connection:
     def connect(self) -> None:
         """Whoever answers decides which bytes the reader gets, so it must be someone with that right."""
         with self._io():
-            self._socket.connect(self._path)
+            # An address holds 107 bytes, which the path may exceed. Its descriptor's is short.
+            handle = os.open(self._path, os.O_PATH) if len(os.fsencode(self._path)) > MAX_ADDRESS else None
+            try:
+                self._socket.connect(self._path if handle is None else f"/proc/self/fd/{handle}")
+            finally:
+                if handle is not None:
+                    os.close(handle)
             _, user, _ = struct.unpack(
                 "iII", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
             )
@@ -75,7 +84,7 @@ class Connection:
         left = None if self._deadline is None else self._deadline - time.monotonic()
         if left is not None and left <= 0:
             raise DeadlinePassed
-        self._socket.settimeout(left)
+        self._socket.settimeout(None if left is None or left > MAX_SECONDS else left)
         try:
             yield
         except TimeoutError:

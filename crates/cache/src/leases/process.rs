@@ -61,12 +61,11 @@ impl fmt::Display for Process {
     }
 }
 
+/// The kernel's name for it, of at most 15 bytes. Its arguments may hold keys, and any user who may load can ask.
 pub fn command_of(pid: u32) -> String {
-    match fs::read(format!("/proc/{pid}/cmdline")) {
-        Ok(words) if !words.is_empty() => {
-            String::from_utf8_lossy(&words).replace('\0', " ").trim_end().into()
-        }
-        _ => "exited; a child has its lease".into(),
+    match fs::read(format!("/proc/{pid}/comm")) {
+        Ok(name) => String::from_utf8_lossy(name.trim_ascii_end()).replace(char::is_control, "?"),
+        Err(_) => "exited; a child has its lease".into(),
     }
 }
 

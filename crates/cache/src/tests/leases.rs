@@ -57,7 +57,7 @@ async fn a_tied_process_needs_no_descriptor_and_its_zombie_holds_nothing() {
     let cache = node.open();
     let refused = cache.manage().evict(model.digest());
     reader.kill().unwrap();
-    let expected = format!("it is leased by pid {} (sleep 600); stop the reader first", reader.id());
+    let expected = format!("it is leased by pid {} (sleep); stop the reader first", reader.id());
     assert_eq!(refused.unwrap_err().to_string(), expected);
     wait_until(|| cache.manage().evict(model.digest()).is_ok());
     reader.wait().unwrap();

@@ -250,10 +250,22 @@ impl Tiers {
             Ok(Some(TierConfig { dir, cap_bytes }))
         };
         Ok(chainload_cache::Config {
-            accel: tier(self.accel_dir.as_ref(), "accel", self.accel_size)?,
-            ram: tier(self.ram_dir.as_ref(), "ram", ram_size)?,
+            accel: tier(self.accel_dir.as_ref(), "accel", self.accel_size)?.map(nameable).transpose()?,
+            ram: tier(self.ram_dir.as_ref(), "ram", ram_size)?.map(nameable).transpose()?,
             disk: tier(Some(&self.disk_dir), "disk", self.disk_size)?,
         })
+    }
+}
+
+/// Readers are told where a memory tier is in JSON, which holds only UTF-8.
+fn nameable(tier: TierConfig) -> io::Result<TierConfig> {
+    let dir = std::path::absolute(&tier.dir)?;
+    let behind_links = dir.ancestors().find_map(|part| part.canonicalize().ok());
+    match [dir].into_iter().chain(behind_links).find(|path| path.to_str().is_none()) {
+        Some(path) => {
+            Err(io::Error::other(format!("a memory tier's path must be UTF-8, and {path:?} is not")))
+        }
+        None => Ok(tier),
     }
 }
 
@@ -328,6 +340,9 @@ fn parse_rate(text: &str) -> Result<u64, &'static str> {
         .ok_or("leave the flag out for no cap")
 }
 
+/// TOML and YAML turn an octal number into a decimal one: 0o660 into 432. That is at most 511, so it cannot begin
+/// with the 6 or 7 of an owner who may read and write.
 fn parse_mode(text: &str) -> Result<u32, &'static str> {
-    u32::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o777).ok_or("a mode is octal, such as 660")
+    let mode = u32::from_str_radix(text, 8).ok().filter(|mode| (0o600..=0o777).contains(mode));
+    mode.ok_or("a mode is octal, from 600 to 777; in a config file, put it in quotes, as in \"660\"")
 }

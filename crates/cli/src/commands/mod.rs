@@ -9,6 +9,7 @@ mod prefetch;
 mod publish;
 mod resolve;
 pub mod run;
+mod scope;
 mod status;
 mod tag;
 mod versions;
@@ -21,7 +22,8 @@ use chainload_client::{
     status::{Member, Targets},
 };
 use chainload_store::{Store, StoreError};
-use clap::builder::BoolishValueParser;
+
+use self::scope::Scope;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,6 +61,10 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
+        // The agent has handlers of its own.
+        if !matches!(self, Self::Agent(_)) {
+            crate::signals::end_when_asked_as_process_1();
+        }
         match self {
             Self::Run(args) => run::run(args),
             Self::Agent(args) => agent::run(*args),
@@ -98,29 +104,6 @@ pub struct VersionOnNode {
     model: ShortRef,
     #[command(flatten)]
     socket: Socket,
-}
-
-/// For commands that stay on this node unless told otherwise.
-#[derive(clap::Args)]
-struct Scope {
-    /// Every node, instead of only this one
-    #[arg(long, env = "CHAINLOAD_FLEET", value_parser = BoolishValueParser::new())]
-    #[arg(conflicts_with_all = ["domains", "nodes"])]
-    fleet: bool,
-    /// The nodes of these domains or sites, joined by commas
-    #[arg(long, env = "CHAINLOAD_DOMAINS", value_name = "NAMES", value_delimiter = ',')]
-    domains: Vec<String>,
-    /// These nodes, besides any --domains
-    #[arg(long, env = "CHAINLOAD_NODES", value_name = "NAMES", value_delimiter = ',')]
-    nodes: Vec<String>,
-}
-
-impl Scope {
-    /// `None` is this node.
-    fn targets(self) -> Option<Targets> {
-        let targets = Targets { domains: self.domains, nodes: self.nodes };
-        (self.fleet || targets != Targets::default()).then_some(targets)
-    }
 }
 
 /// The targets that match none of `members`, in words.

@@ -23,7 +23,7 @@ use self::{
     words::{Labelled, substitute},
 };
 use super::VersionOnNode;
-use crate::{progress::Meter, units};
+use crate::{progress::Meter, signals, units};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,6 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(cache.install(time_left())).env_remove(ARRIVING_VARIABLE);
+    signals::pass_on_sigpipe(&mut command);
     let _inherited = leases.iter().map(inheritable).collect::<io::Result<Vec<_>>>()?;
     if args.early {
         let arriving: Vec<_> =

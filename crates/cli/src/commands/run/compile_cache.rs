@@ -3,18 +3,19 @@
 //! The engine can always compile again, so nothing here can fail a run. The cache never queues for space, and
 //! has any only while the model has its own. Otherwise the model could queue behind a load that waits for the cache's.
 
+mod copy;
+
 use std::{
-    env, fs, io,
-    path::{Path, PathBuf},
+    env,
+    path::PathBuf,
     sync::mpsc::{self, Receiver},
-    thread,
     time::Duration,
 };
 
 use anyhow::Context;
 use chainload_client::{CancelOnDrop, Client, Error, Lease, LoadOptions, ShortRef, Stage};
 
-use crate::{output, units};
+use crate::{output, signals, units};
 
 const VLLM_ROOT: &str = "VLLM_CACHE_ROOT";
 
@@ -61,7 +62,7 @@ impl CompileCache {
         let (Some(cache), None) = (self.flags.compile_cache.clone(), &self.load) else { return };
         let ((client, _wanted), (sender, outcome)) = (self.client.clone().cancellable(), mpsc::channel());
         let options = LoadOptions { no_wait: true, ..LoadOptions::default() };
-        _ = thread::Builder::new().spawn(move || {
+        _ = signals::spawn_deaf(move || {
             let exact = client.resolve_retrying(&cache, None, |_| {});
             sender.send(exact.and_then(|cache| client.load(&cache, &options, |_| {})))
         });
@@ -87,7 +88,7 @@ impl CompileCache {
         let lease = lease.context("it did not arrive in time (--compile-cache-wait)")??;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
         let place = place.context("there is no home directory; give --compile-cache-dir")?;
-        install(lease.path(), &place).with_context(|| format!("cannot copy it to {}", place.display()))
+        copy::install(lease.path(), &place).with_context(|| format!("cannot copy it to {}", place.display()))
     }
 }
 
@@ -95,39 +96,4 @@ fn vllms_place() -> Option<PathBuf> {
     let caches =
         || env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or(env::home_dir().map(|it| it.join(".cache")));
     env::var_os(VLLM_ROOT).map(PathBuf::from).or_else(|| Some(caches()?.join("vllm")))
-}
-
-/// The engine never sees a file half written, or a new folder half filled.
-fn install(cache: &Path, place: &Path) -> io::Result<()> {
-    fs::create_dir_all(place)?;
-    let draft = tempfile::Builder::new().prefix(".chainload-").tempdir_in(place)?;
-    copy_folder(cache, draft.path())?;
-    merge(draft.path(), place)
-}
-
-fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        let target = to.join(entry.file_name());
-        if entry.file_type()?.is_dir() {
-            fs::create_dir(&target)?;
-            copy_folder(&entry.path(), &target)?;
-        } else {
-            // `fs::copy` would make it read-only, as the original is.
-            io::copy(&mut fs::File::open(entry.path())?, &mut fs::File::create_new(target)?)?;
-        }
-    }
-    Ok(())
-}
-
-/// What is already there stays, unless the cache has a file of that name.
-fn merge(from: &Path, to: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
-        let target = to.join(entry.file_name());
-        match fs::rename(entry.path(), &target) {
-            Err(_) if target.is_dir() => merge(&entry.path(), &target)?,
-            moved => moved?,
-        }
-    }
-    Ok(())
 }

@@ -2,6 +2,7 @@
 
 use std::{
     ffi::{OsStr, OsString},
+    os::unix::ffi::OsStrExt,
     path::Path,
     str::FromStr,
 };
@@ -38,17 +39,18 @@ impl FromStr for Labelled {
 
 /// Puts each directory in place of its `{label}`. `{{}}` is a plain `{}`, and other braces stay as they are.
 pub fn substitute(word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
-    let Some(mut rest) = word.to_str() else { return word.to_owned() };
-    let mut result = OsString::new();
-    while let Some((before, after)) = rest.split_once('{') {
+    let (mut result, mut rest) = (OsString::new(), word.as_bytes());
+    while let Some(at) = rest.iter().position(|&byte| byte == b'{') {
+        let (before, after) = (&rest[..at], &rest[at + 1..]);
         let directories = directories.iter().map(|(label, path)| (format!("{label}}}"), path.as_os_str()));
         let mut choices = directories.chain([("{}}".to_owned(), OsStr::new("{}"))]);
-        let chosen = choices.find_map(|(pattern, value)| Some((value, after.strip_prefix(&pattern)?)));
+        let chosen =
+            choices.find_map(|(pattern, value)| Some((value, after.strip_prefix(pattern.as_bytes())?)));
         let (value, after) = chosen.unwrap_or((OsStr::new("{"), after));
-        result.extend([OsStr::new(before), value]);
+        result.extend([OsStr::from_bytes(before), value]);
         rest = after;
     }
-    result.push(rest);
+    result.push(OsStr::from_bytes(rest));
     result
 }
 

@@ -2,9 +2,11 @@
 
 mod accidents;
 mod crowds;
+mod disguises;
 mod exhaustion;
 mod leases;
 mod meetings;
+mod oddities;
 mod rot;
 mod users;
 

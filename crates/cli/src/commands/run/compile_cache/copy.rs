@@ -1,0 +1,76 @@
+//! Copies a folder to a place that another user may own, and may be changing meanwhile.
+//!
+//! So all is done through open folders, and only the original says which names there are.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, File},
+    io,
+    path::Path,
+};
+
+use chainload_paths::{open_dirs, unguessable};
+use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+
+/// The engine never sees a file half written, or a new folder half filled.
+pub fn install(cache: &Path, place: &Path) -> io::Result<()> {
+    let place = open_dirs(&open_folder(rustix::fs::CWD, "/".as_ref())?, &std::path::absolute(place)?)?;
+    let name = format!(".chainload-{}", unguessable()?);
+    let draft = new_folder(&place, name.as_ref())?;
+    let outcome = copy(cache, &draft).and_then(|()| merge(cache, &draft, &place));
+    _ = (discard(cache, &draft), unlinkat(&place, name, AtFlags::REMOVEDIR));
+    outcome
+}
+
+fn copy(cache: &Path, to: &File) -> io::Result<()> {
+    for entry in fs::read_dir(cache)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            copy(&entry.path(), &new_folder(to, &entry.file_name())?)?;
+        } else {
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+            let mut file = File::from(openat(to, entry.file_name(), flags, Mode::from(0o666))?);
+            io::copy(&mut File::open(entry.path())?, &mut file)?;
+        }
+    }
+    Ok(())
+}
+
+/// What is already there stays, unless the cache has a file of that name.
+fn merge(cache: &Path, draft: &File, to: &File) -> io::Result<()> {
+    for entry in fs::read_dir(cache)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        match renameat(draft, &name, to, &name) {
+            Err(_) if entry.file_type()?.is_dir() => {
+                merge(&entry.path(), &open_folder(draft, &name)?, &open_dirs(to, name.as_ref())?)?
+            }
+            moved => moved?,
+        }
+    }
+    Ok(())
+}
+
+fn discard(cache: &Path, draft: &File) -> io::Result<()> {
+    for entry in fs::read_dir(cache)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        _ = match open_folder(draft, &name) {
+            Ok(folder) => {
+                discard(&entry.path(), &folder).map(|()| unlinkat(draft, &name, AtFlags::REMOVEDIR))
+            }
+            Err(_) => Ok(unlinkat(draft, &name, AtFlags::empty())),
+        };
+    }
+    Ok(())
+}
+
+fn new_folder(parent: &File, name: &OsStr) -> io::Result<File> {
+    mkdirat(parent, name, Mode::from(0o777))?;
+    open_folder(parent, name)
+}
+
+fn open_folder(parent: impl std::os::fd::AsFd, name: &OsStr) -> io::Result<File> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(openat(parent, name, flags, Mode::empty())?.into())
+}

@@ -1,0 +1,58 @@
+//! The nodes of a command that stays on this one unless told otherwise.
+
+use chainload_client::status::Targets;
+use clap::{
+    ArgMatches, Args, Command, Error, FromArgMatches, builder::BoolishValueParser, error::ErrorKind,
+    parser::ValueSource,
+};
+
+pub struct Scope(Option<Targets>);
+
+#[derive(Args)]
+struct Flags {
+    /// Every node, instead of only this one
+    #[arg(long, env = "CHAINLOAD_FLEET", value_parser = BoolishValueParser::new())]
+    fleet: bool,
+    /// The nodes of these domains or sites, joined by commas
+    #[arg(long, env = "CHAINLOAD_DOMAINS", value_name = "NAMES", value_delimiter = ',')]
+    domains: Vec<String>,
+    /// These nodes, besides any --domains
+    #[arg(long, env = "CHAINLOAD_NODES", value_name = "NAMES", value_delimiter = ',')]
+    nodes: Vec<String>,
+}
+
+impl Scope {
+    /// `None` is this node.
+    pub fn targets(self) -> Option<Targets> {
+        self.0
+    }
+}
+
+/// By hand, since to clap a variable is in conflict whatever its value, and even with a flag that overrides it.
+impl FromArgMatches for Scope {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, Error> {
+        let Flags { fleet, domains, nodes } = Flags::from_arg_matches(matches)?;
+        let targets = Targets { domains, nodes };
+        let is_narrowed = targets != Targets::default();
+        let is_flag = |id| matches.value_source(id) == Some(ValueSource::CommandLine);
+        if fleet && is_narrowed && (is_flag("fleet") || !(is_flag("domains") || is_flag("nodes"))) {
+            let cause = "--fleet cannot be used with --domains or --nodes, or with their variables";
+            return Err(Error::raw(ErrorKind::ArgumentConflict, cause));
+        }
+        Ok(Self((fleet || is_narrowed).then_some(targets)))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), Error> {
+        Self::from_arg_matches(matches).map(|scope| *self = scope)
+    }
+}
+
+impl Args for Scope {
+    fn augment_args(command: Command) -> Command {
+        Flags::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Flags::augment_args_for_update(command)
+    }
+}

@@ -1,0 +1,117 @@
+//! Unusual names, variables and ways of being started.
+
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+use crate::cli::assert_fails;
+
+#[test]
+fn as_process_1_a_waiting_run_ends_when_it_is_told_to() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish("a", &[10])?;
+    for signal in [Signal::TERM, Signal::INT, Signal::HUP, Signal::QUIT] {
+        let mut run = host.program(None, "unshare");
+        run.args(["--map-current-user", "--pid", "--kill-child", "env", "--default-signal", BINARY]);
+        run.args(["run", &model, "--", "true"]).stderr(File::create(host.path("log"))?);
+        let mut outer = Background(run.spawn()?);
+        wait_until("it waits", || host.log().contains("waiting for an agent"))?;
+        let inner = fs::read_to_string(format!("/proc/{0}/task/{0}/children", outer.0.id()))?;
+        kill_process(Pid::from_raw(inner.trim().parse()?).unwrap(), signal)?;
+        assert_eq!(outer.exit_code()?, 128 + signal.as_raw());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sigpipe_that_the_caller_ignores_stays_ignored() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish_as("a", &[("weights.bin", 30 * CHUNK)])?;
+    let _agent = host.agent(&["--max-storage-rate=1MB"])?;
+    for flag in ["--early", "--tier=ram"] {
+        let mut run = host.program(None, "env");
+        run.args(["--ignore-signal=PIPE", BINARY, "run", &model, flag, "--", "sh", "-c", "kill -PIPE $$"]);
+        succeeds(run)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_early_run_follows_its_load_through_a_relative_socket_in_a_deep_folder() -> Result<()> {
+    let host = Host::new()?;
+    let (model, deep) = (host.publish_as("a", &[("weights.bin", 30 * CHUNK)])?, "d".repeat(120));
+    std::os::unix::fs::symlink(host.folder(&deep, 0o755)?, host.path("short"))?;
+    let mut agent = host.command(&["agent", "--max-storage-rate=1MB", "--socket=socket"]);
+    agent.current_dir(host.path(&deep));
+    let _agent = host.start(agent, "short/socket")?;
+    let mut run =
+        host.early(&model, &["--socket=socket"], "until [ -e $0/weights.bin ]; do sleep 0.01; done");
+    run.current_dir(host.path(&deep));
+    succeeds(run).map(drop)
+}
+
+#[test]
+fn a_memory_tier_that_readers_could_not_be_told_of_is_refused() -> Result<()> {
+    let host = Host::new()?;
+    let latin = host.path("home").join(OsStr::from_bytes(b"caf\xe9"));
+    fs::create_dir(&latin)?;
+    std::os::unix::fs::symlink(&latin, host.path("link"))?;
+    for dir in [latin, host.path("link/ram")] {
+        let mut agent = host.command(&["agent", "--ram-dir"]);
+        agent.arg(dir);
+        assert!(host.start(agent, "home/socket").is_err());
+    }
+    assert!(host.log().contains("must be UTF-8"), "{}", host.log());
+    Ok(())
+}
+
+#[test]
+fn braces_are_replaced_in_a_word_that_is_not_utf8() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let said = host.command(&["run", &model, "--", "echo"]).arg(OsStr::from_bytes(b"\xe9{}")).output()?;
+    assert_eq!(said.stdout, [b"\xe9", host.load(&model)?.as_os_str().as_bytes(), b"\n"].concat());
+    Ok(())
+}
+
+#[test]
+fn a_flag_that_names_nodes_beats_the_fleets_variable() -> Result<()> {
+    let host = Host::new()?;
+    let _agent = host.agent(&["--node", "here"])?;
+    for value in ["false", "true"] {
+        let ls = |node| host.command(&["ls", "--nodes", node]).env("CHAINLOAD_FLEET", value).output();
+        assert_eq!([ls("here")?.status.code(), ls("elsewhere")?.status.code()], [Some(0), Some(1)]);
+    }
+    assert_fails(&host.command(&["ls", "--fleet", "--nodes", "here"]).output()?, 2, "--nodes");
+    Ok(())
+}
+
+#[test]
+fn a_config_file_that_names_another_is_refused() -> Result<()> {
+    let host = Host::new()?;
+    fs::write(host.path("agent.toml"), "config = 'other.toml'")?;
+    assert!(host.agent(&["--config", "agent.toml"]).is_err());
+    Ok(())
+}
+
+#[test]
+fn the_quickstarts_agents_start_with_any_umask() -> Result<()> {
+    let page = include_str!("../../../../../docs/quickstart.md");
+    let (_, section) = page.split_once("## Start four agents").unwrap();
+    let commands = section.split("```").nth(1).unwrap().trim_start_matches("sh");
+    for umask in ["002", "000", "077"] {
+        let host = Host::new()?;
+        // The page's own ports may be taken.
+        let commands = commands.replace("127.0.0.1:740$node", "127.0.0.1:0");
+        let model = host.publish("a", &[10])?;
+        let script = format!(
+            r#"chainload() {{ exec "$0" "$@"; }}; trap 'kill $(jobs -p); wait' EXIT; umask {umask}; {commands}
+            (chainload run {model} --socket 1.sock -- true) || {{ cat agent-1.log >&2; exit 1; }}"#
+        );
+        let mut page = host.program(None, "bash");
+        page.args(["-c", &script, BINARY]);
+        succeeds(page)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,12 @@
+# H32. `{}` stayed in a word that was not UTF-8
+Status: fixed
+
+**How it showed.** The command got `{}` in place of its directory.
+
+**Cause.** Such a word was passed on untouched.
+
+**Fix.** The substitution works on bytes.
+
+**Test.** `crates/cli/tests/cluster/local/oddities.rs::braces_are_replaced_in_a_word_that_is_not_utf8`, which fails without the fix.
+
+**Cost.** None.

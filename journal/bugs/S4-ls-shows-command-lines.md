@@ -1,0 +1,14 @@
+# S4. `ls` gave out readers' command lines, and long ones took gigabytes
+Status: fixed
+
+**How it showed.** Another user, in another container, read a server's `--api-key` in `ls --json`. Sixteen readers with 1.8 MB of arguments
+took the agent to 1.8 GB.
+
+**Cause.** The agent read all of `/proc/PID/cmdline`, for `ls`, for `evict`'s error and for its log.
+
+**Fix.** It reads `/proc/PID/comm`: the program's name, in at most 15 bytes. Control characters are replaced. Unlike `cmdline`, that file
+does not wait for the reader's memory either.
+
+**Test.** `crates/cli/tests/cluster/local/disguises.rs::nobody_learns_a_readers_arguments`, which fails without the fix.
+
+**Cost.** `command` in `ls --json` is only that name.
