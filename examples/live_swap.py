@@ -12,20 +12,34 @@ import chainload
 
 
 def differences(old: chainload.Model, new: chainload.Model) -> list[str]:
-    """The files that differ, apart from the weights that vLLM reloads."""
-    names = {name for name in old.names() + new.names() if "/" in name or not name.endswith(".safetensors")}
-    _, changed, unpaired = filecmp.cmpfiles(old.path, new.path, names, shallow=False)
-    return sorted(changed + unpaired)
+    """The files that differ in anything but the values of the weights that vLLM reloads."""
+
+    def is_same(name: str) -> bool:
+        if "/" in name or not name.endswith(".safetensors"):
+            return filecmp.cmp(old.path / name, new.path / name, shallow=False)
+        # vLLM would keep the old values of a tensor that the new version lacks.
+        return tensors(old, name) == tensors(new, name)
+
+    olds, news = set(old.names()), set(new.names())
+    return sorted(name for name in olds | news if name not in olds & news or not is_same(name))
+
+
+def tensors(model: chainload.Model, name: str) -> dict:
+    header = model.header(name)
+    return {key: (it["dtype"], it["shape"]) for key, it in header.items() if key != "__metadata__"}
 
 
 def swap(engine, old: chainload.Model, ref: str) -> chainload.Model:
     """Call this between batches. If the engine itself fails, it may hold a mix of weights: restart it."""
     # The old lease is still held, so queueing for its room would wait for ever.
     new = chainload.open(ref, wait_for_room=False)
-    # The engine keeps its tokenizer and its settings, which would make a mix of two versions.
-    if changed := differences(old, new):
+    try:
+        # The engine keeps its tokenizer and its settings, which would make a mix of two versions.
+        if changed := ", ".join(differences(old, new)):
+            raise ValueError(f"{ref} needs a restart: more than its weights' values differ ({changed})")
+    except BaseException:
         new.close()
-        raise ValueError(f"{ref} needs a restart: it differs in more than its weights ({', '.join(changed)})")
+        raise
     engine.collective_rpc("reload_weights", kwargs={"weights_path": str(new.path)})
     # What the engine remembers of earlier prompts was computed with the old weights.
     engine.reset_prefix_cache()

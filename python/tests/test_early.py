@@ -104,7 +104,7 @@ PATIENT = f"""
 import os, pathlib, sys
 from safetensors import safe_open
 import chainload
-from chainload.vllm.patience import Awaited, make_files_wait
+from chainload._patience import Awaited, make_files_wait
 
 make_files_wait(Awaited(chainload.inherited()))
 folder = pathlib.Path(sys.argv[1])

@@ -21,6 +21,8 @@ from conftest import wait_until
 SHARDS = [f"deep/model-{n}.safetensors" for n in range(3)]
 FILES = {"config.json": b"{}"} | {name: os.urandom(300_000) for name in SHARDS}
 MESSAGES = ["load", "ready", "leased", "done", "wait"]
+# The reader must see the directory as it is, and not wait for each file.
+UNAIDED = ["env", "-u", "CHAINLOAD_ARRIVING"]
 CASES = [(victim, step) for victim in ["agent", "run"] for step in MESSAGES + SHARDS]
 
 
@@ -90,7 +92,7 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
         killed.set()
 
     def start():
-        argv = ["run", ref, "--early", "--", sys.executable, __file__, "{}", truth]
+        argv = ["run", ref, "--early", "--", *UNAIDED, sys.executable, __file__, "{}", truth]
         return agent.spawn(*argv, socket=cluster.dir / "proxy")
 
     def has_landed(name):

@@ -5,20 +5,45 @@ import runpy
 from pathlib import Path
 from unittest.mock import Mock
 
+import numpy
 import pytest
+from safetensors.numpy import save
 
 import chainload
 
 EXAMPLE = Path(__file__).parents[2] / "examples/live_swap.py"
-TODAY = {"config.json": b"{}", "tokenizer.json": b"old", "model.safetensors": b"old"}
+SHARD = "model-2.safetensors"
 
 
-@pytest.mark.parametrize("change", [{"tokenizer.json": b"new"}, {"deep/extra.json": b""}, {}], ids=str)
+def shard(value=0, name="b", shape=(2, 3), dtype="float32"):
+    return save({name: numpy.full(shape, value, dtype), "bias": numpy.zeros(1)}, {"step": str(value)})
+
+
+TODAY = {
+    "config.json": b"{}",
+    "tokenizer.json": b"old",
+    "model-1.safetensors": shard(name="a"),
+    SHARD: shard(),
+}
+CHANGES = {
+    "only values": {},
+    "tokenizer": {"tokenizer.json": b"new"},
+    "another file": {"deep/extra.json": b""},
+    "another shard": {"model-3.safetensors": shard(name="c")},
+    "lacks a shard": {SHARD: None},
+    "lacks a tensor": {SHARD: save({"bias": numpy.zeros(1)})},
+    "shape": {SHARD: shard(shape=(3, 2))},
+    "type": {SHARD: shard(dtype="int32")},
+}
+
+
+@pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
 def test_only_the_weights_may_differ(cluster, monkeypatch, change):
     agent, engine, swap = cluster.add_agent(), Mock(), runpy.run_path(EXAMPLE)["swap"]
     monkeypatch.setenv("CHAINLOAD_SOCKET", str(agent.socket))
     old = chainload.open(cluster.publish("today", TODAY))
-    new = cluster.publish("tomorrow", TODAY | {"model.safetensors": b"new"} | change)
+    files = TODAY | {SHARD: shard(1)} | change
+    new = cluster.publish("tomorrow", {name: data for name, data in files.items() if data is not None})
     if change:
         with pytest.raises(ValueError, match=next(iter(change))):
             swap(engine, old, new)

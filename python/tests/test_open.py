@@ -2,6 +2,7 @@ import gc
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -154,3 +155,23 @@ def test_a_timeout_covers_an_absent_agent_and_a_frozen_one(cluster):
     os.waitpid(agent.process.pid, os.WUNTRACED)
     with pytest.raises(TimeoutError):
         chainload.open(ref, socket=agent.socket, timeout=0.3)
+
+
+@pytest.mark.parametrize(
+    "become",
+    [
+        # As native code would, unseen by our package. A shell script may redirect any low descriptor.
+        """posix.execv("/bin/sh", ["sh", "-c", "exec 3>&- 4>&- 5>&- 6>&-; echo started; read _"])""",
+        """os.execlp("env", "env", sys.executable, "-uc", os.environ["ENGINE"])""",
+    ],
+    ids=["natively", "and closes its descriptors"],
+)
+def test_a_launcher_that_becomes_its_engine_keeps_the_lease(cluster, become):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    launcher = f"import chainload, os, posix, sys; chainload.open(sys.argv[1], socket=sys.argv[2]); {become}"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    env = os.environ | {"ENGINE": "import os; os.closerange(3, 999); print('started'); os.read(0, 1)"}
+    with subprocess.Popen([sys.executable, "-c", launcher, ref, agent.socket], env=env, **pipes) as engine:
+        assert engine.stdout.readline() == b"started\n"
+        assert agent.command("evict", ref).returncode == IN_USE
+    assert agent.command("evict", ref).returncode == 0

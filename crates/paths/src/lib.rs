@@ -52,18 +52,23 @@ pub fn is_shared(folder: &Metadata) -> bool {
 
 /// This user's folder `chainload` in a shared one. If someone else has that name, it gets a suffix.
 pub fn home_in(shared: &Path) -> io::Result<PathBuf> {
+    own_folder_in(shared, "chainload")
+}
+
+/// The same, by another name.
+pub fn own_folder_in(shared: &Path, name: &str) -> io::Result<PathBuf> {
     let is_ours = |path: &PathBuf| {
         fs::symlink_metadata(path).is_ok_and(|found| found.is_dir() && found.uid() == geteuid().as_raw())
     };
-    let (shared, prefix) = (resolve(shared)?, "chainload.home-");
+    let (shared, prefix) = (resolve(shared)?, format!("{name}.home-"));
     let suffixed = fs::read_dir(&shared)?.flatten();
-    let suffixed = suffixed.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    let suffixed = suffixed.filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
     if let Some(earlier) = suffixed.map(|entry| entry.path()).filter(is_ours).min() {
         return resolve(&earlier);
     }
-    let plain = shared.join("chainload");
+    let plain = shared.join(name);
     make_dir(&plain)?;
-    make_dirs(&if is_ours(&plain) { plain } else { shared.join(prefix.to_owned() + &unguessable()?) })
+    make_dirs(&if is_ours(&plain) { plain } else { shared.join(prefix + &unguessable()?) })
 }
 
 /// 128 random bits, as text.

@@ -2,9 +2,13 @@ from __future__ import annotations
 
 import fcntl
 import os
+from contextlib import suppress
 from pathlib import Path
 
+from ._exec import forget, keep_through_exec
 from ._version import Version
+
+BEYOND_SHELL_REDIRECTIONS = 100
 
 
 class Model(Version):
@@ -18,10 +22,19 @@ class Model(Version):
         super().__init__(ref, path, socket)
         self._lock: int | None = os.open(lock_path, os.O_RDONLY)
         try:
+            # A launcher may become its engine, so it stays open across exec.
+            with suppress(OSError):
+                low, self._lock = (
+                    self._lock,
+                    fcntl.fcntl(self._lock, fcntl.F_DUPFD, BEYOND_SHELL_REDIRECTIONS),
+                )
+                os.close(low)
+            os.set_inheritable(self._lock, True)
             fcntl.flock(self._lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BaseException:
             self.close()
             raise
+        keep_through_exec(self, ref, self._socket)
 
     def fileno(self) -> int:
         """The lease's descriptor. A process that inherits it shares the lease."""
@@ -33,6 +46,7 @@ class Model(Version):
         """Ends the lease. Files that are already open or mapped keep their bytes."""
         # Unlocking, rather than closing, would also end the lease of a forked child.
         lock, self._lock = self._lock, None
+        forget(self)
         if lock is not None:
             os.close(lock)
 

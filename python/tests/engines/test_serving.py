@@ -17,6 +17,11 @@ pytestmark = pytest.mark.timeout(1800)
 EXAMPLE = Path(__file__).parents[3] / "examples/live_swap.py"
 ROOM = {"ram_size": "700MB"}
 EARLY = ["--early"]
+WAITS = """
+import chainload
+wait_for = chainload.Version.wait_for
+chainload.Version.wait_for = lambda *args: print("\\nWAITS", flush=True) or wait_for(*args)
+"""
 CONTAINER = ["unshare", "--map-current-user", "--pid", "--kill-child", "--mount-proc"]
 
 
@@ -73,16 +78,19 @@ def test_vllm_is_gone_with_its_workers_when_its_load_fails(cluster, held, today,
 
 
 @pytest.mark.parametrize("engine", ["vllm", "transformers"])
-def test_an_engine_that_knows_nothing_of_us_names_the_missing_file(cluster, held, today, engine):
+def test_an_engine_that_knows_nothing_of_us_waits_for_its_files(cluster, held, today, engine):
     ref, agent = cluster.publish("smollm", today), cluster.add_agent(store=held.url, **ROOM)
     script = {
         "vllm": "from vllm import LLM; LLM('{}', enforce_eager=True, max_model_len=256)",
         "transformers": "from transformers import AutoModel; AutoModel.from_pretrained('{}')",
     }[engine]
+    script = f"{WAITS}\n{script}"
     command = ["run", ref, *EARLY, "--", sys.executable, "-c", script]
-    result = agent.command(*command, env=ENVIRONMENT | {"VLLM_PLUGINS": ""}, stderr=subprocess.STDOUT)
-    assert result.returncode != 0
-    assert any("FileNotFoundError" in line and "model-00001-" in line for line in result.stdout.splitlines())
+    process = agent.spawn(*command, env=ENVIRONMENT | {"VLLM_PLUGINS": ""})
+    assert "WAITS\n" in process.stdout
+    held.release_all()
+    process.communicate()
+    assert process.returncode == 0
 
 
 def test_a_compile_cache_serves_another_node_and_tomorrows_version(cluster, today, tomorrow, tmp_path):

@@ -2,6 +2,7 @@
 //! streams, signals and exit code. Only a load that may yet fail needs a [`supervisor`].
 
 mod compile_cache;
+mod early;
 mod supervisor;
 mod words;
 
@@ -13,9 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_client::{
-    ARRIVING_VARIABLE, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Tier,
-};
+use chainload_client::{Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Tier};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
@@ -29,7 +28,8 @@ use crate::{progress::Meter, signals, units};
 pub struct Args {
     #[command(flatten)]
     version: VersionOnNode,
-    /// Start the command before the weights have arrived; each opens once it is verified
+    /// Start the command before the weights have arrived. Python engines wait for each file. Unsafe for
+    /// others, such as llama.cpp, which may take a late file for one that the model lacks
     #[arg(long, env = "CHAINLOAD_EARLY", value_parser = BoolishValueParser::new())]
     early: bool,
     /// Load another version too, such as a draft model; its directory replaces {LABEL}
@@ -95,14 +95,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let words: Vec<_> = args.command.iter().map(|word| substitute(word, &directories)).collect();
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
-    command.envs(cache.install(time_left())).env_remove(ARRIVING_VARIABLE);
+    command.envs(cache.install(time_left()));
     signals::pass_on_sigpipe(&mut command);
     let _inherited = leases.iter().map(inheritable).collect::<io::Result<Vec<_>>>()?;
     if args.early {
         let arriving: Vec<_> =
             models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
-        command.env(ARRIVING_VARIABLE, serde_json::to_string(&arriving)?);
+        early::announce(&mut command, &arriving)?;
         if !arriving.iter().all(Arriving::is_whole) {
+            early::make_python_wait(&mut command);
             return Err(supervisor::supervise(command, arriving, time_left()));
         }
     }

@@ -1,0 +1,12 @@
+# W4. The live-swap example took a version that lacked a shard, and served a mix or killed the engine
+Status: fixed
+
+**How it showed.** Without shard 5 of 9, real vLLM answered as neither version does. With an index file, the engine died.
+
+**Cause.** The top-level safetensors files were left out of the comparison, and vLLM keeps the old values of what it is not given.
+
+**Fix.** Both versions must have the same files, and each shard the same tensor names, types and shapes.
+
+**Test.** `python/tests/test_live_swap.py::test_only_the_weights_may_differ`, which fails without the fix.
+
+**Cost.** A version that is sharded differently now needs a restart.

@@ -1,0 +1,103 @@
+"""Which paths lead to files that are still arriving. `cache/src/tiers/early.rs` has the layout."""
+
+import os
+import threading
+import time
+from contextlib import suppress
+from typing import NamedTuple
+
+from .._errors import Denied, Error, TimedOut
+from .._version import Version
+
+# The directory is looked at this often too, in case the agent's socket is out of reach.
+LOOK_SECONDS = 2
+POLL_SECONDS = 0.05
+# Engines swallow errors and serve without the file. `run` kills us 10 s after a failure, so we outwait it.
+FAILURE_DELAY_SECONDS = 30
+
+
+class Found(NamedTuple):
+    version: Version
+    name: str
+
+    def wait(self) -> None:
+        failed = None
+        while not self.version.has_arrived(self.name):
+            try:
+                self.version.wait_for(self.name, LOOK_SECONDS)
+            except (TimedOut, Denied):
+                time.sleep(POLL_SECONDS)
+            except Error:
+                if failed:
+                    raise
+                failed = True
+                time.sleep(FAILURE_DELAY_SECONDS)
+
+    def size(self) -> int:
+        while True:
+            try:
+                return self.version.size(self.name, LOOK_SECONDS)
+            except TimedOut:
+                pass
+            except Error:
+                self.wait()
+
+
+class Awaited:
+    """The files of those versions that are not whole yet. It is false if there are none."""
+
+    def __init__(self, versions: list[Version]) -> None:
+        self._files: dict[str, Found] = {}
+        self._folders: dict[str, list[Found]] = {}
+        for version in versions:
+            # A process may inherit the variable without the directory, or outlive the lease.
+            with suppress(Error):
+                if not all(map(version.has_arrived, names := version.names())):
+                    self._add(version, names)
+
+    def _add(self, version: Version, names: list[str]) -> None:
+        early = os.path.realpath(version.path)
+        # Where the link of a file that has arrived leads. The others will be beside it.
+        model = os.path.join(os.path.dirname(early), "model")
+        for name in names:
+            found, link, place = Found(version, name), os.path.join(early, name), os.path.join(model, name)
+            with suppress(OSError):
+                self._files[os.path.normpath(os.path.join(os.path.dirname(link), os.readlink(link)))] = found
+            self._files[place] = found
+            while place != model:
+                place = os.path.dirname(place)
+                self._folders.setdefault(place, []).append(found)
+
+    def __bool__(self) -> bool:
+        return bool(self._files)
+
+    def locate(self, path: object, dir_fd: int | None = None) -> Found | None:
+        return self._files.get(_resolve(path, dir_fd))
+
+    def wait_for_folder(self, path: object, dir_fd: int | None = None) -> None:
+        """Only a folder that was reached by resolving a file's link can lack names. Others pass at once."""
+        for found in self._folders.get(_resolve(path, dir_fd), []):
+            found.wait()
+
+
+class _Thread(threading.local):
+    is_resolving = False
+
+
+_thread = _Thread()
+
+
+def _resolve(path: object, dir_fd: int | None) -> str:
+    """Where the links end. The stand-in for `lstat` calls this, and is called by it."""
+    if isinstance(path, int):
+        return _resolve(".", path)
+    if _thread.is_resolving or not isinstance(path, str | bytes | os.PathLike):
+        return ""
+    _thread.is_resolving = True
+    try:
+        start = "" if dir_fd is None else f"/proc/self/fd/{dir_fd}"
+        return os.path.realpath(os.path.join(start, os.fsdecode(path)))
+    except (OSError, ValueError):
+        return ""
+    finally:
+        _thread.is_resolving = False

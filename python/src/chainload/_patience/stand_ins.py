@@ -1,0 +1,221 @@
+"""Replacements for each way in which Python code asks about a file, or opens one."""
+
+import builtins
+import io
+import os
+import pathlib
+import posix
+import stat
+import sys
+from collections.abc import Callable, Iterator
+from types import ModuleType
+from typing import Any
+
+from .awaited import Awaited, Found
+
+
+def is_patient() -> bool:
+    """Two copies of this code may be in one process, so the mark is on what they share."""
+    return hasattr(os.stat, "chainload_awaited")
+
+
+def make_files_wait(awaited: Awaited) -> None:
+    if is_patient():
+        return
+    for stand_in in (
+        *(_Stat(it, awaited) for it in (os.stat, os.lstat)),
+        *(_Open(it, awaited) for it in (os.open, os.link)),
+        _Access(os.access, awaited),
+        _List(os.listdir, awaited),
+        _Scan(os.scandir, awaited),
+    ):
+        setattr(os, stand_in.__name__, stand_in)
+        for it in (
+            os.supports_dir_fd,
+            os.supports_effective_ids,
+            os.supports_fd,
+            os.supports_follow_symlinks,
+        ):
+            if stand_in.__wrapped__ in it:
+                it.add(stand_in)
+    builtins.open = io.open = _Open(io.open, awaited)
+    if accessor := getattr(pathlib, "_NormalAccessor", None):  # Python 3.10 keeps its own.
+        accessor.open, accessor.stat = io.open, os.stat
+        accessor.listdir, accessor.scandir = os.listdir, os.scandir
+
+    def patch(safetensors: ModuleType) -> None:
+        replace_everywhere(safetensors.safe_open, _patient_class(safetensors.safe_open, awaited))
+
+    if "safetensors" in sys.modules:
+        patch(sys.modules["safetensors"])
+    else:
+        sys.meta_path.insert(0, _AfterImport("safetensors", patch))
+
+
+def replace_everywhere(original: Any, replacement: Any) -> None:
+    """In its own module, and in each that has already imported it by name."""
+    name = original.__name__
+    for module in list(sys.modules.values()):
+        if getattr(module, "__dict__", {}).get(name) is original:
+            setattr(module, name, replacement)
+
+
+class _StandIn:
+    """Stands in for a function of a path. It is not a function itself, so it never turns into a method."""
+
+    def __init__(self, original: Callable[..., Any], awaited: Awaited) -> None:
+        self.__wrapped__, self.chainload_awaited = original, awaited
+        self.__name__ = self.__qualname__ = original.__name__
+        self.__module__ = "io" if original is io.open else "os"
+
+    def __reduce__(self) -> str:
+        """It is pickled by name, as the original is."""
+        return self.__name__
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        try:
+            return self.__wrapped__(*args, **kwargs)
+        except FileNotFoundError:
+            pass
+        if found := self.locate(args, kwargs):
+            return self.handle_missing(found, lambda: self.__wrapped__(*args, **kwargs))
+        # It may have arrived since we asked.
+        return self.__wrapped__(*args, **kwargs)
+
+    def locate(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Found | None:
+        path = args[0] if args else kwargs.get("file") or kwargs.get("filename") or kwargs.get("path", ".")
+        self.chainload_awaited.wait_for_folder(path or ".", kwargs.get("dir_fd"))
+        return self.chainload_awaited.locate(path, kwargs.get("dir_fd"))
+
+    def handle_missing(self, found: Found, again: Callable[[], Any]) -> Any:
+        raise NotImplementedError
+
+
+class _Open(_StandIn):
+    def handle_missing(self, found: Found, again: Callable[[], Any]) -> Any:
+        found.wait()
+        return again()
+
+
+class _Stat(_StandIn):
+    def handle_missing(self, found: Found, again: Callable[[], Any]) -> Any:
+        link = posix.lstat(found.version.path / found.name)
+        fields = list(link)
+        fields[stat.ST_MODE], fields[stat.ST_SIZE] = stat.S_IFREG | 0o444, found.size()
+        unnumbered = [
+            "atime",
+            "mtime",
+            "ctime",
+            "atime_ns",
+            "mtime_ns",
+            "ctime_ns",
+            "blksize",
+            "blocks",
+            "rdev",
+        ]
+        return os.stat_result(fields, {f"st_{it}": getattr(link, f"st_{it}") for it in unnumbered})
+
+
+class _Access(_StandIn):
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        if self.__wrapped__(*args, **kwargs):
+            return True
+        if self.locate(args, kwargs):
+            return not (args[1] if len(args) > 1 else kwargs["mode"]) & (os.W_OK | os.X_OK)
+        return self.__wrapped__(*args, **kwargs)
+
+
+class _List(_StandIn):
+    def __call__(self, path: Any = None) -> Any:
+        self.chainload_awaited.wait_for_folder("." if path is None else path)
+        return self.__wrapped__(path)
+
+
+class _Scan(_List):
+    def __call__(self, path: Any = None) -> Any:
+        return _Entries(super().__call__(path), path if isinstance(path, int) else None)
+
+
+class _Entries:
+    """What `os.scandir` returns."""
+
+    def __init__(self, entries: Any, dir_fd: int | None) -> None:
+        self._entries, self._dir_fd, self.close = entries, dir_fd, entries.close
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        entry = next(self._entries)
+        is_dangling = entry.is_symlink() and not posix.access(entry.path, os.F_OK, dir_fd=self._dir_fd)
+        return _DanglingEntry(entry, self._dir_fd) if is_dangling else entry
+
+    def __enter__(self) -> Any:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+class _DanglingEntry:
+    """An `os.DirEntry` that follows its link through the stand-in for `os.stat`."""
+
+    def __init__(self, entry: Any, dir_fd: int | None) -> None:
+        self._entry, self._dir_fd = entry, dir_fd
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_entry"), name)
+
+    def __fspath__(self) -> Any:
+        return self._entry.path
+
+    def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
+        return os.stat(self._entry.path, dir_fd=self._dir_fd, follow_symlinks=follow_symlinks)
+
+    def is_file(self, *, follow_symlinks: bool = True) -> bool:
+        try:
+            return stat.S_ISREG(self.stat(follow_symlinks=follow_symlinks).st_mode)
+        except FileNotFoundError:
+            return False
+
+
+def _patient_class(original: Any, awaited: Awaited) -> Any:
+    """A class that opens a file natively. Its stand-in is one too, for `isinstance` and annotations."""
+    construct = _Open(original, awaited)
+
+    class Meta(type):
+        def __call__(cls, *args: Any, **kwargs: Any) -> Any:
+            return construct(*args, **kwargs)
+
+        def __instancecheck__(cls, it: object) -> bool:
+            return isinstance(it, original)
+
+    return Meta(original.__name__, (), {"__module__": original.__module__})
+
+
+class _AfterImport:
+    """Calls `then` with a module once it has been imported. Most processes never import it."""
+
+    def __init__(self, name: str, then: Callable[[ModuleType], None]) -> None:
+        self._name, self._then = name, then
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> Any:
+        if name != self._name:
+            return None
+        others = (it for it in sys.meta_path if it is not self and hasattr(it, "find_spec"))
+        spec: Any = next(filter(None, (it.find_spec(name, path, target) for it in others)), None)
+        if spec and spec.loader:
+            spec.loader = _Loader(spec.loader, self._then)
+        return spec
+
+
+class _Loader:
+    def __init__(self, loader: Any, then: Callable[[ModuleType], None]) -> None:
+        self._loader, self._then = loader, then
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_loader"), name)
+
+    def exec_module(self, module: ModuleType) -> None:
+        self._loader.exec_module(module)
+        self._then(module)

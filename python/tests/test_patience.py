@@ -1,0 +1,159 @@
+"""Under `run --early`, no Python code takes a file that is late for one that the model lacks."""
+
+import json
+import os
+import sys
+import venv
+
+import numpy
+import pytest
+from conftest import BINARY, known_bug, require
+from safetensors.numpy import save
+
+SHARD, DEEP = "w.safetensors", "dense/d.safetensors"
+WEIGHTS = save({"w": numpy.ones(1000)})
+FILES = {"config.json": b"{}", SHARD: WEIGHTS, DEEP: WEIGHTS}
+PRELUDE = f"""
+import glob, os, pickle, shutil, sys
+from pathlib import Path
+folder, mine = map(Path, sys.argv[1:3])
+shard, size = folder / "{SHARD}", {len(WEIGHTS)}
+os.symlink(shard, mine / "link"); os.symlink("link", mine / "chain"); os.symlink(folder, mine / "folder")
+os.symlink("nowhere", mine / "dangling")
+beside, fd = (folder / "config.json").resolve().parent, os.open(folder, os.O_RDONLY)
+def entry(folder, name):
+    with os.scandir(folder) as entries:
+        return next(it for it in entries if it.name == name)
+"""
+# All are true of a whole version, and none may wait.
+QUESTIONS = [
+    "shard.is_file() and shard.exists() and os.path.isfile(bytes(shard))",
+    "shard.stat().st_size == size and shard.stat().st_mtime_ns > 0",
+    f"os.path.getsize(folder / '{DEEP}') == size",
+    "(mine / 'link').is_file() and (mine / 'chain').is_file()",
+    "(mine / 'folder' / shard.name).is_file() and (mine / 'folder/dense/..' / shard.name).is_file()",
+    "os.access(shard, os.R_OK) and os.access(mine / 'link', mode=os.F_OK) and not os.access(shard, os.X_OK)",
+    "os.stat(shard.name, dir_fd=fd).st_size == size and os.access(shard.name, os.R_OK, dir_fd=fd)",
+    "entry(folder, shard.name).is_file() and entry(fd, shard.name).stat().st_size == size",
+    "entry(mine, 'link').is_file() and not entry(mine, 'link').is_file(follow_symlinks=False)",
+    "shard.resolve().is_file() and shard.resolve(strict=True).is_file()",
+    "(beside / shard.name).is_file()",
+    "list(folder.glob(shard.name)) == [shard] and glob.glob(f'{folder}/*/*')",
+    "not (folder / 'other.safetensors').exists() and not os.access(beside / 'other', os.F_OK)",
+    "not (mine / 'dangling').exists() and not entry(mine, 'dangling').is_file()",
+    "pickle.loads(pickle.dumps([open, os.stat])) == [open, os.stat]",
+]
+# All are true of a whole version, and all must wait.
+READS = [
+    "len(shard.read_bytes()) == size",
+    "len(open(mine / 'chain', 'rb').read()) == size",
+    "os.fstat(os.open(shard.name, os.O_RDONLY, dir_fd=fd)).st_size == size",
+    "len(shard.resolve().read_bytes()) == size",
+    "len((beside / shard.name).read_bytes()) == size",
+    "shard.name in os.listdir(beside)",
+    f"list(beside.glob('dense/*')) == [beside / '{DEEP}']",
+    "os.path.getsize(Path(shutil.copytree(folder.resolve(), mine / 'copy'), shard.name)) == size",
+]
+
+
+@pytest.fixture(scope="module")
+def bare(tmp_path_factory):
+    """A Python that lacks our package."""
+    home = tmp_path_factory.mktemp("bare")
+    venv.create(home, symlinks=True)
+    return home / "bin/python"
+
+
+@pytest.fixture
+def agent(cluster, held):
+    return cluster.add_agent(store=held.url)
+
+
+@pytest.fixture
+def start(cluster, agent, tmp_path):
+    def start(*command, env=None, **kwargs):
+        env = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"} | (env or {})
+        ref = cluster.publish("m", FILES)
+        return agent.spawn("run", ref, "--early", "--", *command, "{}", tmp_path, env=env, **kwargs)
+
+    return start
+
+
+def test_every_way_of_asking_sees_a_late_file_without_our_package(start, bare):
+    engine = start(bare, "-c", PRELUDE + f"print([it for it in {QUESTIONS} if not eval(it)])")
+    assert (engine.stdout.read(), engine.wait()) == ("[]\n", 0)
+
+
+@pytest.mark.parametrize("read", READS)
+def test_every_way_of_reading_waits_without_our_package(start, bare, held, read):
+    # The weights come only once the engine has asked the agent for something, or has ended.
+    tell = "sys.addaudithook(lambda event, _: event == 'socket.connect' and print(flush=True))\n"
+    engine = start(bare, "-c", PRELUDE + tell + f"assert {read}")
+    assert engine.stdout.readline() == "\n"
+    held.release_all()
+    assert engine.wait() == 0
+
+
+def test_safetensors_waits_though_it_is_imported_late(start, held):
+    script = """
+sys.addaudithook(lambda event, _: event == 'socket.connect' and print(flush=True))
+from safetensors import safe_open
+file: safe_open | None = safe_open(mine / "link", framework="numpy")
+assert isinstance(file, safe_open) and file.keys() == ["w"]
+"""
+    engine = start(sys.executable, "-c", PRELUDE + script)
+    assert engine.stdout.readline() == "\n"
+    held.release_all()
+    assert engine.wait() == 0
+
+
+def test_the_commands_own_sitecustomize_and_path_still_count(start, bare, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("mark = 'theirs'")
+    script = PRELUDE + "import sitecustomize; print(sitecustomize.mark, shard.is_file(), sys.path[1])"
+    engine = start(bare, "-c", script, env={"PYTHONPATH": str(tmp_path)})
+    assert engine.stdout.read() == f"theirs True {tmp_path}\n"
+
+
+def test_a_command_that_changes_its_user_can_read_what_makes_it_wait(start):
+    require("root", os.geteuid() == 0)
+    read = 'find "${PYTHONPATH%%:*}" -type f -name "*.py" -exec cat {{}} + | grep -c "^def start"'
+    engine = start(
+        "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "sh", "-c", read, umask=0o77
+    )
+    assert engine.stdout.read() == "2\n"
+
+
+def test_an_engine_that_swallows_errors_is_ended_before_it_can_go_on_without_a_file(
+    cluster, start, bare, held
+):
+    script = """
+import contextlib, signal
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+print("started", flush=True)
+with contextlib.suppress(Exception):
+    shard.read_bytes()
+print("serving", flush=True)
+"""
+    engine = start(bare, "-c", PRELUDE + script)
+    assert engine.stdout.readline() == "started\n"
+    (cluster.store / "m" / SHARD).write_bytes(bytes(len(WEIGHTS)))
+    held.release_all()
+    assert (engine.stdout.read(), engine.wait()) == ("", 65)
+
+
+@pytest.mark.parametrize("flags", [[], ["--early"]], ids=["plain", "early"])
+def test_a_nested_run_does_not_hide_what_is_still_arriving(cluster, agent, start, bare, flags):
+    adapter = cluster.publish("adapter", {"a": b"a"})
+    agent.command("run", adapter, "--", "true", check=True)
+    script = "import os, sys; print(os.path.isfile(os.environ['OUTER']), os.environ['CHAINLOAD_ARRIVING'])"
+    inner = [BINARY, "run", adapter, "--socket", agent.socket, *flags, "--", bare, "-c", script]
+    engine = start("env", f"OUTER={{}}/{SHARD}", *inner)
+    is_seen, listed = engine.stdout.read().split(" ", 1)
+    names = [it["model"].split("@")[0] for it in json.loads(listed)]
+    assert (is_seen, names) == ("True", ["adapter"] * len(flags) + ["m"])
+
+
+def test_a_native_engine_sees_a_late_file(start):
+    engine = start("sh", "-c", f'test -f "$0/{SHARD}" && echo whole || echo guessed')
+    with known_bug("W2a", "guessed"):
+        assert engine.stdout.read() == "whole\n"
