@@ -42,7 +42,7 @@ a leased one. The order of `--with` was never a cause, as a ticket sorts its ver
 moving them. A property test gives sets of eight to eleven versions to a bare node and to ones that hold some of them, beside the same leases and in another order.
 It fails if cached copies take part in the first question.
 
-One thing does look at the cache: a prefetch into a named tier has nothing to do if a copy that will do is there already, and so is not asked whether it fits.
+One thing does look at the cache: a set that is all there already is not asked whether it fits ([T18](bugs/T18-never-fits.md)).
 
 Beyond four versions, every prefix of the set used to be tried, both for which cached copies stay and for which versions lie wholly in the accelerator.
 For 32 versions of 1,000 files, queued on nearly full tiers, another user's cached load then took up to 0.27 s, and up to 3.7 s on a crowded machine.

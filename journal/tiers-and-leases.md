@@ -44,8 +44,8 @@ The middle column is a drain that never ends. A drain with a fixed length starve
 longer than that. With real processes, one run, and a new 3 s reader every second, the load got in after 63 s and no
 reader waited over 2.1 s.
 
-The price: beside a load that can never get in, each restart that is over 30 s after the last waits twice as long as
-that one, so the eleventh waits 17 minutes. It says which load it waits for. A pinned version's readers never wait, since
+The price was that beside a load that could never get in, each restart waited twice as long as the last. Each reader now has
+a lease file of its own, so the two cases can be told apart, and [drains wait for leases to turn over](bugs/H4-hopeless-drains.md). A pinned version's readers never wait, since
 it would not be evicted anyway, and a queued prefetch holds back nobody.
 
 A prefetch can therefore wait until its rollout expires, and we left it so. A drain would delay servers, to evict the version

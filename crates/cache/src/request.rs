@@ -63,6 +63,12 @@ pub enum AdmitError {
         join(.caps, " or ", |(tier, _)| format!("--{tier}-size")),
     )]
     NeverFits { needed_bytes: u64, largest_file_bytes: u64, caps: Vec<(Tier, u64)> },
+    #[error(
+        "its {} would only just fit the two memory tiers, if at all, and no way was found to share its files between \
+         them; raise --ram-size by its largest file, {}",
+        size(*.needed_bytes), size(*.largest_file_bytes),
+    )]
+    TooTight { needed_bytes: u64, largest_file_bytes: u64 },
     #[error("it would have to wait for {0}")]
     WouldWait(WaitingFor),
     #[error("cannot write to its tier: {0}")]

@@ -58,7 +58,7 @@ impl World<'_> {
                 reader.no_wait
                     && (lacked_room || queue(cache).len() > 1 || !has_room(cache, manifest, reader))
             }
-            AdmitError::Io(_) => false,
+            AdmitError::TooTight { .. } | AdmitError::Io(_) => false,
         };
         if !is_right {
             self.violate("promise 3", format!("host {host} had room for model {model}, but said {refusal}"));
@@ -72,7 +72,7 @@ fn check_removals(cache: &Cache) -> Option<String> {
         let Folder { contents, leases, is_pinned, .. } = &kernel.folders[&id];
         let mut left = ChunkSet::default();
         kernel.siblings(contents).for_each(|other| left.add_all(&other.contents.held()));
-        let why = if *leases > 0 {
+        let why = if !leases.is_empty() {
             "leased"
         } else if filled(cache, Priority::Prefetch).any(|other| other.id == id) {
             "being filled"
@@ -128,7 +128,7 @@ fn has_room(cache: &Cache, manifest: &Manifest, reader: Reader) -> bool {
     let kernel = cache.tmpfs.kernel();
     let told = |process: &Process| if let Stage::Told(id, _) = process.stage { Some(id) } else { None };
     let is_kept = |folder: &Folder| {
-        folder.leases > 0
+        !folder.leases.is_empty()
             || folder.is_pinned
             || cache.processes.values().filter_map(told).any(|id| id == folder.contents.id)
     };

@@ -35,7 +35,8 @@ pub struct Folder {
     pub contents: Contents,
     pub bytes: Space,
     pub is_pinned: bool,
-    pub leases: u32,
+    /// The numbers of the processes that hold one.
+    pub leases: Vec<u64>,
     pub has_lease_file: bool,
     /// When the last of its files will have been unlinked.
     gone_at: Option<Time>,
@@ -157,7 +158,7 @@ impl TierBackend for Tmpfs {
             contents: copy_of(&contents),
             bytes: Space::only(contents.layout.home, PAGE_BYTES),
             is_pinned,
-            leases: 0,
+            leases: Vec::new(),
             has_lease_file: true,
             gone_at: None,
         };
@@ -180,12 +181,16 @@ impl StoredReplica for Replica {
     type Removal = Unlinking;
 
     fn is_leased(&self) -> bool {
-        self.folder().leases > 0
+        !self.folder().leases.is_empty()
+    }
+
+    fn lease_ids(&self) -> Vec<u64> {
+        self.folder().leases.clone()
     }
 
     fn end_leases(&self) -> bool {
         let mut folder = self.folder();
-        folder.has_lease_file &= folder.leases > 0;
+        folder.has_lease_file &= !folder.leases.is_empty();
         !folder.has_lease_file
     }
 

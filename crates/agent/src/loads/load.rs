@@ -119,7 +119,7 @@ impl Load {
         placement: Placement,
         no_wait: bool,
     ) -> Result<Vec<Arc<Fill>>, Refusal> {
-        let (first, total_bytes) = (loads[0], manifests[0].total_bytes());
+        let (first, sizes) = (loads[0], Vec::from_iter(manifests.iter().map(|it| it.total_bytes())));
         let request = |(load, manifest): (&&Self, _)| Request {
             name: load.model.name.clone(),
             manifest,
@@ -130,13 +130,15 @@ impl Load {
         let requests = loads.iter().zip(manifests).map(request).collect();
         let admitted = first.loader.cache.admit_together(requests, |reason| {
             tracing::info!(model = %first.model.short(), waiting_for = %reason, "load queued");
-            first.enter(Step::Queued { total_bytes, waiting_for: reason.to_string() });
+            for (load, &total_bytes) in loads.iter().zip(&sizes) {
+                load.enter(Step::Queued { total_bytes, waiting_for: reason.to_string() });
+            }
         });
         admitted.await.map_err(|error| {
             let kind = match error {
                 AdmitError::NeverFits { .. } => RefusalKind::TooLarge,
                 AdmitError::WouldWait(_) => RefusalKind::NoRoom,
-                AdmitError::Io(_) => RefusalKind::Failed,
+                AdmitError::TooTight { .. } | AdmitError::Io(_) => RefusalKind::Failed,
             };
             let others = if loads.len() > 1 { "with the versions that go with it, " } else { "" };
             first.loader.refusal(kind, &first.model, format_args!("{others}{error}"))

@@ -54,12 +54,17 @@ impl Item {
         }
     }
 
-    /// It is whole and idle, in a worse place than it would like.
+    /// It is whole, idle and not pinned, in a worse place than it would like.
     pub fn may_rise<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        !self.entries(ledger).any(Entry::is_loading)
+        !self.is_pinned(ledger)
+            && !self.entries(ledger).any(Entry::is_loading)
             && self.whole(ledger).is_some_and(|it| {
                 self.prefers_higher_than(it.replica.layout.home) && !it.is_claimed() && !it.is_leased()
             })
+    }
+
+    pub fn is_pinned<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        ledger.versions.get(&self.model.digest).is_some_and(|version| version.pinned)
     }
 
     pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {

@@ -16,6 +16,7 @@ use crate::{
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
         credit::Credit,
+        packing::rules_out,
         plan::{Hold, Need, RoomPlan, Spot, Step},
         version::{Claim, Purpose},
     },
@@ -166,14 +167,8 @@ impl Ticket {
         let turn = ledger.queue.check_turn(self.place);
         let plan = self.plan(ledger);
         let needs = Vec::from_iter(self.items.iter().map(|it| it.need(ledger, &plan)));
-        let could_ever_fit = plan.could_ever_fit(&needs, self.placement);
-        // A set that is all here is judged like any other. In a single tier there is no search that could miss it.
-        let fits = || {
-            self.placement != Placement::Memory
-                || could_ever_fit && plan.wait_for(&needs, self.placement).is_none()
-        };
         let reserved = self.items.iter().map(|it| it.reserved(ledger).map(|entry| entry.replica.id));
-        if let Some(ids) = reserved.collect::<Option<Vec<_>>>().filter(|_| fits()) {
+        if let Some(ids) = reserved.collect::<Option<Vec<_>>>() {
             self.check_drain(ledger, now)?;
             // Or a preempted prefetch would come straight back.
             if self.priority == Priority::Prefetch
@@ -186,7 +181,7 @@ impl Ticket {
                 .and_then(|()| self.promote(ledger, &plan, needs))
                 .unwrap_or(Ok(Move::Claim(ids)));
         }
-        if !could_ever_fit {
+        if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse);
         }
         self.items.iter().try_for_each(|item| item.check_other_load(ledger, self.priority))?;
@@ -194,15 +189,33 @@ impl Ticket {
         if !self.placement.is_disk() && is_demoting(ledger) {
             return Err(MAKING_ROOM);
         }
+        self.review_drains(ledger, &plan, &needs, now);
         self.take_step(ledger, &plan, plan.admit(&needs, self.placement))
     }
 
+    fn review_drains<M: TierBackend>(
+        &self,
+        ledger: &mut Ledger<M>,
+        plan: &RoomPlan,
+        needs: &[Need],
+        now: Duration,
+    ) {
+        if !ledger.queue.drains(self.place).is_some_and(|drains| drains.is_review_due(now)) {
+            return;
+        }
+        let replicas = ledger.entries().map(|(_, entry)| &entry.replica);
+        let leases = replicas.flat_map(|it| it.lease_ids().into_iter().map(|lease| (it.id, lease))).collect();
+        ledger.queue.drains(self.place).expect("just seen").review(now, leases, |lasting| {
+            plan.pinning(|id| lasting.contains(&id)).wait_for(needs, self.placement)
+                != Some(Step::Wait { on_pins: true })
+        });
+    }
+
     fn check_drain<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
-        let may_wait =
-            |it: &&Item| self.priority == Priority::Reader && !ledger.versions[&it.model.digest].pinned;
-        let space =
-            self.items.iter().filter(may_wait).filter_map(|it| it.whole(ledger)).map(|it| it.charge).sum();
-        ledger.queue.check_drain(self.place, space, now)
+        let may_wait = |it: &&Item| self.priority == Priority::Reader && !it.is_pinned(ledger);
+        let cached = self.items.iter().filter(may_wait).filter_map(|it| it.whole(ledger));
+        let cached = Vec::from_iter(cached.map(|it| (it.replica.id, it.charge)));
+        ledger.queue.check_drain(self.place, &cached, now)
     }
 
     /// Moves cached versions up to the accelerator, if no other has to leave memory for that.
@@ -296,9 +309,14 @@ impl Ticket {
 
     fn never_fits(&self, caps: Space) -> AdmitError {
         let files = self.items.iter().flat_map(|item| item.manifest.files());
+        let needed_bytes = self.whole_bytes(self.items.iter());
+        let largest_file_bytes = files.map(|file| file.size).max().unwrap_or(0);
+        if !rules_out(&Vec::from_iter(self.items.iter().map(|it| &it.sizes)), self.placement, caps) {
+            return AdmitError::TooTight { needed_bytes, largest_file_bytes };
+        }
         AdmitError::NeverFits {
-            needed_bytes: self.whole_bytes(self.items.iter()),
-            largest_file_bytes: files.map(|file| file.size).max().unwrap_or(0),
+            needed_bytes,
+            largest_file_bytes,
             caps: self.placement.tiers().into_iter().map(|tier| (tier, caps[tier])).collect(),
         }
     }

@@ -11,7 +11,7 @@ use std::{
     collections::HashSet,
     fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
+    os::unix::fs::{DirEntryExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
@@ -81,6 +81,14 @@ impl Leases<'_> {
                 .map_or_else(is_inconclusive, |all| all.iter().any(|it| Leases(it).are_held_here()))
     }
 
+    /// Those that may be alive. Zero stands for all that cannot be told apart.
+    pub fn ids(self) -> Vec<u64> {
+        let inherited = self.predecessors().unwrap_or_default();
+        let folders = inherited.iter().map(PathBuf::as_path).chain([self.0]);
+        let ids = Vec::from_iter(folders.flat_map(|folder| Leases(folder).live()).flatten());
+        if ids.is_empty() && self.are_held() { vec![0] } else { ids }
+    }
+
     /// From now on, whoever leases `other`, or a replica that it has inherited from, leases this one too.
     pub fn inherit(self, other: Leases) -> io::Result<()> {
         for predecessor in other.predecessors()?.iter().map(PathBuf::as_path).chain([other.0]) {
@@ -145,12 +153,12 @@ impl Leases<'_> {
         Ok(folders)
     }
 
-    /// An item for each lease that may be alive. Removes the dead ones on its way.
-    fn live(self) -> io::Result<impl Iterator<Item = ()>> {
-        let may_be_alive = |entry: fs::DirEntry| {
-            let is_alive = match tied_process(&entry) {
+    /// The inode of each lease that may be alive. Removes the dead ones on its way.
+    fn live(self) -> io::Result<impl Iterator<Item = u64>> {
+        let may_be_alive = |entry: &fs::DirEntry| {
+            let is_alive = match tied_process(entry) {
                 Some(process) => process.may_be_alive(),
-                None if is_lock(&entry) => may_be_locked(&entry.path()),
+                None if is_lock(entry) => may_be_locked(&entry.path()),
                 None => return false,
             };
             if !is_alive && entry.file_name() != LEASE {
@@ -158,7 +166,8 @@ impl Leases<'_> {
             }
             is_alive
         };
-        Ok(fs::read_dir(self.0)?.filter_map(move |entry| entry.map_or(true, may_be_alive).then_some(())))
+        Ok(fs::read_dir(self.0)?
+            .filter_map(move |it| it.map_or(Some(0), |it| may_be_alive(&it).then(|| it.ino()))))
     }
 }
 

@@ -5,6 +5,9 @@ use std::ops::Deref;
 
 use crate::{ledger::contents::Contents, space::Space};
 
+/// Tells a lease from the others on its replica, and from earlier ones.
+pub type LeaseId = u64;
+
 /// The tiers of one node.
 pub trait TierBackend {
     type Replica: StoredReplica;
@@ -26,6 +29,9 @@ pub trait StoredReplica: Deref<Target = Contents> {
     type Removal: PendingRemoval;
 
     fn is_leased(&self) -> bool;
+
+    /// The leases that may be alive. This costs more than [`Self::is_leased`].
+    fn lease_ids(&self) -> Vec<LeaseId>;
 
     /// If nobody holds a lease, makes sure that nobody ever will, and returns true.
     fn end_leases(&self) -> bool;

@@ -104,7 +104,7 @@ impl Sizes {
         self.manifest.total_bytes()
     }
 
-    fn size(&self, file: usize, tier: Tier) -> u64 {
+    pub fn size(&self, file: usize, tier: Tier) -> u64 {
         self.manifest.files()[file].size.next_multiple_of(self.granules[tier].max(DISK_ALIGN_BYTES))
     }
 }

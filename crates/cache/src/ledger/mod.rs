@@ -245,12 +245,18 @@ impl<M: TierBackend> Ledger<M> {
 
     /// Removes a replica, unless it is claimed or leased: this is the last word on promise 3.
     fn remove(&mut self, id: ReplicaId) -> bool {
-        let unused =
-            self.find(id).is_some_and(|(_, entry)| !entry.is_claimed() && entry.replica.end_leases());
-        if unused {
-            self.begin_removal(id);
+        let Some((version, entry)) = self.find(id).filter(|(_, entry)| !entry.is_claimed()) else {
+            return false;
+        };
+        if !entry.replica.end_leases() {
+            if entry.is_leased() {
+                return false;
+            }
+            // Its removal goes on trying, and keeps its space meanwhile, so another victim is chosen.
+            tracing::warn!(model = %version.model.short(), "cannot remove an evicted version yet: its folder cannot be changed");
         }
-        unused
+        self.begin_removal(id);
+        true
     }
 
     /// Stops offering an unclaimed replica. Its files go once it has no leases.

@@ -19,14 +19,35 @@ const EXHAUSTIVE_WORK: usize = 1 << 12;
 /// For the search, beyond one for each file. A tree of eleven files has fewer.
 const SPARE_STEPS: usize = 1 << 13;
 
+/// Why there is no layout.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Eq, Ord)]
+enum Miss {
+    NoWay,
+    GaveUp,
+}
+
 /// A layout for each version, or `None`. Earlier versions have the first claim on the accelerator.
 pub(crate) fn pack(versions: &[&Sizes], placement: Placement, room: Space) -> Option<Vec<Layout>> {
-    if let Placement::Only(tier) = placement {
+    search(versions, placement, room).ok()
+}
+
+/// Whether it is certain that they do not fit.
+pub(crate) fn rules_out(versions: &[&Sizes], placement: Placement, room: Space) -> bool {
+    search(versions, placement, room) == Err(Miss::NoWay)
+}
+
+fn search(versions: &[&Sizes], placement: Placement, room: Space) -> Result<Vec<Layout>, Miss> {
+    // With a tier that is off or full, there is nothing to choose.
+    let only = match placement {
+        Placement::Only(tier) => Some(tier),
+        Placement::Memory => [(Accel, Ram), (Ram, Accel)].iter().find(|it| room[it.0] == 0).map(|it| it.1),
+    };
+    if let Some(tier) = only {
         let fits = versions.iter().map(|sizes| sizes.whole(tier)).sum::<Space>().fits_in(room);
-        return fits.then(|| versions.iter().map(|sizes| sizes.all_in(tier)).collect());
+        return fits.then(|| versions.iter().map(|sizes| sizes.all_in(tier)).collect()).ok_or(Miss::NoWay);
     }
-    if room[Accel].saturating_add(room[Ram]) < versions.iter().map(|sizes| sizes.total_bytes()).sum() {
-        return None;
+    if is_plainly_too_much(versions, room) {
+        return Err(Miss::NoWay);
     }
     let mut left = room;
     let take = |sizes: &&Sizes| {
@@ -37,19 +58,37 @@ pub(crate) fn pack(versions: &[&Sizes], placement: Placement, room: Space) -> Op
     let greedy: Vec<_> = versions.iter().map(take).collect();
     let files: usize = versions.iter().map(|sizes| sizes.file_count().max(1)).sum();
     let most = (EXHAUSTIVE_WORK / files.max(1)).max(1).ilog2() as usize;
+    let mut miss = if versions.len() <= most.max(EXHAUSTIVE_VERSIONS) { Miss::NoWay } else { Miss::GaveUp };
     // Each try says which versions lie wholly in the accelerator.
-    iter::once(greedy.clone()).chain(subsets(versions.len(), most).filter(|it| *it != greedy)).find_map(
-        |is_whole| {
-            let part =
-                |wanted| versions.iter().zip(&is_whole).filter(move |&(_, &is)| is == wanted).map(|it| *it.0);
-            let in_accel: Space = part(true).map(|sizes| sizes.whole(Accel)).sum();
-            in_accel.fits_in(room).then_some(())?;
-            let mut others = spread(&Vec::from_iter(part(false)), room - in_accel)?.into_iter();
-            let layout =
-                |(sizes, &is): (&&Sizes, _)| if is { Some(sizes.all_in(Accel)) } else { others.next() };
-            versions.iter().zip(&is_whole).map(layout).collect()
-        },
-    )
+    for is_whole in iter::once(greedy.clone()).chain(subsets(versions.len(), most).filter(|it| *it != greedy))
+    {
+        let part =
+            |wanted| versions.iter().zip(&is_whole).filter(move |&(_, &is)| is == wanted).map(|it| *it.0);
+        let in_accel: Space = part(true).map(|sizes| sizes.whole(Accel)).sum();
+        if !in_accel.fits_in(room) {
+            continue;
+        }
+        match spread(&Vec::from_iter(part(false)), room - in_accel).map(Vec::into_iter) {
+            Ok(mut others) => {
+                let layout =
+                    |(sizes, &is): (&&Sizes, _)| if is { Some(sizes.all_in(Accel)) } else { others.next() };
+                return Ok(versions.iter().zip(&is_whole).filter_map(layout).collect());
+            }
+            Err(why) => miss = miss.max(why),
+        }
+    }
+    Err(miss)
+}
+
+/// There are too many bytes, or too many files of some size or more. The second settles a model of equal shards.
+fn is_plainly_too_much(versions: &[&Sizes], room: Space) -> bool {
+    let least = |sizes: &Sizes, file| sizes.size(file, Accel).min(sizes.size(file, Ram));
+    let mut files =
+        Vec::from_iter(versions.iter().flat_map(|it| (0..it.file_count()).map(|file| least(it, file))));
+    files.sort_unstable_by_key(|&size| Reverse(size));
+    let places_for = |size| [Accel, Ram].iter().map(|&tier| u128::from(room[tier] / size)).sum::<u128>();
+    room[Accel].saturating_add(room[Ram]) < files.iter().sum()
+        || files.iter().zip(1..).any(|(&size, count)| size > 0 && places_for(size) < count)
 }
 
 /// Ways to choose among `count` things, from all to none, preferring the earlier. Of more than a few and than `most`,
@@ -69,7 +108,7 @@ struct File {
 }
 
 /// With their homes in RAM. A depth-first search, which puts each file in the accelerator if it can.
-fn spread(versions: &[&Sizes], room: Space) -> Option<Vec<Layout>> {
+fn spread(versions: &[&Sizes], room: Space) -> Result<Vec<Layout>, Miss> {
     let files_of = |(version, &sizes): (usize, &&Sizes)| {
         let file = |index| File {
             version,
@@ -86,9 +125,9 @@ fn spread(versions: &[&Sizes], room: Space) -> Option<Vec<Layout>> {
     let mut away_counts = vec![0; versions.len()];
     let mut used: Space = versions.iter().map(|sizes| sizes.bookkeeping(Ram)).sum();
     let (mut may_use_accel, mut steps) = (true, 0..files.len() + SPARE_STEPS);
-    used.fits_in(room).then_some(())?;
+    used.fits_in(room).then_some(()).ok_or(Miss::NoWay)?;
     while let Some(file) = files.get(placed.len()) {
-        steps.next()?;
+        steps.next().ok_or(Miss::GaveUp)?;
         let first = versions[file.version].away(Accel);
         let in_accel =
             used + file.in_accel + if away_counts[file.version] == 0 { first } else { Space::default() };
@@ -100,7 +139,7 @@ fn spread(versions: &[&Sizes], room: Space) -> Option<Vec<Layout>> {
             placed.push((Ram, used));
             (used, may_use_accel) = (used + file.in_ram, true);
         } else {
-            let last = placed.iter().rposition(|&(tier, _)| tier == Accel)?;
+            let last = placed.iter().rposition(|&(tier, _)| tier == Accel).ok_or(Miss::NoWay)?;
             (used, may_use_accel) = (placed[last].1, false);
             away_counts[files[last].version] -= 1;
             placed.truncate(last);
@@ -108,5 +147,5 @@ fn spread(versions: &[&Sizes], room: Space) -> Option<Vec<Layout>> {
     }
     let mut tiers: Vec<_> = versions.iter().map(|sizes| vec![Ram; sizes.file_count()]).collect();
     files.iter().zip(placed).for_each(|(file, (tier, _))| tiers[file.version][file.index] = tier);
-    Some(versions.iter().zip(tiers).map(|(sizes, tiers)| sizes.layout(Ram, tiers)).collect())
+    Ok(versions.iter().zip(tiers).map(|(sizes, tiers)| sizes.layout(Ram, tiers)).collect())
 }

@@ -108,7 +108,9 @@ impl RoomPlan {
                     };
                     let saving =
                         victims.iter().filter(is_worth_saving).find_map(|&id| self.keeping(&choice).save(id));
-                    return saving.unwrap_or(Step::Evict(victims));
+                    return saving
+                        .or_else(|| self.begin_anew(&choice, placement))
+                        .unwrap_or(Step::Evict(victims));
                 }
                 step => return step,
             }
@@ -118,7 +120,6 @@ impl RoomPlan {
 
     fn admit_around(&self, needs: &[Need], placement: Placement) -> Step {
         if matches!(placement, Placement::Memory | Placement::Only(Accel))
-            && growth(needs) == Space::default()
             && let Some(step) = self.promote(needs)
         {
             return step;
@@ -127,13 +128,21 @@ impl RoomPlan {
             .unwrap_or_else(|| Step::Place(place(needs, placement, self.caps - self.used).expect("it fits")))
     }
 
+    /// An unfinished replica is tied to its tiers. If they are full and others are not, its chunks move there.
+    fn begin_anew(&self, needs: &[Need], placement: Placement) -> Option<Step> {
+        let is_whole = |&(_, growth): &(ReplicaId, Space)| growth == Space::default();
+        let anew =
+            Vec::from_iter(needs.iter().map(|need| Need { cached: need.cached.filter(is_whole), ..*need }));
+        place(&anew, placement, self.caps - self.used).map(Step::Place)
+    }
+
     /// The way to put all that is not cached in the accelerator while nothing leaves memory, if there is one.
     pub fn promote(&self, needs: &[Need]) -> Option<Step> {
         let spots = |freed: Space| place(needs, Placement::Only(Accel), self.caps - (self.used - freed));
         if let Some(spots) = spots(Space::default()) {
             return Some(Step::Place(spots));
         }
-        let mut ram_left = (self.caps - self.used)[Ram].min(self.copy_budget_bytes);
+        let mut ram_left = (self.caps - self.used - growth(needs))[Ram].min(self.copy_budget_bytes);
         let mut demoted = Vec::new();
         for candidate in self.candidates.iter().filter(|candidate| candidate.hold == Hold::Free) {
             if let Some(left) = candidate.demoted_bytes.and_then(|bytes| ram_left.checked_sub(bytes)) {
@@ -174,8 +183,12 @@ impl RoomPlan {
 
     /// With the cached replicas of `needs` as good as pinned.
     pub fn keeping(&self, needs: &[Need]) -> Self {
+        self.pinning(|id| is_needed(needs, id))
+    }
+
+    pub fn pinning(&self, stays: impl Fn(ReplicaId) -> bool) -> Self {
         let mut plan = self.clone();
-        for candidate in plan.candidates.iter_mut().filter(|candidate| is_needed(needs, candidate.id)) {
+        for candidate in plan.candidates.iter_mut().filter(|candidate| stays(candidate.id)) {
             candidate.hold = Hold::Kept(Obstacle::Pinned);
         }
         plan

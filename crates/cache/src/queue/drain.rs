@@ -1,33 +1,72 @@
 //! Keeps readers of cached versions from starving a queued load with leases that always overlap.
 //!
 //! They cannot simply queue behind it: a server's restarting worker would wait for a load that waits
-//! for the server. So they are held back for a while, twice as long each time. A drain that outlasts
-//! their leases lets the load in, and one that does not lets them go on.
+//! for the server. So we note the leases in the load's way, and hold nobody back until enough of those
+//! have ended of their own accord. If newer ones keep it out even then, a drain holds readers back for
+//! about as long as the noted ones took. If that does not let the load in, it all begins again.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
+
+use crate::ledger::{backend::LeaseId, contents::ReplicaId};
 
 /// Readers pass freely for this long at first, and for at least this long after each drain. It covers
 /// the workers of one server starting together.
 const OPEN: Duration = Duration::from_secs(30);
-const FIRST_DRAIN: Duration = Duration::from_secs(1);
+/// A review looks at every lease on the node.
+const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
+/// A server that is replaced after hours must not make its successor wait for hours. So a drain is at most
+/// this many times the last, or this many seconds.
+const MOST_GROWTH: u32 = 16;
 
 /// Those made for one queued load.
 pub(crate) struct Drains {
     length: Duration,
     end: Duration,
+    next_review: Duration,
+    /// Of the leases that there were after the last drain, those that are left.
+    noted: Option<BTreeSet<(ReplicaId, LeaseId)>>,
+    /// How long it took until the load would have fitted beside `noted`.
+    turnover: Option<Duration>,
+    /// Their leases last, so their readers are not held back.
+    lasting: Vec<ReplicaId>,
 }
 
 impl Drains {
     pub fn new(now: Duration) -> Self {
-        Self { length: Duration::ZERO, end: now }
+        let (length, lasting) = (Duration::ZERO, Vec::new());
+        Self { length, end: now, next_review: now, noted: None, turnover: None, lasting }
     }
 
-    /// A reader wants to pass. Only that starts a drain, so they do not grow while nobody comes.
-    /// Returns the length of the one that holds it back.
-    pub fn handle_reader(&mut self, now: Duration) -> Option<Duration> {
-        if self.end + self.length.max(OPEN) <= now {
-            self.length = (2 * self.length).max(FIRST_DRAIN);
+    pub fn is_review_due(&self, now: Duration) -> bool {
+        self.next_review <= now
+    }
+
+    /// `fits_beside` says whether the load would get in if only those replicas stayed leased.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        leases: BTreeSet<(ReplicaId, LeaseId)>,
+        fits_beside: impl FnOnce(&[ReplicaId]) -> bool,
+    ) {
+        self.next_review = now + BETWEEN_REVIEWS;
+        let noted = self.noted.get_or_insert_with(|| leases.clone());
+        noted.retain(|lease| leases.contains(lease));
+        self.lasting = noted.iter().map(|&(replica, _)| replica).collect();
+        self.turnover = fits_beside(&self.lasting).then(|| self.turnover.unwrap_or(now - self.end));
+    }
+
+    /// A reader of these replicas wants to pass. Only that starts a drain, so they do not grow while nobody
+    /// comes. Returns the length of the one that holds it back.
+    pub fn handle_reader(&mut self, replicas: &[ReplicaId], now: Duration) -> Option<Duration> {
+        if replicas.iter().all(|replica| self.lasting.contains(replica)) {
+            return None;
+        }
+        let is_due = self.end + self.length.max(OPEN) <= now;
+        if let Some(turnover) = self.turnover.take_if(|_| is_due) {
+            let last = self.length.max(Duration::from_secs(1));
+            self.length = turnover.clamp(2 * last, MOST_GROWTH * last);
             self.end = now + self.length;
+            (self.next_review, self.noted) = (self.end, None);
         }
         (now < self.end).then_some(self.length)
     }

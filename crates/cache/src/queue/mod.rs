@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use chainload_model::{Digest, ModelRef};
 
-use crate::{Placement, Priority, Request, WaitingFor, queue::drain::Drains, space::Space};
+use crate::{
+    Placement, Priority, Request, WaitingFor, ledger::contents::ReplicaId, queue::drain::Drains, space::Space,
+};
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -65,6 +67,10 @@ impl Queue {
         }
     }
 
+    pub fn drains(&mut self, place: Place) -> Option<&mut Drains> {
+        self.waiters.get_mut(&place)?.drains.as_mut()
+    }
+
     /// For a load that needs new space.
     pub fn check_turn(&self, place: Place) -> Result<(), Delay> {
         let mut ahead = self.ahead_of(place).map(|(_, waiter)| waiter);
@@ -72,13 +78,20 @@ impl Queue {
         Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.kind))
     }
 
-    /// For a reader of a cached version that occupies `space`, and that could be evicted but for leases.
-    pub fn check_drain(&mut self, place: Place, space: Space, now: Duration) -> Result<(), Delay> {
+    /// For a reader of cached replicas, each with its space, that could be evicted but for leases.
+    pub fn check_drain(
+        &mut self,
+        place: Place,
+        cached: &[(ReplicaId, Space)],
+        now: Duration,
+    ) -> Result<(), Delay> {
         let first = self.ahead_of(place).next().map(|(&place, _)| place);
         let Some(first) = first.and_then(|place| self.waiters.get_mut(&place)) else { return Ok(()) };
-        let is_in_its_way = first.placement.tiers().into_iter().any(|tier| space[tier] > 0);
-        let drains = first.drains.as_mut().filter(|_| is_in_its_way);
-        let Some(length) = drains.and_then(|drains| drains.handle_reader(now)) else { return Ok(()) };
+        let tiers = first.placement.tiers();
+        let in_its_way = cached.iter().filter(|(_, space)| tiers.iter().any(|&tier| space[tier] > 0));
+        let in_its_way = Vec::from_iter(in_its_way.map(|&(id, _)| id));
+        let length = first.drains.as_mut().and_then(|drains| drains.handle_reader(&in_its_way, now));
+        let Some(length) = length else { return Ok(()) };
         Err((
             WaitingFor::Drain { seconds: length.as_secs(), first: first.models[0].clone() },
             WaitKind::Blocked,

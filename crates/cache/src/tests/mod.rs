@@ -8,6 +8,7 @@ mod descriptors;
 mod disk;
 mod early;
 mod leases;
+mod places;
 mod properties;
 mod race;
 mod rig;

@@ -10,7 +10,7 @@ use crate::{
     Tier::{Accel, Ram},
     ledger::{
         layout::Sizes,
-        packing::{pack, subsets},
+        packing::{pack, rules_out, subsets},
     },
     space::Space,
     *,
@@ -69,6 +69,7 @@ proptest! {
         let room = Space([all * accel_percent / 100, all - all * accel_percent / 100, 0]);
         let packed = pack(&Vec::from_iter(&versions), placement, room);
         prop_assert_eq!(packed.is_some(), fits_somehow(&versions, placement, room));
+        prop_assert!(packed.is_none() || !rules_out(&Vec::from_iter(&versions), placement, room));
         prop_assert!(packed.iter().flatten().map(|layout| layout.space).sum::<Space>().fits_in(room));
     }
 }
@@ -109,13 +110,15 @@ proptest! {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let answer = |idle, set| runtime.block_on(answer(&Node::new(caps), held, idle, set));
         let (bare, reversed) = (answer(&[], set), Vec::from_iter(set.iter().rev().copied()));
-        prop_assert_eq!(answer(idle, &reversed), bare);
-        prop_assert_eq!(answer(&idle[..idle.len() / 2], set), bare);
+        for (told, is_all_here) in [answer(idle, &reversed), answer(&idle[..idle.len() / 2], set)] {
+            prop_assert_eq!(told, if is_all_here { "it fits" } else { bare.0 });
+        }
     }
 }
 
-/// What a set that will not wait is told, on a node that has loaded these others one by one.
-async fn answer(node: &Node, leased: &[&Model], idle: &[&Model], set: &[&Model]) -> &'static str {
+/// What a set that will not wait is told, on a node that has loaded these others one by one, and whether
+/// all of it was in memory.
+async fn answer(node: &Node, leased: &[&Model], idle: &[&Model], set: &[&Model]) -> (&'static str, bool) {
     let (cache, mut readers) = (node.open(), Vec::new());
     let hurried = |model: &&Model| Request { no_wait: true, ..model.request(Memory) };
     for (at, model) in leased.iter().chain(idle).enumerate() {
@@ -123,12 +126,15 @@ async fn answer(node: &Node, leased: &[&Model], idle: &[&Model], set: &[&Model])
             readers.extend(Some(model.finish(fill).await).filter(|_| at < leased.len()));
         }
     }
-    match cache.admit_together(set.iter().map(hurried).collect(), |_| {}).await {
+    let is_all_here = set.iter().all(|model| model.status(&cache).is_some_and(|it| it.ready));
+    let told = match cache.admit_together(set.iter().map(hurried).collect(), |_| {}).await {
         Ok(_) => "it fits",
         Err(AdmitError::WouldWait(_)) => "not now",
         Err(AdmitError::NeverFits { .. }) => "never",
+        Err(AdmitError::TooTight { .. }) => "too tight",
         Err(error) => panic!("{error}"),
-    }
+    };
+    (told, is_all_here)
 }
 
 /// One load in four is given up half way.

@@ -346,6 +346,10 @@ impl StoredReplica for Replica {
         self.leases().is_some_and(Leases::are_held)
     }
 
+    fn lease_ids(&self) -> Vec<u64> {
+        self.leases().map(Leases::ids).unwrap_or_default()
+    }
+
     fn end_leases(&self) -> bool {
         self.leases().is_none_or(Leases::end)
     }

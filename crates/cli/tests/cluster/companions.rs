@@ -61,6 +61,19 @@ fn versions_are_admitted_all_together_or_not_at_all() -> Result<()> {
 }
 
 #[test]
+fn a_queued_set_does_not_hold_up_a_prefetch_to_disk() -> Result<()> {
+    let tiers = Tiers { ram: 2_500_000, disk: 20_000_000, ..Tiers::default() };
+    let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let [a, b, held, staged] =
+        ["a", "b", "held", "staged"].map(|it| cluster.publish(it, Shape::of(1_000_000)).unwrap());
+    let holder = cluster.load(0, &held)?;
+    holder.served()?;
+    let both = cluster.load_with(0, &a, &[&with("b", &b)])?;
+    wait_until("it queues", || both.stderr().contains("held by held@"))?;
+    printed(&cluster, 0, &["prefetch", &staged.reference, "--tier=disk", "--timeout=60"]).map(drop)
+}
+
+#[test]
 fn runs_that_want_overlapping_sets_in_opposite_orders_all_finish() -> Result<()> {
     let (cluster, models) = room_for(2, ["a", "b", "c", "d"])?;
     let mut runs = Vec::new();

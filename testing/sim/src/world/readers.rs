@@ -93,11 +93,16 @@ impl World<'_> {
 
     pub(super) fn end_readers(&mut self, host: HostId, is_it: impl Fn(u64, &Process) -> bool) {
         let cache = self.cache(host);
-        for (_, process) in cache.processes.extract_if(.., |&number, process| is_it(number, process)) {
+        for (number, process) in cache.processes.extract_if(.., |&number, process| is_it(number, process)) {
             match (process.stage, &mut cache.ledger) {
                 (Stage::Queued(queued), Some(ledger)) => queued.ticket.leave(ledger),
                 (Stage::Leasing(id), _) => {
-                    _ = cache.tmpfs.kernel().folders.entry(id).and_modify(|folder| folder.leases -= 1)
+                    _ = cache
+                        .tmpfs
+                        .kernel()
+                        .folders
+                        .entry(id)
+                        .and_modify(|folder| folder.leases.retain(|&it| it != number))
                 }
                 _ => {}
             }
@@ -113,7 +118,7 @@ impl World<'_> {
         };
         let mut kernel = cache.tmpfs.kernel();
         let folder = kernel.folders.get_mut(&id).filter(|folder| folder.has_lease_file);
-        let is_locked = folder.map(|folder| folder.leases += 1).is_some();
+        let is_locked = folder.map(|folder| folder.leases.push(number)).is_some();
         drop(kernel);
         if is_locked {
             process.stage = Stage::Leasing(id);

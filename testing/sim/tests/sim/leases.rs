@@ -48,7 +48,32 @@ fn restarts() -> Scenario {
 #[test]
 fn a_restarting_worker_does_not_wait_for_a_load_that_waits_for_its_server() {
     for report in play(restarts()) {
-        assert_eq!(waits(&report, 0), [FETCH, 0, 1, 2]);
+        assert_eq!(waits(&report, 0), [FETCH, 0, 0, 0]);
+    }
+}
+
+/// The load needs the room of two models. Leases on one come and go, and a server keeps the other.
+#[test]
+fn nor_do_readers_of_another_version_in_its_way() {
+    let mut scenario = tight().at(0.0, read(0, 300)).at(30.0, read(2, 40)).at(60.0, read(1, 1));
+    scenario.models.push(scenario.models[0]);
+    scenario.models[1].bytes *= 2;
+    scenario.memory = Some(Memory { accel_bytes: 0, ram_bytes: 110_000_000 });
+    for report in play((3..10).fold(scenario, |it, at| it.at(30.0 * f64::from(at), read(2, 40)))) {
+        assert_eq!(waits(&report, 2)[1..], [0; 7]);
+    }
+}
+
+#[test]
+fn a_lasting_lease_that_a_load_can_fit_beside_neither_starves_it_nor_holds_back_its_own_readers() {
+    let stream = Reader { successors: Some(1), ..Reader::new(Time::from_secs(10)) };
+    let mut scenario =
+        tight().at(0.0, read(2, 1000)).at(30.0, Step::Run(Who::All, 0, stream)).at(60.0, read(1, 1));
+    scenario.models.push(scenario.models[0]);
+    scenario.memory = Some(Memory { accel_bytes: 0, ram_bytes: 110_000_000 });
+    for report in play((70..200).fold(scenario, |it, at| it.at(at.into(), read(2, 1)))) {
+        assert!(matches!(waits(&report, 1)[..], [30..200]), "{:?}", report.waits);
+        assert_eq!(waits(&report, 2)[1..], [0; 130]);
     }
 }
 
@@ -61,6 +86,18 @@ fn readers_of_a_pinned_version_never_wait() {
     scenario.memory = Some(Memory { accel_bytes: 0, ram_bytes: 110_000_000 });
     for report in play(scenario) {
         assert_eq!(waits(&report, 0), [FETCH, 0, 0, 0]);
+    }
+}
+
+#[test]
+fn nor_do_they_wait_during_a_drain_of_another_version() {
+    let stream = Reader { successors: Some(1), ..Reader::new(Time::from_secs(10)) };
+    let mut scenario = tight().at(0.0, read(2, 1)).at(29.0, Step::Pin(Who::All, 2, true));
+    scenario = scenario.at(30.0, Step::Run(Who::All, 0, stream)).at(60.0, read(1, 1));
+    scenario.models.push(scenario.models[0]);
+    scenario.memory = Some(Memory { accel_bytes: 0, ram_bytes: 110_000_000 });
+    for report in play((70..200).fold(scenario, |it, at| it.at(at.into(), read(2, 1)))) {
+        assert_eq!(waits(&report, 2)[1..], [0; 130]);
     }
 }
 
