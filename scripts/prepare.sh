@@ -9,6 +9,13 @@ step() {
     printf '\n== %s\n' "$*" >&2
 }
 
+need_room() {
+    local folder=$1 gigabytes=$2
+    (($(df --block-size=1M --output=avail "$folder" | tail -n 1) >= gigabytes * 1000)) && return
+    echo "The tests need $gigabytes GB free in $folder. Please make room, and run this again." >&2
+    exit 1
+}
+
 # Unpacks a Debian package under target/ unless its program is already here. Installing it instead would
 # start it as a service, on every boot.
 unpack() {

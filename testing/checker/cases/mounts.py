@@ -12,7 +12,8 @@ from cases.fleets import own_registry
 from rig.load import Load, await_answers, finish
 from rig.record import wait_until
 
-GIVE_UP_SECONDS, RETRY_SECONDS = 12, 30  # From docs/stores.md.
+RETRY_SECONDS = 30  # From docs/stores.md.
+BESIDE_SECONDS = 4  # For a load that takes one, and "a second or two" from docs/limits.md.
 LIBC, MNT_DETACH = ctypes.CDLL(None, use_errno=True), 2
 LOAD_SECONDS = 10  # As beside a crawler: for a load that takes one.
 
@@ -32,9 +33,9 @@ def case(cluster, role, rack, calls_end):
         with cluster.guest(**flags) as healthy:
             cluster.wait_until_whole([hung, healthy])
             cluster.wait_until_whole([healthy, hung])
-            served_within(GIVE_UP_SECONDS + LOAD_SECONDS, role(hung, healthy, first), f"beside {what}")
+            served_within(BESIDE_SECONDS, role(hung, healthy, first), f"beside {what}")
             expect(hung, f"{what} was given something to read", True, is_stuck(hung))
-            served_within(LOAD_SECONDS, role(hung, healthy, second), f"again beside {what}")
+            served_within(BESIDE_SECONDS, role(hung, healthy, second), f"again beside {what}")
         mount.come_back(calls_end)
         why = f"alone once its directory is back, its stuck calls {'ended' if calls_end else 'still stuck'}"
         served_within(LOAD_SECONDS + (0 if calls_end else RETRY_SECONDS), [Load(hung, third.ref)], why)

@@ -7,10 +7,8 @@ import time
 from cases.delays import Fleet, load_on
 from cases.uneven import flood
 from rig.load import PATIENCE_SECONDS, Load, finish
-from rig.record import wait_until
 
 STALL_SECONDS = (0.2, 0.5, 0.8)
-FLOW_SECONDS = 30  # Beside three of them BBR gets a sixtieth of a far link, which is too slow to tell from stuck.
 
 
 def run(cluster, rng):
@@ -65,5 +63,4 @@ def competing_flows(far, nodes, version, recede, rng):
     with contextlib.ExitStack() as flows:
         for node in nodes[:2] * rng.choice([1, 3]):
             flows.enter_context(flood(node))
-        wait_until(lambda: all(load.ended for load in loads), FLOW_SECONDS)
-    finish(loads, "after competing flows")
+        finish(loads, "beside competing flows")
