@@ -1,4 +1,7 @@
-use std::ops::{Deref, DerefMut};
+use std::{
+    fmt,
+    ops::{Deref, DerefMut},
+};
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -6,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use crate::{ChunkId, MAX_CHUNKS};
 
 /// Some of one version's chunks. It travels as runs, so that "all" and "these three" are both tiny.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct ChunkSet(RoaringBitmap);
 
 impl ChunkSet {
@@ -45,6 +48,22 @@ impl ChunkSet {
         let taken = self.iter().rev().take(count).collect();
         self.remove_all(&taken);
         taken
+    }
+}
+
+/// As runs, so that a trace shows every chunk.
+impl fmt::Debug for ChunkSet {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (mut chunks, mut gap) = (self.iter(), "");
+        f.write_str("<")?;
+        while let Some(run) = chunks.next_range() {
+            match run.into_inner() {
+                (first, last) if first == last => write!(f, "{gap}{first}")?,
+                (first, last) => write!(f, "{gap}{first}-{last}")?,
+            }
+            gap = " ";
+        }
+        f.write_str(">")
     }
 }
 

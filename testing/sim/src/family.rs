@@ -9,8 +9,17 @@ use clap::ValueEnum;
 use rayon::prelude::*;
 
 use crate::{
-    Scenario, crowded::draw_crowded, delayed::draw_delayed, draw, draw::draw_wide, run, sites::draw_sited,
-    uneven::draw_uneven, views::draw_views,
+    Scenario,
+    calm::{draw_churn, draw_held, draw_relayed, draw_tenth},
+    crowded::draw_crowded,
+    delayed::draw_delayed,
+    draw,
+    draw::draw_wide,
+    lopsided::draw_lopsided,
+    run,
+    sites::draw_sited,
+    uneven::draw_uneven,
+    views::draw_views,
 };
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -29,11 +38,33 @@ pub enum Family {
     Views,
     /// Roomy, with long and jittery delays and no faults, so that every run is held to promise 5.
     Delayed,
+    /// No faults. Agents start late, and loads are cancelled, evicted and begun again.
+    Churn,
+    /// No failures. Links drop to a tenth while several versions share them.
+    Tenth,
+    /// No faults. Heads borrow from lenders while their messages are held up.
+    Held,
+    /// No faults. Two racks drop a version while a third is fetching it.
+    Relayed,
+    /// Small and roomy, with lasting partitions, regular pauses and lies together.
+    Lopsided,
 }
 
 impl Family {
-    pub const ALL: [Self; 7] =
-        [Self::Roomy, Self::Crowded, Self::Wide, Self::Uneven, Self::Sited, Self::Views, Self::Delayed];
+    pub const ALL: [Self; 12] = [
+        Self::Roomy,
+        Self::Crowded,
+        Self::Wide,
+        Self::Uneven,
+        Self::Sited,
+        Self::Views,
+        Self::Delayed,
+        Self::Churn,
+        Self::Tenth,
+        Self::Held,
+        Self::Relayed,
+        Self::Lopsided,
+    ];
 
     pub fn draw(self, seed: u64) -> Scenario {
         match self {
@@ -44,7 +75,24 @@ impl Family {
             Self::Sited => draw_sited(seed),
             Self::Views => draw_views(seed),
             Self::Delayed => draw_delayed(seed),
+            Self::Churn => draw_churn(seed),
+            Self::Tenth => draw_tenth(seed),
+            Self::Held => draw_held(seed),
+            Self::Relayed => draw_relayed(seed),
+            Self::Lopsided => draw_lopsided(seed),
         }
+    }
+
+    /// Prints a line for each seed, with tabs: its slowest waits, copies read, false proofs, and the rule that it broke.
+    pub fn survey(self, seeds: Range<u64>) {
+        seeds.par_bridge().for_each(|seed| match run(&self.draw(seed), false) {
+            Ok(report) => {
+                let (healthy, struck) = (report.slowest(false), report.slowest(true));
+                let (copies, proofs) = (report.storage_copies, report.false_proofs.join(", "));
+                println!("{self:?}\t{seed}\tok\t{healthy:.2}\t{struck:.2}\t{copies:.3}\t{proofs}");
+            }
+            Err(violation) => println!("{self:?}\t{seed}\tbroken\t{violation}"),
+        });
     }
 
     /// Plays these seeds on every core, and says what went wrong with each that failed.

@@ -5,11 +5,13 @@
 //! promises. The same scenario always plays the same way.
 
 mod agenda;
+mod calm;
 mod crowded;
 mod delayed;
 mod draw;
 mod family;
 mod link;
+mod lopsided;
 mod network;
 mod promises;
 mod registry;

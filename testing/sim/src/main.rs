@@ -15,6 +15,14 @@ enum Command {
         #[arg(long)]
         family: Option<Family>,
     },
+    /// Prints a line for each seed, to count false proofs or to compare two commits.
+    Survey {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long)]
+        family: Family,
+    },
     /// Plays one seed.
     Replay {
         seed: u64,
@@ -88,6 +96,10 @@ fn main() -> ExitCode {
                 has_failed |= !failures.is_empty();
             }
             return ExitCode::from(u8::from(has_failed));
+        }
+        Command::Survey { count, first, family } => {
+            family.survey(first..first + count);
+            return ExitCode::SUCCESS;
         }
         Command::Replay { seed, family, trace } => {
             let scenario = family.draw(seed);

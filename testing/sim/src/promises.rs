@@ -4,8 +4,9 @@
 //! to offer only chunks that were verified, and to fetch only chunks of the version that are neither
 //! held nor already on their way. Promise 3 is in [`crate::room`].
 
-use chainload_chain::{Failure, Message};
+use chainload_chain::{Failure, Health, Message, Note};
 use chainload_model::{ChunkId, ChunkSet};
+use rustc_hash::FxHashMap;
 
 use crate::{
     Fault, HostId, Model, ModelId, Step, Time, Violation, ms,
@@ -32,6 +33,8 @@ const USUAL_CHUNK_BYTES: u32 = 4 << 20;
 pub struct Account {
     /// By rack: read from storage, and held by someone ever since.
     pub read_by: Vec<ChunkSet>,
+    /// By rack and chunk: who last read it, for whom, and when. That only helps to explain a breach.
+    pub last_read: FxHashMap<(usize, ChunkId), (HostId, HostId, Time)>,
     pub read_bytes: u64,
     pub needless_bytes: u64,
     /// By rack: held there since it came in.
@@ -122,6 +125,18 @@ impl World<'_> {
         }
     }
 
+    /// These decisions let a domain read again. With nothing failed each is false, whether or not a second read follows.
+    pub fn check_proof(&mut self, note: &Note, kind: String) {
+        let is_proof = matches!(
+            note,
+            Note::Seceded { .. }
+                | Note::Judged { verdict: Health::Failed | Health::Quarantined | Health::Dead, .. }
+        );
+        if is_proof && !self.has_failures && !self.report.false_proofs.contains(&kind) {
+            self.report.false_proofs.push(kind);
+        }
+    }
+
     /// `reader` is `host`, or a lender who reads for it.
     pub fn check_read(&mut self, host: HostId, reader: HostId, model: ModelId, chunk: ChunkId) {
         let (now, rack) = (self.agenda.now, self.network.rack_of[reader]);
@@ -135,11 +150,16 @@ impl World<'_> {
         account.read_bytes += bytes;
         account.needless_bytes += bytes * u64::from(is_needless);
         let is_reread = !account.read_by[rack].insert(chunk);
+        let last = account.last_read.insert((rack, chunk), (reader, host, now));
         self.report.rereads += u64::from(is_reread);
-        if is_reread && !self.has_failures {
-            let silence = self.longest_silence;
+        if let Some((first, borrower, at)) = last.filter(|_| is_reread && !self.has_failures) {
+            let has_it = |id: &HostId| self.hosts[*id].copies[model].have.contains(chunk);
+            let holders: Vec<_> = (0..self.hosts.len()).filter(has_it).collect();
+            let (silence, proofs) = (self.longest_silence, &self.report.false_proofs);
             let detail = format!(
-                "rack {rack} read chunk {chunk} again, for host {host}; longest silence {silence:.1?}"
+                "rack {rack} read chunk {chunk} of model {model} again, on host {reader} for host {host}; \
+                 first on host {first} for host {borrower} at {at:.3?}; held by {holders:?}; \
+                 longest silence {silence:.1?}; false proofs {proofs:?}"
             );
             self.violate("promise 5", detail);
         }
@@ -159,6 +179,9 @@ impl World<'_> {
         let known = self.hosts.iter().filter(|host| host.view.is_some());
         known.for_each(|host| gone.remove_all(&host.copies[model].have));
         let account = &mut self.accounts[model];
+        // One that is still on its way from storage has not been dropped.
+        let gone: ChunkSet =
+            gone.iter().filter(|&chunk| account.first_held[chunk as usize].is_some()).collect();
         account.read_by.iter_mut().for_each(|read| read.remove_all(&gone));
         gone.iter().for_each(|chunk| account.first_held[chunk as usize] = None);
     }

@@ -26,6 +26,8 @@ pub struct Report {
     /// How often each kind of decision was noted.
     pub notes: BTreeMap<String, u64>,
     pub events: u64,
+    /// Each kind of decision that lets a domain read again, and that was taken before anything had failed.
+    pub false_proofs: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

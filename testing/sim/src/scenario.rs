@@ -131,6 +131,8 @@ pub enum Fault {
     Freeze,
     /// Frozen and awake by turns, each of up to this long.
     Flap(Time),
+    /// Frozen for the first of these and awake for the second, again and again. No lucky draw ends such a spell.
+    Stutter(Time, Time),
     /// Like `Flap`, but in turns so short that this is load, and no failure.
     Starve(Time),
     /// The agent dies; the cache and the reader stay.

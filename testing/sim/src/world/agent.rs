@@ -295,7 +295,10 @@ impl World<'_> {
                     self.end_loads(host, model, |process| matches!(process.stage, Stage::Fetching(_)));
                     self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
                 }
-                Action::Note(note) => self.note(kind_of(&note)),
+                Action::Note(note) => {
+                    self.check_proof(&note, kind_of(&note));
+                    self.note(kind_of(&note));
+                }
             }
         }
     }

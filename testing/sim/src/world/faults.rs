@@ -62,7 +62,9 @@ impl World<'_> {
             self.hosts[id].was_struck |= is_local;
             match fault {
                 Fault::Slow(_) | Fault::SlowUplink(_) => self.reshape(id),
-                Fault::Freeze | Fault::Flap(_) | Fault::Starve(_) => self.take_turn(step, id),
+                Fault::Freeze | Fault::Flap(_) | Fault::Stutter(..) | Fault::Starve(_) => {
+                    self.take_turn(step, id)
+                }
                 Fault::Crash | Fault::Reboot | Fault::Wipe => self.kill(id, fault),
                 Fault::EtcdEmptied => self.registry.forget(id),
                 _ => {}
@@ -102,6 +104,9 @@ impl World<'_> {
         }
         if let Fault::Flap(longest) | Fault::Starve(longest) = fault {
             let turn = self.up_to(longest);
+            self.agenda.after(turn, Due::Turn(step, id));
+        } else if let Fault::Stutter(frozen, awake) = fault {
+            let turn = if self.hosts[id].off_turns.contains(&step) { frozen } else { awake };
             self.agenda.after(turn, Due::Turn(step, id));
         }
     }

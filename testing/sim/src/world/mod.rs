@@ -24,7 +24,7 @@ use crate::{
     network::Network, promises::Account, registry::Registry,
 };
 
-/// Nodes have this long to fall idle after the last load. Where round trips take seconds, they have twice as long.
+/// Nodes have this long to fall idle after the last load.
 const WIND_DOWN: Time = ms(20_000);
 /// Only a fleet that keeps losing what it gains takes this long.
 const FOREVER: Time = ms(3_600_000);
@@ -231,7 +231,7 @@ impl<'a> World<'a> {
         } else if !self.strikes.is_empty() {
             self.strikes.clone().into_iter().for_each(|(step, _)| self.recover(step));
             self.last_waited = now;
-        } else if self.last_waited + WIND_DOWN * if self.scenario.fleet.is_delayed() { 2 } else { 1 } < now {
+        } else if self.last_waited + WIND_DOWN < now {
             self.violate("going idle", format!("these are still busy: {:?}", self.busy_nodes()));
         } else {
             return self.busy_nodes().is_empty();

@@ -6,6 +6,7 @@ mod found;
 mod leases;
 mod line_rate;
 mod model;
+mod rereads;
 mod seeds;
 mod sites;
 mod storage_views;

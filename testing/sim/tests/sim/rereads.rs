@@ -1,0 +1,24 @@
+//! Scripted breaches of promise 5. Unlike a seed, each tells the same story after a change of timing.
+
+use chainload_sim::{Fault, Step, Who};
+
+use crate::{LOAD_ALL, for_good, load, play, racks};
+
+#[test]
+fn a_holder_that_registers_in_an_idle_rack_is_asked_before_a_chunk_is_read_again() {
+    let mut scenario = racks(&[1, 2]).at(0.0, Step::Hold(Who::Host(2), 0, 1.0));
+    scenario.fleet.cold_agents = true;
+    // Host 1 is its rack's idle planner. Host 2 starts later, and has nothing to fetch.
+    let scenario = scenario.at(0.0, load(1)).at(0.001, Step::Cancel(Who::Host(1), 0)).at(2.0, load(2));
+    let scenario = scenario.at(0.5, load(0)).at(6.0, Step::Cancel(Who::Host(0), 0));
+    play(scenario.at(6.5, Step::Evict(Who::Host(0), 0)).at(7.0, load(0)));
+}
+
+#[test]
+#[ignore = "the promise says a twentieth, and the code a fourteenth"]
+fn a_link_at_a_sixteenth_is_no_failure() {
+    let mut scenario = racks(&[2]).at(0.0, LOAD_ALL).at(1.0, for_good(Who::Host(1), Fault::Slow(0.06)));
+    scenario.fleet.storage_per_node = scenario.fleet.link;
+    scenario.fleet.storage = scenario.fleet.link * 3.0;
+    play(scenario);
+}
