@@ -46,7 +46,7 @@ pub enum Event {
     /// One of [`Inventory::restoring`] has landed, from our own disk.
     Restored(ChunkId),
     /// With a failure if our own storage gave one. Success arrives as [`Event::Inventory`].
-    ManifestFailed(Option<Failure>),
+    ManifestFailed(Source, Option<Failure>),
     /// Our own storage gave this when we read it for another node.
     LendingFailed(Failure),
     /// We are about to read this chunk from storage for another node. One that wants the version must refuse instead.
@@ -134,7 +134,7 @@ pub enum Action {
     Fetch(Source, ChunkId),
     /// Give up every fetch from this peer or lender. Each still gets its [`Event::Fetched`].
     Abort(Source),
-    /// Replaces any earlier manifest fetch.
+    /// A read of storage replaces an earlier one. A fetch from a peer or lender runs beside it, and replaces the last such.
     FetchManifest(Source),
     /// Our own storage gave this, and no other node can help. Answer with an [`Inventory`] that wants nothing.
     Fail(Failure),
@@ -169,6 +169,8 @@ pub enum Note {
         peer: Addr,
         verdict: Health,
     },
+    /// A load has been given nothing for so long that it reads its own storage unbidden.
+    Starved,
     /// The planner answers, but the peers it names do not; we carry on without it.
     Seceded {
         level: Level,

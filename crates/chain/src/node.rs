@@ -259,7 +259,9 @@ impl Node {
             }
             Event::Lent(chunk) => self.member.spend(chunk, lines),
             Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
-            Event::ManifestFailed(failure) => self.member.handle_manifest_failed(failure, lines),
+            Event::ManifestFailed(source, failure) => {
+                self.member.handle_manifest_failed(source, failure, lines)
+            }
             Event::LendingFailed(failure) => self.member.handle_lending_failed(failure, lines),
         }
         self.due.member = true;

@@ -130,6 +130,7 @@ impl World<'_> {
         let is_proof = matches!(
             note,
             Note::Seceded { .. }
+                | Note::Starved
                 | Note::Judged { verdict: Health::Failed | Health::Quarantined | Health::Dead, .. }
         );
         if is_proof && !self.has_failures && !self.report.false_proofs.contains(&kind) {

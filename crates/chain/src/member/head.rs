@@ -189,13 +189,7 @@ impl Head {
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
                 break;
             };
-            let channel = self.channels.entry(source).or_default();
-            self.granted.remove(chunk);
-            let len = needs.fetch(chunk, source, &mut channel.window, lines);
-            if let Some(cap) = self.permit.bytes_per_second {
-                let cost = Time::from_secs_f64(f64::from(len) / cap.max(1) as f64);
-                channel.paid_until = channel.paid_until.max(now.saturating_sub(RETRY)) + cost;
-            }
+            self.read(chunk, source, needs, lines);
         }
         let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS);
         let is_rested =
@@ -204,6 +198,27 @@ impl Head {
         self.backlogged = is_busy.then(|| self.backlogged.unwrap_or(now));
         let is_low = (self.granted.intersection_len(&needs.wanted) as f64) < enough / 3.0;
         if self.permit.heads > 0 && is_rested && is_low { enough as u32 } else { 0 }
+    }
+
+    /// Whether our own link to storage could begin a read.
+    pub fn can_read(&self, needs: &Needs, now: Time) -> bool {
+        self.free_channel(false, 0.0, needs.mean_chunk_bytes(), now).is_some()
+    }
+
+    pub fn read(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) {
+        let channel = self.channels.entry(source).or_default();
+        self.granted.remove(chunk);
+        let len = needs.fetch(chunk, source, &mut channel.window, lines);
+        if let Some(cap) = self.permit.bytes_per_second {
+            let cost = Time::from_secs_f64(f64::from(len) / cap.max(1) as f64);
+            channel.paid_until = channel.paid_until.max(lines.now.saturating_sub(RETRY)) + cost;
+        }
+    }
+
+    pub fn abort_borrowing(&self, lines: &mut Lines) {
+        let busy =
+            self.channels.iter().filter(|(source, it)| **source != Source::Storage && !it.window.is_empty());
+        busy.for_each(|(&source, _)| lines.act(Action::Abort(source)));
     }
 
     /// Takes reads back from lenders that are far behind our own link, and do not answer.

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
-use super::head::Head;
+use super::{backstop::Backstop, head::Head};
 use crate::{
-    Failure, Outcome, Source, Time, Traffic,
+    Failure, Note, Outcome, Source, Time, Traffic,
     health::{FALLEN, SLOW, StallDetector},
-    ms,
+    lot, ms,
     talk::{Lines, LinkStats, Plan},
     timing::{DEAD, IDLE_BEAT, PROOF, STUCK},
     transfer::{Downloader, Needs, Window},
@@ -25,6 +25,7 @@ pub struct Load {
     pub head: Head,
     pub is_running: bool,
     pub stall_detector: StallDetector,
+    pub backstop: Backstop,
     /// Bytes a second that we received while two sources both had more for us. That is our own link's limit.
     ceiling: Option<f64>,
 }
@@ -38,6 +39,7 @@ impl Load {
             head: Head::default(),
             is_running: false,
             stall_detector,
+            backstop: Backstop::new(now),
             ceiling: None,
         }
     }
@@ -51,6 +53,7 @@ impl Load {
         self.stall_detector = StallDetector::new(lines.now);
         if !self.is_running {
             self.downloader.handle_setback(lines.now);
+            self.backstop = Backstop::new(lines.now);
         }
         self.stop(lines);
         self.is_running = should_run && !self.needs.is_complete();
@@ -109,6 +112,7 @@ impl Load {
             Source::Peer(peer) => self.downloader.handle_fetched(peer, chunk, outcome, traffic, lines.now),
             _ => failure = self.head.handle_fetched((source, chunk, outcome), traffic.memory, lines.now),
         }
+        self.backstop.handle_fetched(chunk, *outcome == Outcome::Landed, lines.now);
         if *outcome == Outcome::Landed {
             self.land(chunk, lines);
         } else if !self.needs.have.contains(chunk) {
@@ -137,6 +141,7 @@ impl Load {
         if !self.is_running {
             return 0;
         }
+        self.read_if_starved(lines);
         let backlog = self.downloader.backlog(lines) as f64;
         let mut ask = 0;
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
@@ -159,6 +164,17 @@ impl Load {
         }
         if self.is_running && self.stall_detector.should_ask_again(lines.now) {
             self.downloader.ask_again(&self.needs, lines);
+        }
+        self.backstop.tick(self.has_hope(lines.now), lines.now);
+        // Whoever we are fetching the last chunks from might never finish.
+        let has_only_fetches = self.is_running && self.needs.wanted.is_subset(&self.needs.restoring);
+        if has_only_fetches
+            && self.backstop.is_due(lines)
+            && self.head.own_reads().0.is_empty()
+            && self.head.can_read(&self.needs, lines.now)
+        {
+            self.downloader.abort_all(lines);
+            self.head.abort_borrowing(lines);
         }
         self.head.probe_lenders(self.is_running, lines);
         self.downloader.tick(
@@ -225,6 +241,29 @@ impl Load {
 
     pub fn rate(&self, traffic: &Traffic, now: Time) -> f64 {
         self.windows().map(|window| window.rate(traffic.memory, now)).sum()
+    }
+
+    /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong.
+    fn has_hope(&self, now: Time) -> bool {
+        self.head.windows().any(|window| !window.is_empty())
+            || self.head.is_capped(now)
+            || self.downloader.is_crawling(now)
+            || self.downloader.is_sound()
+    }
+
+    /// Chunks are drawn by lot, so that nodes which starve together read different ones.
+    fn read_if_starved(&mut self, lines: &mut Lines) {
+        while self.backstop.is_due(lines) && self.head.can_read(&self.needs, lines.now) {
+            let free = self.needs.wanted.without(&self.needs.restoring);
+            let Some(chunk) = free.select((lot(lines.me, free.len()) % free.len().max(1)) as u32) else {
+                return;
+            };
+            if self.backstop.handle_read(chunk, lines.now) {
+                lines.note(Note::Starved);
+            }
+            self.head.read(chunk, Source::Storage, &mut self.needs, lines);
+            self.downloader.withdraw(chunk);
+        }
     }
 
     /// A node with no peak rate may still have seen one upstream do far better than all of them together.

@@ -1,20 +1,22 @@
 //! Getting the manifest from wherever the planner says. It is not a chunk: when peers are slow to
 //! supply it, storage may be asked without a permit.
+//!
+//! A read of our own storage runs beside a fetch from another node, and the first to end wins. So no planner can
+//! put that read off for long, or cut it short.
 
 use crate::{Action, Source, Time, ms, talk::Lines, timing::IDLE_BEAT};
 
-/// Doubles each time it runs out, so that a fetch that is merely slow gets to finish.
 const PATIENCE: Time = ms(5000);
 
 #[derive(Default)]
 pub struct ManifestFetcher {
-    /// Where it is being fetched from.
-    source: Option<Source>,
+    is_reading: bool,
+    /// The peer or lender that it is being fetched from.
+    other: Option<Source>,
     /// When to ask storage unbidden.
     fallback: Time,
     /// The same, however often the planner sends us to another peer.
     deadline: Time,
-    fallbacks: u32,
     failures: u32,
 }
 
@@ -24,12 +26,12 @@ impl ManifestFetcher {
     }
 
     pub fn fetch(&mut self, source: Source, lines: &mut Lines) {
-        if self.source.replace(source) != Some(source) {
-            let patience = PATIENCE * (1 << self.fallbacks.min(4));
-            self.fallback = lines.now + patience;
-            if source == Source::Storage {
-                self.deadline = lines.now + patience * 2;
-            }
+        let is_new = match source {
+            Source::Storage => !std::mem::replace(&mut self.is_reading, true),
+            _ => self.other.replace(source) != Some(source),
+        };
+        if is_new {
+            self.fallback = lines.now + PATIENCE;
             lines.act(Action::FetchManifest(source));
         }
     }
@@ -39,14 +41,16 @@ impl ManifestFetcher {
         self.failures
     }
 
-    pub fn handle_failed(&mut self, is_permanent: bool, now: Time) {
-        self.failures += u32::from(self.source.take() == Some(Source::Storage));
+    pub fn handle_failed(&mut self, source: Source, is_permanent: bool, now: Time) {
+        if source == Source::Storage {
+            (self.is_reading, self.failures, self.deadline) = (false, self.failures + 1, now + PATIENCE * 2);
+        }
+        self.other.take_if(|other| *other == source);
         self.fallback = now + if is_permanent { PATIENCE } else { IDLE_BEAT };
     }
 
     pub fn tick(&mut self, lines: &mut Lines) {
-        if self.fallback.min(self.deadline) <= lines.now && self.source != Some(Source::Storage) {
-            self.fallbacks += u32::from(self.source.is_some());
+        if self.fallback.min(self.deadline) <= lines.now {
             self.fetch(Source::Storage, lines);
         }
     }

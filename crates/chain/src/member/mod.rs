@@ -1,5 +1,6 @@
 //! The part of a node that holds, fetches and relays chunks, under its domain planner's advice.
 
+mod backstop;
 mod blame;
 mod head;
 mod load;
@@ -153,13 +154,14 @@ impl Member {
 
     pub fn handle_restored(&mut self, chunk: ChunkId, lines: &mut Lines) {
         if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
+            load.backstop.handle_fetched(chunk, true, lines.now);
             load.land(chunk, lines);
             self.announce(chunk);
         }
     }
 
-    pub fn handle_manifest_failed(&mut self, failure: Option<Failure>, lines: &mut Lines) {
-        self.manifest_fetcher.handle_failed(failure.is_some(), lines.now);
+    pub fn handle_manifest_failed(&mut self, source: Source, failure: Option<Failure>, lines: &mut Lines) {
+        self.manifest_fetcher.handle_failed(source, failure.is_some(), lines.now);
         if let Some(failure) = failure.filter(|_| self.want == Want::Manifest) {
             self.blame_storage(failure, lines);
         }
@@ -176,6 +178,7 @@ impl Member {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         if let Some(load) = &mut self.load {
             load.stall_detector.handle_stop();
+            load.backstop.handle_stop(length);
             load.downloader.handle_setback(now);
         }
     }

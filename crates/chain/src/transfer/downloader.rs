@@ -196,6 +196,16 @@ impl Downloader {
             && self.windows().filter_map(Window::oldest).any(|(_, asked)| now - asked > STALL + ANSWER)
     }
 
+    /// Whether we have a chain, and every link of it has answered and is without fault.
+    pub fn is_sound(&self) -> bool {
+        let primaries = self.upstreams.iter().filter(|upstream| upstream.is_primary());
+        primaries.map(|upstream| upstream.has_answered && upstream.fault.is_none()).min() == Some(true)
+    }
+
+    pub fn abort_all(&mut self, lines: &mut Lines) {
+        self.upstreams.iter_mut().filter(|up| !up.window.is_empty()).for_each(|up| up.abort(lines));
+    }
+
     /// Upstreams from which nothing good has come for a while.
     pub fn accused(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
         self.faulty(lines).map(|upstream| upstream.feed)

@@ -44,6 +44,7 @@ pub struct Upstream {
     /// Dropped from the plan, and kept only until its fetches end.
     pub is_retired: bool,
     pub conn: Option<ConnId>,
+    pub has_answered: bool,
 
     offered: ChunkSet,
     /// Offered, wanted, and ours to take from here.
@@ -76,6 +77,7 @@ impl Upstream {
             feed,
             is_retired: false,
             conn: None,
+            has_answered: false,
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),
             batches: VecDeque::new(),
@@ -105,7 +107,7 @@ impl Upstream {
     pub fn handle_message(&mut self, message: Message, needs: &Needs, now: Time) {
         self.fault.take_if(|(_, trouble)| matches!(trouble, Trouble::Silent | Trouble::Unreachable));
         let Message::Offer(Offer { chunks, left, allowance }) = message else { return };
-        (self.left, self.allowance) = (left, allowance);
+        (self.left, self.allowance, self.has_answered) = (left, allowance, true);
         self.offered.add_all(&chunks);
         let chunks = self.ours(&chunks, needs);
         self.ready.add_all(&chunks);

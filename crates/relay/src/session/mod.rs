@@ -109,7 +109,8 @@ struct Session {
     model: Option<ModelRef>,
     origin: Option<Origin>,
     restorer: Option<Restorer>,
-    manifest_fetch: Option<AbortHandle>,
+    /// From another node, and from our own storage.
+    manifest_fetches: [Option<AbortHandle>; 2],
     controls: HashMap<ConnId, Control>,
     pipes: HashMap<SocketAddr, Pipe>,
     /// Fetches in flight, as the meter was told of them: their lengths, and whether they cross the uplink.
@@ -152,7 +153,7 @@ impl Session {
             model: None,
             origin: None,
             restorer: None,
-            manifest_fetch: None,
+            manifest_fetches: Default::default(),
             controls: HashMap::new(),
             pipes: HashMap::new(),
             metered: HashMap::new(),
@@ -251,7 +252,10 @@ impl Session {
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, reply));
             }
-            Input::Manifest(manifest) => _ = self.manifest.get_or_insert_with(|| manifest.into()),
+            Input::Manifest(manifest) => {
+                self.manifest_fetches.iter().flatten().for_each(AbortHandle::abort);
+                self.manifest.get_or_insert_with(|| manifest.into());
+            }
             Input::Restored(chunk) => return self.handle_restored(chunk),
             Input::Refetch(source, chunk) => return self.fetch(source, chunk),
             Input::Fail(error) => self.waiters.fail(&error),
@@ -345,11 +349,13 @@ impl Session {
                 let Some(model) = self.model.clone() else { return };
                 let fetch = tokio::spawn(async move {
                     let fetched = fetch_manifest(source, &model, &shared).await;
-                    _ = inbox.send(
-                        fetched.map_or_else(|why| Input::Event(Event::ManifestFailed(why)), Input::Manifest),
-                    );
+                    _ = inbox.send(fetched.map_or_else(
+                        |why| Input::Event(Event::ManifestFailed(source, why)),
+                        Input::Manifest,
+                    ));
                 });
-                self.manifest_fetch.replace(fetch.abort_handle()).inspect(|earlier| earlier.abort());
+                let place = &mut self.manifest_fetches[usize::from(source == Source::Storage)];
+                place.replace(fetch.abort_handle()).inspect(|earlier| earlier.abort());
             }
             Action::Fail(failure) => self.handle_input(Input::Fail(match failure {
                 Failure::UnknownVersion(why) => RelayError::UnknownVersion(

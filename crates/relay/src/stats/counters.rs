@@ -132,6 +132,10 @@ impl Counters {
                 warn!(?version, chunks, "this domain has read chunks from storage again");
                 self.add(Count::StorageRereads, chunks)
             }
+            Note::Starved => {
+                warn!(?version, "nothing has come for a long while; reading storage without a grant");
+                0
+            }
             Note::Blamed(failure) => {
                 warn!(
                     ?version,

@@ -69,7 +69,8 @@ pub struct Transfer {
     /// The number of each connection, and which side of it this is.
     pub connections: FxHashMap<ConnId, (u64, usize)>,
     pub streams: FxHashMap<SourceKey, u64>,
-    pub manifest_stream: Option<u64>,
+    /// From another host, and from its own storage.
+    pub manifest_streams: [Option<u64>; 2],
 }
 
 /// A [`Source`] that can be hashed.
@@ -213,7 +214,7 @@ impl World<'_> {
             }
             let (connections, streams) = Default::default();
             self.hosts[host].copies[model].transfer =
-                Some(Transfer { number, node, connections, streams, manifest_stream: None });
+                Some(Transfer { number, node, connections, streams, manifest_streams: [None; 2] });
             let traffic = self.traffic(host, model);
             self.transfer(host, model).node.handle(now, Event::Traffic(traffic));
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Tick { model, transfer: number }));
@@ -259,7 +260,7 @@ impl World<'_> {
         copy.has_manifest &= !copy.have.is_empty();
         copy.is_admitted = false;
         copy.spent = transfer.node.spent().clone();
-        for number in transfer.streams.into_values().chain(transfer.manifest_stream) {
+        for number in transfer.streams.into_values().chain(transfer.manifest_streams.into_iter().flatten()) {
             self.drop_stream(number);
         }
         for (number, side) in transfer.connections.into_values() {
@@ -334,6 +335,7 @@ fn kind_of(note: &Note) -> String {
         Note::Bypass { reason, .. } => format!("bypass: {}", reason.name()),
         Note::Steal { level, .. } => format!("{level:?} steal"),
         Note::Reread { .. } => "reread".to_owned(),
+        Note::Starved => "backstop".to_owned(),
         Note::Blamed(_) => "blame".to_owned(),
         Note::Judged { level, verdict, .. } => format!("{level:?} verdict: {}", verdict.name()),
         Note::Seceded { level } => format!("{level:?} secession"),

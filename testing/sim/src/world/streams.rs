@@ -81,7 +81,9 @@ impl<'a> World<'a> {
 
     pub(super) fn fetch_manifest(&mut self, host: HostId, model: ModelId, source: Source) {
         let number = self.add_stream(host, model, source);
-        if let Some(old) = self.transfer(host, model).manifest_stream.replace(number) {
+        if let Some(old) = self.transfer(host, model).manifest_streams[usize::from(source == Source::Storage)]
+            .replace(number)
+        {
             self.drop_stream(old);
         }
         self.stream(number).waiting.push_back(Cargo::Manifest);
@@ -128,13 +130,15 @@ impl<'a> World<'a> {
                 self.tell(to, model, Event::Fetched(source, chunk, outcome));
             }
             Some((Cargo::Manifest, Outcome::Landed)) => {
+                let both = std::mem::take(&mut self.transfer(to, model).manifest_streams);
+                both.into_iter().flatten().for_each(|number| drop(self.drop_stream(number)));
                 self.hosts[to].copies[model].has_manifest = true;
                 self.restock(to, model);
             }
             Some((Cargo::Manifest, Outcome::BadSource(failure))) => {
-                self.tell(to, model, Event::ManifestFailed(Some(failure)))
+                self.tell(to, model, Event::ManifestFailed(source, Some(failure)))
             }
-            Some((Cargo::Manifest, _)) => self.tell(to, model, Event::ManifestFailed(None)),
+            Some((Cargo::Manifest, _)) => self.tell(to, model, Event::ManifestFailed(source, None)),
             None => {}
         }
     }
@@ -189,7 +193,7 @@ impl<'a> World<'a> {
         let new = self.add_stream(old.to, old.model, old.source);
         self.stream(new).flying = old.flying;
         let transfer = self.transfer(old.to, old.model);
-        let names = transfer.streams.values_mut().chain(&mut transfer.manifest_stream);
+        let names = transfer.streams.values_mut().chain(transfer.manifest_streams.iter_mut().flatten());
         names.filter(|name| **name == number).for_each(|name| *name = new);
         self.launch(new);
     }

@@ -9,6 +9,7 @@ mod model;
 mod rereads;
 mod seeds;
 mod sites;
+mod stalls;
 mod storage_views;
 mod thrift;
 mod trickles;

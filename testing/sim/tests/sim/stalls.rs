@@ -1,0 +1,41 @@
+//! Every load ends, whatever its peers and planners do, and without a stampede.
+
+use chainload_sim::{Cut, Fault, Scenario, Step, Who, ms};
+
+use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
+
+/// Host 2 cannot reach the only holder, whose pauses are too short for it to be written off.
+fn pausing_holder() -> Scenario {
+    let mut scenario = racks(&[3]).at(0.0, Step::Hold(Who::Host(1), 0, 1.0));
+    scenario.models[0].bytes /= 10;
+    let cut = scenario.at(0.0, for_good(Who::Host(1), Fault::Cut(Cut::From(2))));
+    cut.at(0.0, for_good(Who::Host(1), Fault::Stutter(ms(800), ms(2200)))).at(1.0, load(2))
+}
+
+#[test]
+fn a_load_ends_beside_a_holder_that_it_cannot_reach_and_that_keeps_pausing() {
+    play(pausing_holder());
+}
+
+#[test]
+fn a_slow_read_of_the_manifest_is_not_cut_short_for_such_a_holder() {
+    let mut scenario = pausing_holder();
+    scenario.fleet.storage_latency = ms(3500);
+    play(scenario);
+}
+
+#[test]
+fn nodes_that_starve_together_still_read_about_one_copy() {
+    let outage = for_seconds(400.0, Who::All, Fault::NoStorage);
+    assert_copies_at_most(1.5, racks(&[8; 4]).at(0.0, LOAD_ALL).at(1.0, outage));
+}
+
+#[test]
+fn nobody_reads_unbidden_while_storage_is_merely_slow() {
+    let mut scenario = racks(&[4, 4]).at(0.0, LOAD_ALL);
+    scenario.models[0].bytes /= 100;
+    scenario.models[0].files = 1;
+    scenario.fleet.readers = 2;
+    scenario.fleet.storage_per_node = 2500.0;
+    assert_copies_at_most(1.0, scenario);
+}
