@@ -68,7 +68,8 @@ pub fn draw_tenth(seed: u64) -> Scenario {
         Model { bytes: chunks * u64::from(chunk_bytes), files: 1, chunk_bytes }
     };
     let models = (0..rng.usize(1..=3)).map(|_| model(rng)).collect();
-    let mut scenario = Scenario { seed, models, ..Scenario::empty(fleet) };
+    // Twelve loads can share an uplink that takes 17 s for each chunk.
+    let mut scenario = Scenario { seed, models, starved: ms(240_000), ..Scenario::empty(fleet) };
     let hosts = scenario.fleet.hosts();
     for model in 0..scenario.models.len() {
         let (start, spread) = (rng.f64() * 3.0, pick(rng, [0.0, 3.0]));

@@ -13,8 +13,8 @@ use crate::{
     world::{World, addr_of},
 };
 
-/// A host that can reach storage never goes this long without a chunk.
-const STARVED: Time = ms(60_000);
+/// A load fails only on what its own storage has done this lately.
+const FRESH: Time = ms(15_000);
 /// Long enough for everyone to have heard of a chunk, or of a host's recovery.
 const SETTLED: Time = ms(3000);
 
@@ -82,7 +82,7 @@ impl World<'_> {
 
     /// One node's trouble is its own, so a load may fail only on what its own host has seen.
     pub fn check_failure(&mut self, host: HostId, model: ModelId, failure: &Failure) {
-        let is_fresh = |(seen, at): &(Failure, Time)| seen == failure && self.agenda.now <= *at + STARVED / 4;
+        let is_fresh = |(seen, at): &(Failure, Time)| seen == failure && self.agenda.now <= *at + FRESH;
         if !self.hosts[host].copies[model].failures_seen.iter().any(is_fresh) {
             self.violate(
                 "promise 4",
@@ -202,7 +202,7 @@ impl World<'_> {
                     continue;
                 }
                 is_anyone_waiting = true;
-                if copy.progressed + STARVED < now {
+                if copy.progressed + self.scenario.starved < now {
                     self.violate("promise 4", self.explain_stall(id, model));
                 }
             }

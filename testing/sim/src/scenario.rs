@@ -20,6 +20,8 @@ pub struct Scenario {
     /// Loads start early, for an engine that takes so many bytes a second, in order. Only without [`Memory`].
     pub ingest: Option<f64>,
     pub script: Vec<(When, Step)>,
+    /// A host that can reach storage never goes this long without a chunk.
+    pub starved: Time,
 }
 
 /// Rates are bytes a second, each way.
@@ -187,6 +189,7 @@ impl Scenario {
             coded_size: 1.0,
             ingest: None,
             script: Vec::new(),
+            starved: Time::from_secs(60),
         }
     }
 

@@ -76,6 +76,10 @@ impl Liveness {
         self.heard
     }
 
+    pub fn has_heard(&self) -> bool {
+        self.has_heard
+    }
+
     pub fn round_trip(&self) -> Option<Time> {
         self.round_trip
     }

@@ -266,6 +266,11 @@ impl Head {
         if let Outcome::BadSource(failure) = outcome {
             return (!self.doubted.insert(chunk) || self.checked == Some(chunk)).then(|| failure.clone());
         }
+        // We gave it up ourselves. Planners take a failure for one of storage, and then use any domain's lenders.
+        if is_abandoned {
+            self.give_back(usize::MAX);
+            return None;
+        }
         // The chunk number is jitter enough to keep heads out of step.
         channel.backoff.fail(RETRY / 2 + RETRY * (chunk % 8) / 16, now);
         if self.failures() > 0 || self.permit.heads == 0 {

@@ -11,7 +11,7 @@ use crate::{
     lot, ms,
     talk::{Lines, LinkStats, Plan},
     timing::{DEAD, IDLE_BEAT, PROOF, STUCK},
-    transfer::{Downloader, Needs, Window},
+    transfer::{Downloader, Needs, Upstream, Window},
 };
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
@@ -232,9 +232,12 @@ impl Load {
 
     /// If faulty upstreams have stopped us, whether any of them is in our own domain.
     pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
-        let culprits = self.downloader.culprits(lines).map(|feed| feed.distance == 0);
-        let in_domain =
-            culprits.max().filter(|_| lines.waited_for_answer(self.stall_detector.progressed()) > STUCK)?;
+        let waited = lines.waited_for_answer(self.stall_detector.progressed());
+        // One that is still heard, and has spoilt nothing, may only be behind a queue.
+        let has_failed = |up: &Upstream| up.is_spoiling() || lines.is_silent(up.feed.from);
+        let culprits = self.downloader.culprits(lines);
+        let culprits = culprits.filter(|up| waited > if has_failed(up) { STUCK } else { STUCK * 2 });
+        let in_domain = culprits.map(|up| up.feed.distance == 0).max()?;
         self.stall_detector = StallDetector::new(lines.now);
         Some(in_domain)
     }

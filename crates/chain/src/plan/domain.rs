@@ -61,8 +61,9 @@ impl DomainPlanner {
         let mut returned = ChunkSet::default();
         if let Message::Report(report) = &message {
             returned.clone_from(&report.returned);
-            // The fleet planner holds a census only of what it takes us to have had.
-            self.credit(report.lost.common(&self.follower.state().trapped));
+            // The fleet planner holds a census only of what it takes us to have had. Another domain may have fetched
+            // these from us since it answered the last one.
+            self.credit(report.lost.clone());
         }
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
@@ -104,9 +105,9 @@ impl DomainPlanner {
         self.is_sought |= self.roster.present().any(|entry| !entry.state.is_bystander);
         self.is_dismissed |= !self.is_sought && lines.waited_for_answer(self.born) > DEAD;
         let roll_call = &self.roster.roll_call;
+        // Even an idle domain calls those who register late, since a census takes its word for what they hold.
         if self.is_sought
-            && (!(roll_call.is_over() && roll_call.is_complete())
-                || ((is_tick || self.roster.is_dirty) && self.want() != Want::Nothing))
+            && (!(roll_call.is_over() && roll_call.is_complete()) || is_tick || self.roster.is_dirty)
         {
             self.roster.call_roll(members, lines);
         }
@@ -271,8 +272,13 @@ impl DomainPlanner {
             self.roster.grants.pool.remove_all(&spent);
         }
         spent.add_all(&self.relief);
+        // The fleet planner may not have heard yet that a member is missing.
+        if !self.roster.is_whole(lines) {
+            spent.add_all(&self.roster.grants.pool);
+        }
         let grants = &mut self.roster.grants;
-        spent = spent.common(&self.roster.spent);
+        let unread = spent.without(&self.roster.spent).without(&grants.used);
+        spent.remove_all(&unread);
         spent.add_all(&grants.forgone());
         self.follower.news.spent.add_all(&spent.common(&grants.pool));
         grants.pool.remove_all(&spent);

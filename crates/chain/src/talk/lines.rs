@@ -49,6 +49,8 @@ pub struct Lines {
     failed: BTreeMap<Addr, Time>,
     /// When each planner, follower and candidate last spoke, and its round trip.
     heard: BTreeMap<Addr, (Time, Time)>,
+    /// When each last spoke on any line. Only silence on all of them is a failure.
+    spoke: BTreeMap<Addr, Time>,
     next_id: u64,
     conns: BTreeMap<ConnId, Conn>,
     pub actions: VecDeque<Action>,
@@ -86,6 +88,7 @@ impl Lines {
             round_trip,
             failed,
             heard,
+            spoke: BTreeMap::new(),
             next_id,
             conns,
             actions,
@@ -161,11 +164,17 @@ impl Lines {
     /// Whether one that we have been calling since then has failed. One that is merely far, or behind a queue, has had
     /// time to hear us and answer. If it keeps away for long all the same, then others cannot reach it.
     pub fn has_failed(&self, addr: Addr, since: Time, round_trip: Time) -> bool {
-        let (heard, known) = self.heard.get(&addr).copied().unwrap_or_default();
+        let (_, known) = self.heard.get(&addr).copied().unwrap_or_default();
+        let heard = self.spoke.get(&addr).copied().unwrap_or_default();
         let allowance = round_trip.max(known).max(self.round_trip()) * 8;
         self.is_proven_failed(addr, since)
             || self.waited(since.max(heard)) > PROOF + allowance
             || self.waited(since) > PENALTY * 3 / 4 + allowance
+    }
+
+    /// Whether it has said nothing on any line, for as long as promise 5 calls a failure.
+    pub fn is_silent(&self, addr: Addr) -> bool {
+        self.spoke.get(&addr).is_none_or(|&at| self.waited(at) > PROOF)
     }
 
     pub fn standing(&self) -> Standing {
@@ -292,6 +301,7 @@ impl Lines {
         {
             conn.peer.get_or_insert(peer);
         }
+        self.spoke.extend(conn.peer.map(|peer| (peer, self.now)));
         if let Some(peer) = conn.peer.filter(|_| conn.is_for_planning() || conn.twin.is_some()) {
             let (heard, round_trip) = self.heard.entry(peer).or_default();
             *heard = self.now;
@@ -334,12 +344,13 @@ impl Lines {
             self.round_trip = *all.select_nth_unstable(last / 2).1;
         }
         self.heard.retain(|_, (at, _)| self.now < *at + PENALTY * 2);
+        self.spoke.retain(|_, at| self.now < *at + PENALTY * 2);
         self.failed.retain(|_, at| self.now < *at + PENALTY * 2);
         let dead: Vec<_> = self
             .conns
             .keys()
             .copied()
-            .filter(|&id| self.overdue(id) + self.their_beat(id).min(IDLE_BEAT) > PROOF)
+            .filter(|&id| self.overdue(id) + self.their_beat(id).min(IDLE_BEAT) > self.patience(id))
             .collect();
         // We have listened on such a line all along, so its silence needs no allowance for a call to get through.
         for conn in dead
@@ -347,13 +358,19 @@ impl Lines {
             .map(|id| &self.conns[id])
             .filter(|conn| conn.is_for_planning() && conn.liveness.is_near() == Some(true))
         {
-            let is_silent =
-                |peer: &Addr| self.heard.get(peer).is_some_and(|&(at, _)| self.waited(at) > PROOF);
+            let is_silent = |peer: &Addr| self.heard.contains_key(peer) && self.is_silent(*peer);
             self.failed.extend(
                 conn.peer.filter(|peer| !self.is_jammed && is_silent(peer)).map(|peer| (peer, self.now)),
             );
         }
         self.inbox.extend(dead.into_iter().map(Event::Closed));
+    }
+
+    /// A new call to one who is heard on other lines is only held up in queues, and the next would be too.
+    fn patience(&self, id: ConnId) -> Time {
+        let conn = &self.conns[&id];
+        let is_held_up = !conn.liveness.has_heard() && conn.peer.is_some_and(|peer| !self.is_silent(peer));
+        if is_held_up { PROOF * 2 } else { PROOF }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -212,10 +212,8 @@ impl Downloader {
     }
 
     /// Those of them that stop us: the chain itself, or a standby that has what we lack and spoils it.
-    pub fn culprits(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
-        self.faulty(lines)
-            .filter(|upstream| upstream.is_primary() || upstream.is_spoiling())
-            .map(|upstream| upstream.feed)
+    pub fn culprits(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
+        self.faulty(lines).filter(|upstream| upstream.is_primary() || upstream.is_spoiling())
     }
 
     pub fn status(&self, traffic: &Traffic, now: Time) -> Vec<UpstreamStatus> {

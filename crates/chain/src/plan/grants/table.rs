@@ -17,6 +17,8 @@ pub struct GrantTable {
     pub pool: ChunkSet,
     /// Granted before any others.
     pub first: ChunkSet,
+    /// Chunks that landed under a grant. They were probably read, and a lender says so only later.
+    pub used: ChunkSet,
     readers: BTreeMap<Addr, Reader>,
     updated: Time,
 }
@@ -105,6 +107,8 @@ impl GrantTable {
     pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
         reader.landed += reader.granted.intersection_len(landed) as f64;
+        self.used.add_all(&reader.granted.common(landed));
+        self.used.add_all(&reader.forgone.common(landed));
         reader.granted.remove_all(landed);
         reader.forgone.remove_all(landed);
         reader.forgone.remove_all(returned);

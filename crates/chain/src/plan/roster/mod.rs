@@ -171,6 +171,8 @@ impl Roster {
         let count = self.chunk_count().unwrap_or(MAX_CHUNKS);
         self.grants.pool.remove_range(count..);
         if mem::take(&mut self.must_recount) {
+            // What was held needs a census even if it is granted too, since the grant may be given back.
+            self.lost.remove_all(&self.grants.granted());
             self.lost.add_all(&mem::take(&mut self.held));
             self.trapped.clear();
             for entry in self.entries.values().filter(|entry| entry.is_counted) {
@@ -180,7 +182,6 @@ impl Roster {
                 entry.count(&entry.state.restoring, &mut self.held);
             }
             self.lost.remove_all(&self.held);
-            self.lost.remove_all(&self.grants.granted());
             self.grants.pool.remove_all(&self.held);
         }
     }
