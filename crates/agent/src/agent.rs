@@ -102,7 +102,13 @@ impl Agent {
             slow_disk,
             config.restore_from_peers,
         ));
-        let rollouts = Arc::new(Rollouts::new(me.clone(), registry.clone(), loader.clone()));
+        let rollouts = Arc::new(Rollouts::new(
+            me.clone(),
+            registry.clone(),
+            store.clone(),
+            cache.clone(),
+            loader.clone(),
+        ));
         let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone());
         let resolver = Resolver {
             node: me.node.clone(),

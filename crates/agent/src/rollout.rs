@@ -7,41 +7,58 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use chainload_cache::{Placement, Priority};
+use chainload_cache::{Cache, Placement, Priority};
 use chainload_client::{
-    ModelRef, Refusal, RefusalKind, Tier,
+    CachedVersion, ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, Rollout, Staging, Targets},
 };
-use chainload_registry::{Registry, RegistryError};
+use chainload_registry::{NewRollout, Registry, RegistryError};
+use chainload_store::{Store, StoreError};
 use parking_lot::Mutex;
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 use crate::{
     loads::{Load, Loader},
+    manage::describe,
     refusal,
 };
 
 /// Well inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
+const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Rollouts {
     me: Member,
     registry: Registry,
+    store: Store,
+    cache: Cache,
     loader: Arc<Loader>,
     /// How far this node has come with each rollout that concerns it.
-    staging: Mutex<BTreeMap<String, Staging>>,
+    staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
 }
 
 impl Rollouts {
-    pub fn new(me: Member, registry: Registry, loader: Arc<Loader>) -> Self {
-        Self { me, registry, loader, staging: Mutex::default() }
+    pub fn new(me: Member, registry: Registry, store: Store, cache: Cache, loader: Arc<Loader>) -> Self {
+        Self { me, registry, store, cache, loader, staging: Mutex::default() }
     }
 
+    /// A copy counts as staged only while it is there.
     pub fn staging(&self) -> Vec<(String, Staging)> {
-        self.staging.lock().clone().into_iter().collect()
+        let all: Vec<_> = self.staging.lock().values().cloned().collect();
+        let versions = if all.is_empty() { Vec::new() } else { self.cache.manage().versions() };
+        let versions: Vec<_> = versions.into_iter().map(describe).collect();
+        let as_it_is = |(rollout, staging): (Rollout, _)| match staging {
+            Staging::Staged if !versions.iter().any(|copy| fulfils(copy, &rollout)) => {
+                let cause = "it was staged, but has been evicted since; prefetch it again, and pin it";
+                (rollout.id, Staging::Failed(refusal(&self.me, RefusalKind::Failed, &rollout.model, cause)))
+            }
+            staging => (rollout.id, staging),
+        };
+        all.into_iter().map(as_it_is).collect()
     }
 
     /// Starts and stops staging as the registry changes. Never returns.
@@ -51,10 +68,10 @@ impl Rollouts {
         loop {
             let wanted = changes.borrow_and_update().as_ref().map(decode).unwrap_or_default();
             let mut earlier = std::mem::take(&mut tasks);
-            for rollout in wanted.into_iter().filter(|it| is_live(it) && it.targets.include(&self.me)) {
+            for rollout in wanted.into_iter().filter(|it| it.targets.include(&self.me)) {
                 let id = rollout.id.clone();
                 let task = earlier.remove(&id).unwrap_or_else(|| {
-                    self.staging.lock().insert(id.clone(), Staging::Running);
+                    self.staging.lock().insert(id.clone(), (rollout.clone(), Staging::Running));
                     AbortOnDropHandle::new(tokio::spawn(self.clone().stage(rollout)))
                 });
                 tasks.insert(id, task);
@@ -67,10 +84,8 @@ impl Rollouts {
 
     async fn stage(self: Arc<Self>, rollout: Rollout) {
         let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
-        let left = Duration::from_secs(rollout.expires_unix_seconds.saturating_sub(unix_seconds()));
         let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
-        let expired = |_| Err(refusal(&self.me, RefusalKind::Failed, &rollout.model, "the rollout expired"));
-        let staging = match timeout(left, load.ahead_of_readers(placement)).await.unwrap_or_else(expired) {
+        let staging = match load.ahead_of_readers(placement).await {
             Ok(()) => {
                 info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
                 Staging::Staged
@@ -80,7 +95,7 @@ impl Rollouts {
                 Staging::Failed(refusal)
             }
         };
-        self.staging.lock().insert(rollout.id, staging);
+        self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
     }
 
     pub async fn start(
@@ -103,35 +118,55 @@ impl Rollouts {
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
         let new = Rollout { id, model, tier, targets, expires_unix_seconds };
-        let publish = async {
-            // Listed first, so that two rollouts started at once cannot delete each other.
-            let earlier = decode(&self.registry.list_rollouts().await?);
-            self.registry.put_rollout(&new.id, &serde_json::json!(new)).await?;
-            for old in earlier {
-                let is_replaced =
-                    (&old.model.name, old.tier, &old.targets) == (&new.model.name, new.tier, &new.targets);
-                if is_replaced || !is_live(&old) {
-                    self.registry.delete_rollout(&old.id).await?;
-                }
-            }
-            Ok(())
+        let replaces = |old: &Rollout| {
+            (&old.model.name, old.tier, &old.targets) == (&new.model.name, new.tier, &new.targets)
         };
-        publish.await.map_err(|error| self.registry_refusal(&new.model, &error))?;
+        let refuse = |error| self.registry_refusal(&new.model, &error);
+        if let Some(trouble) = self.check_published(&new.model).await? {
+            // Other nodes may be able to read storage, so this one's trouble stops only what could do harm.
+            let earlier = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
+            if let Some(old) = earlier.iter().find(|old| replaces(old) && old.model != new.model) {
+                let cause = format!(
+                    "storage cannot confirm that it is published ({trouble}), so it does not replace the rollout \
+                     of {}; ask another node, or cancel that one first",
+                    old.model.short()
+                );
+                return Err(refusal(&self.me, RefusalKind::Failed, &new.model, cause));
+            }
+        }
+        let wish = NewRollout {
+            id: &new.id,
+            value: &serde_json::json!(new),
+            lifetime: Duration::from_secs(lifetime_seconds),
+            replaces: &|old| Rollout::deserialize(old).is_ok_and(|old| replaces(&old)),
+        };
+        self.registry.start_rollout(wish).await.map_err(refuse)?;
         Ok(new)
     }
 
+    /// A manifest has no name, and outlasts its version's withdrawal. Returns why storage cannot tell, if so.
+    async fn check_published(&self, model: &ModelRef) -> Result<Option<String>, Refusal> {
+        match timeout(RECORD_TIMEOUT, self.store.locate(model)).await {
+            Ok(Ok(_)) => Ok(None),
+            Ok(Err(StoreError::UnknownVersion(_))) => {
+                let cause = "it is not published under this name; `chainload versions` lists what is";
+                Err(refusal(&self.me, RefusalKind::UnknownVersion, model, cause))
+            }
+            Ok(Err(error)) => Ok(Some(error.to_string())),
+            Err(_) => Ok(Some("it does not answer".into())),
+        }
+    }
+
     pub async fn cancel(&self, model: &ModelRef) -> Result<(), Refusal> {
-        let refuse = |error| self.registry_refusal(model, &error);
-        let mut rollouts = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
-        rollouts.retain(|rollout| rollout.model == *model);
-        if rollouts.is_empty() {
-            let cause = "it has no rollout; `chainload status` lists those that there are";
-            return Err(refusal(&self.me, RefusalKind::BadRequest, model, cause));
+        let is_meant = |value: &Value| Rollout::deserialize(value).is_ok_and(|it| it.model == *model);
+        match self.registry.cancel_rollouts(&is_meant).await {
+            Ok(0) => {
+                let cause = "it has no rollout; `chainload status` lists those that there are";
+                Err(refusal(&self.me, RefusalKind::BadRequest, model, cause))
+            }
+            Ok(_) => Ok(()),
+            Err(error) => Err(self.registry_refusal(model, &error)),
         }
-        for rollout in rollouts {
-            self.registry.delete_rollout(&rollout.id).await.map_err(refuse)?;
-        }
-        Ok(())
     }
 
     fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {
@@ -139,17 +174,20 @@ impl Rollouts {
     }
 }
 
-pub async fn list_live(registry: &Registry) -> Result<Vec<Rollout>, RegistryError> {
-    Ok(decode(&registry.list_rollouts().await?).into_iter().filter(is_live).collect())
+/// A version that has moved up from RAM to the accelerator is as good.
+fn fulfils(copy: &CachedVersion, rollout: &Rollout) -> bool {
+    let is_all_in = |tier| copy.tiers.get(&tier).copied().unwrap_or(0) >= copy.total_bytes;
+    copy.model.digest == rollout.model.digest
+        && match rollout.tier {
+            None | Some(Tier::Ram) => copy.ready,
+            Some(Tier::Accel) => copy.ready && is_all_in(Tier::Accel),
+            Some(Tier::Disk) => is_all_in(Tier::Disk),
+        }
 }
 
 /// Leaves out what it cannot read, which a later release may have written.
-fn decode(rollouts: &chainload_registry::Rollouts) -> Vec<Rollout> {
+pub fn decode(rollouts: &chainload_registry::Rollouts) -> Vec<Rollout> {
     rollouts.values().filter_map(|value| Rollout::deserialize(value).ok()).collect()
-}
-
-fn is_live(rollout: &Rollout) -> bool {
-    rollout.expires_unix_seconds > unix_seconds()
 }
 
 fn unix_seconds() -> u64 {

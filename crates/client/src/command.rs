@@ -33,6 +33,6 @@ pub struct Report {
     pub outcomes: Vec<(Member, Outcome)>,
     /// Those that stage this version on any of these nodes.
     pub rollouts: Vec<Rollout>,
-    /// If the registry is unreachable, only the members that the asked agent remembers were told.
+    /// Why this may have reached only part of the fleet.
     pub registry_error: Option<String>,
 }

@@ -13,14 +13,17 @@ pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
     /// Members that did not answer in time.
     pub silent: Vec<Member>,
+    /// Members whose registration has run out. Those that answer are alive, but hear of no rollout.
+    #[serde(default)]
+    pub lapsed: Vec<Member>,
     /// Members that turned a caller away, as for having another secret, and why. Some are among the silent.
     pub refusals: Vec<(SocketAddr, String)>,
     pub rollouts: Vec<Rollout>,
-    /// If the registry is unreachable, only the members that the asked agent remembers appear.
+    /// Why this may be only part of the fleet.
     pub registry_error: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub node: String,
     pub domain: String,
@@ -120,7 +123,7 @@ pub struct Rollout {
     /// `None` is the best memory tier with room.
     pub tier: Option<Tier>,
     pub targets: Targets,
-    /// Nodes that join after this no longer stage it.
+    /// By the clock of the agent that started it. etcd ends it by a lease instead.
     pub expires_unix_seconds: u64,
 }
 

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! The kernel drops a lock however its process dies, so there are no leases to renew. The files are
-//! tiny and local, and are read on the caller's thread.
+//! tiny and local, and are read on the caller's thread. Writes that must be synced are not made there.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -26,6 +26,7 @@ use tokio::{
 use crate::{
     Peer, RegistryError, Rollouts, View, escape,
     publisher::{Reporter, Term},
+    rollouts::{Choice, NewRollout, has_expired},
     unescape,
 };
 
@@ -86,16 +87,19 @@ impl Directory {
 
     /// Returns how many entries it read.
     fn poll(&self, me: &Peer, places: &mut Places, reporter: &Reporter) -> Result<usize, RegistryError> {
-        let view = self.look(me, places).map_err(|cause| self.error(cause))?;
+        let view = self.look(me, places, reporter).map_err(|cause| self.error(cause))?;
         let entries = view.members.len() + view.seats.len();
         reporter.listed(view, places.term);
         reporter.set_rollouts(self.rollouts()?);
         Ok(entries)
     }
 
-    fn look(&self, me: &Peer, places: &mut Places) -> io::Result<View> {
+    fn look(&self, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<View> {
         let (domain, seats) = (self.root.join("members").join(escape(&me.domain)), self.root.join("seats"));
         if !places.member.as_ref().is_some_and(Entry::exists) {
+            if places.member.is_some() {
+                reporter.forgotten();
+            }
             places.term.entry += 1;
             places.member = Some(Entry::add(&domain, me)?);
         }
@@ -117,31 +121,55 @@ impl Directory {
     }
 
     pub fn rollouts(&self) -> Result<Rollouts, RegistryError> {
-        let paths = paths_in(&self.root.join("rollouts")).map_err(|cause| self.error(cause))?;
-        let read = |path: &PathBuf| {
-            Some((unescape(path.file_name()?.to_str()?), serde_json::from_slice(&fs::read(path).ok()?).ok()?))
-        };
-        Ok(paths.iter().filter_map(read).collect())
+        let mut rollouts = read_rollouts(&self.root.join("rollouts")).map_err(|cause| self.error(cause))?;
+        rollouts.retain(|_, rollout| !has_expired(rollout));
+        Ok(rollouts)
     }
 
-    pub fn put_rollout(&self, id: &str, value: &serde_json::Value) -> Result<(), RegistryError> {
-        let folder = self.root.join("rollouts");
-        let put = || {
-            let (draft, mut file) = new_draft(&folder)?;
-            file.write_all(value.to_string().as_bytes())?;
+    pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {
+        // Listed first, so that two rollouts started at once cannot delete each other.
+        let mut ended = new.make_room(&self.rollouts()?)?;
+        let (name, json) = (escape(new.id), new.value.to_string());
+        self.change_rollouts(move |folder| {
+            ended.extend(read_rollouts(folder)?.into_iter().filter(|it| has_expired(&it.1)).map(|it| it.0));
+            let (draft, mut file) = new_draft(folder)?;
+            file.write_all(json.as_bytes())?;
             file.sync_all()?;
-            fs::rename(draft, folder.join(escape(id)))?;
-            File::open(&folder)?.sync_all()
-        };
-        put().map_err(|cause| self.error(cause))
+            fs::rename(draft, folder.join(name))?;
+            // The new one must be there before the old ones are not.
+            File::open(folder)?.sync_all()?;
+            remove_rollouts(folder, &ended)
+        })
+        .await
     }
 
-    pub fn delete_rollout(&self, id: &str) -> Result<bool, RegistryError> {
-        match fs::remove_file(self.root.join("rollouts").join(escape(id))) {
-            Ok(()) => Ok(true),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
-            Err(cause) => Err(self.error(cause)),
-        }
+    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
+        let ids: Vec<_> = self.rollouts()?.into_iter().filter(|it| chosen(&it.1)).map(|it| it.0).collect();
+        self.change_rollouts(move |folder| remove_rollouts(folder, &ids).map(|()| ids.len())).await
+    }
+
+    /// Returns once the change would outlast a power cut, as would the folders that lead to it.
+    async fn change_rollouts<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, RegistryError> {
+        let folder = self.root.join("rollouts");
+        let durably = move || {
+            fs::create_dir_all(&folder)?;
+            let outcome = change(&folder)?;
+            let (folder, device) = (folder.canonicalize()?, folder.metadata()?.dev());
+            // We cannot have made one that we cannot open.
+            for dir in folder.ancestors().enumerate().map(|(level, dir)| (level, File::open(dir))) {
+                match dir {
+                    (_, Ok(dir)) if dir.metadata()?.dev() == device => dir.sync_all()?,
+                    (0, Err(error)) => return Err(error),
+                    _ => break,
+                }
+            }
+            Ok(outcome)
+        };
+        let outcome = tokio::task::spawn_blocking(durably).await.unwrap_or_else(|error| Err(error.into()));
+        outcome.map_err(|cause| self.error(cause))
     }
 
     fn error(&self, cause: io::Error) -> RegistryError {
@@ -177,6 +205,29 @@ impl Entry {
     fn exists(&self) -> bool {
         self.0.metadata().is_ok_and(|meta| meta.nlink() > 0)
     }
+}
+
+/// Expired ones too. What does not parse is passed over.
+fn read_rollouts(folder: &Path) -> io::Result<Rollouts> {
+    let mut rollouts = Rollouts::new();
+    for path in paths_in(folder)? {
+        let json = match fs::read(&path) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::IsADirectory) => {
+                continue;
+            }
+            other => other?,
+        };
+        let id = path.file_name().and_then(|name| name.to_str()).map(unescape);
+        rollouts.extend(id.zip(serde_json::from_slice(&json).ok()));
+    }
+    Ok(rollouts)
+}
+
+fn remove_rollouts(folder: &Path, ids: &[String]) -> io::Result<()> {
+    ids.iter().try_for_each(|id| match fs::remove_file(folder.join(escape(id))) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other,
+    })
 }
 
 /// The `limit` most senior live peers in a folder.

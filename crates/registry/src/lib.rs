@@ -9,10 +9,14 @@ mod directory;
 mod etcd;
 mod memory;
 mod publisher;
+mod rollouts;
+mod roster;
 
-use std::{collections::BTreeMap, io, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 pub use etcd::{EtcdConfig, EtcdLogin};
+pub use rollouts::{Choice, NewRollout, Rollouts};
+pub use roster::Roster;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -41,9 +45,6 @@ pub struct View {
     /// only the councils: the fleet's, and then those of their own sites.
     pub seats: Vec<Peer>,
 }
-
-/// Wanted rollouts by id. The registry does not look inside them.
-pub type Rollouts = BTreeMap<String, serde_json::Value>;
 
 #[derive(Clone, Debug)]
 pub struct RegistryConfig {
@@ -144,15 +145,37 @@ impl Registry {
         self.0.reporter.was_lately_forgotten()
     }
 
-    /// The whole fleet: by domain, then by seniority. This is for people; it grows with the fleet.
-    pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
-        let mut members = match &self.0.service {
-            Service::Etcd(etcd) => etcd.all_members().await?,
-            Service::Directory(directory) => directory.all_members()?,
-            Service::Alone => vec![self.0.me.clone()],
+    /// The whole fleet. This is for people; it grows with the fleet.
+    pub async fn roster(&self) -> Result<Roster, RegistryError> {
+        let only = |registered, rollouts| Roster { registered, rollouts, ..Roster::default() };
+        let mut roster = match &self.0.service {
+            Service::Etcd(etcd) => etcd.roster().await?,
+            // The kernel keeps these entries, so none lapses while its agent lives.
+            Service::Directory(directory) => only(directory.all_members()?, directory.rollouts()?),
+            Service::Alone => only(vec![self.0.me.clone()], self.list_rollouts().await?),
         };
-        members.sort_by(|a, b| a.domain.cmp(&b.domain));
-        Ok(members)
+        roster.registered.sort_by(|a, b| a.domain.cmp(&b.domain));
+        Ok(roster)
+    }
+
+    /// Those who are registered: by domain, then by seniority.
+    pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
+        Ok(self.roster().await?.registered)
+    }
+
+    /// The peers that this agent knows without asking, which a registry that was emptied may have forgotten.
+    pub fn known_peers(&self) -> Vec<Peer> {
+        let view = self.0.view.borrow();
+        let views = view.iter().chain(self.0.reporter.lately_remembered());
+        views.flat_map(|view| view.members.iter().chain(&view.seats)).cloned().collect()
+    }
+
+    /// Takes [former](Roster::former) members off the roster.
+    pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.strike(gone).await,
+            Service::Directory(_) | Service::Alone => Ok(()),
+        }
     }
 
     /// `None` until the registry has answered. The last value stands while it is down.
@@ -169,27 +192,40 @@ impl Registry {
         }
     }
 
-    pub async fn put_rollout(&self, id: &str, value: &serde_json::Value) -> Result<(), RegistryError> {
-        check_label("a rollout's id", id)?;
+    pub async fn start_rollout(&self, new: NewRollout<'_>) -> Result<(), RegistryError> {
+        check_label("a rollout's id", new.id)?;
         match &self.0.service {
-            Service::Etcd(etcd) => etcd.put_rollout(id, value).await?,
-            Service::Directory(directory) => directory.put_rollout(id, value)?,
-            Service::Alone => self.0.reporter.rollouts().send_modify(|rollouts| {
-                rollouts.get_or_insert_default().insert(id.to_owned(), value.clone());
-            }),
+            Service::Etcd(etcd) => etcd.start_rollout(&new).await?,
+            Service::Directory(directory) => directory.start_rollout(&new).await?,
+            Service::Alone => {
+                let mut rollouts = self.list_rollouts().await?;
+                new.make_room(&rollouts)?.iter().for_each(|id| _ = rollouts.remove(id));
+                rollouts.insert(new.id.to_owned(), new.value.clone());
+                self.0.reporter.set_rollouts(rollouts);
+            }
         }
+        // An agent alone has no other way to end it, and etcd starts every lease afresh when it elects a leader.
+        let (inner, value, lifetime) = (Arc::downgrade(&self.0), new.value.clone(), new.lifetime);
+        tokio::spawn(async move {
+            tokio::time::sleep(lifetime).await;
+            let Some(registry) = inner.upgrade().map(Self) else { return };
+            if registry.watch_rollouts().borrow().iter().flatten().any(|(_, other)| *other == value) {
+                _ = registry.cancel_rollouts(&|other| *other == value).await;
+            }
+        });
         Ok(())
     }
 
-    /// Returns whether there was such a rollout.
-    pub async fn delete_rollout(&self, id: &str) -> Result<bool, RegistryError> {
-        check_label("a rollout's id", id)?;
+    /// Returns how many there were.
+    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
         match &self.0.service {
-            Service::Etcd(etcd) => etcd.delete_rollout(id).await,
-            Service::Directory(directory) => directory.delete_rollout(id),
+            Service::Etcd(etcd) => etcd.cancel_rollouts(chosen).await,
+            Service::Directory(directory) => directory.cancel_rollouts(chosen).await,
             Service::Alone => {
-                let remove = |all: &mut Option<Rollouts>| all.get_or_insert_default().remove(id).is_some();
-                Ok(self.0.reporter.rollouts().send_if_modified(remove))
+                let mut rollouts = self.list_rollouts().await?;
+                let cancelled = rollouts.extract_if(.., |_, rollout| chosen(rollout)).count();
+                self.0.reporter.set_rollouts(rollouts);
+                Ok(cancelled)
             }
         }
     }
@@ -201,7 +237,7 @@ impl Registry {
         }
         self.0.reporter.failed();
         if let Service::Etcd(etcd) = &self.0.service {
-            etcd.leave().await;
+            etcd.leave(&self.0.me).await;
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct Reporter {
     current: Arc<AtomicBool>,
     /// When we last found that the registry had dropped us.
     forgotten: watch::Sender<Option<Instant>>,
+    /// The peers of our last life, and until when they may be slower to register than we were.
+    remembered: Arc<(View, Instant)>,
 }
 
 enum Report {
@@ -61,9 +63,10 @@ pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver
     if let Some(dir) = state_dir {
         tokio::spawn(memory::keep(dir, view.clone()));
     }
-    tokio::spawn(run(Publisher::new(me, remembered, Instant::now()), inbox, views));
+    tokio::spawn(run(Publisher::new(me, remembered.clone(), Instant::now()), inbox, views));
+    let remembered = Arc::new((remembered.unwrap_or_default(), Instant::now() + LINGER));
     let (rollouts, current, forgotten) = Default::default();
-    (Reporter { reports, rollouts, current, forgotten }, view)
+    (Reporter { reports, rollouts, current, forgotten, remembered }, view)
 }
 
 async fn run(
@@ -107,6 +110,11 @@ impl Reporter {
 
     pub fn was_lately_forgotten(&self) -> bool {
         self.forgotten.borrow().is_some_and(|at| at.elapsed() < LINGER)
+    }
+
+    pub fn lately_remembered(&self) -> Option<&View> {
+        let (view, until) = &*self.remembered;
+        (Instant::now() < *until).then_some(view)
     }
 
     pub fn listed(&self, view: View, term: Term) {
@@ -201,8 +209,11 @@ impl Publisher {
     fn view(&self) -> Option<View> {
         let listed = self.listed.as_ref()?;
         let me = &self.me;
-        // An entry with our name or our address is us, or is left from an earlier life.
-        let is_me = |peer: &Peer| peer.domain == me.domain && (peer.node == me.node || peer.addr == me.addr);
+        // An entry with our name or our address is us, or is left from an earlier life, unless both are listed.
+        let is_namesake = |peer: &Peer| listed.members.contains(me) && listed.members.contains(peer);
+        let is_me = |peer: &Peer| {
+            peer.domain == me.domain && (peer.addr == me.addr || (peer.node == me.node && !is_namesake(peer)))
+        };
         let tidy = |lists: [&[Peer]; 3]| {
             let mut seen = HashSet::new();
             let peers = lists.into_iter().flatten().map(|peer| if is_me(peer) { me } else { peer });

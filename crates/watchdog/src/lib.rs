@@ -4,12 +4,15 @@
 //! holds nothing that others need, and can be left behind. Until the stuck calls come back, further
 //! ones fail at once, and the caller gets its bytes elsewhere.
 
+mod errand;
+
 use std::{
     sync::mpsc::{self, RecvTimeoutError, TryRecvError},
     thread,
     time::{Duration, Instant},
 };
 
+pub use errand::{Errand, look_up};
 use parking_lot::Mutex;
 
 /// An irreplaceable device that is only slow gets up to this many times the usual patience.

@@ -1,7 +1,7 @@
 //! Whether this agent can find its peers, and whether they let it in.
 
 use chainload_client::doctor::Finding;
-use chainload_registry::{Backend, Peer};
+use chainload_registry::{Backend, Peer, Roster};
 use chainload_wire::WireError;
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -26,13 +26,13 @@ pub async fn examine(doctor: &Doctor) -> Report {
             "check --etcd and its credentials; meanwhile only remembered peers are used",
         )
     };
-    let (finding, members) = match timeout(CHECK_TIMEOUT, doctor.registry.all_members()).await {
+    // An agent that has just started is still registering.
+    _ = timeout(CHECK_TIMEOUT / 2, doctor.registry.view().wait_for(Option::is_some)).await;
+    let (finding, members) = match timeout(CHECK_TIMEOUT, doctor.registry.roster()).await {
         _ if matches!(doctor.config.registry, Backend::Alone) => {
             (Finding::warn(check, "this agent works alone", "give --etcd, to share loads with a fleet"), None)
         }
-        Ok(Ok(members)) => {
-            (Finding::ok(check, format!("the registry lists {} agents", members.len())), Some(members))
-        }
+        Ok(Ok(roster)) => (judge_roster(check, &roster, doctor), Some(roster.registered)),
         Ok(Err(error)) => (lost(error.to_string()), None),
         Err(_) => (lost("it does not answer".to_owned()), None),
     };
@@ -62,6 +62,25 @@ pub async fn examine(doctor: &Doctor) -> Report {
         ));
     }
     Report { findings, nodes: peers.len() as u64 + 1 }
+}
+
+fn judge_roster(check: &str, roster: &Roster, doctor: &Doctor) -> Finding {
+    let (me, listed) = (&doctor.me, format!("the registry lists {} agents", roster.registered.len()));
+    let mut named_so =
+        roster.registered.iter().filter(|peer| (&peer.node, &peer.domain) == (&me.node, &me.domain));
+    if let Some(alarm) = &roster.alarm {
+        Finding::fail(check, alarm.clone(), "compact and defragment etcd, then disarm the alarm")
+    } else if let Some((a, b)) = roster.shared_addresses().first() {
+        let found = format!("{} and {} have both registered {}", a.node, b.node, a.addr);
+        Finding::fail(check, found, "give each agent its own --listen or --advertise")
+    } else if !doctor.registry.is_connected() || !named_so.clone().any(|peer| peer.addr == me.addr) {
+        Finding::fail(check, format!("{listed}, but this one is not following it"), "see this agent's log")
+    } else if let Some(namesake) = named_so.find(|peer| peer.addr != me.addr) {
+        let found = format!("the agent at {} has this node's name too", namesake.addr);
+        Finding::warn(check, found, "give each its own --node")
+    } else {
+        Finding::ok(check, listed)
+    }
 }
 
 /// One peer in trouble is that peer's problem. If all of them fail, it is ours.

@@ -2,7 +2,7 @@
 //! Status goes through a delegate and tries another if that one is silent, but a delegate that was only
 //! paused would repeat a command long after the operator had moved on.
 
-use std::{net::SocketAddr, time::Duration};
+use std::time::Duration;
 
 use chainload_cache::ManageError;
 use chainload_client::{
@@ -38,35 +38,42 @@ pub struct Commander {
 
 impl Commander {
     pub async fn command(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
-        let mut fleet = Fleet::find(&self.me, &self.registry, targets).await;
-        if fleet.registry_error.is_none() && (!fleet.lists_me || self.registry.was_lately_forgotten()) {
-            fleet.registry_error = Some("agents may still be registering; allow them 30 s".into());
-        }
+        let mut fleet = Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         fleet.rollouts.retain(|rollout| {
             rollout.model.digest == model.digest && fleet.members.iter().any(|it| rollout.targets.include(it))
         });
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
         let commands = stream::iter(fleet.members).map(|member| async move {
-            let outcome = self.tell(member.addr, action, model).await;
+            let outcome = self.tell(&member, action, model).await;
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
         let outcomes = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
-        Report { outcomes, rollouts: fleet.rollouts, registry_error: fleet.registry_error }
+        Report { outcomes, rollouts: fleet.rollouts, registry_error: fleet.doubt }
     }
 
     /// A peer's word is enough, since only an administrator of its node can have made it ask.
-    pub(super) async fn obey_peer(&self, action: Action, model: &ModelRef) -> Outcome {
+    pub(super) async fn obey_peer(
+        &self,
+        action: Action,
+        model: &ModelRef,
+        node: &str,
+        domain: &str,
+    ) -> Outcome {
         if !self.security.authenticates() {
             return Outcome::Failed("an --insecure agent takes no commands from the network".into());
+        }
+        if (node, domain) != (&self.me.node, &self.me.domain) {
+            return Outcome::Failed(format!("its address leads to {} in {}", self.me.node, self.me.domain));
         }
         self.obey(action, model).await
     }
 
-    async fn tell(&self, addr: SocketAddr, action: Action, model: &ModelRef) -> Option<Outcome> {
-        if addr == self.me.addr {
+    async fn tell(&self, member: &Member, action: Action, model: &ModelRef) -> Option<Outcome> {
+        if *member == self.me {
             return Some(self.obey(action, model).await);
         }
-        let question = Question::Command(action, model.clone()).encode();
+        let Member { node, domain, addr } = member.clone();
+        let question = Question::Command { action, model: model.clone(), node, domain }.encode();
         let call = || timeout(PICK_UP_TIMEOUT, self.relay.ask(addr, question.clone()));
         let answer = match call().await {
             Ok(Ok(answer)) => answer,

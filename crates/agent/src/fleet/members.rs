@@ -1,45 +1,104 @@
-//! Which agents a request to the fleet concerns.
+//! Who the fleet is. Every request to many agents gets its answer here, along with any reason to doubt it.
 
 use std::{collections::HashSet, time::Duration};
 
 use chainload_client::status::{Member, Rollout, Targets};
-use chainload_registry::{Peer, Registry};
-use futures::future::join;
+use chainload_registry::{Peer, Registry, Roster};
+use chainload_relay::Relay;
+use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
+use super::question::{MAX_QUESTIONS_AT_ONCE, Question};
 use crate::rollout;
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// For an agent that is probably gone.
+const HAIL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Some of the fleet, as far as this agent can tell.
 pub struct Fleet {
     pub members: Vec<Member>,
+    /// Those of the members that are not registered.
+    pub lapsed: Vec<Member>,
     pub rollouts: Vec<Rollout>,
-    pub registry_error: Option<String>,
-    /// If the registry lacks this agent, it may lack others.
-    pub lists_me: bool,
+    /// Why there may be live agents that are not among the members.
+    pub doubt: Option<String>,
 }
 
 impl Fleet {
-    pub async fn find(me: &Member, registry: &Registry, targets: &Targets) -> Self {
-        let listing =
-            timeout(REGISTRY_TIMEOUT, join(registry.all_members(), rollout::list_live(registry))).await;
-        let listing = match listing {
-            Ok((Ok(peers), Ok(rollouts))) => Ok((peers, rollouts)),
-            Ok((Err(error), _) | (_, Err(error))) => Err(error.to_string()),
-            Err(_) => Err("the registry does not answer".into()),
+    pub async fn find(me: &Member, registry: &Registry, relay: &Relay, targets: &Targets) -> Self {
+        // Before the listing, so that a newcomer is not taken for one whom the registry has lost.
+        let known = registry.known_peers();
+        let roster = match timeout(REGISTRY_TIMEOUT, registry.roster()).await {
+            Ok(Ok(roster)) => roster,
+            Ok(Err(error)) => return Self::remembered(me, registry, targets, error.to_string()),
+            Err(_) => return Self::remembered(me, registry, targets, "the registry does not answer".into()),
         };
-        let registry_error = listing.as_ref().err().cloned();
-        let (peers, rollouts) = listing.unwrap_or_else(|_| {
-            let view = registry.view().borrow().clone().unwrap_or_default();
-            ([view.members, view.seats].concat(), Vec::new())
-        });
+        let listed: HashSet<_> =
+            roster.registered.iter().chain(&roster.lapsed).chain(&roster.former).collect();
+        let unlisted = known.iter().filter(|peer| !listed.contains(peer));
+        let mut unsure: HashSet<_> = roster.former.iter().chain(unlisted).collect();
+        unsure.retain(|peer| targets.include(&member(peer)) && member(peer) != *me);
+        let alive = hail(relay, unsure.iter().copied().cloned().collect()).await;
 
-        let lists_me = peers.iter().any(|peer| peer.addr == me.addr);
-        let mut seen = HashSet::new();
-        let members = peers.into_iter().map(|Peer { node, domain, addr }| Member { node, domain, addr });
-        let mut members: Vec<_> = [me.clone()].into_iter().chain(members).collect();
-        members.retain(|member| targets.include(member) && seen.insert(member.addr));
-        Self { members, rollouts, registry_error, lists_me }
+        let is_lost = !roster.registered.iter().any(|peer| member(peer) == *me)
+            || registry.was_lately_forgotten()
+            || alive.iter().any(|peer| !listed.contains(peer));
+        let doubt = doubt(&roster, targets, is_lost);
+        let gone = roster.former.iter().filter(|peer| unsure.contains(peer) && !alive.contains(peer));
+        let gone: Vec<_> = gone.cloned().collect();
+        if doubt.is_none() && !gone.is_empty() {
+            let registry = registry.clone();
+            tokio::spawn(async move { registry.strike(&gone).await });
+        }
+
+        let lapsed = || roster.lapsed.iter().chain(&alive).map(member);
+        let members = [me.clone()].into_iter().chain(roster.registered.iter().map(member)).chain(lapsed());
+        Self {
+            members: among(targets, members),
+            lapsed: among(targets, lapsed()),
+            rollouts: rollout::decode(&roster.rollouts),
+            doubt,
+        }
     }
+
+    fn remembered(me: &Member, registry: &Registry, targets: &Targets, doubt: String) -> Self {
+        let view = registry.view().borrow().clone().unwrap_or_default();
+        let members = [me.clone()].into_iter().chain(view.members.iter().chain(&view.seats).map(member));
+        Self {
+            members: among(targets, members),
+            lapsed: Vec::new(),
+            rollouts: Vec::new(),
+            doubt: Some(doubt),
+        }
+    }
+}
+
+/// `is_lost` if the registry has lost track of one live agent, and so perhaps of others.
+fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
+    let is_meant = |(a, b): &(&Peer, &Peer)| targets.include(&member(a)) || targets.include(&member(b));
+    let clash = roster.shared_addresses().into_iter().find(is_meant).map(|(a, b)| {
+        format!("{} and {} have both registered {}; give each its own --listen", a.node, b.node, a.addr)
+    });
+    let returning = is_lost.then(|| "agents may still be registering; allow them 30 s".into());
+    roster.alarm.clone().or(clash).or(returning)
+}
+
+/// Those who answer to their own name, at their address.
+async fn hail(relay: &Relay, peers: Vec<Peer>) -> HashSet<Peer> {
+    let calls = stream::iter(peers).map(|peer| async move {
+        let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
+        let answer = timeout(HAIL_TIMEOUT, call).await.ok()?.ok()?;
+        (serde_json::from_slice::<Member>(&answer).ok()? == member(&peer)).then_some(peer)
+    });
+    calls.buffer_unordered(MAX_QUESTIONS_AT_ONCE).filter_map(std::future::ready).collect().await
+}
+
+fn among(targets: &Targets, members: impl Iterator<Item = Member>) -> Vec<Member> {
+    let mut seen = HashSet::new();
+    members.filter(|member| targets.include(member) && seen.insert(member.clone())).collect()
+}
+
+fn member(peer: &Peer) -> Member {
+    Member { node: peer.node.clone(), domain: peer.domain.clone(), addr: peer.addr }
 }

@@ -19,9 +19,11 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
                 Ok(Question::Status { others, with_versions }) => {
                     surveyor.answer_peer(others, with_versions).await
                 }
-                Ok(Question::Command(action, model)) => {
-                    serde_json::to_vec(&commander.obey_peer(action, &model).await).expect("it is plain data")
+                Ok(Question::Command { action, model, node, domain }) => {
+                    let outcome = commander.obey_peer(action, &model, &node, &domain).await;
+                    serde_json::to_vec(&outcome).expect("it is plain data")
                 }
+                Ok(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),
                 Err(_) => Vec::new(),
             }
         }

@@ -11,8 +11,10 @@ pub const MAX_QUESTIONS_AT_ONCE: usize = 1024;
 pub enum Question {
     /// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
     Status { others: Vec<SocketAddr>, with_versions: bool },
-    /// Answered with an `Outcome`, in JSON.
-    Command(Action, ModelRef),
+    /// Answered with an `Outcome`, in JSON. It names its node, since another may have taken the address.
+    Command { action: Action, model: ModelRef, node: String, domain: String },
+    /// Answered with the asked agent's `Member`, in JSON.
+    Identity,
 }
 
 impl Question {

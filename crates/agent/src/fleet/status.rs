@@ -51,9 +51,9 @@ pub struct Surveyor {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
-        let Fleet { members, rollouts, registry_error, .. } =
-            Fleet::find(&self.me, &self.registry, targets).await;
-        let mut status = FleetStatus { rollouts, registry_error, ..FleetStatus::default() };
+        let Fleet { members, lapsed, rollouts, doubt } =
+            Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
+        let mut status = FleetStatus { lapsed, rollouts, registry_error: doubt, ..FleetStatus::default() };
         let asked: HashSet<_> = members.iter().map(|member| member.addr).collect();
         let mut domains = BTreeMap::<_, Vec<_>>::new();
         for member in &members {
@@ -62,10 +62,11 @@ impl Surveyor {
         let groups = domains.values().flat_map(|addrs| addrs.chunks(MAX_NODES_PER_DELEGATE));
         let questions: Vec<_> = groups.map(|group| self.ask_group(group, with_versions)).collect();
         status.nodes = stream::iter(questions).buffer_unordered(MAX_QUESTIONS_AT_ONCE).concat().await;
+        // An address may lead to another node than the one that registered it.
+        let mut unheard: HashSet<_> = members.iter().collect();
+        status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
-
-        let answered: HashSet<_> = status.nodes.iter().map(|node| node.member.addr).collect();
-        status.silent = members.into_iter().filter(|member| !answered.contains(&member.addr)).collect();
+        status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();

@@ -1,5 +1,7 @@
 //! `prefetch` records a rollout and then only watches it: the agents carry on without this process.
 
+mod attendance;
+
 use std::{
     thread,
     time::{Duration, Instant},
@@ -12,6 +14,7 @@ use chainload_client::{
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
+use self::attendance::Attendance;
 use super::{TargetFlags, VersionOnNode, absent, status};
 use crate::{output, progress::Meter, units::parse_duration};
 
@@ -57,12 +60,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.detach {
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
-    let fleet = watch(&client, &rollout, deadline)?;
+    let (fleet, lost) = watch(&client, &rollout, deadline)?;
     let tally = status::Tally::of(&rollout, &fleet);
     output::line(format_args!("{label}: {tally}"))?;
     if let Some(&refusal) = tally.failures.first() {
         let failed = format!("{} of {} nodes could not stage it", tally.failures.len(), tally.nodes);
         return Err(Error::Refused(refusal.clone())).context(failed);
+    }
+    if let Some(names) = lost {
+        bail!("{names} dropped out, or cannot hear the registry; the rollout goes on, for any that return");
     }
     if let Some(names) = absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member)) {
         bail!("the fleet has no {names}; check the name, or it will be staged on joining");
@@ -70,23 +76,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Until every target has staged the version or failed to.
-fn watch(client: &Client, rollout: &Rollout, deadline: Option<Instant>) -> anyhow::Result<FleetStatus> {
+/// Until every target has staged the version, failed to, or stayed away. Also names the last kind.
+fn watch(
+    client: &Client,
+    rollout: &Rollout,
+    deadline: Option<Instant>,
+) -> anyhow::Result<(FleetStatus, Option<String>)> {
+    let mut attendance = Attendance::default();
     let (mut meter, mut detail) = (Meter::new(rollout.model.short()), "no answer yet".to_owned());
     loop {
-        let fleet = status::poll(client, &rollout.targets)?;
+        let mut fleet = status::poll(client, &rollout.targets)?;
         if left(deadline).is_zero() {
             return Err(timed_out(format!("the rollout, which goes on: {detail}")));
         }
+        attendance.take(&mut fleet, rollout, Instant::now());
         let tally = status::Tally::of(rollout, &fleet);
         if fleet.registry_error.is_none() {
             let stands = fleet.rollouts.iter().any(|other| other.id == rollout.id);
             ensure!(stands, "the rollout of {} was cancelled or replaced, or expired", rollout.model.short());
-            if tally.is_settled() {
-                return Ok(fleet);
+            let lost = attendance.lost(Instant::now());
+            if tally.pending() == lost.len() {
+                return Ok((fleet, (!lost.is_empty()).then(|| lost.join(","))));
             }
         }
         detail = fleet.registry_error.clone().unwrap_or_else(|| tally.to_string());
+        if fleet.registry_error.is_none() && !fleet.silent.is_empty() {
+            let mut names: Vec<_> = fleet.silent.iter().map(|member| member.node.clone()).collect();
+            names.sort();
+            detail += &format!("; no answer from {}", status::some_of(&names));
+        }
         meter.show(tally.held_bytes, tally.total_bytes, &detail);
         thread::sleep(status::pause(&fleet, Duration::from_millis(200)).min(left(deadline)));
     }

@@ -2,20 +2,18 @@
 
 use std::{error::Error, time::Duration};
 
-use futures::Stream;
+use futures::{Stream, channel::mpsc::UnboundedSender};
+use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use prost::Message;
 use tonic::{
-    Request, Status, Streaming,
+    Code, Request, Status, Streaming,
     client::Grpc,
     metadata::{Ascii, MetadataValue},
     transport::{Channel, Endpoint},
 };
 use tonic_prost::ProstCodec;
 
-use super::{
-    EtcdLogin,
-    messages::{Authenticate, Authenticated},
-};
+use super::{keys, messages::Range};
 
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const PUT: &str = "/etcdserverpb.KV/Put";
@@ -25,16 +23,22 @@ pub const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
 pub const RENEW: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
 pub const REVOKE: &str = "/etcdserverpb.Lease/LeaseRevoke";
 pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
-const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
+pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
+pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// Long enough for a lost SYN to be sent again, and for TLS after it.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A member that has not accepted by now is raced against the next.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// An answer that we refused would shut us out for as long as its cause stayed, so this is far beyond need.
+const MAX_ANSWER_BYTES: usize = 256 << 20;
 
+pub type Token = MetadataValue<Ascii>;
+
+#[derive(Clone)]
 pub struct Client {
     grpc: Grpc<Channel>,
-    token: Option<MetadataValue<Ascii>>,
+    pub token: Option<Token>,
     /// How long each answer may take.
     pub patience: Duration,
 }
@@ -53,7 +57,7 @@ impl Client {
                 }
                 let at = (first + turn) % endpoints.len();
                 let failed = |cause: String| Status::unavailable(format!("{}: {cause}", endpoints[at].uri()));
-                match tokio::time::timeout(CONNECT_TIMEOUT, endpoints[at].connect()).await {
+                match tokio::time::timeout(CONNECT_TIMEOUT, dial(&endpoints[at])).await {
                     Ok(Ok(channel)) => Ok((channel, at)),
                     Ok(Err(error)) => Err(failed(root_cause(&error))),
                     Err(_) => Err(failed("connecting timed out".to_owned())),
@@ -61,20 +65,17 @@ impl Client {
             })
         };
         let ((channel, at), _) = futures::future::select_ok((0..endpoints.len()).map(attempt)).await?;
-        Ok((Self { grpc: Grpc::new(channel), token: None, patience }, at))
+        let grpc = Grpc::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES);
+        Ok((Self { grpc, token: None, patience }, at))
     }
 
-    pub async fn log_in(&mut self, login: Option<&EtcdLogin>) -> Result<(), Status> {
-        let Some(EtcdLogin { user, password }) = login.cloned() else { return Ok(()) };
-        match self.call(AUTHENTICATE, Authenticate { user, password }).await {
-            Ok(Authenticated { token }) => {
-                self.token = Some(token.parse().map_err(|_| Status::internal("the token is not ASCII"))?);
-            }
-            // Authentication is off, perhaps because etcd was emptied.
-            Err(status) if status.code() == tonic::Code::FailedPrecondition => {}
-            Err(status) => return Err(status),
-        }
-        Ok(())
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    /// The cheapest read. A member answers it only once it has caught up with its leader.
+    pub async fn probe(&self) -> Result<(), Status> {
+        self.call(RANGE, Range::under(keys::NOTHING)).await
     }
 
     pub async fn call<Q, A>(&self, method: &'static str, question: Q) -> Result<A, Status>
@@ -124,6 +125,24 @@ impl Client {
         }
         request
     }
+}
+
+async fn dial(endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error> {
+    let look_up = async |name: Name| chainload_watchdog::look_up(name.as_str()).await.map(Vec::into_iter);
+    let mut connector = HttpConnector::new_with_resolver(tower::service_fn(look_up));
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    endpoint.connect_with_connector(connector).await
+}
+
+/// If the stream has ended, its answers say so.
+pub fn ask<T>(stream: &UnboundedSender<T>, question: T) {
+    _ = stream.unbounded_send(question);
+}
+
+/// Whether the member could not answer, as opposed to refusing. Another may do better.
+pub fn is_silence(status: &Status) -> bool {
+    matches!(status.code(), Code::DeadlineExceeded | Code::Unavailable)
 }
 
 pub async fn within<T>(

@@ -5,19 +5,28 @@
 //! /chainload/seats/DOMAIN           ADDRESS NODE           under the lease of the domain's senior member
 //! /chainload/council/NUMBER         ADDRESS DOMAIN/NODE    under the lease of a seat's holder
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
-//! /chainload/rollouts/ID            JSON
+//! /chainload/rollouts/ID            JSON                   under a lease of its lifetime
+//! /chainload/turn                                          written by each start or cancellation of a rollout
+//! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent leaves, or is found gone
+//! /chainload/recent/DOMAIN/NODE     ADDRESS                under the agent's long lease
 //! ```
 //!
+//! After NODE may come a tab, and something that tells two agents of one name apart.
 //! Entries that do not parse are passed over.
 
 use super::messages::{KeyValue, Put};
-use crate::{Peer, escape, unescape};
+use crate::{Peer, escape, rollouts::has_expired, unescape};
 
 pub const MEMBERS: &str = "/chainload/members/";
 const SEATS: &str = "/chainload/seats/";
 const COUNCIL: &str = "/chainload/council/";
 const SITES: &str = "/chainload/sites/";
 pub const ROLLOUTS: &str = "/chainload/rollouts/";
+pub const TURN: &str = "/chainload/turn";
+pub const ROSTER: &str = "/chainload/roster/";
+pub const RECENT: &str = "/chainload/recent/";
+/// Nothing lies here.
+pub const NOTHING: &str = "/chainload/nothing/";
 
 pub fn domain_prefix(domain: &str) -> String {
     format!("{MEMBERS}{}/", escape(domain))
@@ -25,6 +34,25 @@ pub fn domain_prefix(domain: &str) -> String {
 
 pub fn put_member(peer: &Peer, lease: i64) -> Put {
     Put { key: domain_prefix(&peer.domain) + &peer.node, value: peer.addr.to_string(), lease }
+}
+
+/// For an agent whose own key another has taken.
+pub fn put_namesake(peer: &Peer, lease: i64) -> Put {
+    let member = put_member(peer, lease);
+    Put { key: format!("{}\t{lease:x}", member.key), ..member }
+}
+
+/// `list` is [`ROSTER`] or [`RECENT`].
+pub fn put_on(list: &str, Peer { node, domain, addr }: &Peer, lease: i64) -> Put {
+    Put { key: format!("{list}{}/{node}\t{addr}", escape(domain)), value: addr.to_string(), lease }
+}
+
+pub fn of_rollout(id: &str) -> String {
+    format!("{ROLLOUTS}{id}")
+}
+
+pub fn next_turn() -> Put {
+    Put { key: TURN.to_owned(), ..Put::default() }
 }
 
 pub fn put_seat(peer: &Peer, lease: i64) -> Put {
@@ -53,8 +81,16 @@ pub fn put_councillor(chair: String, peer: &Peer, lease: i64) -> Put {
 }
 
 pub fn member(entry: &KeyValue) -> Option<Peer> {
-    let (key, addr) = text(entry, MEMBERS)?;
-    let (domain, node) = key.split_once('/')?;
+    agent(entry, MEMBERS)
+}
+
+pub fn on_roster(entry: &KeyValue) -> Option<Peer> {
+    agent(entry, ROSTER).or_else(|| agent(entry, RECENT))
+}
+
+fn agent(entry: &KeyValue, prefix: &str) -> Option<Peer> {
+    let (key, addr) = text(entry, prefix)?;
+    let (domain, node) = key.split('\t').next()?.split_once('/')?;
     Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 
@@ -70,9 +106,11 @@ pub fn councillor(entry: &KeyValue) -> Option<Peer> {
     Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 
-pub fn rollout(entry: &KeyValue) -> Option<(String, serde_json::Value)> {
+/// One under a lease lives for as long as its key does, whatever our clock says.
+pub fn live_rollout(entry: &KeyValue) -> Option<(String, serde_json::Value)> {
     let (id, json) = text(entry, ROLLOUTS)?;
-    Some((id.to_owned(), serde_json::from_str(json).ok()?))
+    let value = serde_json::from_str(json).ok()?;
+    (entry.lease != 0 || !has_expired(&value)).then(|| (id.to_owned(), value))
 }
 
 fn text<'a>(entry: &'a KeyValue, prefix: &str) -> Option<(&'a str, &'a str)> {

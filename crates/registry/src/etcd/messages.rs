@@ -15,6 +15,8 @@ pub struct KeyValue {
     pub key: Vec<u8>,
     #[prost(int64, tag = "2")]
     pub create_revision: i64,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
     #[prost(bytes, tag = "5")]
     pub value: Vec<u8>,
     #[prost(int64, tag = "6")]
@@ -67,12 +69,6 @@ pub struct Delete {
     pub key: String,
 }
 
-#[derive(Clone, Message)]
-pub struct Deleted {
-    #[prost(int64, tag = "2")]
-    pub count: i64,
-}
-
 /// A test for equality, which is the default of the field that we leave out.
 #[derive(Clone, Message)]
 pub struct Compare {
@@ -82,6 +78,8 @@ pub struct Compare {
     key: Vec<u8>,
     #[prost(int64, optional, tag = "5")]
     create_revision: Option<i64>,
+    #[prost(int64, optional, tag = "6")]
+    mod_revision: Option<i64>,
     #[prost(int64, optional, tag = "8")]
     lease: Option<i64>,
     #[prost(bytes, tag = "64")]
@@ -92,7 +90,13 @@ impl Compare {
     pub fn nothing_under(prefix: &str) -> Self {
         const CREATION: i32 = 1;
         let (key, range_end) = bounds(prefix);
-        Self { target: CREATION, key, range_end, create_revision: Some(0), lease: None }
+        Self { target: CREATION, key, range_end, create_revision: Some(0), ..Self::default() }
+    }
+
+    /// A key that is not there has revision 0.
+    pub fn modified(key: &str, revision: i64) -> Self {
+        const MODIFICATION: i32 = 2;
+        Self { target: MODIFICATION, key: key.into(), mod_revision: Some(revision), ..Self::default() }
     }
 
     /// A key that is not there has lease 0.
@@ -104,7 +108,7 @@ impl Compare {
 
 #[derive(Clone, Message)]
 pub struct Step {
-    #[prost(oneof = "Action", tags = "1, 2, 4")]
+    #[prost(oneof = "Action", tags = "1, 2, 3, 4")]
     action: Option<Action>,
 }
 
@@ -114,6 +118,8 @@ enum Action {
     Range(Range),
     #[prost(message, tag = "2")]
     Put(Put),
+    #[prost(message, tag = "3")]
+    Delete(Delete),
     #[prost(message, tag = "4")]
     Txn(Txn),
 }
@@ -127,6 +133,12 @@ impl From<Range> for Step {
 impl From<Put> for Step {
     fn from(put: Put) -> Self {
         Self { action: Some(Action::Put(put)) }
+    }
+}
+
+impl From<Delete> for Step {
+    fn from(delete: Delete) -> Self {
+        Self { action: Some(Action::Delete(delete)) }
     }
 }
 
@@ -147,6 +159,10 @@ pub struct Txn {
 }
 
 impl Txn {
+    pub fn always(then: Vec<Step>) -> Self {
+        Self { condition: None, then, otherwise: vec![] }
+    }
+
     pub fn only_if(condition: Compare, then: Vec<Step>) -> Self {
         Self { condition: Some(condition), then, otherwise: vec![] }
     }
@@ -230,6 +246,13 @@ pub struct Event {
     pub deleted: bool,
     #[prost(message, optional, tag = "2")]
     pub kv: Option<KeyValue>,
+}
+
+/// Answers a question about a member's status.
+#[derive(Clone, Message)]
+pub struct Health {
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
 }
 
 /// Not `Debug`, for the password's sake.

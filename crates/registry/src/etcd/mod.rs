@@ -1,8 +1,11 @@
-//! The registry in etcd: configuration, reconnection, and the requests that people make.
+//! The registry in etcd: configuration and reconnection.
 
 mod client;
 mod keys;
+mod liveness;
+mod login;
 mod messages;
+mod requests;
 mod session;
 
 use std::{
@@ -11,11 +14,13 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
+use chainload_watchdog::Errand;
+use parking_lot::Mutex;
 use tonic::{
     Code, Status,
     transport::{Certificate, ClientTlsConfig, Endpoint, Identity},
@@ -23,10 +28,11 @@ use tonic::{
 
 use self::{
     client::{Client, describe, root_cause},
-    messages::{Delete, Deleted, LeaseId, Put, Range, Ranged},
+    liveness::Leases,
+    login::Login,
     session::Session,
 };
-use crate::{Peer, RegistryError, Rollouts, publisher::Reporter};
+use crate::{Peer, RegistryError, publisher::Reporter};
 
 /// With a renewal every 3 s, this leaves 3 s of a 10 s lease in which to find another member.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -34,11 +40,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const MAX_PATIENCE: Duration = Duration::from_secs(16);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-/// About as long as etcd takes to replace its leader.
-const ELECTION: Duration = Duration::from_secs(1);
-/// A member with an old log can spoil election after election.
-const MOST_ELECTIONS: u32 = 30;
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A file on a sound disk is read well within this.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct EtcdConfig {
@@ -68,10 +71,12 @@ pub struct Etcd {
     config: EtcdConfig,
     /// As they were at the start.
     endpoints: Vec<Endpoint>,
+    rereading: Errand<Result<Vec<Endpoint>, String>>,
+    login: Option<Login>,
     /// The endpoint to try first: the one in use, or the one after the last that failed.
     favourite: AtomicUsize,
-    /// Zero until one is granted. It outlives connections, and with it our seniority.
-    lease: AtomicI64,
+    /// They outlive connections, and with them our seniority.
+    leases: Mutex<Option<Leases>>,
 }
 
 impl Etcd {
@@ -81,15 +86,40 @@ impl Etcd {
             return Err(RegistryError::Invalid("etcd needs at least one URL".to_owned()));
         }
         let favourite = fastrand::usize(..endpoints.len()).into();
-        Ok(Self { config, endpoints, favourite, lease: 0.into() })
+        let login = config.login.clone().map(Login::new);
+        Ok(Self {
+            config,
+            endpoints,
+            rereading: Errand::default(),
+            login,
+            favourite,
+            leases: Mutex::default(),
+        })
     }
 
     /// Certificates are read for each connection, so that new ones need no restart.
-    fn endpoints(&self) -> Vec<Endpoint> {
-        self.config.endpoints().unwrap_or_else(|error| {
+    async fn endpoints(&self) -> Vec<Endpoint> {
+        if self.endpoints.iter().all(|endpoint| endpoint.uri().scheme_str() == Some("http")) {
+            return self.endpoints.clone();
+        }
+        let config = self.config.clone();
+        let reread = self.rereading.run(move || config.endpoints().map_err(|error| error.to_string()));
+        let reread = tokio::time::timeout(CERTIFICATE_TIMEOUT, reread).await.ok().flatten();
+        reread.unwrap_or_else(|| Err("they cannot be read in time".into())).unwrap_or_else(|error| {
             tracing::warn!(%error, "using the certificates that were read at the start");
             self.endpoints.clone()
         })
+    }
+
+    async fn connect(&self, patience: Duration) -> Result<(Client, usize), Status> {
+        Client::connect(&self.endpoints().await, self.favourite.load(Relaxed), patience).await
+    }
+
+    async fn admit(&self, client: &mut Client) -> Result<(), Status> {
+        match &self.login {
+            Some(login) => login.admit(client).await,
+            None => Ok(()),
+        }
     }
 
     pub async fn stay_registered(self: Arc<Self>, me: Peer, reporter: Reporter) {
@@ -108,7 +138,6 @@ impl Etcd {
                 );
             }
             reporter.failed();
-            self.favourite.fetch_add(1, Relaxed);
             tokio::time::sleep(backoff.mul_f64(0.25 + 0.75 * fastrand::f64())).await;
             backoff = (backoff * 2).min(MAX_BACKOFF);
         }
@@ -120,75 +149,14 @@ impl Etcd {
         reporter: &Reporter,
         patience: Duration,
     ) -> Result<Infallible, Status> {
-        let (mut client, at) =
-            Client::connect(&self.endpoints(), self.favourite.load(Relaxed), patience).await?;
+        let (mut client, at) = self.connect(patience).await?;
         self.favourite.store(at, Relaxed);
         reporter.connected();
-        client.log_in(self.config.login.as_ref()).await?;
-        Session::run(&client, me, &self.lease, reporter).await
-    }
-
-    pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
-        let found: Ranged = self.ask(client::RANGE, Range::under(keys::MEMBERS)).await?;
-        Ok(found.kvs.iter().filter_map(keys::member).collect())
-    }
-
-    pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
-        let found: Ranged = self.ask(client::RANGE, Range::under(keys::ROLLOUTS)).await?;
-        Ok(found.kvs.iter().filter_map(keys::rollout).collect())
-    }
-
-    pub async fn put_rollout(&self, id: &str, value: &serde_json::Value) -> Result<(), RegistryError> {
-        let put = Put { key: format!("{}{id}", keys::ROLLOUTS), value: value.to_string(), lease: 0 };
-        self.ask(client::PUT, put).await
-    }
-
-    pub async fn delete_rollout(&self, id: &str) -> Result<bool, RegistryError> {
-        let deleted: Deleted =
-            self.ask(client::DELETE, Delete { key: format!("{}{id}", keys::ROLLOUTS) }).await?;
-        Ok(deleted.count > 0)
-    }
-
-    /// If this fails, the lease runs out by itself.
-    pub async fn leave(&self) {
-        let id = self.lease.swap(0, Relaxed);
-        if id != 0 {
-            _ = tokio::time::timeout(LEAVE_TIMEOUT, self.ask::<_, ()>(client::REVOKE, LeaseId { id })).await;
-        }
-    }
-
-    /// These requests are rare. A connection of their own has a fresh token, and cannot hold up renewals.
-    /// All are safe to repeat, so a member that takes the call and fails is passed over for the next.
-    async fn ask<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
-    where
-        Q: prost::Message + Clone + 'static,
-        A: prost::Message + Default + 'static,
-    {
-        let failed = |status: Status| RegistryError::Etcd(describe(&status));
-        let (mut first, mut tries_left) = (self.favourite.load(Relaxed), self.endpoints.len());
-        let mut elections_left = MOST_ELECTIONS;
-        loop {
-            let (mut client, at) =
-                Client::connect(&self.endpoints(), first, PATIENCE).await.map_err(failed)?;
-            let ask = async {
-                client.log_in(self.config.login.as_ref()).await?;
-                client.call(method, question.clone()).await
-            };
-            match ask.await {
-                Err(status) if elections_left > 0 && status.message().ends_with("no leader") => {
-                    elections_left -= 1
-                }
-                Err(status)
-                    if tries_left > 1
-                        && matches!(status.code(), Code::DeadlineExceeded | Code::Unavailable) =>
-                {
-                    tries_left -= 1
-                }
-                answer => return answer.map_err(failed),
-            }
-            first = at + 1;
-            tokio::time::sleep(ELECTION).await;
-        }
+        let session = async {
+            self.admit(&mut client).await?;
+            Session::run(&client, me, &self.leases, reporter).await
+        };
+        session.await.inspect_err(|_| self.favourite.store(at + 1, Relaxed))
     }
 }
 

@@ -1,21 +1,17 @@
 //! Membership over one connection: register, mirror our part of etcd, and keep the lease alive.
 //! Any failure ends the session, and the next one lists everything again.
 
-use std::{
-    collections::BTreeMap,
-    convert::Infallible,
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::{Code, Status, Streaming};
 
 use super::{
-    PATIENCE,
-    client::{Client, GRANT, RANGE, RENEW, TXN, WATCH, within},
-    keys::{self, ROLLOUTS},
+    client::{Client, RANGE, TXN, WATCH, ask},
+    keys::{self, RECENT, ROLLOUTS, ROSTER},
+    liveness::{Leases, PROBE_EVERY, await_stall},
     messages::*,
 };
 use crate::{
@@ -24,9 +20,6 @@ use crate::{
     publisher::{Reporter, Term},
 };
 
-/// Nothing urgent waits for this: agents bypass a dead peer long before etcd forgets it.
-const LEASE_SECONDS: i64 = 10;
-const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// Changes come in bursts, and each new view costs time in proportion to its size.
 const GATHER: Duration = Duration::from_millis(50);
 /// Everyone hears of each move on the council, so in a mass start they must not chase every new seat.
@@ -38,6 +31,9 @@ pub struct Session<'a> {
     client: &'a Client,
     me: &'a Peer,
     lease: i64,
+    long_lease: i64,
+    /// Our entry among the members.
+    entry: Put,
     /// Our domain's members, the councils, the rollouts and, if we are on a council, its seats, by key.
     mirror: BTreeMap<Vec<u8>, KeyValue>,
     has_seat: bool,
@@ -47,28 +43,25 @@ impl<'a> Session<'a> {
     pub async fn run(
         client: &'a Client,
         me: &'a Peer,
-        lease: &AtomicI64,
+        leases: &Mutex<Option<Leases>>,
         reporter: &Reporter,
     ) -> Result<Infallible, Status> {
-        let mut session =
-            Self { client, me, lease: lease.load(Relaxed), mirror: BTreeMap::new(), has_seat: false };
-        let mut fresh_lease = false;
-        let mut revision = loop {
-            if session.lease == 0 {
-                let granted: Lease = client.call(GRANT, Grant { ttl_seconds: LEASE_SECONDS }).await?;
-                lease.store(granted.id, Relaxed);
-                (session.lease, fresh_lease) = (granted.id, true);
-            }
+        let mut earlier = *leases.lock();
+        let (mut session, mut revision, held) = loop {
+            let held = match earlier {
+                Some(held) => held,
+                None => Leases::grant(client).await?,
+            };
+            *leases.lock() = Some(held);
+            let mut session = Self::new(client, me, held);
             match session.register().await {
-                Err(status) if status.code() == Code::NotFound && !fresh_lease => {
+                Err(status) if status.code() == Code::NotFound && earlier.take().is_some() => {
                     reporter.forgotten();
-                    session.lease = 0;
                 }
-                outcome => break outcome?,
+                outcome => break (session, outcome?, held),
             }
         };
         tracing::info!(rank = session.rank(), "registered in etcd");
-        let renewals = renew(client, session.lease);
         let following = async {
             loop {
                 session.follow(revision, reporter).await?;
@@ -76,9 +69,15 @@ impl<'a> Session<'a> {
             }
         };
         tokio::select! {
-            failure = renewals => failure,
+            failure = held.renew(client) => failure,
+            failure = await_stall(client) => failure,
             failure = following => failure,
         }
+    }
+
+    fn new(client: &'a Client, me: &'a Peer, Leases { short: lease, long: long_lease }: Leases) -> Self {
+        let entry = keys::put_member(me, lease);
+        Self { client, me, lease, long_lease, entry, mirror: BTreeMap::new(), has_seat: false }
     }
 
     /// Joins and lists in one transaction, in which the first member of a domain also takes its seat and
@@ -86,20 +85,42 @@ impl<'a> Session<'a> {
     /// Writing over our own key keeps its creation revision, so a quick restart costs no seniority.
     async fn register(&mut self) -> Result<i64, Status> {
         let domain = keys::domain_prefix(&self.me.domain);
-        let join = Step::from(keys::put_member(self.me, self.lease));
+        let marks = [keys::put_on(ROSTER, self.me, 0), keys::put_on(RECENT, self.me, self.long_lease)];
         let seat = keys::put_seat(self.me, self.lease).into();
         let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
         let lists: Vec<_> = self.prefixes().map(|prefix| Step::from(Range::under(&prefix))).collect();
+        let join = [&[self.put_entry()][..], &marks.map(Step::from)].concat();
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
-            then: [&[join.clone(), seat, chair], &lists[..]].concat(),
-            otherwise: [&[join], &lists[..]].concat(),
+            then: [&join, &[seat, chair][..], &lists].concat(),
+            otherwise: [&join[..], &lists].concat(),
         };
-        let done: TxnDone = self.client.call(TXN, txn).await?;
-        self.has_seat = done.succeeded;
+        let (done, refusal): (TxnDone, _) = match self.client.call(TXN, txn).await {
+            // A full etcd still answers reads and renewals, so an entry that we have can be kept.
+            Err(full) if full.code() == Code::ResourceExhausted => {
+                (self.client.call(TXN, Txn::always(lists)).await?, Some(full))
+            }
+            outcome => (outcome?, None),
+        };
+        self.has_seat = done.succeeded && refusal.is_none();
         self.mirror.clear();
         done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.copy(list.kvs));
-        Ok(done.header.unwrap_or_default().revision)
+        if self.mirror.contains_key(keys::put_namesake(self.me, self.lease).key.as_bytes()) {
+            self.entry = keys::put_namesake(self.me, self.lease);
+        }
+        match refusal {
+            Some(full) if self.own_entry().is_none_or(|entry| entry.lease != self.lease) => Err(full),
+            _ => Ok(done.header.unwrap_or_default().revision),
+        }
+    }
+
+    /// Once we have made way for a namesake, we never take the key back.
+    fn put_entry(&self) -> Step {
+        let namesake = keys::put_namesake(self.me, self.lease);
+        if self.entry.key == namesake.key {
+            return namesake.into();
+        }
+        Txn::only_if(Compare::leased(&namesake.key, 0), vec![self.entry.clone().into()]).into()
     }
 
     /// What every agent of our domain follows.
@@ -108,7 +129,7 @@ impl<'a> Session<'a> {
         councils.chain([keys::domain_prefix(&self.me.domain), ROLLOUTS.to_owned()])
     }
 
-    /// Returns when we should be watching other seats than we are.
+    /// Returns when we should register again, or be watching other seats than we are.
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<(), Status> {
         let (watches, requests) = unbounded();
         self.prefixes().for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
@@ -128,12 +149,18 @@ impl<'a> Session<'a> {
                     }
                 }
                 () = sleep_until(move_at), if next_move.is_some() => {
-                    self.client.call::<_, TxnDone>(TXN, next_move.unwrap_or_default()).await?;
-                    move_at = Instant::now() + MOVE_EVERY;
+                    let moved = self.try_for(next_move.unwrap_or_default()).await?.succeeded;
+                    move_at = Instant::now() + if moved { MOVE_EVERY } else { MOVE_EVERY * 4 };
                 }
+                // To try again for what a full etcd refused, and to drop a rollout that has no lease.
+                () = sleep(PROBE_EVERY) => {}
             }
-            if self.own_entry().is_none() {
-                return Err(Status::not_found("our entry is gone"));
+            let entry = self.own_entry().ok_or_else(|| Status::not_found("our entry is gone"))?;
+            if entry.lease != self.lease {
+                let (node, addr) = (&self.me.node, String::from_utf8_lossy(&entry.value));
+                tracing::error!(node, %addr, "another agent has taken this node's name; give each its own");
+                self.entry = keys::put_namesake(self.me, self.lease);
+                return Ok(());
             }
             watched = self.take_office(watched, &watches).await?;
             if watched != self.widest_office() {
@@ -153,15 +180,15 @@ impl<'a> Session<'a> {
         let is_senior = self.rank() == 0 && self.own_entry().is_some_and(|entry| entry.lease == self.lease);
         if is_senior && !self.has_seat {
             // A seat shares its holder's lease, so it goes when the holder's membership does.
-            let is_member = Compare::leased(&keys::put_member(self.me, self.lease).key, self.lease);
+            let is_member = Compare::leased(&self.entry.key, self.lease);
             let take = Txn::only_if(is_member, vec![keys::put_seat(self.me, self.lease).into()]);
-            self.has_seat = self.client.call::<_, TxnDone>(TXN, take).await?.succeeded;
+            self.has_seat = self.try_for(take).await?.succeeded;
         }
         for scope in self.me.scopes().filter(|_| is_senior) {
             let Some(mut claim) = self.next_claim(scope) else { continue };
             // If another is quicker, the watch says so, and we come here again.
             claim.then.push(Range::under(&keys::council_prefix(scope)).into());
-            let done: TxnDone = self.client.call(TXN, claim).await?;
+            let done = self.try_for(claim).await?;
             done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.copy(list.kvs));
         }
         let Some(scope) = self.widest_office().filter(|_| watched.is_none()) else { return Ok(watched) };
@@ -170,6 +197,14 @@ impl<'a> Session<'a> {
         ask(watches, Watch::under(&prefix, seats.header.unwrap_or_default().revision));
         self.copy(seats.kvs);
         Ok(Some(scope))
+    }
+
+    /// A full etcd refuses an office. That is not worth our membership.
+    async fn try_for(&self, office: Txn) -> Result<TxnDone, Status> {
+        match self.client.call(TXN, office).await {
+            Err(status) if status.code() == Code::ResourceExhausted => Ok(TxnDone::default()),
+            outcome => outcome,
+        }
     }
 
     /// For the chair of our earlier life, or else any that is vacant.
@@ -219,10 +254,6 @@ impl<'a> Session<'a> {
                 self.mirror.remove(&entry.key);
                 continue;
             }
-            let is_namesake = |peer: &Peer| peer.node == self.me.node && entry.lease != self.lease;
-            if let Some(Peer { node, addr, .. }) = keys::member(&entry).filter(is_namesake) {
-                tracing::error!(node, %addr, "another agent has taken this node's name; give each its own");
-            }
             self.mirror.insert(entry.key.clone(), entry);
         }
         Ok(())
@@ -242,12 +273,13 @@ impl<'a> Session<'a> {
     }
 
     fn own_entry(&self) -> Option<&KeyValue> {
-        self.mirror.get(keys::put_member(self.me, self.lease).key.as_bytes())
+        self.mirror.get(self.entry.key.as_bytes())
     }
 
     /// How many members are senior to us.
     fn rank(&self) -> usize {
-        self.by_seniority("", keys::member).iter().take_while(|(peer, _)| peer.node != self.me.node).count()
+        let members = self.by_seniority("", keys::member);
+        members.iter().take_while(|(_, entry)| entry.key != self.entry.key.as_bytes()).count()
     }
 
     fn by_seniority(&self, prefix: &str, parse: Parse) -> Vec<(Peer, &KeyValue)> {
@@ -265,33 +297,6 @@ impl<'a> Session<'a> {
         let view = View { members: peers(keys::member).collect(), seats };
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
         reporter.listed(view, Term { lease: self.lease, entry });
-        reporter.set_rollouts(self.mirror.values().filter_map(keys::rollout).collect());
+        reporter.set_rollouts(self.mirror.values().filter_map(keys::live_rollout).collect());
     }
-}
-
-/// Each renewal is answered, so this is also what notices a connection that has gone silent.
-async fn renew(client: &Client, id: i64) -> Result<Infallible, Status> {
-    let (renewals, requests) = unbounded();
-    ask(&renewals, LeaseId { id });
-    let mut answers: Streaming<Lease> = client.stream(RENEW, requests).await?;
-    let mut patience = client.patience;
-    loop {
-        let asked = Instant::now();
-        let answer = within(patience, answers.message()).await?;
-        // Patience that was earned while etcd was overloaded must not outlast that.
-        if asked.elapsed() < PATIENCE / 4 {
-            patience = PATIENCE;
-        }
-        match answer {
-            Some(lease) if lease.ttl_seconds > 0 => sleep(RENEW_EVERY).await,
-            Some(_) => return Err(Status::not_found("our lease ran out")),
-            None => return Err(Status::unavailable("renewals ended")),
-        }
-        ask(&renewals, LeaseId { id });
-    }
-}
-
-/// If the stream has ended, its answers say so.
-fn ask<T>(stream: &UnboundedSender<T>, question: T) {
-    _ = stream.unbounded_send(question);
 }

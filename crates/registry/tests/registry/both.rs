@@ -90,15 +90,15 @@ async fn agents_that_start_together_agree(backend: &Backend) {
 async fn rollouts_reach_members_present_and_future(backend: &Backend) {
     let (a1, b1) = (join(backend, "a1").await, join(backend, "b1").await);
     let has = |agent: &Registry, rollouts| json!(*agent.watch_rollouts().borrow()) == rollouts;
-    a1.put_rollout("org/m@1", &json!({"tier": "disk"})).await.unwrap();
-    a1.put_rollout("org/m@1", &json!({"tier": "ram"})).await.unwrap();
-    a1.put_rollout("..", &json!(2)).await.unwrap();
+    put(&a1, "org/m@1", &json!({"tier": "disk"})).await;
+    put(&a1, "org/m@1", &json!({"tier": "ram"})).await;
+    put(&a1, "..", &json!(2)).await;
     let both = json!({"org/m@1": {"tier": "ram"}, "..": 2});
     assert_eq!(json!(b1.list_rollouts().await.unwrap()), both);
     let late = join(backend, "c1").await;
     until("the rollouts", || has(&b1, both.clone()) && has(&late, both.clone())).await;
-    assert!(b1.delete_rollout("org/m@1").await.unwrap());
-    assert!(!b1.delete_rollout("org/m@1").await.unwrap());
+    assert_eq!(b1.cancel_rollouts(&|it| it.is_object()).await.unwrap(), 1);
+    assert_eq!(b1.cancel_rollouts(&|it| it.is_object()).await.unwrap(), 0);
     until("the cancellation", || has(&late, json!({"..": 2}))).await;
 }
 
@@ -106,7 +106,7 @@ async fn rollouts_reach_members_present_and_future(backend: &Backend) {
 async fn an_agent_alone_is_its_own_senior_and_keeps_its_own_rollouts() {
     let alone = start(&Backend::Alone, "a1", None);
     assert_eq!(first_view(&alone).await, view(&["a1"], &["a1"]));
-    alone.put_rollout("m", &json!(1)).await.unwrap();
+    put(&alone, "m", &json!(1)).await;
     assert_eq!(json!(alone.list_rollouts().await.unwrap()), json!({"m": 1}));
-    assert!(alone.delete_rollout("m").await.unwrap());
+    assert_eq!(alone.cancel_rollouts(&|_| true).await.unwrap(), 1);
 }

@@ -7,7 +7,7 @@ mod server;
 use std::{net::SocketAddr, path::Path, time::Duration};
 
 use chainload_model::Digest;
-use chainload_registry::{Backend, Peer, Registry, RegistryConfig, View};
+use chainload_registry::{Backend, NewRollout, Peer, Registry, RegistryConfig, View};
 
 /// Only a broken registry takes this long.
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -37,6 +37,12 @@ async fn join(backend: &Backend, node: &str) -> Registry {
     let registry = start(backend, node, None);
     until("joining", || registry.is_connected()).await;
     registry
+}
+
+/// Starts a rollout that lives for an hour, and replaces no other.
+async fn put(registry: &Registry, id: &str, value: &serde_json::Value) {
+    let new = NewRollout { id, value, lifetime: Duration::from_secs(3600), replaces: &|_| false };
+    registry.start_rollout(new).await.unwrap();
 }
 
 async fn first_view(registry: &Registry) -> View {

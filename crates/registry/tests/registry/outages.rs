@@ -103,7 +103,7 @@ async fn agents_move_to_another_member_when_theirs_dies() {
     let b1 = join(&all, "b1").await;
     sees(&a1, &["a1", "a2"], &["a1", "b1"]).await;
     sees(&a2, &["a1", "a2"], &["a1", "b1"]).await;
-    a1.put_rollout("m", &json!(1)).await.unwrap();
+    put(&a1, "m", &json!(1)).await;
     assert_eq!(b1.list_rollouts().await.unwrap().len(), 1);
 }
 
@@ -113,7 +113,7 @@ async fn a_request_gets_past_any_one_frozen_member() {
     let a1 = join(&backend(&cluster), "a1").await;
     for member in &cluster {
         member.signal(Signal::STOP);
-        a1.put_rollout("m", &json!(1)).await.unwrap();
+        put(&a1, "m", &json!(1)).await;
         member.signal(Signal::CONT);
     }
 }
@@ -124,18 +124,17 @@ async fn a_request_outlasts_a_long_election() {
     let a1 = join(&backend(&cluster), "a1").await;
     cluster[0].kill();
     cluster[1].kill();
-    let (put, ()) = tokio::join!(
+    tokio::join!(
         async {
             // By now the survivor knows that it has no leader, and says so at once.
             tokio::time::sleep(Duration::from_secs(5)).await;
-            a1.put_rollout("m", &json!(1)).await
+            put(&a1, "m", &json!(1)).await
         },
         async {
             tokio::time::sleep(Duration::from_secs(12)).await;
             cluster[1].spawn("http", &[]);
         }
     );
-    put.unwrap();
 }
 
 async fn forward(listener: tokio::net::TcpListener, to: SocketAddr) {

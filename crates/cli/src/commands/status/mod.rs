@@ -12,6 +12,7 @@ use chainload_client::{
     status::{FleetStatus, Targets},
 };
 use clap::builder::BoolishValueParser;
+pub use report::some_of;
 pub use tally::Tally;
 
 use super::{Socket, TargetFlags};

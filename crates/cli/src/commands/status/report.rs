@@ -57,7 +57,10 @@ struct Domain {
 
 impl Report<'_> {
     fn headline(&self) -> String {
-        let (nodes, domains) = (count(self.names.len(), "node"), count(self.by_domain().len(), "domain"));
+        let (nodes, domains) = (
+            count(self.fleet.nodes.len() + self.fleet.silent.len(), "node"),
+            count(self.by_domain().len(), "domain"),
+        );
         let loading = self.fleet.nodes.iter().filter(|node| !node.loads.is_empty()).count();
         let silent = self.unexplained_silences().count();
         let mut line = format!("{nodes} in {domains}: {loading} loading, {silent} not answering");
@@ -160,6 +163,9 @@ impl Report<'_> {
         let mut add = |rank, what, node| complaints.entry((rank, what)).or_default().push(node);
         for member in self.unexplained_silences() {
             add(0, "not answering".into(), member.node.clone());
+        }
+        for member in self.fleet.lapsed.iter().filter(|member| !self.fleet.silent.contains(member)) {
+            add(0, "alive, but not registered; see its log".into(), member.node.clone());
         }
         for (addr, why) in &self.fleet.refusals {
             add(0, format!("refuses to talk: {why}"), self.name(*addr));
@@ -274,7 +280,7 @@ fn section(header: &str, rows: impl Iterator<Item = String>, max_rows: usize) ->
     }
 }
 
-fn some_of(names: &[String]) -> String {
+pub fn some_of(names: &[String]) -> String {
     match names {
         [first, second, _, _, ..] => format!("{first}, {second} and {} more", names.len() - 2),
         few => few.join(", "),

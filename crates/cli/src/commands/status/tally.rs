@@ -43,6 +43,11 @@ impl<'a> Tally<'a> {
                 }
                 (_, None) => {}
             }
+            if node.staging(rollout).is_none() && fleet.lapsed.contains(&node.member) {
+                tally
+                    .waiting_for
+                    .get_or_insert_with(|| format!("{} cannot hear the registry", node.member.node));
+            }
         }
         tally.seconds_left = times_left.into_iter().reduce(|a, b| Some(a?.max(b?))).flatten();
         tally.held_bytes += model_bytes * tally.staged as u64;
@@ -50,8 +55,9 @@ impl<'a> Tally<'a> {
         tally
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.staged + self.failures.len() == self.nodes
+    /// How many have neither staged it nor failed to.
+    pub fn pending(&self) -> usize {
+        self.nodes - self.staged - self.failures.len()
     }
 }
 

@@ -1,0 +1,88 @@
+//! The targets that a waiting `prefetch` has seen. One that drops out still counts.
+
+use std::{
+    collections::{HashMap, HashSet},
+    time::{Duration, Instant},
+};
+
+use chainload_client::status::{FleetStatus, Member, Rollout};
+
+/// Long enough for an agent to be restarted or upgraded.
+const GRACE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Attendance {
+    /// With since when each has been away: gone, silent and not registered, or deaf to the rollout.
+    seen: HashMap<Member, Option<Instant>>,
+}
+
+impl Attendance {
+    /// Adds the targets that `fleet` no longer lists to its silent ones.
+    pub fn take(&mut self, fleet: &mut FleetStatus, rollout: &Rollout, now: Instant) {
+        let lapsed: HashSet<_> = fleet.lapsed.iter().collect();
+        let answered = fleet.nodes.iter().map(|node| (&node.member, node.staging(rollout).is_none()));
+        let silent = fleet.silent.iter().map(|member| (member, lapsed.contains(member)));
+        let listed: HashMap<_, _> = answered.chain(silent).collect();
+
+        // An agent may come back at another address.
+        let new = listed.keys().filter(|member| !self.seen.contains_key(member));
+        let new: HashSet<_> = new.map(|member| (&member.domain, &member.node)).collect();
+        self.seen.retain(|old, _| listed.contains_key(old) || !new.contains(&(&old.domain, &old.node)));
+        listed.keys().for_each(|&member| _ = self.seen.entry(member.clone()).or_default());
+
+        for (member, since) in &mut self.seen {
+            // Nobody is blamed while the registry is in trouble.
+            let is_away = listed.get(member) != Some(&false) && fleet.registry_error.is_none();
+            *since = is_away.then(|| since.unwrap_or(now));
+        }
+        let gone: Vec<_> = self.seen.keys().filter(|member| !listed.contains_key(member)).cloned().collect();
+        fleet.silent.extend(gone);
+    }
+
+    /// The names of those that are not worth waiting for any longer.
+    pub fn lost(&self, now: Instant) -> Vec<&str> {
+        let lost = self.seen.iter().filter(|(_, since)| since.is_some_and(|since| now >= since + GRACE));
+        let mut names: Vec<_> = lost.map(|(member, _)| &*member.node).collect();
+        names.sort();
+        names
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chainload_client::status::Targets;
+
+    use super::*;
+
+    fn member(node: &str, port: u16) -> Member {
+        Member { node: node.into(), domain: "rack".into(), addr: ([127, 0, 0, 1], port).into() }
+    }
+
+    /// Shows it a fleet whose members are all registered and silent, and returns who counts and who is lost.
+    fn poll(attendance: &mut Attendance, now: Instant, silent: &[Member], doubt: bool) -> (usize, String) {
+        let model = format!("m@{}", "0".repeat(64)).parse().unwrap();
+        let targets = Targets::default();
+        let rollout = Rollout { id: "id".into(), model, tier: None, targets, expires_unix_seconds: 0 };
+        let registry_error = doubt.then(String::new);
+        let mut fleet = FleetStatus { silent: silent.into(), registry_error, ..FleetStatus::default() };
+        attendance.take(&mut fleet, &rollout, now);
+        (fleet.silent.len(), attendance.lost(now).join(","))
+    }
+
+    #[test]
+    fn a_target_that_stays_away_is_named_but_not_one_that_comes_back_at_another_address() {
+        let (mut it, now) = (Attendance::default(), Instant::now());
+        poll(&mut it, now, &[member("a", 1), member("b", 2), member("c", 3)], false);
+        assert_eq!(poll(&mut it, now, &[member("a", 1)], false), (3, "".into()));
+        assert_eq!(poll(&mut it, now + GRACE, &[member("a", 1), member("b", 4)], false), (3, "c".into()));
+    }
+
+    #[test]
+    fn time_without_the_registry_counts_against_nobody() {
+        let (mut it, now) = (Attendance::default(), Instant::now());
+        poll(&mut it, now, &[member("a", 1)], false);
+        poll(&mut it, now, &[], true);
+        assert_eq!(poll(&mut it, now + GRACE, &[], false), (1, "".into()));
+        assert_eq!(poll(&mut it, now + GRACE * 2, &[], false), (1, "a".into()));
+    }
+}

@@ -1,0 +1,187 @@
+//! What people ask of etcd. A request may be repeated on another member, and the first copy may still be
+//! applied long afterwards. So each write either names what can never come back, or is conditional.
+
+use std::{collections::HashSet, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
+
+use super::{
+    Etcd, PATIENCE,
+    client::{Client, DELETE, GRANT, PUT, REVOKE, STATUS, TXN, describe, is_silence},
+    keys,
+    messages::*,
+};
+use crate::{
+    Peer, RegistryError, Rollouts, Roster,
+    rollouts::{Choice, NewRollout},
+};
+
+/// About as long as etcd takes to replace its leader.
+const ELECTION: Duration = Duration::from_secs(1);
+/// A member with an old log can spoil election after election.
+const MOST_ELECTIONS: usize = 30;
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
+/// etcd's limit.
+const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
+/// Each lost race is another's start or cancellation that went through.
+const MOST_RACES: u32 = 200;
+/// Well under etcd's limit on the steps of a transaction. The rest are struck next time.
+const MAX_STRUCK_AT_ONCE: usize = 100;
+
+impl Etcd {
+    pub async fn roster(&self) -> Result<Roster, RegistryError> {
+        let look = async |client: Client| {
+            let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::ROLLOUTS];
+            match tokio::join!(list(&client, prefixes), client.call(STATUS, ())) {
+                (lists, Ok(Health { errors })) => Ok((lists?, errors)),
+                // Some releases tell their health only to root.
+                (lists, Err(status)) if !is_silence(&status) => Ok((lists?, Vec::new())),
+                (_, Err(status)) => Err(status),
+            }
+        };
+        let ([members, recent, all, rollouts], errors) = self.ask(look).await?;
+        let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
+        let recent: HashSet<_> = recent.iter().filter_map(keys::on_roster).collect();
+        let present: HashSet<_> = registered.iter().collect();
+        let addrs: HashSet<_> = registered.iter().map(|peer| peer.addr).collect();
+        let names: HashSet<_> = registered.iter().map(|peer| (&peer.domain, &peer.node)).collect();
+        let absent = all.iter().filter_map(keys::on_roster).filter(|peer| !present.contains(peer));
+        let (lapsed, former) = absent.partition(|peer| {
+            recent.contains(peer)
+                && !addrs.contains(&peer.addr)
+                && !names.contains(&(&peer.domain, &peer.node))
+        });
+        let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
+            format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
+        });
+        Ok(Roster { registered, lapsed, former, rollouts: live(&rollouts), alarm })
+    }
+
+    /// Takes these off the roster, unless they have been registered lately.
+    pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
+        let strike = |peer| {
+            let is_not_recent = Compare::leased(&keys::put_on(keys::RECENT, peer, 0).key, 0);
+            let delete = Delete { key: keys::put_on(keys::ROSTER, peer, 0).key };
+            Step::from(Txn::only_if(is_not_recent, vec![delete.into()]))
+        };
+        self.send(TXN, Txn::always(gone.iter().take(MAX_STRUCK_AT_ONCE).map(strike).collect())).await
+    }
+
+    /// If this fails, we look as if we had crashed.
+    pub async fn leave(&self, me: &Peer) {
+        let Some(leases) = self.leases.lock().take() else { return };
+        let revoke = |id| self.send::<_, ()>(REVOKE, LeaseId { id });
+        let leave = async {
+            _ = tokio::join!(revoke(leases.long), revoke(leases.short));
+            self.strike(std::slice::from_ref(me)).await
+        };
+        _ = timeout(LEAVE_TIMEOUT, leave).await;
+    }
+
+    pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
+        let [entries] = self.ask(async |client| list(&client, [keys::ROLLOUTS]).await).await?;
+        Ok(live(&entries))
+    }
+
+    /// In one transaction, which holds only if no rollout has been started or cancelled since we looked.
+    pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {
+        let ttl_seconds = new.lifetime.as_secs().clamp(1, MAX_LEASE_SECONDS) as i64;
+        let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
+        let put = Put { key: keys::of_rollout(new.id), value: new.value.to_string(), lease: lease.id };
+        for race in 1..=MOST_RACES {
+            let [entries, turns] =
+                self.ask(async |client| list(&client, [keys::ROLLOUTS, keys::TURN]).await).await?;
+            if entries.iter().any(|entry| entry.lease == lease.id) {
+                // A copy whose answer we did not get.
+                return Ok(());
+            }
+            let replaced = new.make_room(&live(&entries))?;
+            let deletes = replaced.iter().map(|id| Step::from(Delete { key: keys::of_rollout(id) }));
+            let steps = deletes.chain([put.clone().into(), keys::next_turn().into()]).collect();
+            let is_our_turn = Compare::modified(keys::TURN, turns.first().map_or(0, |it| it.mod_revision));
+            if self.send::<_, TxnDone>(TXN, Txn::only_if(is_our_turn, steps)).await?.succeeded {
+                return Ok(());
+            }
+            sleep(Duration::from_millis(fastrand::u64(..10 * u64::from(race.min(50))))).await;
+        }
+        Err(RegistryError::Invalid("too many are being started at once; try again".into()))
+    }
+
+    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
+        // First, so that no start which is still on its way can follow. A full etcd would refuse that too.
+        let take_turn = async |client: Client| match client.call(PUT, keys::next_turn()).await {
+            Err(status) if status.code() == Code::ResourceExhausted => Ok(()),
+            outcome => outcome,
+        };
+        self.ask(take_turn).await?;
+        let mut rollouts = self.rollouts().await?;
+        rollouts.retain(|_, value| chosen(value));
+        for id in rollouts.keys() {
+            self.send::<_, ()>(DELETE, Delete { key: keys::of_rollout(id) }).await?;
+        }
+        Ok(rollouts.len())
+    }
+
+    async fn send<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
+    where
+        Q: prost::Message + Clone + 'static,
+        A: prost::Message + Default + 'static,
+    {
+        self.ask(|client| {
+            let question = question.clone();
+            async move { client.call(method, question).await }
+        })
+        .await
+    }
+
+    /// These requests are rare, and on a connection of their own cannot hold up renewals.
+    /// A member that takes the call and fails is passed over, by later requests too.
+    async fn ask<A, F>(&self, request: impl Fn(Client) -> F) -> Result<A, RegistryError>
+    where
+        F: Future<Output = Result<A, Status>>,
+    {
+        let failed = |status: Status| RegistryError::Etcd(describe(&status));
+        let (mut tries_left, mut elections_left) = (self.endpoints.len(), MOST_ELECTIONS);
+        let mut may_log_in_again = self.login.is_some();
+        loop {
+            let (mut client, at) = self.connect(PATIENCE).await.map_err(failed)?;
+            let ask = async {
+                self.admit(&mut client).await?;
+                request(client).await
+            };
+            let status = match ask.await {
+                Ok(answer) => return Ok(answer),
+                Err(status) => status,
+            };
+            // The token has expired since it was tried.
+            if status.code() == Code::Unauthenticated && std::mem::take(&mut may_log_in_again) {
+                continue;
+            }
+            if !is_silence(&status) {
+                return Err(failed(status));
+            }
+            self.favourite.store(at + 1, Relaxed);
+            let is_election = elections_left > 0 && status.message().ends_with("no leader");
+            *(if is_election { &mut elections_left } else { &mut tries_left }) -= 1;
+            if tries_left == 0 {
+                return Err(failed(status));
+            }
+            if status.code() != Code::DeadlineExceeded {
+                sleep(ELECTION).await;
+            }
+        }
+    }
+}
+
+/// What lies under each prefix, at one moment.
+async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -> Result<[Vec<KeyValue>; N], Status> {
+    let lists = prefixes.map(|prefix| Step::from(Range::under(prefix)));
+    let done: TxnDone = client.call(TXN, Txn::always(lists.into())).await?;
+    let lists: Vec<_> = done.steps.into_iter().filter_map(|step| Some(step.ranged?.kvs)).collect();
+    lists.try_into().map_err(|_| Status::internal("a listing is incomplete"))
+}
+
+fn live(entries: &[KeyValue]) -> Rollouts {
+    entries.iter().filter_map(keys::live_rollout).collect()
+}

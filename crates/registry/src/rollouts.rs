@@ -1,0 +1,48 @@
+//! What every backend knows of rollouts: how long one lives, and how many may.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+
+use serde_json::Value;
+
+use crate::RegistryError;
+
+/// Wanted rollouts by id.
+pub type Rollouts = BTreeMap<String, Value>;
+
+/// Every agent lists them all as it registers. This is about 20,000 named nodes, or 4,000 plain rollouts.
+const MAX_BYTES: usize = 1 << 20;
+
+/// Picks out some rollouts.
+pub type Choice<'a> = &'a (dyn Fn(&Value) -> bool + Sync);
+
+pub struct NewRollout<'a> {
+    pub id: &'a str,
+    pub value: &'a Value,
+    pub lifetime: Duration,
+    pub replaces: Choice<'a>,
+}
+
+impl NewRollout<'_> {
+    /// The ids of those that it replaces, if there is room for it beside the rest.
+    pub(crate) fn make_room(&self, live: &Rollouts) -> Result<Vec<String>, RegistryError> {
+        let others = live.iter().filter(|(id, _)| *id != self.id);
+        let (replaced, kept): (Vec<_>, Vec<_>) = others.partition(|(_, value)| (self.replaces)(value));
+        let values = kept.iter().map(|(_, value)| *value).chain([self.value]);
+        if values.map(|value| value.to_string().len()).sum::<usize>() > MAX_BYTES {
+            return Err(RegistryError::Invalid(format!(
+                "it has no room beside {} others; cancel some, or name domains instead of nodes",
+                kept.len()
+            )));
+        }
+        Ok(replaced.into_iter().map(|(id, _)| id.clone()).collect())
+    }
+}
+
+/// By this machine's clock, so only for a rollout that has no lease: one in a directory, or from before leases.
+pub fn has_expired(rollout: &Value) -> bool {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    rollout["expires_unix_seconds"].as_u64().is_some_and(|expiry| expiry <= now)
+}
