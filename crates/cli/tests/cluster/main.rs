@@ -22,6 +22,7 @@ mod node_faults;
 mod pressure;
 mod prometheus;
 mod protocol;
+mod registry;
 mod relay;
 mod rollouts;
 mod rotation;

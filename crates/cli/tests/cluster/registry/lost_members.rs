@@ -1,0 +1,193 @@
+//! No fleet command passes over a live agent in silence.
+
+use chainload_lab::{Fault, Model, Shape, Tiers};
+use rustix::process::Signal;
+
+use super::{gate::Gate, *};
+use crate::{
+    cli::{cached, command, json, printed},
+    rollouts::start_joined,
+};
+
+fn held_by(cluster: &Cluster, nodes: &[NodeId]) -> Result<Model> {
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    nodes.iter().try_for_each(|&node| cluster.load(node, &model)?.served().map(drop))?;
+    Ok(model)
+}
+
+/// Repeats it while the asked agent doubts its list, as it does if a busy machine has cost it its own lease.
+fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String)> {
+    let mut last = Default::default();
+    wait_until("the list is trusted", || {
+        last = outcome(cluster, 0, &["evict", &model.reference, "--fleet"]).unwrap();
+        !last.1.contains("only part")
+    })?;
+    Ok(last)
+}
+
+#[test]
+fn an_agent_that_has_lost_etcd_is_still_listed_and_commanded() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    cluster.start_agents([0, 1])?;
+    await_keys(&cluster, "members", 2)?;
+    let _cut_off = start_with(&cluster, 2, &[("--etcd", &gate.url)])?;
+    await_keys(&cluster, "members", 3)?;
+    let model = held_by(&cluster, &[2])?;
+    gate.shut();
+    await_keys(&cluster, "members", 2)?;
+    assert!(printed(&cluster, 0, &["ls", "--fleet"])?.contains("1 of 3"));
+    let (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--timeout=3"])?;
+    assert_eq!(code, 124, "it cannot have heard of the rollout: {said}");
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    assert!(cached(&cluster, 2, &model).is_null());
+
+    // As if ten minutes had passed.
+    let [key, end] = ["/chainload/recent/", "/chainload/recent0"].map(|key| STANDARD.encode(key));
+    etcd(&cluster, "kv/deleterange", &json!({"key": key, "range_end": end}))?;
+    assert!(printed(&cluster, 0, &["status"])?.contains("alive, but not registered"));
+    drop(_cut_off);
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    await_keys(&cluster, "roster", 2)
+}
+
+#[test]
+fn a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does_not() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let model = held_by(&cluster, &[1])?;
+    let pause = cluster.strike(Fault::Freeze, &[1])?;
+    await_keys(&cluster, "members", 1)?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert!(code == 1 && said.contains("node-1-0"), "{said}");
+    pause.heal()?;
+    wait_until("it is back", || cluster.nodes[1].log().matches("registered in etcd").count() > 1)?;
+    cluster.nodes[1].signal(Signal::TERM)?;
+    await_keys(&cluster, "roster", 1)?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    Ok(())
+}
+
+#[test]
+fn listings_warn_while_agents_return_to_an_emptied_etcd() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let _late = cluster.strike(Fault::Freeze, &[1])?;
+    cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+    await_keys(&cluster, "members", 1)?;
+    for listing in [&["status"][..], &["ls", "--fleet"]] {
+        assert!(printed(&cluster, 0, listing)?.contains("only part of the fleet"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_waiting_prefetch_outlasts_the_restart_of_a_target() -> Result<()> {
+    let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
+    let [old, new] = ["old", "new"].map(|name| cluster.publish(name, Shape::of(2_000_000)).unwrap());
+    let server = cluster.load(1, &old)?;
+    server.served()?;
+    let (log, mut prefetch) =
+        (cluster.log_dir.join("prefetch"), command(&cluster, 0, &["prefetch", &new.reference]));
+    let mut watcher = Background(prefetch.stderr(std::fs::File::create(&log)?).spawn()?);
+    let has_said = |text| std::fs::read_to_string(&log).unwrap().contains(text);
+    wait_until("it has seen both", || has_said("1 of 2 nodes"))?;
+    let down = cluster.strike(Fault::Crash, &[1])?;
+    wait_until("it misses one", || {
+        has_said("no answer from node-0-1") || watcher.0.try_wait().unwrap().is_some()
+    })?;
+    assert_eq!(watcher.0.try_wait()?, None, "it ended while a target lacked the version");
+    drop(server);
+    down.heal()?;
+    assert_eq!(watcher.exit_code()?, 0);
+    assert_eq!(cached(&cluster, 1, &new)["ready"], true);
+    Ok(())
+}
+
+#[test]
+fn a_full_etcd_drops_nobody_and_is_reported() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[3]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    cluster.start_agents([1])?;
+    await_keys(&cluster, "members", 1)?;
+    let _heir = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    await_keys(&cluster, "members", 2)?;
+    let alarm = |action| {
+        etcd(&cluster, "maintenance/alarm", &json!({"action": action, "alarm": "NOSPACE", "memberID": 1}))
+    };
+    alarm("ACTIVATE")?;
+    // Its connection is new, and the seat is refused to it. The other's lease runs out after its own would have.
+    gate.hang_up();
+    wait_until("it has tried again", || gate.count("/chainload/seats/rack-0") > 1)?;
+    cluster.nodes[1].kill_agent();
+    await_keys(&cluster, "seats", 0)?;
+    wait_until("it is still a member", || is_connected(&cluster, 0))?;
+    await_keys(&cluster, "members", 1)?;
+    for args in
+        [&["status"][..], &["doctor"], &["unpin", &format!("m@{}", "0".repeat(64)), "--nodes=node-0-0"]]
+    {
+        let (code, said) = outcome(&cluster, 0, args)?;
+        assert!(said.contains("NOSPACE") && (code == 1) == (args != ["status"]), "{said}");
+    }
+    alarm("DEACTIVATE")?;
+    await_keys(&cluster, "seats", 1)
+}
+
+#[test]
+fn an_etcd_member_that_renews_leases_but_answers_nothing_else_is_left() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    wait_until("it has joined", || is_connected(&cluster, 0))?;
+    // By now its streams have begun.
+    let sent = || gate.state().sent[0].len();
+    for before in (0..2).map(|_| sent()) {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        wait_until("it renews", || sent() > before || !is_connected(&cluster, 0))?;
+    }
+    gate.state().is_stalled = true;
+    wait_until("it notices", || !is_connected(&cluster, 0))
+}
+
+#[test]
+fn two_agents_with_one_name_are_both_listed_and_commanded() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
+    cluster.start_agents([0, 1])?;
+    await_keys(&cluster, "members", 2)?;
+    let _twin = start_with(&cluster, 2, &[("--node", &cluster.nodes[1].name)])?;
+    wait_until("the clash is noticed", || cluster.nodes[1].log().contains("taken this node's name"))?;
+    let model = held_by(&cluster, &[1, 2])?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    assert_eq!([1, 2].map(|node| cached(&cluster, node, &model).is_null()), [true; 2]);
+    await_keys(&cluster, "members", 3)
+}
+
+#[test]
+fn two_agents_at_one_address_are_both_counted_and_reported() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let _other = start_with(&cluster, 1, &[("--advertise", &flag(&cluster, 0, "--advertise"))])?;
+    await_keys(&cluster, "members", 2)?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    for args in [&["evict", &model.reference, "--fleet"][..], &["doctor"]] {
+        let (code, said) = outcome(&cluster, 0, args)?;
+        assert!(code == 1 && said.contains("have both registered"), "{said}");
+    }
+    assert_eq!(json(&cluster, 0, "status")?["silent"][0]["node"], "node-0-1");
+    Ok(())
+}
+
+#[test]
+fn a_command_is_refused_by_a_node_that_has_taken_the_address_of_its_target() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let model = held_by(&cluster, &[1])?;
+    let value = STANDARD.encode(flag(&cluster, 1, "--advertise"));
+    etcd(
+        &cluster,
+        "kv/put",
+        &json!({"key": STANDARD.encode("/chainload/members/elsewhere/old"), "value": value}),
+    )?;
+    let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--nodes=old"])?;
+    assert!(code == 1 && said.contains("leads to node-0-1"), "{said}");
+    assert_eq!(cached(&cluster, 1, &model)["ready"], true);
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! What the registry asks of its own machine: its disk, and its name servers.
+
+use std::fs;
+
+use chainload_lab::Shape;
+
+use super::*;
+use crate::cli::{command, printed};
+
+/// Starts the first node's agent with `spy.c`, and returns a way to read what that has noted.
+fn start_spied(
+    cluster: &Cluster,
+    flags: &[(&str, &str)],
+) -> Result<(Background, impl Fn() -> String + use<>)> {
+    let (library, log) = (cluster.log_dir.join("spy.so"), cluster.log_dir.join("spy.log"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/registry/spy.c");
+    ensure!(
+        Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status()?.success()
+    );
+    let agent =
+        start(cluster, 0, agent_with(cluster, 0, flags).env("LD_PRELOAD", library).env("SPY_LOG", &log))?;
+    Ok((agent, move || fs::read_to_string(&log).unwrap_or_default()))
+}
+
+#[test]
+fn in_a_directory_the_end_of_a_rollout_is_synced_before_it_is_confirmed() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
+    let (_agent, calls) = start_spied(&cluster, &[])?;
+    let [replaced, cancelled] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap());
+    printed(&cluster, 0, &["prefetch", &replaced.reference, "--detach"])?;
+    for flag in ["--detach", "--cancel"] {
+        printed(&cluster, 0, &["prefetch", &cancelled.reference, flag])?;
+        let calls = calls();
+        let last = calls.lines().rfind(|call| call.contains("/registry/rollouts")).unwrap_or_default();
+        assert!(last.starts_with("fsync") && last.ends_with("/rollouts"), "{calls}");
+        assert!(
+            calls.lines().any(|call| call.starts_with("fsync") && call.ends_with("/registry")),
+            "{calls}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn names_of_etcd_that_never_resolve_hold_up_nothing_else() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let urls = Vec::from_iter((0..9).map(|number| format!("http://etcd-{number}.invalid:2379")));
+    let (_agent, calls) = start_spied(&cluster, &[("--etcd", &urls.join(","))])?;
+    wait_until("as many hang as the agent has threads", || calls().matches("getaddrinfo").count() >= 8)?;
+    assert_eq!(Background::start(&mut command(&cluster, 0, &["ls"]))?.exit_code()?, 0);
+    printed(&cluster, 0, &["status"])?;
+    assert!(calls().matches("getaddrinfo").count() <= urls.len(), "{}", calls());
+    Ok(())
+}
+
+#[test]
+fn a_name_of_the_store_that_never_resolves_holds_up_nothing_else() -> Result<()> {
+    for store in
+        ["http://store.invalid", "s3://models?endpoint=http://store.invalid&skip_signature=true&region=x"]
+    {
+        let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
+        let (_agent, calls) = start_spied(&cluster, &[("--store", store)])?;
+        let load = |number| format!("m@{number:064}");
+        let load =
+            |number| Background::start(&mut command(&cluster, 0, &["run", &load(number), "--", "true"]));
+        let _loads = (0..16).map(load).collect::<Result<Vec<_>>>()?;
+        let loads = || {
+            crate::cli::json(&cluster, 0, "status").unwrap()["nodes"][0]["loads"].as_array().unwrap().len()
+        };
+        wait_until("all are looking", || loads() == 16 && calls().contains("getaddrinfo"))?;
+        assert_eq!(Background::start(&mut command(&cluster, 0, &["ls"]))?.exit_code()?, 0);
+        assert_eq!(calls().matches("getaddrinfo").count(), 1, "{store}");
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! What was confirmed of a rollout stays so, and only what is so is confirmed.
+
+use std::{fs, time::Duration};
+
+use chainload_lab::{Fault, Model, Shape};
+
+use super::{gate::Gate, *};
+use crate::{
+    cli::{cached, json, printed},
+    rollouts::start_joined,
+};
+
+fn wanted(cluster: &Cluster, node: NodeId) -> Vec<String> {
+    let mut status = Value::Null;
+    let is_whole = || {
+        status = json(cluster, node, "status").unwrap();
+        status["registry_error"].is_null()
+    };
+    wait_until("the registry answers", is_whole).unwrap();
+    status["rollouts"].as_array().unwrap().iter().map(|it| it["model"].as_str().unwrap().into()).collect()
+}
+
+/// As an agent writes it.
+fn put_rollout(cluster: &Cluster, id: &str, model: &Model, expiry: u64, lease: &Value) -> Result<()> {
+    let rollout = json!({"id": id, "model": model.reference, "tier": null, "targets": {}, "expires_unix_seconds": expiry});
+    put(cluster, &format!("/chainload/rollouts/{id}"), &rollout, lease)
+}
+
+#[test]
+fn a_copy_that_has_been_evicted_is_not_counted_as_staged() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[2]))?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    printed(&cluster, 1, &["evict", &model.reference])?;
+    let said = printed(&cluster, 0, &["status"])?;
+    assert!(said.contains("staged on 1 of 2") && said.contains("evicted since"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_version_that_storage_does_not_confirm_replaces_no_rollout() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
+    let [withdrawn, good, other] =
+        ["llama", "llama", "other"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
+    fs::remove_file(cluster.store_dir().join(".chainload/versions").join(&withdrawn.reference))?;
+    cluster.load(0, &other)?.served()?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    let misnamed = other.reference.replace("other@", "llama@");
+    for bad in [&withdrawn.reference, &misnamed] {
+        assert_eq!(outcome(&cluster, 0, &["prefetch", bad, "--detach"])?.0, 66);
+    }
+    let _outage = cluster.strike(Fault::StorageErrors, &[])?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &misnamed, "--detach"])?.0, 1);
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    printed(&cluster, 0, &["prefetch", &other.reference]).map(drop)
+}
+
+#[test]
+fn a_rollout_lives_by_its_lease_and_not_by_any_clock() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let [skewed, brief] = ["skewed", "brief"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
+    let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
+    put_rollout(&cluster, "from-a-slow-clock", &skewed, 1, &lease)?;
+    printed(&cluster, 1, &["prefetch", &brief.reference, "--detach", "--lifetime=3"])?;
+    cluster.nodes[1].kill_agent();
+    assert!(wanted(&cluster, 0).contains(&skewed.reference));
+    wait_until("it is staged", || cached(&cluster, 0, &skewed)["ready"] == true)?;
+    await_keys(&cluster, "rollouts", 1)
+}
+
+#[test]
+fn a_rollout_from_before_leases_lives_until_its_stored_time() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let [expired, live] = ["expired", "live"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
+    put_rollout(&cluster, "expired", &expired, 1, &json!(0))?;
+    put_rollout(&cluster, "live", &live, u64::MAX, &json!(0))?;
+    wait_until("it is staged", || cached(&cluster, 0, &live)["ready"] == true)?;
+    assert_eq!(wanted(&cluster, 0), [&*live.reference]);
+    printed(&cluster, 0, &["prefetch", &live.reference, "--cancel"]).map(drop)
+}
+
+#[test]
+fn a_request_that_reaches_etcd_again_brings_back_no_cancelled_or_replaced_rollout() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    let models = ["cancelled", "llama", "llama"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
+    for model in &models {
+        printed(&cluster, 0, &["prefetch", &model.reference, "--detach"])?;
+    }
+    printed(&cluster, 0, &["prefetch", &models[0].reference, "--cancel"])?;
+    let sent = gate.state().sent.clone();
+    for request in sent.iter().rev().filter(|sent| gate::contains(sent, "expires_unix_seconds")) {
+        let mut late = TcpStream::connect(etcd_addr(&cluster))?;
+        // Without what came after the request, such as the goodbye.
+        late.write_all(gate::until_last_data(request))?;
+        late.set_read_timeout(Some(Duration::from_secs(1)))?;
+        _ = late.read_to_end(&mut Vec::new());
+    }
+    assert_eq!(wanted(&cluster, 0), [&*models[2].reference]);
+    Ok(())
+}
+
+#[test]
+fn large_rollouts_are_refused_in_time_and_shut_no_agent_out() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    for id in 0..5 {
+        let expired = json!({"expires_unix_seconds": 1, "targets": {"nodes": ["n".repeat(1_000_000)]}});
+        put(&cluster, &format!("/chainload/rollouts/{id}"), &expired, &json!(0))?;
+    }
+    cluster.start_agents([0])?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    let start = |number| {
+        let nodes = format!("--nodes={number}{}", "n".repeat(60_000));
+        outcome(&cluster, 0, &["prefetch", &model.reference, "--detach", &nodes]).unwrap()
+    };
+    let (_, said) = (0..30).map(start).find(|(code, _)| *code != 0).context("none was refused")?;
+    assert!(said.contains("no room"), "{said}");
+    printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).map(drop)
+}

@@ -1,0 +1,38 @@
+// Preloaded, this notes syncs, unlinks and look-ups in the file $SPY_LOG. Names in `.invalid` never resolve.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <netdb.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void note(const char *call, const char *subject) {
+    int log = open(getenv("SPY_LOG"), O_WRONLY | O_APPEND | O_CREAT, 0600);
+    dprintf(log, "%s %s\n", call, subject);
+    close(log);
+}
+
+int fsync(int fd) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0) note("fsync", path);
+    return syscall(SYS_fsync, fd);
+}
+
+int unlink(const char *path) {
+    note("unlink", path);
+    return unlinkat(AT_FDCWD, path, 0);
+}
+
+int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
+    if (name && strstr(name, ".invalid")) {
+        note("getaddrinfo", name);
+        for (;;) pause();
+    }
+    __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
+    return real(name, service, hints, found);
+}
