@@ -13,6 +13,7 @@
 mod backend;
 mod catalog;
 mod error;
+mod lookup;
 mod publish;
 mod retry;
 mod selection;

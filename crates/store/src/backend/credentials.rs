@@ -5,10 +5,7 @@ use std::{env, fs, path::PathBuf};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use object_store::{
     ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
-    },
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use percent_encoding::percent_decode_str;
 use reqwest::header::{AUTHORIZATION, HeaderValue};
@@ -74,7 +71,7 @@ impl std::fmt::Debug for Credential {
 
 impl HttpConnector for Credential {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = crate::lookup::Lookups.connect(options)?;
         Ok(HttpClient::new(Authorized { client, credential: self.clone() }))
     }
 }

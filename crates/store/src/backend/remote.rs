@@ -15,7 +15,7 @@ use object_store::{
 use url::Url;
 
 use super::{ListedFile, OWN_FOLDER, credentials::Credential, stall::StallTimeout};
-use crate::StoreError;
+use crate::{StoreError, lookup::Lookups};
 
 /// Room for a lost packet and a deep queue, a second each. Until then, no other node takes over our reads.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -171,7 +171,8 @@ fn open_http(url: &Url, credential: Option<Credential>) -> Opened {
     let mut url = url.clone();
     url.path_segments_mut().map_err(|()| "it has no host")?.pop_if_empty();
     _ = (url.set_username(""), url.set_password(None));
-    let mut builder = HttpBuilder::new().with_url(url).with_client_options(options);
+    let mut builder =
+        HttpBuilder::new().with_url(url).with_client_options(options).with_http_connector(Lookups);
     if let Some(credential) = credential {
         builder = builder.with_http_connector(credential);
     }
@@ -193,6 +194,7 @@ fn open_bucket(url: &Url) -> Opened {
     macro_rules! build {
         ($builder:ty, $key:ty) => {{
             let mut builder = <$builder>::from_env().with_url(bucket).with_retry(one_attempt());
+            builder = builder.with_http_connector(Lookups);
             for (key, value) in client {
                 builder = builder.with_config(<$key>::Client(key), value);
             }

@@ -118,6 +118,7 @@ fn connect() -> reqwest::Result<Client> {
         .redirect(redirect::Policy::none())
         .connect_timeout(CONNECT_TIMEOUT)
         .read_timeout(SILENCE)
+        .dns_resolver(crate::lookup::Lookups)
         // HTTP/2 would put every read on one connection, and so behind one congestion window.
         .http1_only()
         .build()
