@@ -35,7 +35,8 @@ fn refusal(me: &Member, kind: RefusalKind, model: &ModelRef, cause: impl Display
     Refusal::new(kind, format_args!("{} on {}: {cause}", model.short(), me.node))
 }
 
-/// Keeps work that may touch a disk off the agent's one thread.
+/// Keeps long work off the agent's one thread. Cached loads need this pool, so what may wait for a disk goes through
+/// [`chainload_cache::apart`] instead.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("blocking work neither panics nor is cancelled")
 }

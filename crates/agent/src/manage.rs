@@ -7,9 +7,12 @@ use chainload_client::{
     CachedVersion, Holder, ModelRef, Refusal, RefusalKind, command::Action, status::Member,
 };
 use chainload_model::Digest;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::{blocking, loads::LoadTable, refusal};
+
+/// Each takes a thread, and may wait for the disk.
+const COMMANDS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Manager {
@@ -17,6 +20,7 @@ pub struct Manager {
     cache: Cache,
     loads: LoadTable,
     last_list: Arc<Mutex<Option<TimedList>>>,
+    turns: Arc<Semaphore>,
 }
 
 /// With when it was begun. Those who ask meanwhile share the next, so that lists never take all the threads.
@@ -24,7 +28,13 @@ type TimedList = (Instant, Vec<CachedVersion>);
 
 impl Manager {
     pub fn new(me: Member, cache: Cache, loads: LoadTable) -> Self {
-        Self { me, cache, loads, last_list: Arc::default() }
+        Self {
+            me,
+            cache,
+            loads,
+            last_list: Arc::default(),
+            turns: Arc::new(Semaphore::new(COMMANDS_AT_ONCE)),
+        }
     }
 
     pub async fn list(&self) -> Vec<CachedVersion> {
@@ -42,7 +52,10 @@ impl Manager {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
-                ManageError::DiskHangs | ManageError::StillOnDisk | ManageError::Io(_) => RefusalKind::Failed,
+                ManageError::DiskHangs
+                | ManageError::DiskFails(_)
+                | ManageError::StillOnDisk
+                | ManageError::Io(_) => RefusalKind::Failed,
             };
             refusal(&self.me, kind, model, error)
         })
@@ -51,16 +64,20 @@ impl Manager {
     pub async fn act(&self, action: Action, model: &ModelRef) -> Result<(), ManageError> {
         let (cache, digest) = (self.cache.clone(), model.digest);
         let is_wanted = self.loads.states().iter().any(|load| load.model.digest == digest);
-        let outcome = blocking(move || match action {
-            Action::Pin => cache.manage().pin(digest).map(|()| "pinned"),
+        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
+        let act = move || match action {
+            Action::Pin => cache.manage().pin(digest).map(|_| "pinned"),
             Action::Unpin => cache.manage().unpin(digest).map(|()| "unpinned"),
             Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(|()| "found evictable"),
             Action::Evict => {
-                check_evictable(&cache, digest, is_wanted)?;
-                cache.manage().evict(digest).map(|()| "evicted")
+                match check_evictable(&cache, digest, is_wanted) {
+                    // The disk may have kept it at an earlier try.
+                    Ok(()) | Err(ManageError::NotCached) => cache.manage().evict(digest).map(|()| "evicted"),
+                    Err(refusal) => Err(refusal),
+                }
             }
-        });
-        let outcome = outcome.await?;
+        };
+        let outcome = chainload_cache::apart(move || (act(), turn).0).await??;
         tracing::info!(model = %model.short(), "{outcome} on request");
         Ok(())
     }

@@ -19,10 +19,7 @@ use crate::{
     ledger::{backend::PendingRemoval, version::held_by},
     load::{admit::Admitter, backup::Backups, restore::Copier},
     policy::{Policy, ReuseGap},
-    recovery::{
-        restart::{probe_disk, recover},
-        reverify::Verifier,
-    },
+    recovery::{restart::recover, reverify::Verifier},
     shared::{Entry, Ledger, SharedLedger, Version},
     tiers::{open::Tiers, replica::Replica},
 };
@@ -47,6 +44,7 @@ pub struct Cache {
     disk: Disk,
     verifier: Verifier,
     admitter: Admitter,
+    pinning: Arc<[Mutex<()>; 3]>,
 }
 
 impl Cache {
@@ -55,13 +53,8 @@ impl Cache {
         Self::open_with(config, Parts::default())
     }
 
-    pub fn open_with(mut config: Config, parts: Parts) -> Result<Self, OpenError> {
+    pub fn open_with(config: Config, parts: Parts) -> Result<Self, OpenError> {
         let watchdog = Arc::<Watchdog>::default();
-        if let Some(disk) =
-            config.disk.take_if(|disk| disk.cap_bytes > 0 && probe_disk(&disk.dir, &watchdog).is_err())
-        {
-            tracing::warn!(dir = %disk.dir.display(), "the disk tier hangs, and is off until the agent restarts");
-        }
         // From the clock, so that a path given out by an earlier agent never names a new replica.
         let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let tiers = Tiers::open(config, parts.accel, watchdog.clone())?;
@@ -69,12 +62,13 @@ impl Cache {
         recover(&mut ledger).map_err(OpenError::Unreadable)?;
         let digests: Vec<_> = ledger.versions.keys().copied().collect();
         let ledger = Arc::new(Mutex::new(ledger));
-        let (disk, verifier) =
-            (Disk { ledger: ledger.clone(), watchdog }, Verifier { ledger: ledger.clone() });
+        let (disk, verifier) = (Disk::new(ledger.clone(), watchdog), Verifier { ledger: ledger.clone() });
         let copier = Copier { ledger: ledger.clone(), disk: disk.clone(), verifier: verifier.clone() };
         let backups = Backups { ledger: ledger.clone(), copier: copier.clone() };
         digests.into_iter().for_each(|digest| backups.back_up(&mut ledger.lock(), digest));
-        Ok(Self { admitter: Admitter { ledger: ledger.clone(), copier, backups }, ledger, disk, verifier })
+        backups.catch_up();
+        let admitter = Admitter { ledger: ledger.clone(), copier, backups };
+        Ok(Self { admitter, ledger, disk, verifier, pinning: Arc::default() })
     }
 
     /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
@@ -98,7 +92,7 @@ impl Cache {
 
     /// What an operator can see and do.
     pub fn manage(&self) -> Manager {
-        Manager { ledger: self.ledger.clone(), disk: self.disk.clone() }
+        Manager { ledger: self.ledger.clone(), disk: self.disk.clone(), pinning: self.pinning.clone() }
     }
 
     /// One round takes `period`, or longer if there is too much to check at a gentle rate.
@@ -115,9 +109,10 @@ impl Cache {
             .try_for_each(|root| root.admit(readers))
     }
 
-    /// Moves removals on, and tries failed ones again. Call it every second or so.
+    /// Moves removals on, and tries failed ones again, and the same for copies to disk. Call it every second.
     pub fn tidy(&self) {
         self.ledger().refresh();
+        self.admitter.backups.catch_up();
     }
 
     /// Ends once the loads that failed on their tier have given its memory back, or soon.
@@ -138,8 +133,10 @@ impl Cache {
         self.ledger().versions.values().any(|version| version.in_memory().any(Entry::is_leased))
     }
 
+    /// Those that are held or pinned.
     pub fn models(&self) -> Vec<ModelRef> {
-        self.ledger().versions.values().map(|version| version.model.clone()).collect()
+        let ledger = self.ledger();
+        ledger.versions.values().map(|version| &version.model).chain(ledger.absent_pins()).cloned().collect()
     }
 
     pub fn is_leased(&self, version: Digest) -> bool {
@@ -183,6 +180,12 @@ impl Cache {
     /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten.
     pub fn chunk_from_disk(&self, version: Digest, id: ChunkId) -> Option<VerifiedChunk> {
         self.disk.read_verified(&self.holder_of(version, id, true)?, id)
+    }
+
+    /// The same for async code.
+    pub async fn read_from_disk(&self, version: Digest, id: ChunkId) -> Option<VerifiedChunk> {
+        let cache = self.clone();
+        self.disk.in_turn(move || cache.chunk_from_disk(version, id)).await.ok()?
     }
 
     /// A peer says that a chunk from this node failed its checksum. Those from disk were verified as they left.

@@ -57,13 +57,14 @@ pub mod decisions {
 
 pub use cache::{Cache, Parts};
 pub use chainload_model::Tier;
+pub use disk::apart;
 pub use leases::Offer;
 pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;
 pub use recovery::scrub::Scrubber;
 pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
-pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};
+pub use status::{Counters, Holder, ManageError, PinLasts, TierUsage, VersionStatus};
 pub use tiers::device::{Device, Region, SharedMemory, Window};
 pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;

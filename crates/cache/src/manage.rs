@@ -1,21 +1,26 @@
 //! What an operator can see and do.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, thread, time::Duration};
 
-use chainload_model::Digest;
-use parking_lot::MutexGuard;
+use chainload_model::{Digest, ModelRef};
+use chainload_watchdog::Patience;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{
-    Counters, Holder, ManageError, Obstacle, Tier, TierUsage, VersionStatus,
+    Counters, Holder, ManageError, Obstacle, PinLasts, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
-    disk::Disk,
-    ledger::backend::PendingRemoval,
-    shared::{Entry, SharedLedger, Version},
+    disk::{Disk, DiskThread, SYNC_TIMEOUT},
+    ledger::{backend::PendingRemoval, version::Backup},
+    load::backup::lacks_disk_copy,
+    shared::{Entry, Ledger, SharedLedger, Version},
     space::Space,
-    tiers::{removal::Removal, replica::Replica},
+    tiers::{
+        pins::{self, remove_for_good},
+        record::RECORD,
+        removal::Removal,
+        replica::Replica,
+        root::{TierPath, parse_replica_name},
+    },
 };
 
 /// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.
@@ -25,6 +30,8 @@ const EVICT_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct Manager {
     pub(crate) ledger: SharedLedger,
     pub(crate) disk: Disk,
+    /// Held while a tier's pins are written.
+    pub(crate) pinning: Arc<[Mutex<()>; 3]>,
 }
 
 impl Manager {
@@ -32,7 +39,7 @@ impl Manager {
     pub fn versions(&self) -> Vec<VersionStatus> {
         let mut ledger = self.ledger.lock();
         ledger.refresh();
-        ledger.versions.values().map(status).collect()
+        ledger.versions.values().map(status).chain(ledger.absent_pins().map(absent)).collect()
     }
 
     /// In order of name. Finding who holds the leases takes long if the machine has many locks.
@@ -41,6 +48,7 @@ impl Manager {
         ledger.refresh();
         let mut found: Vec<_> =
             ledger.versions.values().map(|version| (status(version), version.replicas())).collect();
+        found.extend(ledger.absent_pins().map(|model| (absent(model), Vec::new())));
         drop(ledger);
         found.sort_by(|(a, _), (b, _)| a.model.cmp(&b.model));
         let with_holders = |(status, replicas): (VersionStatus, Vec<_>)| VersionStatus {
@@ -63,28 +71,48 @@ impl Manager {
         self.ledger.lock().counters
     }
 
-    /// Keeps a version in the tiers where it is, or is later loaded, across restarts. Blocks, but not for long.
-    pub fn pin(&self, version: Digest) -> Result<(), ManageError> {
-        self.set_pinned(version, true)
+    /// The versions in memory that are not on disk, nor on their way there, though the node has a disk tier.
+    pub fn not_on_disk(&self) -> Vec<ModelRef> {
+        let ledger = self.ledger.lock();
+        let is_out = ledger.tiers.disk_trouble.is_some() || self.disk.watchdog.is_hanging();
+        let is_stuck = |it: &Version| is_out || matches!(it.backup, Backup::NoRoom | Backup::Failed { .. });
+        ledger
+            .versions
+            .values()
+            .filter(|it| is_stuck(it) && lacks_disk_copy(it))
+            .map(|it| it.model.clone())
+            .collect()
     }
 
-    /// Blocks, but not for long.
-    pub fn unpin(&self, version: Digest) -> Result<(), ManageError> {
-        self.set_pinned(version, false)
+    /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
+    pub fn pin(&self, digest: Digest) -> Result<PinLasts, ManageError> {
+        self.ledger.lock().set_pinned(digest, true).ok_or(ManageError::NotCached)?;
+        self.record_pin(digest)?;
+        let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
+        Ok(if has_disk { PinLasts::ForEver } else { PinLasts::UntilReboot })
     }
 
-    /// Removes a version from every tier. Blocks until its files are gone, or for a while if the disk is slow.
+    /// Blocks, but not for long. The tiers are told even if the ledger knows of no pin: an earlier try may have failed.
+    pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
+        let is_known = self.ledger.lock().set_pinned(digest, false).is_some();
+        let was_recorded = self.record_pin(digest)?;
+        if is_known || was_recorded { Ok(()) } else { Err(ManageError::NotCached) }
+    }
+
+    /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
-        let mut ledger = self.ledger.lock();
-        if !ledger.versions.contains_key(&digest) {
-            return Err(ManageError::NotCached);
-        }
-        let began = Instant::now();
+        let (mut ledger, mut patience) =
+            (self.ledger.lock(), Patience::in_steps(EVICT_TIMEOUT, POLL_INTERVAL));
+        let mut pause = |ledger: &mut MutexGuard<Ledger>| {
+            patience.next().map(|step| MutexGuard::unlocked(ledger, || thread::sleep(step))).is_some()
+        };
+        let was_cached =
+            ledger.versions.contains_key(&digest) || ledger.set_aside.iter().any(|it| it.0 == digest);
         loop {
             match ledger.evict_version(digest) {
                 Ok(true) => break,
-                Ok(false) if began.elapsed() > EVICT_TIMEOUT => return Err(ManageError::StillOnDisk),
-                Ok(false) => MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL)),
+                Ok(false) if pause(&mut ledger) => {}
+                Ok(false) => return Err(ManageError::StillOnDisk),
                 Err(Obstacle::Pinned) => return Err(ManageError::Pinned),
                 Err(Obstacle::Loading) => return Err(ManageError::Loading),
                 Err(Obstacle::Leased) => {
@@ -94,31 +122,78 @@ impl Manager {
                 }
             }
         }
+        ledger.give_up_set_aside(|it, _| it == digest);
+        let later_ids = ledger.next_id;
+        // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
+        let withdrawn =
+            MutexGuard::unlocked(&mut ledger, || self.on_disk(move |root| withdraw(root, digest, later_ids)));
         let is_worth_waiting_for = |removal: &Removal| {
             removal.is_under_way() && !(removal.space()[Tier::Disk] > 0 && self.disk.watchdog.is_hanging())
         };
-        while ledger.removals.iter().any(is_worth_waiting_for) && began.elapsed() < EVICT_TIMEOUT {
-            MutexGuard::unlocked(&mut ledger, || std::thread::sleep(POLL_INTERVAL));
+        ledger.refresh();
+        while was_cached && ledger.removals.iter().any(is_worth_waiting_for) && pause(&mut ledger) {
             ledger.refresh();
         }
-        Ok(())
+        if withdrawn? || was_cached { Ok(()) } else { Err(ManageError::NotCached) }
     }
 
-    fn set_pinned(&self, digest: Digest, pinned: bool) -> Result<(), ManageError> {
-        let replicas = self.ledger.lock().set_pinned(digest, pinned).ok_or(ManageError::NotCached)?;
-        for replica in replicas {
-            if replica.is_on_disk() {
-                self.disk.ask(move || replica.set_pinned(pinned)).ok_or(ManageError::DiskHangs)??;
-            } else {
-                replica.set_pinned(pinned)?;
-            }
-        }
-        Ok(())
+    /// Makes every tier say what the ledger says by then, so that a late write cannot undo a later one.
+    /// Returns whether a pin was removed.
+    fn record_pin(&self, digest: Digest) -> Result<bool, ManageError> {
+        let Self { ledger, pinning, .. } = self.clone();
+        let record = move |tier: Tier, root: &TierPath| {
+            let _turn = pinning[tier as usize].lock();
+            let pin = ledger.lock().pins.get(&digest).cloned();
+            pin.map_or_else(|| pins::remove(root, digest), |model| pins::write(root, &model).map(|()| false))
+        };
+        let in_memory = Tier::MEMORY.map(|tier| {
+            let root = self.ledger.lock().tiers.root(tier).cloned();
+            root.map_or(Ok(false), |root| record(tier, &root))
+        });
+        let on_disk = self.on_disk(move |root| record(Tier::Disk, root));
+        in_memory.into_iter().try_fold(on_disk?, |any, was_removed| Ok(any | was_removed?))
+    }
+
+    /// With no disk tier, the answer is false.
+    fn on_disk(
+        &self,
+        change: impl FnOnce(&TierPath) -> io::Result<bool> + Send + 'static,
+    ) -> Result<bool, ManageError> {
+        let ledger = self.ledger.lock();
+        let (root, trouble) = (ledger.tiers.root(Tier::Disk).cloned(), ledger.tiers.disk_trouble.clone());
+        drop(ledger);
+        let Some(root) = root else {
+            return trouble.map_or(Ok(false), |cause| {
+                Err(ManageError::DiskFails(format!("off since the start: {cause}")))
+            });
+        };
+        let changed =
+            self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), move || change(&root));
+        changed.ok_or(ManageError::DiskHangs)?.map_err(|error| ManageError::DiskFails(error.to_string()))
     }
 }
 
+/// Makes sure that no later agent takes up the version's copies from before `later_ids`. Returns whether one would have.
+fn withdraw(root: &TierPath, digest: Digest, later_ids: u64) -> io::Result<bool> {
+    let mut had_record = false;
+    for name in root.names()? {
+        if parse_replica_name(&name).is_some_and(|(id, of)| of == digest && id < later_ids) {
+            had_record |= remove_for_good(&root.join(name), RECORD)?;
+        }
+    }
+    root.sync_root().map(|()| had_record)
+}
+
+fn absent(model: &ModelRef) -> VersionStatus {
+    let (total_bytes, tiers, ready, loading, leased, holders) = Default::default();
+    VersionStatus { model: model.clone(), total_bytes, tiers, ready, loading, pinned: true, leased, holders }
+}
+
 fn status(version: &Version) -> VersionStatus {
-    let bytes: Space = version.entries.iter().map(|entry| entry.replica.chunks.lock().bytes).sum();
+    let mut bytes: Space = version.entries.iter().map(|entry| entry.replica.chunks.lock().bytes).sum();
+    if !version.on_disk().is_some_and(|entry| entry.replica.is_safely_whole()) {
+        bytes[Tier::Disk] = bytes[Tier::Disk].min(version.manifest.total_bytes().saturating_sub(1));
+    }
     let has_place_in =
         |tier: &Tier| version.entries.iter().any(|entry| entry.replica.layout.space[*tier] > 0);
     VersionStatus {

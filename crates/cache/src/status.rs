@@ -10,8 +10,10 @@ use crate::{Tier, request::join};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VersionStatus {
     pub model: ModelRef,
+    /// 0 for a pin whose version has no copy here.
     pub total_bytes: u64,
-    /// Verified bytes in each tier that has a place for this version, best first.
+    /// Verified bytes in each tier that has a place for this version, best first. The disk's are all of it only once
+    /// they would survive a power cut.
     pub tiers: Vec<(Tier, u64)>,
     /// All of it is in memory, so a reader would start at once.
     pub ready: bool,
@@ -34,6 +36,14 @@ pub struct TierUsage {
     pub cap_bytes: u64,
     /// With reservations, rounding, bookkeeping, and evicted files that are not yet freed.
     pub used_bytes: u64,
+}
+
+/// How long a pin lasts, if nobody unpins it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PinLasts {
+    ForEver,
+    /// The node has no disk tier.
+    UntilReboot,
 }
 
 /// Totals since the agent started.
@@ -61,6 +71,10 @@ pub enum ManageError {
         "done for now, but the disk tier hangs, so a restart may undo it; repeat it once the disk answers"
     )]
     DiskHangs,
+    #[error(
+        "done for now, but the disk tier fails ({0}), so a restart may undo it; repeat it once that is mended"
+    )]
+    DiskFails(String),
     #[error(
         "it has left memory, but the disk tier is slow or hangs, and is still writing it; evict it again later"
     )]

@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 
 /// An irreplaceable device that is only slow gets up to this many times the usual patience.
 const MAX_SLACK: u32 = 32;
+/// The most that one pause of this process can count for.
+const LONGEST_STEP: Duration = Duration::from_millis(100);
 
 /// Watches one device. The default suits one that others can stand in for: it is given up on promptly,
 /// and until every stuck call is back.
@@ -134,15 +136,47 @@ impl Watchdog {
     }
 
     fn wait<T>(&self, answered: &mpsc::Receiver<T>, patience: Duration) -> Option<T> {
-        let mut left = patience;
         loop {
-            match answered.recv_timeout(left) {
-                Err(RecvTimeoutError::Timeout) => {
-                    left = patience.checked_sub(self.state.lock().headway?.elapsed())?;
+            let headway = self.state.lock().headway;
+            for step in Patience::of(patience) {
+                match answered.recv_timeout(step) {
+                    Err(RecvTimeoutError::Timeout) if self.state.lock().headway == headway => {}
+                    Err(RecvTimeoutError::Timeout) => break,
+                    outcome => return outcome.ok(),
                 }
-                outcome => return outcome.ok(),
+            }
+            let latest = self.state.lock().headway?;
+            if Some(latest) == headway && latest.elapsed() >= patience {
+                return None;
             }
         }
+    }
+}
+
+/// A time limit as short steps, each of which counts for no more than was planned. So time in which this process
+/// was stopped, or the machine frozen, is not held against the device.
+pub struct Patience {
+    left: Duration,
+    step: Duration,
+}
+
+impl Patience {
+    pub fn of(limit: Duration) -> Self {
+        Self::in_steps(limit, (limit / 8).clamp(Duration::from_millis(1), LONGEST_STEP))
+    }
+
+    pub fn in_steps(limit: Duration, step: Duration) -> Self {
+        Self { left: limit, step }
+    }
+}
+
+impl Iterator for Patience {
+    type Item = Duration;
+
+    fn next(&mut self) -> Option<Duration> {
+        let step = self.step.min(self.left);
+        self.left -= step;
+        (!step.is_zero()).then_some(step)
     }
 }
 

@@ -69,14 +69,14 @@ impl World<'_> {
 fn check_removals(cache: &Cache) -> Option<String> {
     let mut kernel = cache.tmpfs.kernel();
     std::mem::take(&mut kernel.removed).into_iter().find_map(|id| {
-        let Folder { contents, leases, is_pinned, .. } = &kernel.folders[&id];
+        let Folder { contents, leases, .. } = &kernel.folders[&id];
         let mut left = ChunkSet::default();
         kernel.siblings(contents).for_each(|other| left.add_all(&other.contents.held()));
         let why = if !leases.is_empty() {
             "leased"
         } else if filled(cache, Priority::Prefetch).any(|other| other.id == id) {
             "being filled"
-        } else if *is_pinned && !contents.held().is_subset(&left) {
+        } else if kernel.is_pinned(contents) && !contents.held().is_subset(&left) {
             "pinned"
         } else {
             return None;
@@ -129,7 +129,7 @@ fn has_room(cache: &Cache, manifest: &Manifest, reader: Reader) -> bool {
     let told = |process: &Process| if let Stage::Told(id, _) = process.stage { Some(id) } else { None };
     let is_kept = |folder: &Folder| {
         !folder.leases.is_empty()
-            || folder.is_pinned
+            || kernel.is_pinned(&folder.contents)
             || cache.processes.values().filter_map(told).any(|id| id == folder.contents.id)
     };
     let is_filled =

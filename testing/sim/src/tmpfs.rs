@@ -12,7 +12,7 @@ use chainload_cache::{
     decisions::{Contents, Ledger, PendingRemoval, ReplicaId, Space, StoredReplica, TierBackend},
     policy::ReuseGap,
 };
-use chainload_model::{ChunkId, ChunkSet};
+use chainload_model::{ChunkId, ChunkSet, Digest, ModelRef};
 
 use crate::{Memory, Time, ms};
 
@@ -24,6 +24,7 @@ pub struct Tmpfs(Rc<RefCell<Kernel>>);
 pub struct Kernel {
     pub caps: Space,
     pub folders: BTreeMap<ReplicaId, Folder>,
+    pub pins: BTreeMap<Digest, ModelRef>,
     /// Those that were removed since the rules last looked.
     pub removed: Vec<ReplicaId>,
     now: Time,
@@ -34,7 +35,6 @@ pub struct Folder {
     /// As its record and its marks have them.
     pub contents: Contents,
     pub bytes: Space,
-    pub is_pinned: bool,
     /// The numbers of the processes that hold one.
     pub leases: Vec<u64>,
     pub has_lease_file: bool,
@@ -56,9 +56,9 @@ pub struct Unlinking {
 
 impl Tmpfs {
     pub fn new(Memory { accel_bytes, ram_bytes }: Memory) -> Self {
-        let (caps, (folders, removed, now, next_id)) =
+        let (caps, (folders, pins, removed, now, next_id)) =
             (Space([accel_bytes, ram_bytes, 0]), Default::default());
-        Self(Rc::new(RefCell::new(Kernel { caps, folders, removed, now, next_id })))
+        Self(Rc::new(RefCell::new(Kernel { caps, folders, pins, removed, now, next_id })))
     }
 
     pub fn kernel(&self) -> RefMut<'_, Kernel> {
@@ -75,15 +75,13 @@ impl Tmpfs {
                 folder.unlink(now);
                 remains.push(Unlinking { id, space: folder.bytes, tmpfs: self.clone() });
             } else {
-                replicas.push((
-                    Replica { contents: copy_of(&folder.contents), tmpfs: self.clone() },
-                    folder.is_pinned,
-                ));
+                replicas.push(Replica { contents: copy_of(&folder.contents), tmpfs: self.clone() });
             }
         }
+        let pins = kernel.pins.values().cloned().collect();
         drop(kernel);
         let mut ledger = Ledger::new(self.clone(), Box::new(ReuseGap::default()), first_id);
-        ledger.take_up(replicas, remains);
+        ledger.take_up(replicas, remains, pins);
         ledger
     }
 }
@@ -92,6 +90,10 @@ impl Kernel {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.folders.retain(|_, folder| folder.gone_at.is_none_or(|at| now < at));
+    }
+
+    pub fn is_pinned(&self, contents: &Contents) -> bool {
+        self.pins.contains_key(&contents.manifest.digest())
     }
 
     /// The agent has died, and what it was unlinking stays half removed.
@@ -153,11 +155,10 @@ impl TierBackend for Tmpfs {
         PAGE_BYTES
     }
 
-    fn place(&self, contents: Contents, is_pinned: bool) -> Replica {
+    fn place(&self, contents: Contents) -> Replica {
         let folder = Folder {
             contents: copy_of(&contents),
             bytes: Space::only(contents.layout.home, PAGE_BYTES),
-            is_pinned,
             leases: Vec::new(),
             has_lease_file: true,
             gone_at: None,

@@ -1,5 +1,5 @@
 //! All that the ledger asks of the machine. The agent answers from files and kernel locks, and the
-//! simulator from a model of them.
+//! simulator from a model of them. All of it is asked under the ledger's lock, so none of it may touch a disk.
 
 use std::ops::Deref;
 
@@ -21,7 +21,7 @@ pub trait TierBackend {
     fn huge_page_bytes(&self) -> u64;
 
     /// Gives a new replica its place. It takes no space yet.
-    fn place(&self, contents: Contents, pinned: bool) -> Self::Replica;
+    fn place(&self, contents: Contents) -> Self::Replica;
 }
 
 /// A replica where it lies.

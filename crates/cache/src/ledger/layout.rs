@@ -141,8 +141,13 @@ pub(crate) fn extent_list_bytes(manifest: &Manifest) -> u64 {
 /// An upper bound on a replica's record, without encoding the manifest.
 fn most_record_bytes(manifest: &Manifest, home: Tier) -> u64 {
     let files: usize = manifest.files().iter().map(|file| file.path.len() + 16).sum();
-    ((512 + files + manifest.header_bytes() + 32 * manifest.chunk_count() as usize) * record_copies(home))
-        as u64
+    let bytes = 512 + files + manifest.header_bytes() + 32 * manifest.chunk_count() as usize;
+    (record_copy_bytes(bytes, home) * record_copies(home)) as u64
+}
+
+/// On disk, each copy is padded to whole blocks.
+pub(crate) fn record_copy_bytes(bytes: usize, home: Tier) -> usize {
+    if home == Tier::Disk { bytes.next_multiple_of(DISK_ALIGN_BYTES as usize) } else { bytes }
 }
 
 pub(crate) fn record_copies(home: Tier) -> usize {

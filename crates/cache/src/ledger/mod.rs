@@ -12,7 +12,7 @@ pub(crate) mod version;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use chainload_model::{ChunkId, ChunkSet, Digest, Manifest};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use tokio::sync::{broadcast, watch};
 
 use crate::{
@@ -37,6 +37,10 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) tiers: M,
     pub(crate) versions: BTreeMap<Digest, Version<M::Replica>>,
     pub(crate) removals: Vec<<M::Replica as StoredReplica>::Removal>,
+    /// Copies on disk that could not be read at start. They are charged, and their removal has not begun.
+    pub(crate) set_aside: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
+    /// Whether or not their versions have a replica.
+    pub(crate) pins: BTreeMap<Digest, ModelRef>,
     pub(crate) queue: Queue,
     pub(crate) policy: Box<dyn Policy>,
     pub(crate) counters: Counters,
@@ -59,6 +63,8 @@ impl<M: TierBackend> Ledger<M> {
             tiers,
             versions: BTreeMap::new(),
             removals: Vec::new(),
+            set_aside: Vec::new(),
+            pins: BTreeMap::new(),
             queue: Queue::default(),
             policy,
             counters: Counters::default(),
@@ -67,15 +73,17 @@ impl<M: TierBackend> Ledger<M> {
         }
     }
 
-    /// Takes up what an earlier agent left: replicas, oldest first and each with its pin, and removals.
+    /// Takes up what an earlier agent left: replicas, oldest first, and removals and pins.
     pub fn take_up(
         &mut self,
-        replicas: Vec<(M::Replica, bool)>,
+        replicas: Vec<M::Replica>,
         removals: Vec<<M::Replica as StoredReplica>::Removal>,
+        pins: Vec<ModelRef>,
     ) {
-        for (replica, pinned) in replicas {
+        self.pins.extend(pins.into_iter().map(|model| (model.digest, model)));
+        for replica in replicas {
             let digest = replica.manifest.digest();
-            self.insert(replica, pinned);
+            self.insert(replica);
             self.policy.handle_use(&self.versions[&digest].model);
         }
         self.removals.extend(removals);
@@ -88,16 +96,51 @@ impl<M: TierBackend> Ledger<M> {
         self.versions.get(&digest).map(|version| held_by(version.entries.iter()))
     }
 
-    /// Returns the replicas, each of which must record it. `None` if there are none.
-    pub fn set_pinned(&mut self, digest: Digest, pinned: bool) -> Option<Vec<Arc<M::Replica>>> {
-        let version = self.versions.get_mut(&digest)?;
-        version.pinned = pinned;
-        Some(version.replicas())
+    /// Returns the version, for the tiers to record it. `None` if it has neither a replica nor a pin.
+    pub fn set_pinned(&mut self, digest: Digest, pinned: bool) -> Option<ModelRef> {
+        let cached = self.versions.get_mut(&digest).map(|version| {
+            version.pinned = pinned;
+            version.model.clone()
+        });
+        let model = self.pins.remove(&digest).or(cached)?;
+        if pinned {
+            self.pins.insert(digest, model.clone());
+        }
+        Some(model)
+    }
+
+    /// The pinned versions that have no replica.
+    pub(crate) fn absent_pins(&self) -> impl Iterator<Item = &ModelRef> {
+        self.pins.values().filter(|model| !self.versions.contains_key(&model.digest))
+    }
+
+    /// Begins to remove the copies that were set aside, of the versions that `is_unwanted` picks.
+    pub(crate) fn give_up_set_aside(&mut self, is_unwanted: impl Fn(Digest, bool) -> bool) {
+        let pins = &self.pins;
+        for (digest, removal) in
+            self.set_aside.extract_if(.., |(it, _)| is_unwanted(*it, pins.contains_key(it)))
+        {
+            tracing::warn!(version = digest.short(), "removing the copy on disk that could not be read");
+            self.removals.push(removal);
+        }
+    }
+
+    /// A version is about to be written to disk. What could not be read there goes before anything that can.
+    pub(crate) fn make_way_on_disk(&mut self, manifest: &Arc<Manifest>) {
+        let digest = manifest.digest();
+        let growth = self.versions.get(&digest).and_then(Version::on_disk).map(Entry::growth);
+        let whole = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Disk);
+        if !self.set_aside.is_empty() && !growth.unwrap_or_else(whole).fits_in(self.free()) {
+            self.give_up_set_aside(|it, is_pinned| it == digest || !is_pinned);
+            self.collect_freed();
+        }
     }
 
     /// Evicts a version from every tier. Returns false if it is still being copied down: ask again.
     pub fn evict_version(&mut self, digest: Digest) -> Result<bool, Obstacle> {
-        let Some(version) = self.versions.get(&digest) else { return Ok(true) };
+        let Some(version) = self.versions.get(&digest) else {
+            return if self.pins.contains_key(&digest) { Err(Obstacle::Pinned) } else { Ok(true) };
+        };
         let is_claimed_for = |purpose| version.entries.iter().any(|entry| entry.is_claimed_for(purpose));
         if version.in_memory().any(Entry::is_leased) {
             return Err(Obstacle::Leased);
@@ -139,6 +182,7 @@ impl<M: TierBackend> Ledger<M> {
         self.entries()
             .map(|(_, entry)| entry.charge)
             .chain(self.removals.iter().map(PendingRemoval::space))
+            .chain(self.set_aside.iter().map(|(_, removal)| removal.space()))
             .sum()
     }
 
@@ -187,9 +231,8 @@ impl<M: TierBackend> Ledger<M> {
     ) -> &mut Entry<M::Replica> {
         let owed = credit.as_ref().map(|credit| credit.owed).unwrap_or_default();
         assert!((layout.space - owed).fits_in(self.free()), "a reservation fits under the caps");
-        let pinned = self.versions.get(&manifest.digest()).is_some_and(|version| version.pinned);
         let contents = Contents::new(self.next_id, name, manifest.clone(), layout);
-        let entry = self.insert(self.tiers.place(contents, pinned), pinned);
+        let entry = self.insert(self.tiers.place(contents));
         entry.credit = credit;
         entry
     }
@@ -215,7 +258,7 @@ impl<M: TierBackend> Ledger<M> {
         Some(Demotion { source, claim })
     }
 
-    fn insert(&mut self, replica: M::Replica, pinned: bool) -> &mut Entry<M::Replica> {
+    fn insert(&mut self, replica: M::Replica) -> &mut Entry<M::Replica> {
         self.next_id = self.next_id.max(replica.id + 1);
         let (manifest, charge) = (&replica.manifest, replica.layout.space);
         let in_ram = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Ram)[Tier::Ram];
@@ -224,11 +267,10 @@ impl<M: TierBackend> Ledger<M> {
             model: replica.model(),
             manifest: manifest.clone(),
             entries: Vec::new(),
-            pinned,
+            pinned: self.pins.contains_key(&manifest.digest()),
             backup: Backup::Idle,
             preempt: watch::Sender::new(()),
         });
-        version.pinned |= pinned;
         version.entries.push_mut(Entry::new(replica, demoted_bytes))
     }
 

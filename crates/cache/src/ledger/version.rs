@@ -16,6 +16,7 @@ pub(crate) struct Version<R: StoredReplica> {
     pub model: ModelRef,
     pub manifest: Arc<Manifest>,
     pub entries: Vec<Entry<R>>,
+    /// As the ledger's pins say.
     pub pinned: bool,
     pub backup: Backup,
     /// Tells its prefetches to let go.
@@ -27,8 +28,12 @@ pub(crate) struct Version<R: StoredReplica> {
 pub(crate) enum Backup {
     Idle,
     Running,
-    /// The disk was full or failing. The version's next load tries again.
-    GaveUp,
+    /// It is tried again once there is, or by the version's next load.
+    NoRoom,
+    /// The disk failed. It is tried again after this many calls of `tidy`, or by the version's next load.
+    Failed {
+        ticks_left: u32,
+    },
 }
 
 pub(crate) struct Entry<R: StoredReplica> {

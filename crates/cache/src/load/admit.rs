@@ -1,7 +1,6 @@
 //! Waits in the queue for space, and makes the folders of what is let in.
 
 use std::{
-    io,
     sync::{Arc, LazyLock},
     time::Instant,
 };
@@ -9,6 +8,7 @@ use std::{
 use crate::{
     AdmitError, Fill, Request, WaitingFor,
     admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
+    disk::{STALL_TIMEOUT, apart},
     load::{backup::Backups, restore::Copier},
     shared::SharedLedger,
 };
@@ -32,9 +32,12 @@ impl Admitter {
         requests: Vec<Request>,
         mut on_wait: impl FnMut(&WaitingFor),
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
+        let for_disk = requests.iter().filter(|request| request.placement.is_disk());
+        let (for_disk, mut probed) = (Vec::from_iter(for_disk.map(|it| it.manifest.clone())), Instant::now());
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         let admitted = loop {
+            for_disk.iter().for_each(|manifest| self.ledger.lock().make_way_on_disk(manifest));
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let decision = queued.1.poll(&mut self.ledger.lock(), EPOCH.elapsed(), is_unsaved);
             let reason = match decision {
@@ -48,6 +51,12 @@ impl Admitter {
             };
             if told.as_ref() != Some(&reason) {
                 on_wait(told.insert(reason));
+            }
+            // The space that it waits for may be held by a removal or a backup that hangs.
+            if !for_disk.is_empty() && probed.elapsed() > STALL_TIMEOUT {
+                let disk = self.copier.disk.clone();
+                apart(move || disk.probe()).await??;
+                probed = Instant::now();
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         };
@@ -63,7 +72,7 @@ impl Admitter {
         let replica = fill.replica().clone();
         if replica.is_on_disk() {
             let disk = self.copier.disk.clone();
-            tokio::task::spawn_blocking(move || disk.create(replica)).await.map_err(io::Error::other)??;
+            apart(move || disk.create(replica)).await??;
         } else {
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             replica.create()?;

@@ -2,8 +2,10 @@
 //!
 //! Both copy first and leave the dropping to the ledger, so a crash part-way loses nothing. Nothing
 //! waits on the disk for long, and its errors end here: a bad disk costs the disk tier, never a load.
+//! A backup that found no room, failed or was displaced is made later, by [`Backups::catch_up`].
 
 use std::{
+    cell::OnceCell,
     io,
     sync::{Arc, atomic::AtomicBool},
     thread,
@@ -22,7 +24,12 @@ use crate::{
     },
     load::restore::{Copier, Pace},
     shared::{Claim, Demotion, Entry, Ledger, SharedLedger, Version},
+    space::Space,
+    tiers::replica::Replica,
 };
+
+/// A minute, so that a disk that goes on failing is not written without pause.
+const FAILED: Backup = Backup::Failed { ticks_left: 60 };
 
 /// Starts and runs the threads that copy versions down.
 #[derive(Clone)]
@@ -56,20 +63,77 @@ impl Backups {
 
     /// Keeps the disk's copy of a version up with memory's, until that stops growing.
     pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
-        let Some(version) = ledger.versions.get_mut(&digest) else { return };
-        let is_done = !is_behind(version) && !version.in_memory().any(Entry::is_loading);
-        if is_done || version.backup == Backup::Running || ledger.tiers.root(Tier::Disk).is_none() {
+        let Some(version) = ledger.versions.get(&digest) else { return };
+        if is_behind(version) || version.in_memory().any(Entry::is_loading) {
+            self.start(ledger, digest, move |backups| backups.run_backup(digest));
+        }
+    }
+
+    /// Due every second. Syncs what was left unsynced, and writes the versions that the disk has room for by now.
+    pub fn catch_up(&self) {
+        let mut ledger = self.ledger.lock();
+        if ledger.tiers.root(Tier::Disk).is_none() || self.copier.disk.watchdog.is_hanging() {
+            return;
+        }
+        let mut due = Vec::new();
+        for (&digest, version) in &mut ledger.versions {
+            match &mut version.backup {
+                Backup::Running => {}
+                Backup::Failed { ticks_left: ticks_left @ 1.. } => *ticks_left -= 1,
+                _ => due.push(digest),
+            }
+        }
+        // One a tick, since each changes what the next would find.
+        let (spare, mut has_started) = (OnceCell::new(), false);
+        for digest in due {
+            let version = &ledger.versions[&digest];
+            let unsynced = version
+                .on_disk()
+                .filter(|it| !it.is_claimed() && !is_synced(it))
+                .map(|it| it.replica.clone());
+            if let Some(replica) = unsynced {
+                self.start(&mut ledger, digest, move |backups| backups.sync_left_over(&replica));
+            } else if !lacks_disk_copy(version) {
+                set_backup(&mut ledger, digest, Backup::Idle);
+            } else if !has_room(&ledger, version, &spare) {
+                handle_no_room(&mut ledger, digest);
+            } else if !std::mem::replace(&mut has_started, true) {
+                self.back_up(&mut ledger, digest);
+            }
+        }
+    }
+
+    /// `work` ends the backup itself, unless it fails.
+    fn start(
+        &self,
+        ledger: &mut Ledger,
+        digest: Digest,
+        work: impl FnOnce(&Self) -> io::Result<()> + Send + 'static,
+    ) {
+        if ledger.versions[&digest].backup == Backup::Running || ledger.tiers.root(Tier::Disk).is_none() {
             return;
         }
         let (backups, thread) = (self.clone(), thread::Builder::new().name("cache-backup".into()));
         let work = move || {
-            let Err(error) = backups.run_backup(digest) else { return };
+            let Err(error) = work(&backups) else { return };
             tracing::warn!(version = digest.short(), %error, "not kept on disk");
             let mut ledger = backups.ledger.lock();
             ledger.counters.disk_errors += 1;
-            set_backup(&mut ledger, digest, Backup::GaveUp);
+            set_backup(&mut ledger, digest, FAILED);
         };
-        version.backup = if thread.spawn(work).is_ok() { Backup::Running } else { Backup::GaveUp };
+        set_backup(ledger, digest, if thread.spawn(work).is_ok() { Backup::Running } else { FAILED });
+    }
+
+    /// It takes no claim, so the copy may be evicted meanwhile. A load that begins meanwhile finds its backup running.
+    fn sync_left_over(&self, replica: &Arc<Replica>) -> io::Result<()> {
+        let (synced, digest) = (self.copier.disk.sync_in_background(replica), replica.manifest.digest());
+        let mut ledger = self.ledger.lock();
+        if ledger.find(replica.id).is_some() {
+            synced?;
+        }
+        set_backup(&mut ledger, digest, Backup::Idle);
+        self.back_up(&mut ledger, digest);
+        Ok(())
     }
 
     /// Would evicting this memory replica now lose chunks that the disk is about to have?
@@ -87,7 +151,8 @@ impl Backups {
 
     fn run_backup(&self, digest: Digest) -> io::Result<()> {
         let Some(claim) = self.reserve_disk(digest) else { return Ok(()) };
-        claim.0.create()?;
+        let disk = &self.copier.disk;
+        disk.announcing_losses(&claim.0, || claim.0.create())?;
         let mut synced = false;
         loop {
             if self.ledger.lock().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
@@ -107,7 +172,7 @@ impl Backups {
                 return Ok(());
             } else {
                 drop(ledger);
-                claim.0.sync()?;
+                disk.sync_in_background(&claim.0)?;
                 synced = true;
             }
         }
@@ -118,8 +183,10 @@ impl Backups {
         loop {
             let mut ledger = self.ledger.lock();
             ledger.refresh();
-            let version = ledger.versions.get(&digest)?;
-            let (name, manifest) = (version.model.name.clone(), version.manifest.clone());
+            let manifest = ledger.versions.get(&digest)?.manifest.clone();
+            ledger.make_way_on_disk(&manifest);
+            let version = &ledger.versions[&digest];
+            let name = version.model.name.clone();
             let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth()));
             let sizes = Sizes::new(&manifest, ledger.tiers.granules);
             // A version that is waiting for memory is about to be read from its disk replica.
@@ -146,7 +213,7 @@ impl Backups {
                     }
                 }
                 Step::Wait { .. } | Step::Demote(_) | Step::Preempt(_) => {
-                    set_backup(&mut ledger, digest, Backup::GaveUp);
+                    handle_no_room(&mut ledger, digest);
                     return None;
                 }
             }
@@ -154,6 +221,42 @@ impl Backups {
             thread::sleep(POLL_INTERVAL);
         }
     }
+}
+
+/// It is whole in memory, and a reboot would lose some of it.
+pub(crate) fn lacks_disk_copy(version: &Version) -> bool {
+    version.in_memory().any(|it| it.replica.is_complete())
+        && !version.on_disk().is_some_and(|it| it.replica.is_safely_whole())
+}
+
+/// Only a version that is in use displaces others, and only those that are not, so no two take turns.
+fn has_room(ledger: &Ledger, version: &Version, spare_space: &OnceCell<Space>) -> bool {
+    let is_in_use = |it: &Version| {
+        it.pinned
+            || it.in_memory().any(|it| it.is_leased() || it.is_claimed())
+            || ledger.queue.wants(it.model.digest)
+    };
+    let whole = || Sizes::new(&version.manifest, ledger.tiers.granules).whole(Tier::Disk);
+    let needed = version.on_disk().map_or_else(whole, Entry::growth);
+    let spare = || {
+        let on_disk = ledger.entries().filter(|(_, entry)| entry.replica.is_on_disk() && !entry.is_claimed());
+        on_disk.filter(|(version, _)| !is_in_use(version)).map(|(_, entry)| entry.charge).sum()
+    };
+    needed.fits_in(ledger.free())
+        || is_in_use(version) && needed.fits_in(ledger.free() + *spare_space.get_or_init(spare))
+}
+
+fn handle_no_room(ledger: &mut Ledger, digest: Digest) {
+    let (free_bytes, version) = (ledger.free()[Tier::Disk], ledger.versions.get_mut(&digest));
+    if let Some(version) = version.filter(|version| version.backup != Backup::NoRoom) {
+        let fate = "it is written once there is, and until then a reboot loses it";
+        tracing::warn!(model = %version.model.short(), free_bytes, "no room on the disk tier; {fate}");
+        version.backup = Backup::NoRoom;
+    }
+}
+
+fn is_synced(entry: &Entry) -> bool {
+    entry.replica.on_disk.as_ref().is_none_or(|copy| copy.is_synced())
 }
 
 fn is_behind(version: &Version) -> bool {

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use crate::{
     Arrivals, Offer, Slot, SlotError, Tier, View,
     admission::ticket::POLL_INTERVAL,
+    disk::apart,
     load::{
         race::Race,
         restore::{Copier, Pace},
@@ -62,6 +63,10 @@ impl Fill {
         self.replica().layout.tiers().collect()
     }
 
+    pub fn is_for_disk(&self) -> bool {
+        self.replica().is_on_disk()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.replica().is_complete()
     }
@@ -97,7 +102,7 @@ impl Fill {
         }
         let cancel = CancelOnDrop::default();
         let (copier, claim, cancelled) = (self.copier.clone(), self.claim.clone(), cancel.0.clone());
-        let copied = tokio::task::spawn_blocking(move || {
+        let copied = apart(move || {
             copier.verifier.verify_untracked(&claim.0)?;
             copier.restore_except(&claim, &spared, Pace::Urgent, &cancelled)
         })
@@ -117,7 +122,7 @@ impl Fill {
         let race = Race::new(&self.copier, &self.claim).filter(|race| !race.chunks().is_empty());
         let (Some(race), cancel) = (race, CancelOnDrop::default()) else { return Ok(()) };
         let cancelled = cancel.0.clone();
-        tokio::task::spawn_blocking(move || race.run(&cancelled, on_landed)).await?
+        apart(move || race.run(&cancelled, on_landed)).await?
     }
 
     /// Ends when a reader needs this prefetch's space: drop the fill, and ask to be admitted again.
@@ -141,8 +146,8 @@ impl Fill {
             return Err(SealError::Incomplete);
         }
         if replica.is_on_disk() {
-            tokio::task::spawn_blocking(move || disk.sync(replica)).await.map_err(io::Error::other)??;
-            return Ok(None);
+            apart(move || disk.sync(&replica)).await??;
+            return if self.replica().is_safely_whole() { Ok(None) } else { Err(SealError::Incomplete) };
         }
         replica.folders.renew_roots()?;
         if has_suspects() || !is_quick_to_look_at(&replica.manifest) || !replica.model_dir.is_sealed() {

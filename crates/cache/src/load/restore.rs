@@ -13,12 +13,11 @@ use std::{
 };
 
 use chainload_model::{ChunkId, ChunkSet, Manifest};
-use parking_lot::MutexGuard;
 
 use crate::{
     CommitError, Slot,
     admission::ticket::POLL_INTERVAL,
-    disk::{Disk, DiskThread, STALL_TIMEOUT, hangs},
+    disk::{Disk, DiskThread, STALL_TIMEOUT, await_turn},
     recovery::reverify::Verifier,
     shared::{Claim, SharedLedger},
     tiers::replica::Replica,
@@ -67,7 +66,11 @@ impl Copier {
     ) -> io::Result<u64> {
         let target = &claim.0;
         let is_prefetch = target.is_on_disk() && pace == Pace::Urgent;
-        let _copying = if is_prefetch { await_backup(target)? } else { target.copying.lock() };
+        // A backup has no time limit, so it is waited for only while chunks land.
+        let _copying = match is_prefetch {
+            true => await_turn(&target.copying, STALL_TIMEOUT, || target.held())?,
+            false => target.copying.lock(),
+        };
         let is_other_version = |source: &Replica| source.manifest.digest() != target.manifest.digest();
         let mut sources: Vec<_> =
             self.ledger.lock().entries().map(|(_, entry)| entry.replica.clone()).collect();
@@ -159,8 +162,6 @@ impl Copier {
 
     /// Returns whether the chunk's file could be opened.
     fn read_memory(&self, source: &Arc<Replica>, id: ChunkId, slot: &mut Slot) -> io::Result<bool> {
-        // First, or a target on a hanging disk would keep the source's file open, and its memory in use.
-        slot.spare()?;
         let extent = match source.extent(id) {
             Ok(extent) => extent,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -203,18 +204,6 @@ pub(super) fn in_parallel<T: Sync>(
             .into_iter()
             .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
     })
-}
-
-/// Takes the turn to copy into a disk replica. Its backup has no time limit, so is waited for only while chunks land.
-fn await_backup(replica: &Replica) -> io::Result<MutexGuard<'_, ()>> {
-    loop {
-        let held = replica.held();
-        match replica.copying.try_lock_for(STALL_TIMEOUT) {
-            Some(turn) => return Ok(turn),
-            None if replica.held() == held => return Err(hangs()),
-            None => {}
-        }
-    }
 }
 
 fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {

@@ -10,10 +10,10 @@ use chainload_model::{ChunkId, Digest};
 
 use crate::{
     Window, crash,
-    disk::{Disk, hangs},
+    disk::{Disk, DiskThread, hangs},
     recovery::reverify::Verifier,
     shared::{Claim, SharedLedger},
-    tiers::{coded::DiskWindow, files::open_for_writing},
+    tiers::coded::DiskWindow,
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.
@@ -122,7 +122,15 @@ impl Slot {
         Ok(())
     }
 
-    /// For a load into the disk tier, this writes to the disk's page cache, and fails if that hangs.
+    /// [`Self::commit`] for async code, whose thread must not wait for a disk.
+    pub async fn land(self) -> Result<(), CommitError> {
+        match self.writer.watched_by.clone() {
+            Some(disk) => disk.in_turn(move || self.commit()).await?,
+            None => self.commit(),
+        }
+    }
+
+    /// For a load into the disk tier, this blocks: it writes to the page cache, and fails if that hangs.
     pub fn commit(self) -> Result<(), CommitError> {
         let chunk = self.writer.claim.0.manifest.chunk(self.writer.id);
         let is_right =
@@ -149,17 +157,16 @@ impl Writer {
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let Some(disk) = &self.watched_by else { return call() };
-        disk.ask(call).ok_or_else(hangs)?
+        let mut helper = DiskThread::for_bytes(self.claim.0.manifest.chunk(self.id).len);
+        disk.ask_through(&mut helper, call).ok_or_else(hangs)?
     }
 
     fn open_window(&self) -> io::Result<Box<dyn Window>> {
         let replica = &self.claim.0;
         let chunk = replica.manifest.chunk(self.id);
         // A failing disk under a mapping would be a SIGBUS.
-        let window = if replica.is_on_disk() {
-            let (path, start) = replica.folders.locate(chunk.file);
-            let file = self.watch(move || open_for_writing(&path))?;
-            DiskWindow::open(file, start + chunk.offset, chunk)
+        let window = if let Some(copy) = &replica.on_disk {
+            DiskWindow::open(copy.clone(), self.id, chunk)
         } else {
             replica.region(chunk.file)?.window(chunk.offset, chunk.len)?
         };

@@ -1,125 +1,283 @@
 //! Takes up what an earlier agent left in the tiers. It reads no chunk, so it is quick at any size.
+//!
+//! What is on disk is looked at through the watchdog, and nothing there is removed for failing to be read.
 
-use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+    sync::Arc,
+};
 
-use chainload_model::{Digest, Manifest};
-use chainload_watchdog::{Unheard, Watchdog};
+use chainload_model::{Digest, Manifest, ModelRef};
 
 use crate::{
     Tier,
-    disk::DiskThread,
+    disk::{DiskThread, SYNC_TIMEOUT, hangs},
     leases::Leases,
-    ledger::{contents::Contents, layout::Sizes},
+    ledger::{
+        contents::{Contents, ReplicaId},
+        layout::Sizes,
+    },
     shared::Ledger,
     space::Space,
     tiers::{
-        files::{self, measure, unless_shortage},
-        open::{Tiers, probe_granule},
+        disk_copy::data_bytes,
+        files::{self, is_shortage, measure, unless_shortage},
+        open::Tiers,
+        pins::{self, OLD_PIN},
         record::{BOOT, RECORD, Record},
         removal::Removal,
         replica::{MARKS, Replica},
-        root::TierPath,
+        root::{TierPath, parse_replica_name},
     },
 };
 
+/// For an earlier build's pin whose record cannot be read.
+const NO_NAME: &str = "unknown";
+
+/// What has been taken up so far.
+#[derive(Default)]
+struct Found {
+    replicas: Vec<Replica>,
+    removals: Vec<Removal>,
+    /// With the tiers that have each.
+    pins: BTreeMap<Digest, (Option<String>, Vec<Tier>)>,
+}
+
+/// All that is needed of a replica's folder on disk.
+struct DiskFolder {
+    id: ReplicaId,
+    digest: Digest,
+    dir: TierPath,
+    record: io::Result<Record>,
+    marks: Option<Vec<u8>>,
+    data_bytes: u64,
+    occupied: u64,
+    has_old_pin: bool,
+}
+
 /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
 pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<()> {
-    let mut found: BTreeMap<_, Vec<(Tier, TierPath)>> = BTreeMap::new();
-    for tier in Tier::ALL {
+    let mut found = Found::default();
+    match look_at_disk(&ledger.tiers) {
+        Ok((names, folders)) => {
+            found.note_pins(Tier::Disk, &names);
+            folders.into_iter().for_each(|folder| found.take_from_disk(ledger, folder));
+        }
+        Err(error) if is_shortage(&error) => return Err(error),
+        Err(cause) => ledger.tiers.turn_disk_off(&cause),
+    }
+    let mut in_memory: BTreeMap<_, Vec<(Tier, TierPath)>> = BTreeMap::new();
+    for tier in Tier::MEMORY {
         let Some(root) = ledger.tiers.root(tier) else { continue };
-        let entries = unless_shortage(fs::read_dir(root))?.into_iter().flatten().flatten();
-        for entry in entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())) {
-            let Some((id, digest)) = entry.file_name().to_str().and_then(parse_name) else { continue };
-            ledger.next_id = ledger.next_id.max(id.saturating_add(1));
-            found.entry((id, digest)).or_default().push((tier, root.join(entry.file_name())));
+        let names = unless_shortage(root.names())?.unwrap_or_default();
+        found.note_pins(tier, &names);
+        for (key, dir) in replica_folders(root, &names).filter(|(_, dir)| is_folder(dir)) {
+            ledger.next_id = ledger.next_id.max(key.0.saturating_add(1));
+            in_memory.entry(key).or_default().push((tier, dir));
         }
     }
-    let (mut replicas, mut removals) = (Vec::new(), Vec::new());
-    for ((id, _), dirs) in found {
-        let read = |(home, dir): &(Tier, TierPath)| -> io::Result<_> {
-            let (record, marks) = (Record::read(&dir.join(RECORD), *home)?, files::read(&dir.join(MARKS))?);
-            Ok(rebuild(&ledger.tiers, id, *home, dir, record, &replicas).map(|replica| (replica, marks)))
-        };
-        match dirs
-            .iter()
-            .find_map(|it| unless_shortage(read(it)).map(Option::flatten).transpose())
-            .transpose()?
-        {
-            Some((replica, marks)) => {
-                let pinned = replica.adopt(&marks);
-                replicas.push((replica, pinned));
-            }
-            // Half made, half removed, or beyond our reading. A reader may still lease it.
-            None => {
-                let space = dirs
-                    .iter()
-                    .map(|(tier, dir)| Ok(Space::only(*tier, measure(dir)?)))
-                    .sum::<io::Result<_>>()?;
-                if dirs.iter().any(|(_, dir)| Leases(dir).are_held_elsewhere()) {
-                    tracing::warn!(
-                        ?dirs,
-                        "kept while readers may hold it through the tier that `home` in it links to"
-                    );
-                }
-                removals.push(Removal::new(dirs, ledger.tiers.links().cloned(), space, Arc::default()));
-            }
-        }
+    for ((id, digest), dirs) in in_memory {
+        found.take_from_memory(&ledger.tiers, id, digest, dirs)?;
     }
     // An unfinished replica that cannot be looked into would be taken for an early reader's, and given room.
-    for (replica, _) in replicas.iter().filter(|(replica, _)| !replica.is_complete()) {
+    for replica in found.replicas.iter().filter(|replica| !replica.is_complete() && !replica.is_on_disk()) {
         replica.layout.tiers().try_for_each(|tier| measure(replica.folders.of(tier)).map(drop))?;
     }
-    ledger.take_up(replicas, removals);
-    Ok(())
-}
-
-fn rebuild(
-    tiers: &Tiers,
-    id: u64,
-    home: Tier,
-    dir: &TierPath,
-    record: Record,
-    earlier: &[(Replica, bool)],
-) -> Option<Replica> {
-    let mut earlier = earlier.iter().map(|(replica, _)| replica);
-    let mut siblings = earlier.clone().filter(|other| other.manifest.digest() == record.digest).peekable();
-    let manifest = match siblings.peek() {
-        Some(sibling) => sibling.manifest.clone(),
-        None => Arc::new(Manifest::decode(&record.manifest, record.digest).ok()?),
-    };
-    let is_sound = record.files.len() == manifest.files().len()
-        && record.files.iter().all(|&tier| tiers.root(tier).is_some())
-        && earlier.all(|other| other.id != id)
-        && match home {
-            Tier::Disk => !siblings.any(|sibling| sibling.is_on_disk()),
-            Tier::Accel | Tier::Ram => record.boot == *BOOT,
-        };
-    is_sound.then_some(())?;
-    let layout = Sizes::new(&manifest, tiers.granules).layout(home, record.files);
-    let replica = Replica::new(Contents::new(id, &record.name, manifest.clone(), layout), false, tiers);
-    (**replica.home() == **dir).then_some(replica)
-}
-
-/// Does to the disk under `dir` what opening its tier is about to, to find out whether that would hang.
-/// Mere errors are left for the real thing to report.
-pub(crate) fn probe_disk(dir: &Path, watchdog: &Watchdog) -> Result<(), Unheard> {
-    let (dir, mut helper) = (dir.to_owned(), DiskThread::default().thread);
-    let folders = watchdog.attempt(&mut helper, move || -> io::Result<Vec<_>> {
-        let root = TierPath::open_root(&dir, Tier::Disk)?;
-        root.unlock_root();
-        let _ = probe_granule(&root);
-        fs::read_dir(&root)?.map(|entry| Ok(root.join(entry?.file_name()))).collect()
-    })?;
-    for folder in folders.into_iter().flatten() {
-        watchdog.attempt(&mut helper, move || {
-            drop([RECORD, MARKS].map(|name| files::read(&folder.join(name))))
-        })?;
+    for replica in found.replicas.iter().filter(|replica| replica.held().is_empty() && !replica.is_complete())
+    {
+        tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
+    let pins = found.spread_pins(&ledger.tiers);
+    found.replicas.sort_by_key(|replica| replica.id);
+    ledger.take_up(found.replicas, found.removals, pins);
     Ok(())
 }
 
-/// A folder with any other name is not ours to remove.
-fn parse_name(name: &str) -> Option<(u64, Digest)> {
-    let (digest, id) = name.split_once('.')?;
-    Some((id.parse().ok()?, digest.parse().ok()?))
+impl Found {
+    fn note_pins(&mut self, tier: Tier, names: &[String]) {
+        for ModelRef { name, digest } in names.iter().filter_map(|name| pins::parse(name)) {
+            let (known_as, tiers) = self.pins.entry(digest).or_default();
+            *known_as = Some(name);
+            tiers.push(tier);
+        }
+    }
+
+    fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
+        let DiskFolder { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin } = folder;
+        ledger.next_id = ledger.next_id.max(id.saturating_add(1));
+        if has_old_pin {
+            self.pins.entry(digest).or_default();
+        }
+        let space = Space::only(Tier::Disk, occupied);
+        let removal = || Removal::new(vec![(Tier::Disk, dir.clone())], None, space, Arc::default());
+        match record.and_then(|record| self.rebuild(&ledger.tiers, id, Tier::Disk, &dir, record)) {
+            Ok(replica) => {
+                replica.adopt_on_disk(marks.as_deref(), data_bytes, occupied);
+                self.replicas.push(replica);
+            }
+            Err(cause) if is_certain(&cause) => {
+                tracing::warn!(?dir, %cause, "removing a copy that has no usable record");
+                self.removals.push(removal());
+            }
+            Err(cause) => {
+                let plan = "keeping it for the next start, unless its room is needed and it is not pinned";
+                tracing::warn!(?dir, %cause, "cannot read a copy's record; {plan}");
+                ledger.counters.disk_errors += 1;
+                ledger.set_aside.push((digest, removal()));
+            }
+        }
+    }
+
+    fn take_from_memory(
+        &mut self,
+        tiers: &Tiers,
+        id: ReplicaId,
+        digest: Digest,
+        dirs: Vec<(Tier, TierPath)>,
+    ) -> io::Result<()> {
+        if dirs.iter().any(|(_, dir)| dir.join(OLD_PIN).exists()) {
+            self.pins.entry(digest).or_default();
+        }
+        let mut causes = Vec::new();
+        for (home, dir) in &dirs {
+            let read = Record::read(&dir.join(RECORD), *home).and_then(|record| {
+                Ok((self.rebuild(tiers, id, *home, dir, record)?, files::read(&dir.join(MARKS))?))
+            });
+            match read {
+                Ok((replica, marks)) => {
+                    replica.adopt(&marks);
+                    self.replicas.push(replica);
+                    return Ok(());
+                }
+                Err(error) if is_shortage(&error) => return Err(error),
+                Err(error) => causes.push(error.to_string()),
+            }
+        }
+        // Half made, half removed, or beyond our reading. A reader may still lease it.
+        let space =
+            dirs.iter().map(|(tier, dir)| Ok(Space::only(*tier, measure(dir)?))).sum::<io::Result<_>>()?;
+        if dirs.iter().any(|(_, dir)| Leases(dir).are_held_elsewhere()) {
+            tracing::warn!(
+                ?dirs,
+                "kept while readers may hold it through the tier that `home` in it links to"
+            );
+        }
+        tracing::warn!(?dirs, ?causes, "removing a copy that has no usable record, once it has no readers");
+        self.removals.push(Removal::new(dirs, tiers.links().cloned(), space, Arc::default()));
+        Ok(())
+    }
+
+    fn rebuild(
+        &self,
+        tiers: &Tiers,
+        id: ReplicaId,
+        home: Tier,
+        dir: &TierPath,
+        record: Record,
+    ) -> io::Result<Replica> {
+        let unusable = |why: &str| io::Error::new(ErrorKind::InvalidData, why);
+        let ensure = |holds: bool, why| if holds { Ok(()) } else { Err(unusable(why)) };
+        let siblings = || self.replicas.iter().filter(|other| other.manifest.digest() == record.digest);
+        let manifest = match siblings().next() {
+            Some(sibling) => sibling.manifest.clone(),
+            None => Manifest::decode(&record.manifest, record.digest)
+                .map(Arc::new)
+                .map_err(|_| unusable("its manifest is not valid"))?,
+        };
+        let is_on_disk = home == Tier::Disk;
+        let fits_manifest = record.files.len() == manifest.files().len()
+            && record.files.iter().all(|&tier| (tier == Tier::Disk) == is_on_disk);
+        ensure(fits_manifest, "it does not fit its manifest")?;
+        ensure(
+            record.files.iter().all(|&tier| tiers.root(tier).is_some()),
+            "a part is in a tier that is off",
+        )?;
+        let is_twin = self.replicas.iter().any(|other| other.id == id)
+            || is_on_disk && siblings().any(|sibling| sibling.is_on_disk());
+        ensure(!is_twin, "it repeats another")?;
+        ensure(is_on_disk || record.boot == *BOOT, "it is from before the last boot")?;
+        let layout = Sizes::new(&manifest, tiers.granules).layout(home, record.files);
+        let replica = Replica::new(Contents::new(id, &record.name, manifest, layout), tiers);
+        ensure(**replica.home() == **dir, "it is of another version").map(|()| replica)
+    }
+
+    /// Gives each pin to the tiers that lack it, before any folder that has an earlier build's can be removed.
+    fn spread_pins(&self, tiers: &Tiers) -> Vec<ModelRef> {
+        let spread = |(&digest, (name, has_it)): (&Digest, &(Option<String>, Vec<Tier>))| {
+            let replica = self.replicas.iter().find(|replica| replica.manifest.digest() == digest);
+            let name = name.as_deref().or(replica.map(|replica| &*replica.name)).unwrap_or(NO_NAME);
+            let model = ModelRef { name: name.to_owned(), digest };
+            for tier in Tier::ALL.into_iter().filter(|tier| !has_it.contains(tier)) {
+                let Some((root, pin)) = tiers.root(tier).map(|root| (root.clone(), model.clone())) else {
+                    continue;
+                };
+                let write = move || pins::write(&root, &pin);
+                let mut helper = DiskThread::with_timeout(SYNC_TIMEOUT).thread;
+                let written = match tier {
+                    Tier::Disk => tiers.watchdog.attempt(&mut helper, write).unwrap_or_else(|_| Err(hangs())),
+                    Tier::Accel | Tier::Ram => write(),
+                };
+                if let Err(error) = written {
+                    tracing::warn!(model = %model.short(), %tier, %error, "cannot keep a pin in this tier");
+                }
+            }
+            model
+        };
+        self.pins.iter().map(spread).collect()
+    }
+}
+
+/// The names in its root, and its replicas' folders in order of age.
+fn look_at_disk(tiers: &Tiers) -> io::Result<(Vec<String>, Vec<DiskFolder>)> {
+    let Some(root) = tiers.root(Tier::Disk) else { return Ok(Default::default()) };
+    let (listed, mut helper) = (root.clone(), DiskThread::default().thread);
+    let list = move || twice(|| listed.names());
+    let names = tiers.watchdog.attempt(&mut helper, list).map_err(|_| hangs())??;
+    let mut folders = Vec::new();
+    for ((id, digest), dir) in replica_folders(root, &names) {
+        let look = move || DiskFolder::look_at(id, digest, dir);
+        folders.extend(tiers.watchdog.attempt(&mut helper, look).map_err(|_| hangs())??);
+    }
+    folders.sort_by_key(|folder| folder.id);
+    Ok((names, folders))
+}
+
+impl DiskFolder {
+    /// Blocks. `None` if it is no folder. Only a shortage is an error.
+    fn look_at(id: ReplicaId, digest: Digest, dir: TierPath) -> io::Result<Option<Self>> {
+        if !is_folder(&dir) {
+            return Ok(None);
+        }
+        let record = match twice(|| Record::read(&dir.join(RECORD), Tier::Disk)) {
+            Err(error) if is_shortage(&error) => return Err(error),
+            record => record,
+        };
+        let marks = unless_shortage(twice(|| files::read(&dir.join(MARKS))))?;
+        let data_bytes = unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX);
+        let (occupied, has_old_pin) = (measure(&dir)?, twice(|| files::stat(&dir.join(OLD_PIN))).is_ok());
+        Ok(Some(Self { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin }))
+    }
+}
+
+/// Anything with another name is not ours to remove.
+fn replica_folders(
+    root: &TierPath,
+    names: &[String],
+) -> impl Iterator<Item = ((ReplicaId, Digest), TierPath)> {
+    names.iter().filter_map(|name| Some((parse_replica_name(name)?, root.join(name))))
+}
+
+/// Unless it is known to be something else.
+fn is_folder(path: &TierPath) -> bool {
+    !files::stat(path).is_ok_and(|found| !files::kind(&found).is_dir())
+}
+
+/// Whether an error says what is there, and not just that it could not be read this time.
+fn is_certain(error: &io::Error) -> bool {
+    error.raw_os_error().is_none() || error.kind() == ErrorKind::NotFound
+}
+
+fn twice<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    read().or_else(|error| if is_certain(&error) { Err(error) } else { read() })
 }

@@ -3,10 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use chainload_model::ChunkId;
-use rustix::fs::{Advice, fadvise};
 
 use crate::{
-    disk::Disk,
+    disk::{Disk, DiskThread},
     ledger::contents::ReplicaId,
     recovery::reverify::{Verifier, is_sound},
     shared::SharedLedger,
@@ -59,13 +58,7 @@ impl Scrubber {
 
     fn check(&self, replica: &Arc<Replica>, id: ChunkId) {
         if replica.is_on_disk() {
-            // Or the page cache would answer for the disk.
-            let source = replica.clone();
-            self.disk.ask(move || {
-                let extent = source.extent(id).ok()?;
-                fadvise(&extent.file, extent.offset, u64::from(extent.len).try_into().ok(), Advice::DontNeed)
-                    .ok()
-            });
+            self.disk.uncache(replica, id, &mut DiskThread::default());
             self.disk.read_verified(replica, id);
         } else {
             if is_sound(replica, id).is_ok_and(|sound| !sound) {

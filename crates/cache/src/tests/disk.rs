@@ -140,7 +140,7 @@ async fn a_hanging_disk_is_not_offered_and_holds_up_no_load_or_eviction() {
     let mut losses = cache.losses();
     assert!(cache.chunk_from_disk(a.digest(), 0).is_none());
     assert!(losses.try_recv().is_ok() && cache.held(a.digest()).is_empty());
-    cache.manage().evict(a.digest()).unwrap();
+    assert!(matches!(cache.manage().evict(a.digest()), Err(ManageError::DiskHangs)));
     wait_until(|| fs::read_dir(node.root(Tier::Disk)).unwrap().count() == 1);
     assert_eq!(b.load(&cache).await.fetched_chunks, 16);
     assert_eq!(a.load(&cache).await.fetched_chunks, 16);
@@ -186,7 +186,8 @@ async fn a_pin_holds_in_memory_while_the_disk_hangs_and_says_so() {
     assert!(error.contains("the disk tier hangs"), "{error}");
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::Pinned)));
     assert!(cache.manage().unpin(model.digest()).is_err());
-    cache.manage().evict(model.digest()).unwrap();
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::DiskHangs)));
+    assert!(model.status(&cache).is_none());
 }
 
 /// Returns the file that it hangs on.

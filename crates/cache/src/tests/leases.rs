@@ -104,17 +104,16 @@ async fn a_pin_survives_a_reboot_and_holds_until_unpinned() {
     b.finish(admission.await.unwrap()).await;
 }
 
-/// A pin is written outside the ledger's lock, and a promotion may end meanwhile.
 #[tokio::test]
-async fn a_pin_does_not_fail_for_a_replica_that_has_just_been_replaced() {
+async fn a_pin_outlasts_the_replica_that_it_was_made_for() {
     let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
     let cache = node.open();
     model.load_in(&cache, Placement::Only(Tier::Ram)).await;
-    let unrecorded = cache.ledger().set_pinned(model.digest(), true).unwrap();
+    let first = cache.ledger().versions[&model.digest()].replicas().remove(0).home().shown();
+    cache.manage().pin(model.digest()).unwrap();
     model.load_in(&cache, ACCEL).await;
     settle(&cache);
-    assert!(!unrecorded[0].home().exists());
-    unrecorded[0].set_pinned(true).unwrap();
+    assert!(!first.exists());
     drop(cache);
     assert!(model.status(&node.open()).unwrap().pinned);
 }

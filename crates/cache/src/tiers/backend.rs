@@ -30,7 +30,7 @@ impl TierBackend for Tiers {
         BYTES.unwrap_or(2 << 20)
     }
 
-    fn place(&self, contents: Contents, pinned: bool) -> Replica {
-        Replica::new(contents, pinned, self)
+    fn place(&self, contents: Contents) -> Replica {
+        Replica::new(contents, self)
     }
 }

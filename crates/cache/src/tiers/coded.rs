@@ -4,12 +4,12 @@
 //! A coding follows a header: half of the chunk's hash, which no raw chunk can start with, and its length.
 //! A header that is torn or rotten only makes the chunk fail its checksum.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{fs::File, io, sync::Arc};
 
 use chainload_codec::BLOCK_BYTES;
-use chainload_model::{Chunk, Digest};
+use chainload_model::{Chunk, ChunkId, Digest};
 
-use crate::{Window, ledger::layout::DISK_ALIGN_BYTES};
+use crate::{Window, ledger::layout::DISK_ALIGN_BYTES, tiers::disk_copy::DiskCopy};
 
 const TAG_BYTES: usize = 16;
 const HEADER_BYTES: usize = TAG_BYTES + size_of::<u32>();
@@ -20,8 +20,8 @@ const PIECE_BYTES: usize = 4 * BLOCK_BYTES;
 pub(crate) struct DiskWindow {
     raw: Vec<u8>,
     hash: Digest,
-    file: File,
-    offset: u64,
+    copy: Arc<DiskCopy>,
+    id: ChunkId,
 }
 
 /// Turns what lies in a chunk's place back into its raw bytes, which are still unverified.
@@ -40,8 +40,9 @@ pub(crate) enum Unpacked {
 }
 
 impl DiskWindow {
-    pub fn open(file: File, offset: u64, chunk: Chunk) -> Box<dyn Window> {
-        Box::new(Self { raw: vec![0; chunk.len as usize], hash: chunk.hash, file, offset })
+    /// Touches no file.
+    pub fn open(copy: Arc<DiskCopy>, id: ChunkId, chunk: Chunk) -> Box<dyn Window> {
+        Box::new(Self { raw: vec![0; chunk.len as usize], hash: chunk.hash, copy, id })
     }
 }
 
@@ -52,7 +53,7 @@ impl Window for DiskWindow {
 
     fn flush(&mut self) -> io::Result<()> {
         let coded = pack(&self.raw, self.hash);
-        self.file.write_all_at(coded.as_ref().unwrap_or(&self.raw), self.offset)
+        self.copy.write(self.id, coded.as_ref().unwrap_or(&self.raw))
     }
 }
 

@@ -48,6 +48,10 @@ impl Folders {
         self.all().try_for_each(TierPath::renew_root)
     }
 
+    pub fn start_in_data(&self, file: usize) -> u64 {
+        self.starts[file]
+    }
+
     /// Where a file's bytes are, and at what offset they start.
     pub fn locate(&self, file: usize) -> (TierPath, u64) {
         match self.contents.layout.files[file] {

@@ -3,6 +3,7 @@
 mod backend;
 pub(crate) mod coded;
 pub(crate) mod device;
+pub(crate) mod disk_copy;
 pub(crate) mod early;
 pub(crate) mod extent;
 pub(crate) mod files;
@@ -10,6 +11,7 @@ pub(crate) mod folders;
 mod mapping;
 pub(crate) mod model_dir;
 pub(crate) mod open;
+pub(crate) mod pins;
 pub(crate) mod record;
 pub(crate) mod removal;
 pub(crate) mod replica;

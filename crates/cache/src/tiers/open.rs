@@ -12,10 +12,11 @@ use chainload_model::Tier;
 use chainload_watchdog::Watchdog;
 
 use crate::{
+    disk::{DiskThread, hangs},
     space::Space,
     tiers::{
         device::Device,
-        files::{occupied, open_for_writing},
+        files::{is_shortage, occupied, open_for_writing},
         root::TierPath,
         watcher::FileWatcher,
     },
@@ -57,6 +58,8 @@ pub struct Tiers {
     pub granules: Space,
     pub accel: Arc<dyn Device>,
     pub(crate) watchdog: Arc<Watchdog>,
+    /// Why the disk tier is off, though it was asked for. It may hold versions and pins that we cannot see.
+    pub(crate) disk_trouble: Option<String>,
     pub(crate) watcher: Arc<FileWatcher>,
 }
 
@@ -73,17 +76,28 @@ impl Tiers {
             granules,
             accel,
             watchdog,
+            disk_trouble: None,
             watcher: Arc::default(),
         };
         for (tier, config) in Tier::ALL.into_iter().zip([config.accel, config.ram, config.disk]) {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
                 continue;
             };
-            match tiers.open_one(tier, &dir) {
-                Ok(()) => tiers.caps[tier] = cap_bytes,
+            let place = dir.clone();
+            let open = move || open_one(tier, &place);
+            let opened = match tier {
+                Tier::Disk => (tiers.watchdog.attempt(&mut DiskThread::default().thread, open))
+                    .unwrap_or_else(|_| Err(TryLockError::Error(hangs()))),
+                Tier::Accel | Tier::Ram => open(),
+            };
+            match opened {
+                Ok((root, granule)) => {
+                    (tiers.roots[tier as usize], tiers.caps[tier]) = (Some(root), cap_bytes);
+                    tiers.granules[tier] = tiers.granules[tier].max(granule);
+                }
                 Err(TryLockError::WouldBlock) => return Err(OpenError::InUse { tier, dir }),
-                Err(TryLockError::Error(cause)) if tier == Tier::Disk && is_bad_disk(&cause) => {
-                    tracing::warn!(dir = %dir.display(), %cause, "the disk tier is off");
+                Err(TryLockError::Error(cause)) if tier == Tier::Disk && is_failing(tier, &cause) => {
+                    tiers.turn_disk_off(&cause);
                 }
                 Err(TryLockError::Error(cause)) => return Err(OpenError::Unwritable { tier, dir, cause }),
             }
@@ -94,6 +108,13 @@ impl Tiers {
 
     pub fn root(&self, tier: Tier) -> Option<&TierPath> {
         self.roots[tier as usize].as_ref()
+    }
+
+    /// Only before any replica has been placed there.
+    pub(crate) fn turn_disk_off(&mut self, cause: &io::Error) {
+        tracing::warn!(%cause, "the disk tier is off until the agent restarts");
+        self.roots[Tier::Disk as usize].take().inspect(TierPath::unlock_root);
+        (self.caps[Tier::Disk], self.disk_trouble) = (0, Some(cause.to_string()));
     }
 
     /// Where the versions' stable paths are.
@@ -125,23 +146,25 @@ impl Tiers {
             }
         }
     }
-
-    fn open_one(&mut self, tier: Tier, dir: &Path) -> Result<(), TryLockError> {
-        let root = TierPath::open_root(dir, tier)?;
-        match probe_granule(&root) {
-            Ok(granule) => self.granules[tier] = self.granules[tier].max(granule),
-            // What a full tier already holds can still be served.
-            Err(error) if is_bad_disk(&error) => tracing::warn!(%tier, %error, "the tier takes no writes"),
-            Err(error) => return Err(TryLockError::Error(error)),
-        }
-        self.roots[tier as usize] = Some(root);
-        Ok(())
-    }
 }
 
 impl Drop for Tiers {
     fn drop(&mut self) {
         self.roots.iter().flatten().for_each(TierPath::unlock_root);
+    }
+}
+
+/// Its root, and what a file's size is rounded up to there.
+fn open_one(tier: Tier, dir: &Path) -> Result<(TierPath, u64), TryLockError> {
+    let root = TierPath::open_root(dir, tier)?;
+    match probe_granule(&root) {
+        Ok(granule) => Ok((root, granule)),
+        // What a full or read-only tier already holds can still be served.
+        Err(error) if is_failing(tier, &error) => {
+            tracing::warn!(%tier, %error, "the tier takes no writes");
+            Ok((root, 0))
+        }
+        Err(error) => Err(TryLockError::Error(error)),
     }
 }
 
@@ -154,8 +177,16 @@ pub(crate) fn probe_granule(root: &TierPath) -> io::Result<u64> {
     granule.and_then(|granule| removed.map(|()| granule))
 }
 
-/// Full or failing, as opposed to wrongly set up.
-fn is_bad_disk(error: &io::Error) -> bool {
+/// As opposed to wrongly set up. A disk has many ways to fail, and a wrong path or wrong permissions have few.
+fn is_failing(tier: Tier, error: &io::Error) -> bool {
     use rustix::io::Errno;
-    matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT | Errno::IO))
+    match Errno::from_io_error(error) {
+        Some(Errno::NOSPC | Errno::DQUOT | Errno::IO) => true,
+        Some(Errno::ACCESS | Errno::PERM | Errno::NOENT | Errno::NOTDIR | Errno::ISDIR | Errno::EXIST) => {
+            false
+        }
+        Some(Errno::LOOP | Errno::NAMETOOLONG) => false,
+        Some(_) => tier == Tier::Disk && !is_shortage(error),
+        None => tier == Tier::Disk && error.kind() == io::ErrorKind::TimedOut,
+    }
 }

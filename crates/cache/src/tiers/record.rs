@@ -1,7 +1,7 @@
 //! What a replica says about itself, so that a restarted agent can take it up again.
 //!
-//! A record is checksummed, so a torn one is no record. On disk it is written twice over: one bad
-//! sector would otherwise cost every chunk of the version.
+//! A record is checksummed, so a torn one is no record. On disk it is written twice over, in blocks that the two
+//! copies do not share: one bad sector would otherwise cost every chunk of the version.
 
 use std::{fs, io, os::unix::fs::FileExt, sync::LazyLock};
 
@@ -10,9 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Tier,
-    ledger::layout::record_copies,
+    ledger::{
+        contents::Contents,
+        layout::{record_copies, record_copy_bytes},
+    },
     tiers::{
-        files::{open_for_writing, read},
+        files::{open_existing, open_for_reading, open_for_writing},
         root::TierPath,
     },
 };
@@ -23,6 +26,7 @@ pub(crate) static BOOT: LazyLock<String> =
 
 pub(crate) const RECORD: &str = "record";
 const MAGIC: &[u8] = b"chainload replica 1\n";
+const CHECKSUM_BYTES: usize = size_of::<Digest>();
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -34,23 +38,53 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    pub fn write(&self, path: &TierPath, home: Tier) -> io::Result<()> {
-        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("a Vec takes any length");
-        bytes.extend(Digest::of(&bytes).0);
-        open_for_writing(path)?.write_all_at(&bytes.repeat(record_copies(home)), 0)
+    pub fn of(contents: &Contents) -> Self {
+        let (name, files) = (contents.name.clone(), contents.layout.files.clone());
+        let (digest, manifest) = (contents.manifest.digest(), contents.manifest.encode());
+        Self { name, boot: BOOT.clone(), files, digest, manifest }
     }
 
-    /// Mends a damaged copy from the sound one.
+    pub fn write(&self, path: &TierPath, home: Tier) -> io::Result<()> {
+        open_for_writing(path)?.write_all_at(&self.encode(home), 0)
+    }
+
+    /// On disk. One that has gone stays gone, since its replica is being evicted.
+    pub fn rewrite(&self, path: &TierPath) -> io::Result<()> {
+        open_existing(path)?.write_all_at(&self.encode(Tier::Disk), 0)
+    }
+
+    /// Mends a damaged copy from the sound one. The error is `InvalidData` only if all was read, and none is sound.
     pub fn read(path: &TierPath, home: Tier) -> io::Result<Self> {
-        let bytes = read(path)?;
-        let copy_bytes = (bytes.len() / record_copies(home)).max(1);
-        let record = bytes.chunks(copy_bytes).find_map(Self::decode).ok_or(io::ErrorKind::InvalidData)?;
-        if bytes.chunks(copy_bytes).any(|copy| *copy != bytes[..copy_bytes])
-            && let Err(error) = record.write(path, home)
-        {
-            tracing::warn!(?path, %error, "cannot mend a damaged record");
+        let file = open_for_reading(path)?;
+        let copy_bytes = file.metadata()?.len() / record_copies(home) as u64;
+        let read = |copy: usize| {
+            let mut bytes = Vec::new();
+            bytes.try_reserve_exact(copy_bytes as usize)?;
+            bytes.resize(copy_bytes as usize, 0);
+            file.read_exact_at(&mut bytes, copy as u64 * copy_bytes).map(|()| bytes)
+        };
+        let copies: Vec<io::Result<_>> = (0..record_copies(home)).map(read).collect();
+        let Some((record, sound)) = copies.iter().flatten().find_map(|it| Some((Self::decode(it)?, it)))
+        else {
+            return Err(copies
+                .into_iter()
+                .find_map(Result::err)
+                .unwrap_or(io::ErrorKind::InvalidData.into()));
+        };
+        for (copy, _) in (0..).zip(&copies).filter(|(_, it)| it.as_ref().ok() != Some(sound)) {
+            match open_existing(path).and_then(|file| file.write_all_at(sound, copy * copy_bytes)) {
+                Ok(()) => tracing::warn!(?path, "mended a damaged record"),
+                Err(error) => tracing::warn!(?path, %error, "cannot mend a damaged record"),
+            }
         }
         Ok(record)
+    }
+
+    fn encode(&self, home: Tier) -> Vec<u8> {
+        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("a Vec takes any length");
+        bytes.resize(record_copy_bytes(bytes.len() + CHECKSUM_BYTES, home) - CHECKSUM_BYTES, 0);
+        bytes.extend(Digest::of(&bytes).0);
+        bytes.repeat(record_copies(home))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {

@@ -9,8 +9,8 @@
 //! - if a reader has started early, the links of [`super::early`];
 //! - on disk, `data`: all the files end to end.
 //!
-//! A killed agent loses only the chunks it had not marked. On disk the marks are hints, since power
-//! loss and rot can falsify them: every chunk is verified on its way back.
+//! A killed agent loses only the chunks it had not marked. On disk, power loss and rot can falsify a mark, so every
+//! chunk is verified on its way back. [`super::disk_copy`] knows which of them are durable.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -35,13 +35,14 @@ use crate::{
     ledger::{backend::StoredReplica, contents::Contents, layout::extent_list_bytes},
     space::Space,
     tiers::{
+        disk_copy::DiskCopy,
         early::EarlyDir,
         extent::OpenFiles,
         files::{make_dirs, measure_whole, open_existing, open_for_writing},
         folders::Folders,
         model_dir::ModelDir,
         open::Tiers,
-        record::{BOOT, RECORD, Record},
+        record::{RECORD, Record},
         removal::Removal,
         root::TierPath,
         stable_path::StablePath,
@@ -60,6 +61,8 @@ pub struct Replica {
     pub(crate) folders: Arc<Folders>,
     pub(crate) model_dir: ModelDir,
     pub(crate) early_dir: EarlyDir,
+    /// Set if that is where it lies.
+    pub(crate) on_disk: Option<Arc<DiskCopy>>,
     /// Held while copying from other replicas, so that whoever comes second finds the work done.
     pub copying: Mutex<()>,
     /// Rotten chunks that peers have asked for, since it was last checked whole.
@@ -84,19 +87,14 @@ pub struct Replica {
     accel: Arc<dyn Device>,
     watchdog: Arc<Watchdog>,
     regions: Mutex<BTreeMap<usize, Arc<dyn Region>>>,
-    /// Open while the replica is being filled.
+    /// Open while a replica in memory is being filled.
     marks: Mutex<Option<File>>,
-    home_state: Mutex<HomeState>,
-}
-
-struct HomeState {
-    created: bool,
-    pinned: bool,
+    is_created: Mutex<bool>,
 }
 
 impl Replica {
     /// Touches no file. Every tier of the layout is on.
-    pub fn new(contents: Contents, pinned: bool, tiers: &Tiers) -> Self {
+    pub fn new(contents: Contents, tiers: &Tiers) -> Self {
         let contents = Arc::new(contents);
         let folders = Arc::new(Folders::new(contents.clone(), tiers));
         let (files, chunks) = (contents.layout.files.len(), contents.manifest.chunk_count().into());
@@ -104,6 +102,9 @@ impl Replica {
         Self {
             model_dir: ModelDir::new(contents.clone(), folders.clone(), tracker),
             early_dir: EarlyDir::new(contents.manifest.clone(), folders.home().clone()),
+            on_disk: contents
+                .is_on_disk()
+                .then(|| Arc::new(DiskCopy::new(contents.clone(), folders.clone()))),
             contents,
             folders,
             copying: Mutex::default(),
@@ -121,7 +122,7 @@ impl Replica {
             watchdog: tiers.watchdog.clone(),
             regions: Mutex::default(),
             marks: Mutex::default(),
-            home_state: Mutex::new(HomeState { created: false, pinned }),
+            is_created: Mutex::new(false),
         }
     }
 
@@ -142,10 +143,10 @@ impl Replica {
 
     /// Makes the home folder, once. In memory the replica exists when its lease file does.
     pub fn create(&self) -> io::Result<()> {
-        let mut folder = self.home_state.lock();
-        if folder.created {
+        let mut is_created = self.is_created.lock();
+        if *is_created {
             self.folders.all().filter(|_| !self.is_on_disk()).for_each(|dir| Leases(dir).unlock_folder());
-            return Ok(());
+            return self.on_disk.as_ref().map_or(Ok(()), |copy| copy.check_data());
         }
         self.folders.renew_roots()?;
         for dir in self.folders.all() {
@@ -158,22 +159,18 @@ impl Replica {
         let marks = vec![0; self.manifest.chunk_count() as usize];
         open_for_writing(&self.home().join(MARKS))?.write_all_at(&marks, 0)?;
         crash::point("marks cleared");
-        let (name, boot, files) = (self.name.clone(), BOOT.clone(), self.layout.files.clone());
-        let record =
-            Record { name, boot, files, digest: self.manifest.digest(), manifest: self.manifest.encode() };
-        record.write(&self.home().join(RECORD), self.layout.home)?;
+        Record::of(self).write(&self.home().join(RECORD), self.layout.home)?;
         crash::point("record written");
-        self.write_pin(folder.pinned)?;
         if let Some(leases) = self.leases() {
             make_dirs(&self.model_dir.path())?;
             leases.begin()?;
         }
-        folder.created = true;
+        *is_created = true;
         Ok(())
     }
 
-    /// Takes up a folder that an earlier agent made. Returns whether it was pinned.
-    pub fn adopt(&self, marks: &[u8]) -> bool {
+    /// Takes up a folder that an earlier agent made in memory.
+    pub fn adopt(&self, marks: &[u8]) {
         for (id, _) in (0..self.manifest.chunk_count()).zip(marks).filter(|&(_, &mark)| mark != 0) {
             self.set_held(id, true);
         }
@@ -185,19 +182,18 @@ impl Replica {
         if self.home().join(REVERIFYING).exists() {
             *self.suspects.lock() = self.held();
         }
-        let mut folder = self.home_state.lock();
-        (folder.created, folder.pinned) = (true, self.home().join("pinned").exists());
-        folder.pinned
+        *self.is_created.lock() = true;
     }
 
-    pub fn set_pinned(&self, pinned: bool) -> io::Result<()> {
-        let mut folder = self.home_state.lock();
-        folder.pinned = pinned;
-        match folder.created.then(|| self.write_pin(pinned)) {
-            // Unless it is being removed meanwhile.
-            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        }
+    /// The same on disk. Touches no file.
+    pub(crate) fn adopt_on_disk(&self, marks: Option<&[u8]>, data_bytes: u64, occupied: u64) {
+        self.on_disk.iter().for_each(|copy| copy.adopt(marks, data_bytes, occupied));
+        *self.is_created.lock() = true;
+    }
+
+    /// Whole and durable, if it is on disk.
+    pub(crate) fn is_safely_whole(&self) -> bool {
+        self.is_complete() && self.on_disk.as_ref().is_none_or(|copy| copy.is_synced())
     }
 
     pub fn region(&self, file: usize) -> io::Result<Arc<dyn Region>> {
@@ -223,6 +219,9 @@ impl Replica {
 
     /// The chunk's bytes are verified and in place. Returns its file if that is now whole, yet not ready for readers.
     pub fn mark(&self, id: ChunkId) -> io::Result<Option<usize>> {
+        if let Some(copy) = &self.on_disk {
+            return copy.mark(id).map(|()| None);
+        }
         let mut marks = self.marks.lock();
         match &mut *marks {
             Some(marks) => marks,
@@ -287,6 +286,9 @@ impl Replica {
 
     /// Returns whether it was held. A mark that cannot be cleared only costs another failed check.
     pub fn forget(&self, id: ChunkId) -> bool {
+        if let Some(copy) = &self.on_disk {
+            return copy.forget(&ChunkSet::from_iter([id]));
+        }
         let _ = open_existing(&self.home().join(MARKS)).and_then(|marks| marks.write_all_at(&[0], id.into()));
         let file = self.manifest.chunk(id).file;
         self.model_dir.tracker.abandon(file);
@@ -303,30 +305,12 @@ impl Replica {
         self.open_files.extent(&path, self.layout.files[chunk.file], start + chunk.offset, chunk.len)
     }
 
-    /// Makes a disk replica survive power loss.
-    pub fn sync(&self) -> io::Result<()> {
-        for entry in fs::read_dir(self.home())? {
-            File::open(entry?.path())?.sync_all()?;
-            crash::point("file synced");
-        }
-        self.home().ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())
-    }
-
     /// Root may have deleted them, and a missing mark only costs the next agent that chunk.
     fn open_marks(&self) -> io::Result<File> {
         let path = self.home().join(MARKS);
         match open_existing(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => open_for_writing(&path),
             opened => opened,
-        }
-    }
-
-    fn write_pin(&self, pinned: bool) -> io::Result<()> {
-        let path = self.home().join("pinned");
-        match pinned {
-            true => open_for_writing(&path).map(drop),
-            false if path.exists() => fs::remove_file(path),
-            false => Ok(()),
         }
     }
 }
@@ -359,22 +343,16 @@ impl StoredReplica for Replica {
     }
 
     fn measure(&self) -> Option<Space> {
-        if self.is_on_disk() && self.watchdog.is_hanging() {
-            return None;
+        if let Some(copy) = &self.on_disk {
+            let occupied = if self.watchdog.is_hanging() { None } else { copy.occupied() };
+            // A disk may not count its list of extents until it has written them.
+            return Some(Space::only(Tier::Disk, occupied? + extent_list_bytes(&self.manifest)));
         }
-        // A disk may not count its list of extents until it has written them.
-        let unseen = if self.is_on_disk() { extent_list_bytes(&self.manifest) } else { 0 };
-        self.layout
-            .tiers()
-            .map(|tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))? + unseen)))
-            .sum()
+        self.layout.tiers().map(|tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))?))).sum()
     }
 
     fn close(&self) {
-        // A write to a hanging disk may never let go of them.
-        if let Some(mut marks) = self.marks.try_lock() {
-            *marks = None;
-        }
+        *self.marks.lock() = None;
         let regions = std::mem::take(&mut *self.regions.lock());
         drop(regions);
     }

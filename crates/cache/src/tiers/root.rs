@@ -19,7 +19,7 @@ use std::{
     sync::Arc,
 };
 
-use chainload_model::Tier;
+use chainload_model::{Digest, Tier};
 use parking_lot::Mutex;
 use rustix::{
     fs::{Mode, OFlags},
@@ -136,6 +136,27 @@ impl TierPath {
         self.admit(readers)
     }
 
+    /// Of all that is in this folder. One that has been deleted has none.
+    pub(crate) fn names(&self) -> io::Result<Vec<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        match fs::read_dir(self).and_then(|entries| entries.map(name).collect()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            names => names,
+        }
+    }
+
+    /// Makes the root's names survive a power cut, and the root's own, and those of the folders made for it.
+    pub(crate) fn sync_root(&self) -> io::Result<()> {
+        let root = File::open(&self.root.handle_path)?;
+        root.sync_all()?;
+        let device = root.metadata()?.dev();
+        // One that the agent may not open was not made by it.
+        let above = self.root.path.ancestors().skip(1).map_while(|folder| File::open(folder).ok());
+        above
+            .take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device))
+            .try_for_each(|it| it.sync_all())
+    }
+
     /// Lets the next agent in.
     pub(crate) fn unlock_root(&self) {
         // Closing would not do if a fork has just copied the descriptor.
@@ -161,6 +182,12 @@ impl fmt::Debug for TierPath {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.shown().fmt(f)
     }
+}
+
+/// A replica's id and its version, from the name of its folder.
+pub(crate) fn parse_replica_name(name: &str) -> Option<(u64, Digest)> {
+    let (digest, id) = name.split_once('.')?;
+    Some((id.parse().ok()?, digest.parse().ok()?))
 }
 
 fn open_locked(path: &Path) -> Result<(OwnedFd, File), TryLockError> {

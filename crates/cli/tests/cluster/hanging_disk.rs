@@ -92,6 +92,8 @@ fn storage_is_not_read_for_what_the_disk_holds_until_the_disk_is_given_up() -> R
 #[test]
 fn a_disk_that_is_slower_than_the_link_gets_the_flag_named_and_touches_no_network() -> Result<()> {
     let Hung { cluster, model, .. } = Hung::among(2)?;
+    // For some seconds after the first load, the peer may call about that. Together, so that neither remembers it.
+    cluster.strike(Fault::Reboot, &[0, 1])?.heal()?;
     let received = cluster.received_bytes(0);
     let _load = cluster.load(0, &model)?;
     wait_until("the log names the flag", || cluster.nodes[0].log().contains("--restore-from-peers"))?;

@@ -155,9 +155,7 @@ async fn send_from_disk(
     request: Request,
     shared: &Shared,
 ) -> io::Result<()> {
-    let cache = shared.cache.clone();
-    let chunk = tokio::task::spawn_blocking(move || cache.chunk_from_disk(version, request.chunk)).await?;
-    let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
+    let chunk = shared.cache.read_from_disk(version, request.chunk).await.ok_or(io::ErrorKind::NotFound)?;
     shared.link.note_disk_read();
     shared.link.serve(version, by, chunk.bytes().len() as u32);
     shared.sender.send_chunk(connection, Content::Read(chunk.bytes()), request.takes_coding).await

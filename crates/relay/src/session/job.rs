@@ -50,7 +50,7 @@ impl Job {
                 Ok(count) => slot.advance(count).inspect_err(|error| self.fail_cache(error))?,
             }
         }
-        self.commit(slot);
+        self.commit(slot).await;
         Ok(())
     }
 
@@ -62,7 +62,7 @@ impl Job {
         store.read_pieces(path, self.chunk.offset, self.chunk.len, take).await?;
         match failure {
             Some(error) => self.fail_cache(&error),
-            None => self.commit(slot),
+            None => self.commit(slot).await,
         }
         Ok(())
     }
@@ -71,8 +71,8 @@ impl Job {
         _ = self.inbox.send(Input::Fail(error));
     }
 
-    fn commit(&mut self, slot: Slot) {
-        match slot.commit() {
+    async fn commit(&mut self, slot: Slot) {
+        match slot.land().await {
             Ok(()) => self.outcome = Outcome::Landed,
             Err(CommitError::Mismatch) => self.outcome = Outcome::Corrupt,
             Err(CommitError::Io(error)) => self.fail_cache(&error),

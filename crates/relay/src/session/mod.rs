@@ -376,10 +376,12 @@ impl Session {
         let slot = match fill.slot(id) {
             Ok(slot) => slot,
             Err(SlotError::Present) => return answer(Outcome::Landed),
-            Err(SlotError::Busy) if !fill.on_disk().contains(id) && !fill.holds(id) => {
+            Err(SlotError::Busy)
+                if !fill.is_for_disk() && !fill.on_disk().contains(id) && !fill.holds(id) =>
+            {
                 return answer(Outcome::Failed);
             }
-            // Our own disk has just won it, or a victim has yet to be unlinked. Neither is the source's fault.
+            // Our own disk has just won it or is still taking it, or a victim has yet to be unlinked. None is the source's fault.
             Err(SlotError::Busy | SlotError::NoRoomYet) => {
                 let inbox = self.inbox.clone();
                 return drop(tokio::spawn(async move {

@@ -152,8 +152,9 @@ impl World<'_> {
                 Order::Evict if ledger.evict_version(digest) == Ok(false) => break,
                 Order::Evict => {}
                 Order::Pin(pinned) => {
-                    let replicas = ledger.set_pinned(digest, pinned).unwrap_or_default();
-                    replicas.iter().for_each(|replica| replica.folder().is_pinned = pinned);
+                    let (model, pins) = (ledger.set_pinned(digest, pinned), &mut cache.tmpfs.kernel().pins);
+                    pins.remove(&digest);
+                    pins.extend(model.filter(|_| pinned).map(|model| (digest, model)));
                 }
             }
             cache.orders.pop_front();

@@ -1,5 +1,9 @@
 //! A disk can hang as well as fail. So whatever a load or a peer needs of it goes through a watchdog, on a
 //! thread that holds no slot and no claim. While it hangs, the disk's chunks count as absent.
+//!
+//! Async code waits for the disk through [`apart`], never on its own thread or in the pool that cached loads need.
+
+mod sync;
 
 use std::{
     fs,
@@ -10,15 +14,19 @@ use std::{
 };
 
 use chainload_model::{ChunkId, VerifiedChunk};
-use chainload_watchdog::{Unheard, Watchdog};
-use memmap2::MmapRaw;
+use chainload_watchdog::{Patience, Unheard, Watchdog};
+use parking_lot::{Mutex, MutexGuard};
+use rustix::fs::{Advice, fadvise};
+use tokio::sync::{Semaphore, oneshot};
 
+pub(crate) use self::sync::SYNC_TIMEOUT;
 use crate::{
+    Tier,
     shared::SharedLedger,
     tiers::{
         coded::{Unpacked, Unpacker, read_place},
         files::is_shortage,
-        folders::DATA,
+        open::probe_granule,
         replica::Replica,
     },
 };
@@ -26,9 +34,8 @@ use crate::{
 /// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 4 << 20;
-/// For one piece: 128 MiB / 20 s = 7 MB/s, as for reads. A busy disk may take seconds to sync even a small file.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(20);
-const SYNC_PIECE_BYTES: usize = 128 << 20;
+/// Of chunks that async code reads for peers, or writes for a prefetch. More would only queue, and look like a hang.
+const CHUNKS_AT_ONCE: usize = 8;
 
 /// One caller's way to the disk.
 pub(crate) struct DiskThread {
@@ -46,6 +53,11 @@ impl DiskThread {
     pub fn with_timeout(timeout: Duration) -> Self {
         Self { thread: chainload_watchdog::Helper::with_patience(timeout), buffer: Vec::new() }
     }
+
+    /// For moving this much in one call.
+    pub fn for_bytes(bytes: u32) -> Self {
+        Self::with_timeout(STALL_TIMEOUT * bytes.div_ceil(PIECE_BYTES as u32).max(1))
+    }
 }
 
 /// The disk tier, for callers that must not hang with it.
@@ -53,9 +65,23 @@ impl DiskThread {
 pub(crate) struct Disk {
     pub ledger: SharedLedger,
     pub watchdog: Arc<Watchdog>,
+    turns: Arc<Semaphore>,
 }
 
 impl Disk {
+    pub fn new(ledger: SharedLedger, watchdog: Arc<Watchdog>) -> Self {
+        Self { ledger, watchdog, turns: Arc::new(Semaphore::new(CHUNKS_AT_ONCE)) }
+    }
+
+    /// [`apart`], for the work of one chunk.
+    pub async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
+        apart(move || (work(), turn).0).await
+    }
+
     /// Blocks, and must not be called under the ledger's lock. `None` if the disk did not answer.
     pub fn ask<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
         self.ask_through(&mut DiskThread::default(), call)
@@ -107,7 +133,9 @@ impl Disk {
             piece.resize(PIECE_BYTES.min(len - start), 0);
             let read = move || {
                 let extent = source.extent(id)?;
-                read_place(&extent.file, extent.offset + start as u64, &mut piece).map(|()| piece)
+                let mut read = || read_place(&extent.file, extent.offset + start as u64, &mut piece);
+                // An error may be a passing one, and is about to cost the chunk.
+                read().or_else(|_| read()).map(|()| piece)
             };
             match self.ask_through(helper, read) {
                 Some(Ok(piece)) => helper.buffer = piece,
@@ -158,32 +186,67 @@ impl Disk {
         verified
     }
 
+    /// Blocks. Or the page cache would answer for the disk.
+    pub fn uncache(&self, replica: &Arc<Replica>, id: ChunkId, helper: &mut DiskThread) {
+        let source = replica.clone();
+        self.ask_through(helper, move || {
+            let extent = source.extent(id).ok()?;
+            fadvise(&extent.file, extent.offset, u64::from(extent.len).try_into().ok(), Advice::DontNeed).ok()
+        });
+    }
+
+    /// Blocks.
     pub fn create(&self, replica: Arc<Replica>) -> io::Result<()> {
-        let ledger = self.ledger.clone();
+        let (ledger, made) = (self.ledger.clone(), replica.clone());
         let create = move || {
-            let created = replica.create();
+            let created = made.create();
             // It was given up on, and removed before it was made.
-            if ledger.lock().find(replica.id).is_none() {
-                let _ = fs::remove_dir_all(replica.home());
+            let is_removed = ledger.lock().find(made.id).is_none();
+            if is_removed {
+                let _ = fs::remove_dir_all(made.home());
             }
             created
         };
-        self.ask(create).ok_or_else(hangs)?
+        self.announcing_losses(&replica, || self.ask(create).ok_or_else(hangs)?)
     }
 
-    /// In pieces, since a sound disk may need minutes for the whole.
-    pub fn sync(&self, replica: Arc<Replica>) -> io::Result<()> {
-        let (helper, path) = (&mut DiskThread::with_timeout(SYNC_TIMEOUT), replica.home().join(DATA));
-        // A mapping is how a range is synced. Its pages are never touched.
-        let map = move || MmapRaw::map_raw(&fs::File::options().read(true).write(true).open(path)?);
-        // Where there can be none, the last step does it all.
-        if let Ok(map) = self.ask_through(helper, map).ok_or_else(hangs)?.map(Arc::new) {
-            for start in (0..map.len()).step_by(SYNC_PIECE_BYTES) {
-                let (map, len) = (map.clone(), SYNC_PIECE_BYTES.min(map.len() - start));
-                self.ask_through(helper, move || map.flush_range(start, len)).ok_or_else(hangs)??;
-            }
+    /// Blocks. Finds a hang that only removals and backups have met, since those wait for ever.
+    pub fn probe(&self) -> io::Result<()> {
+        let Some(root) = self.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
+        let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT);
+        self.ask_through(helper, move || drop(probe_granule(&root))).ok_or_else(hangs)
+    }
+
+    /// For work that may find that chunks have gone.
+    pub fn announcing_losses<T>(&self, replica: &Replica, work: impl FnOnce() -> T) -> T {
+        let (held, outcome) = (replica.held(), work());
+        if !held.is_subset(&replica.held()) {
+            _ = self.ledger.lock().losses.send(replica.manifest.digest());
         }
-        self.ask_through(helper, move || replica.sync()).ok_or_else(hangs)?
+        outcome
+    }
+}
+
+/// Does work that may wait for a disk on a thread of its own. It runs to its end even if this is dropped.
+pub async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
+    let (done, outcome) = oneshot::channel();
+    thread::Builder::new().name("cache-disk".into()).spawn(move || _ = done.send(work()))?;
+    outcome.await.map_err(io::Error::other)
+}
+
+/// Takes a lock whose holder may hang on the disk. It is waited for while `headway` changes.
+pub(crate) fn await_turn<H: PartialEq>(
+    lock: &Mutex<()>,
+    timeout: Duration,
+    headway: impl Fn() -> H,
+) -> io::Result<MutexGuard<'_, ()>> {
+    loop {
+        let before = headway();
+        match Patience::of(timeout).find_map(|step| lock.try_lock_for(step)) {
+            Some(turn) => return Ok(turn),
+            None if headway() == before => return Err(hangs()),
+            None => {}
+        }
     }
 }
 

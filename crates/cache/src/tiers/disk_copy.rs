@@ -1,0 +1,295 @@
+//! What is known of a replica on disk beyond which chunks it holds: which of them would survive a power cut.
+//!
+//! A chunk's mark says [`WRITTEN`] at first, and [`SYNCED`] only once its bytes have been. A written chunk is good
+//! for a restore, which verifies it anyway. But nothing is confirmed on its word, and one that an earlier agent
+//! wrote is *in doubt* until it has been read back from the device.
+//!
+//! Methods that say that they block may do so for ever. The rest take only a lock that is never held for I/O.
+
+use std::{
+    fs::File,
+    io::{self, ErrorKind},
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::Arc,
+    thread,
+};
+
+use chainload_model::{ChunkId, ChunkSet};
+use parking_lot::Mutex;
+
+use crate::{
+    crash,
+    ledger::contents::Contents,
+    tiers::{
+        files::{kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat},
+        folders::{DATA, Folders},
+        record::{RECORD, Record},
+        replica::MARKS,
+        root::TierPath,
+    },
+};
+
+const WRITTEN: u8 = 1;
+const SYNCED: u8 = 2;
+/// Its files have no pages of their own, so a range of one cannot be written out.
+const OVERLAY_FILE_SYSTEM: u32 = 0x794c_7630;
+
+pub(crate) struct DiskCopy {
+    contents: Arc<Contents>,
+    folders: Arc<Folders>,
+    state: Mutex<State>,
+    /// Held while marks are written, so that they never say more than `state` does.
+    marking: Mutex<()>,
+    /// Held for the whole of a sync. Linux reports a lost write once, so two could not both trust their answers.
+    pub syncing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    synced: ChunkSet,
+    /// Those that the sync under way covers.
+    batch: ChunkSet,
+    /// Their write may have been lost, with the error told to someone else.
+    in_doubt: ChunkSet,
+    /// The last sync failed, so the same may have happened to the record or the marks.
+    has_failed: bool,
+    /// Goes up with each write, and with each step of a sync.
+    steps: u64,
+    /// What the folder occupies, unless it has been written since.
+    occupied: Option<u64>,
+    is_being_measured: bool,
+}
+
+impl DiskCopy {
+    pub fn new(contents: Arc<Contents>, folders: Arc<Folders>) -> Self {
+        let (state, marking, syncing) = Default::default();
+        Self { contents, folders, state, marking, syncing }
+    }
+
+    /// Takes up what an earlier agent left. With no marks, any chunk that `data` reaches may be there.
+    pub fn adopt(&self, marks: Option<&[u8]>, data_bytes: u64, occupied: u64) {
+        let mut state = self.state.lock();
+        state.occupied = Some(occupied);
+        for id in (0..self.contents.manifest.chunk_count()).filter(|&id| self.start_of(id) < data_bytes) {
+            match marks.and_then(|marks| marks.get(id as usize).copied()).unwrap_or(WRITTEN) {
+                0 => continue,
+                SYNCED => state.synced.insert(id),
+                _ => state.in_doubt.insert(id),
+            };
+            self.contents.set_held(id, true);
+        }
+    }
+
+    /// All that it holds would survive a power cut.
+    pub fn is_synced(&self) -> bool {
+        let held = self.contents.held();
+        held.is_subset(&self.state.lock().synced)
+    }
+
+    pub fn steps(&self) -> u64 {
+        self.state.lock().steps
+    }
+
+    /// What the folder occupies. If that is not known, a thread finds out for a later call.
+    pub fn occupied(self: &Arc<Self>) -> Option<u64> {
+        let mut state = self.state.lock();
+        if state.occupied.is_none() && !state.is_being_measured {
+            let copy = self.clone();
+            let measure = move || {
+                copy.measure();
+                copy.state.lock().is_being_measured = false;
+            };
+            state.is_being_measured =
+                thread::Builder::new().name("cache-measure".into()).spawn(measure).is_ok();
+        }
+        state.occupied
+    }
+
+    /// Blocks. Puts a verified chunk in its place, as it is or coded.
+    pub fn write(&self, id: ChunkId, bytes: &[u8]) -> io::Result<()> {
+        self.handle_write();
+        let (had_chunks, path) = (!self.contents.chunks.lock().held.is_empty(), self.path(DATA));
+        // A new file would have holes where the marks say that chunks are.
+        let data = match if had_chunks { open_existing(&path) } else { open_for_writing(&path) } {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.check_data().and(Err(error)),
+            opened => opened,
+        };
+        let written = data.and_then(|data| data.write_all_at(bytes, self.start_of(id)));
+        self.handle_write();
+        written
+    }
+
+    /// Blocks. The chunk has been written.
+    pub fn mark(&self, id: ChunkId) -> io::Result<()> {
+        let _marking = self.marking.lock();
+        self.open_marks()?.write_all_at(&[WRITTEN], id.into())?;
+        crash::point("chunk marked");
+        self.contents.set_held(id, true);
+        Ok(())
+    }
+
+    /// Blocks. Returns whether any was held. A mark that cannot be cleared only costs another failed check.
+    pub fn forget(&self, ids: &ChunkSet) -> bool {
+        let _marking = self.marking.lock();
+        let forgotten = Vec::from_iter(ids.iter().filter(|&id| self.contents.set_held(id, false)));
+        let mut state = self.state.lock();
+        let State { synced, batch, in_doubt, .. } = &mut *state;
+        [synced, batch, in_doubt].into_iter().for_each(|set| set.remove_all(ids));
+        drop(state);
+        if !forgotten.is_empty()
+            && let Ok(marks) = open_existing(&self.path(MARKS))
+        {
+            _ = forgotten.iter().try_for_each(|&id| marks.write_all_at(&[0], id.into()));
+        }
+        !forgotten.is_empty()
+    }
+
+    /// Blocks. Forgets what has been deleted from under us, or cut off.
+    pub fn check_data(&self) -> io::Result<()> {
+        let (held, data_bytes) = (self.contents.held(), data_bytes(self.folders.home())?);
+        let gone: ChunkSet = held.iter().filter(|&id| self.start_of(id) >= data_bytes).collect();
+        if !gone.is_empty() {
+            let model = self.contents.model().short();
+            tracing::warn!(%model, chunks = gone.len(), "its data on disk has been deleted or cut short");
+            self.lose(|| gone);
+        }
+        Ok(())
+    }
+
+    /// The first step of a sync. Returns the bytes of `data` that it must cover, and the chunks to be read back.
+    pub fn begin_sync(&self) -> (std::ops::Range<u64>, ChunkSet) {
+        let mut state = self.state.lock();
+        state.batch = self.contents.held().without(&state.synced);
+        let end_of = |id| self.start_of(id) + u64::from(self.contents.manifest.chunk(id).len);
+        let range = state.batch.min().map_or(0, |id| self.start_of(id))..state.batch.max().map_or(0, end_of);
+        (range, state.batch.common(&state.in_doubt))
+    }
+
+    /// Blocks. Sends a part of `data` to the device. Returns false if the file system cannot do that.
+    pub fn write_out(&self, start: u64, len: u64) -> io::Result<bool> {
+        self.flush_with(|data| write_out(data, start, len))
+    }
+
+    /// Blocks.
+    pub fn sync_data(&self) -> io::Result<()> {
+        self.flush_with(File::sync_all)
+    }
+
+    /// The chunk has been read back from the device, and was right.
+    pub fn handle_proof(&self, id: ChunkId) {
+        let mut state = self.state.lock();
+        state.in_doubt.remove(id);
+        state.steps += 1;
+    }
+
+    /// Blocks. The last step: what leads to the data, and then the marks that vouch for it.
+    pub fn end_sync(&self) -> io::Result<()> {
+        let (home, has_failed) =
+            (self.folders.home(), std::mem::replace(&mut self.state.lock().has_failed, true));
+        if has_failed {
+            Record::of(&self.contents).rewrite(&self.path(RECORD))?;
+        }
+        open_for_reading(&self.path(RECORD))?.sync_all()?;
+        crash::point("file synced");
+        File::open(home)?.sync_all()?;
+        home.sync_root()?;
+        let marking = self.marking.lock();
+        let (held, mut state) = (self.contents.held(), self.state.lock());
+        let State { batch, in_doubt, synced, .. } = &mut *state;
+        batch.remove_all(in_doubt);
+        let mark = |id| {
+            if batch.contains(id) || synced.contains(id) {
+                SYNCED
+            } else {
+                WRITTEN * u8::from(held.contains(id))
+            }
+        };
+        let marks = Vec::from_iter((0..self.contents.manifest.chunk_count()).map(mark));
+        drop(state);
+        let file = self.open_marks()?;
+        file.write_all_at(&marks, 0)?;
+        drop(marking);
+        file.sync_all()?;
+        self.measure();
+        let mut state = self.state.lock();
+        let batch = std::mem::take(&mut state.batch);
+        state.synced.add_all(&batch);
+        state.has_failed = false;
+        Ok(())
+    }
+
+    /// A failure does not say which bytes were lost, and the next try would pass without writing them.
+    fn flush_with<T>(&self, flush: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        let flushed = flush(&open_for_reading(&self.path(DATA))?);
+        if flushed.is_err() {
+            self.lose(|| self.contents.held().without(&self.state.lock().synced));
+        }
+        self.state.lock().steps += 1;
+        flushed
+    }
+
+    /// What is being written just now may be hit too, and is marked later.
+    fn lose(&self, lost: impl FnOnce() -> ChunkSet) {
+        let writing = self.contents.chunks.lock().writing.clone();
+        self.forget(&lost());
+        self.state.lock().in_doubt.add_all(&writing);
+    }
+
+    fn measure(&self) {
+        let (steps, occupied) = (self.steps(), measure_whole(self.folders.home()));
+        let mut state = self.state.lock();
+        if state.steps == steps {
+            state.occupied = occupied;
+        }
+    }
+
+    fn handle_write(&self) {
+        let mut state = self.state.lock();
+        (state.steps, state.occupied) = (state.steps + 1, None);
+    }
+
+    /// Root may have deleted them.
+    fn open_marks(&self) -> io::Result<File> {
+        match open_existing(&self.path(MARKS)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => open_for_writing(&self.path(MARKS)),
+            opened => opened,
+        }
+    }
+
+    fn start_of(&self, id: ChunkId) -> u64 {
+        let chunk = self.contents.manifest.chunk(id);
+        self.folders.start_in_data(chunk.file) + chunk.offset
+    }
+
+    fn path(&self, name: &str) -> TierPath {
+        self.folders.home().join(name)
+    }
+}
+
+/// Blocks. No chunk starts past this. What is not a plain file is left for a read to judge.
+pub(crate) fn data_bytes(folder: &TierPath) -> io::Result<u64> {
+    match stat(&folder.join(DATA)) {
+        Ok(found) if kind(&found).is_file() => Ok(found.st_size as u64),
+        Ok(_) => Ok(u64::MAX),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+        Err(error) => Err(error),
+    }
+}
+
+/// Not `msync`, which btrfs takes to mean the whole file.
+#[allow(unsafe_code, reason = "rustix lacks this call")]
+fn write_out(file: &File, start: u64, len: u64) -> io::Result<bool> {
+    if rustix::fs::fstatfs(file).is_ok_and(|found| found.f_type as u32 == OVERLAY_FILE_SYSTEM) {
+        return Ok(false);
+    }
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it takes no pointer, and the descriptor is open.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), start as _, len as _, flags) } == 0 {
+        return Ok(true);
+    }
+    let error = io::Error::last_os_error();
+    let is_unsupported =
+        matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EINVAL | libc::EOPNOTSUPP | libc::EPERM));
+    if is_unsupported { Ok(false) } else { Err(error) }
+}
