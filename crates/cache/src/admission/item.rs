@@ -72,6 +72,10 @@ impl Item {
             && self.suitable(ledger).any(|it| it.is_loading() && !it.is_claimed_for(Purpose::Reader))
     }
 
+    pub fn is_loading_to_disk<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.entries(ledger).any(|entry| entry.replica.is_on_disk() && entry.is_loading())
+    }
+
     /// A version is loaded into one place at a time. A prefetch is asked to give way to a reader.
     pub fn check_other_load<M: TierBackend>(
         &self,

@@ -164,6 +164,9 @@ impl Ticket {
     }
 
     fn attempt<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<Move, Delay> {
+        if self.placement.is_disk() && self.priority == Priority::Prefetch {
+            self.items.iter().try_for_each(|item| ledger.queue.check_readers_of(item.model.digest))?;
+        }
         let turn = ledger.queue.check_turn(self.place);
         let plan = self.plan(ledger);
         let needs = Vec::from_iter(self.items.iter().map(|it| it.need(ledger, &plan)));
@@ -184,7 +187,13 @@ impl Ticket {
         if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse);
         }
-        self.items.iter().try_for_each(|item| item.check_other_load(ledger, self.priority))?;
+        // A load to disk takes nothing from one that cannot enter anyway, and goes on until it could.
+        let may_enter = || turn.is_ok() && plan.wait_for(&needs, self.placement).is_none();
+        let mut rivalled = self
+            .items
+            .iter()
+            .filter(|it| self.placement.is_disk() || !it.is_loading_to_disk(ledger) || may_enter());
+        rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn?;
         if !self.placement.is_disk() && is_demoting(ledger) {
             return Err(MAKING_ROOM);

@@ -78,6 +78,18 @@ impl Queue {
         Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.kind))
     }
 
+    /// For a prefetch to disk, which has a line of its own. Or it would come straight back after it has yielded.
+    pub fn check_readers_of(&self, version: Digest) -> Result<(), Delay> {
+        let mut readers = self.waiters.iter().filter(|((priority, _), _)| *priority == Priority::Reader);
+        let is_entering =
+            |it: &Waiter| it.kind == WaitKind::Moving && it.models.iter().any(|it| it.digest == version);
+        if readers.any(|(_, reader)| is_entering(reader)) {
+            Err((WaitingFor::OtherLoad, WaitKind::Aside))
+        } else {
+            Ok(())
+        }
+    }
+
     /// For a reader of cached replicas, each with its space, that could be evicted but for leases.
     pub fn check_drain(
         &mut self,

@@ -102,7 +102,9 @@ async fn after_a_power_cut() -> (Node, Cache, Model) {
     let (node, cache, [cut, _]) = tonight_and_rollback().await;
     let is_its_data =
         |path: &PathBuf| path.ends_with("data") && path.to_string_lossy().contains(&cut.digest().to_string());
-    fs::write(files_under(&node.root(Tier::Disk)).into_iter().find(is_its_data).unwrap(), [0]).unwrap();
+    let data = files_under(&node.root(Tier::Disk)).into_iter().find(is_its_data).unwrap();
+    let len = data.metadata().unwrap().len();
+    fs::File::create(data).unwrap().set_len(len).unwrap();
     let cache = node.reboot(cache);
     let mut third = Model::sized("third", &[4 << 20]);
     third.manifest = with_chunks_of(&third, 256 << 10);
