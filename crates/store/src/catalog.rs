@@ -1,43 +1,21 @@
-//! What a store says about itself: manifests, version records and tags.
+//! What a store says about itself: manifests, versions and tags.
 
-use std::{collections::BTreeMap, fmt, str::FromStr, time::SystemTime};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use chainload_model::{Digest, Manifest, ModelRef, ShortRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::{
-    Store, StoreError,
+    Store, StoreError, VersionRecord,
     backend::{Backend, OWN_FOLDER, parse_path},
-    is_source,
+    record::record_path,
     retry::retrying,
 };
 
-/// About 200 bytes for each file of an OCI artifact.
-const MAX_RECORD_BYTES: usize = 4 << 20;
-const MAX_FOLDER_BYTES: usize = 4096;
+const MAX_TAG_BYTES: usize = 4096;
 const RECORDS_IN_FLIGHT: usize = 16;
-
-/// Writing this is what publishes a version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionRecord {
-    #[serde(flatten)]
-    pub location: Location,
-    pub files: usize,
-    pub bytes: u64,
-    pub published_unix_seconds: u64,
-}
-
-/// Where a version's files lie.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Location {
-    /// A folder of the store, empty for its root; or one commit or digest at a source.
-    pub folder: String,
-    /// The files that are not at `{folder}/{file}`, because a registry knows them by digest.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub elsewhere: BTreeMap<String, String>,
-}
 
 #[derive(Clone, Debug, Serialize)]
 pub struct PublishedVersion {
@@ -60,42 +38,6 @@ impl Store {
         let path = manifest_path(model.digest);
         let bytes = self.read_whole(&path, Manifest::MAX_ENCODED_BYTES).await.map_err(unknown(model))?;
         Manifest::decode(&bytes, model.digest).map_err(|cause| StoreError::damaged(path, cause))
-    }
-
-    /// One attempt, like [`Self::read`].
-    pub async fn locate(&self, model: &ModelRef) -> Result<Location, StoreError> {
-        Ok(self.record(model).await?.location)
-    }
-
-    async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
-        let path = record_path(model);
-        let bytes = self.read_whole(&path, MAX_RECORD_BYTES).await.map_err(unknown(model))?;
-        VersionRecord::decode(&bytes).map_err(|cause| StoreError::damaged(path, cause))
-    }
-
-    /// The manifest goes first, so an interruption leaves at most a manifest that no record names.
-    pub(crate) async fn enter(
-        &self,
-        name: &str,
-        manifest: &Manifest,
-        location: Location,
-    ) -> Result<ModelRef, StoreError> {
-        let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
-        let record = VersionRecord {
-            location,
-            files: manifest.files().len(),
-            bytes: manifest.total_bytes(),
-            published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-        };
-        let record = serde_json::to_vec(&record).expect("a record is plain data");
-        if record.len() > MAX_RECORD_BYTES {
-            return Err(StoreError::Invalid(
-                "the artifact has too many files; publish a part with --include".into(),
-            ));
-        }
-        self.write(&manifest_path(model.digest), manifest.encode()).await?;
-        self.write(&record_path(&model), record).await?;
-        Ok(model)
     }
 
     /// The published versions that `short` could mean. One attempt, and it takes a store that can be listed.
@@ -141,13 +83,14 @@ impl Store {
     pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
         let tag: Tag = format!("{}:{label}", model.name).parse()?;
         retrying(|| self.record(model)).await?;
+        self.sync(&record_path(model)).await?;
         self.write(&tag.path(), format!("{}\n", model.digest).into_bytes()).await?;
         Ok(tag)
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
         let path = tag.path();
-        let bytes = match retrying(|| self.read_whole(&path, MAX_RECORD_BYTES)).await {
+        let bytes = match retrying(|| self.read_whole(&path, MAX_TAG_BYTES)).await {
             Err(StoreError::Missing(_)) => return Err(StoreError::UnknownTag(tag.to_string())),
             other => other?,
         };
@@ -157,13 +100,22 @@ impl Store {
         Ok(ModelRef { name: tag.name.clone(), digest })
     }
 
-    async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
+    pub(crate) async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
         let (objects, path) = (self.objects()?, parse_path(path)?);
         let payload = object_store::PutPayload::from(bytes);
         let put = || async {
             objects.put(&path, payload.clone()).await.map_err(|error| StoreError::from_objects(&path, error))
         };
-        retrying(put).await.map(drop)
+        retrying(put).await?;
+        self.sync(path.as_ref()).await
+    }
+
+    /// A file, or a folder above it, may be the work of a command that was killed before it could sync.
+    pub(crate) async fn sync(&self, path: &str) -> Result<(), StoreError> {
+        match &*self.backend {
+            Backend::Directory(directory) => directory.sync(&[path]).await,
+            Backend::Remote(_) => Ok(()),
+        }
     }
 
     /// The sorted paths under one of our folders, relative to it.
@@ -178,33 +130,6 @@ impl Store {
         let mut entries: Vec<_> = entries.map(str::to_owned).collect();
         entries.sort();
         Ok(entries)
-    }
-}
-
-impl VersionRecord {
-    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
-        let record: Self = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
-        let Location { folder, elsewhere } = &record.location;
-        if folder.len() > MAX_FOLDER_BYTES {
-            return Err("its folder's name is too long".to_owned());
-        }
-        let is_inside = parse_path(folder).is_ok_and(|parsed| parsed.as_ref() == folder);
-        let is_at_source = |place: &String| is_source(place) && !place.split('/').any(|part| part == "..");
-        if !(is_inside || is_at_source(folder)) || !elsewhere.values().all(is_at_source) {
-            return Err(format!("its folder {folder:?} is not inside the store"));
-        }
-        Ok(record)
-    }
-}
-
-impl Location {
-    /// What to give [`Store::read`] for a file of the manifest.
-    pub fn path_of(&self, file: &str) -> String {
-        match self.elsewhere.get(file) {
-            Some(place) => place.clone(),
-            None if self.folder.is_empty() => file.to_owned(),
-            None => format!("{}/{file}", self.folder),
-        }
     }
 }
 
@@ -236,14 +161,10 @@ impl fmt::Display for Tag {
     }
 }
 
-fn manifest_path(digest: Digest) -> String {
+pub fn manifest_path(digest: Digest) -> String {
     format!("{OWN_FOLDER}/manifests/{digest}")
 }
 
-fn record_path(model: &ModelRef) -> String {
-    format!("{OWN_FOLDER}/versions/{model}")
-}
-
-fn unknown(model: &ModelRef) -> impl Fn(StoreError) -> StoreError {
+pub fn unknown(model: &ModelRef) -> impl Fn(StoreError) -> StoreError {
     |error| if error.is_not_found() { StoreError::UnknownVersion(model.clone()) } else { error }
 }

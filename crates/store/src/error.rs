@@ -60,17 +60,21 @@ impl StoreError {
         }
     }
 
+    /// Whether a bucket does not know the kind of request, such as a write with a condition.
+    pub(crate) fn is_unsupported(error: &object_store::Error) -> bool {
+        matches!(error, object_store::Error::NotImplemented { .. })
+            || matches!(status(error), Some(400 | 501))
+    }
+
     pub(crate) fn from_objects(path: impl Display, error: object_store::Error) -> Self {
         use object_store::Error::*;
         let path = path.to_string();
-        let causes =
-            || std::iter::successors(Some(&error as &(dyn Error + 'static)), |&error| error.source());
+        let causes = || causes(&error);
         // The outer layers repeat the path and the URL; the innermost says what happened.
         let cause: String = causes().last().unwrap_or(&error).to_string().chars().take(300).collect();
-        let status = causes().find_map(|cause| cause.downcast_ref::<object_store::RetryError>()?.status());
         let io_kind = causes().find_map(|cause| Some(cause.downcast_ref::<io::Error>()?.kind()));
         let read_only = matches!(io_kind, Some(io::ErrorKind::ReadOnlyFilesystem));
-        match (&error, status.map(|status| status.as_u16())) {
+        match (&error, status(&error)) {
             (NotFound { .. }, _) | (_, Some(404 | 410)) => Self::Missing(path),
             (PermissionDenied { .. } | Unauthenticated { .. }, _) | (_, Some(401 | 403)) => {
                 Self::Denied { path, cause }
@@ -88,4 +92,12 @@ impl StoreError {
             _ => Self::Unavailable { path, cause },
         }
     }
+}
+
+fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    std::iter::successors(Some(error as &(dyn Error + 'static)), |&error| error.source())
+}
+
+fn status(error: &object_store::Error) -> Option<u16> {
+    causes(error).find_map(|cause| Some(cause.downcast_ref::<object_store::RetryError>()?.status()?.as_u16()))
 }

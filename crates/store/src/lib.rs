@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! .chainload/manifests/DIGEST        the manifest
-//! .chainload/versions/NAME@DIGEST    which folder holds the files
+//! .chainload/versions/NAME@DIGEST    which folders hold the files
 //! .chainload/tags/NAME@TAG           the digest that a tag points to
 //! ```
 //!
@@ -15,16 +15,19 @@ mod catalog;
 mod error;
 mod lookup;
 mod publish;
+mod record;
 mod retry;
 mod selection;
 mod source;
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
-pub use catalog::{Location, PublishedVersion, Tag, VersionRecord};
+pub use catalog::{PublishedVersion, Tag};
 pub use error::StoreError;
 use object_store::ObjectStore;
 pub use publish::DEFAULT_CHUNK_BYTES;
+pub use record::{Location, VersionRecord};
+pub use retry::retrying;
 pub use selection::Selection;
 pub use source::is_source;
 

@@ -19,6 +19,8 @@ pub struct Selection {
     include: Vec<Pattern>,
     /// Each with whether it has matched anything, for this selection or a clone of it.
     exclude: Vec<(Pattern, Arc<AtomicBool>)>,
+    /// Whether each of the `LEFTOVERS` has been met and left out.
+    left_out: Arc<[AtomicBool; LEFTOVERS.len()]>,
 }
 
 impl Selection {
@@ -34,6 +36,7 @@ impl Selection {
                 .iter()
                 .map(|text| parse(text).map(|it| (it, Arc::default())))
                 .collect::<Result<_, _>>()?,
+            left_out: Arc::default(),
         })
     }
 
@@ -47,7 +50,15 @@ impl Selection {
             |name| self.include.iter().any(|it| it.as_str().split('/').any(|part| part == name));
         let matching = self.exclude.iter().filter(|(pattern, _)| covers(std::slice::from_ref(pattern), path));
         let is_excluded = matching.map(|(_, is_used)| is_used.store(true, Ordering::Relaxed)).count() > 0;
-        is_excluded || path.split('/').any(|part| LEFTOVERS.contains(&part) && !is_asked_for(part))
+        let is_leftover = |name| path.split('/').any(|part| part == name) && !is_asked_for(name);
+        let leftover = || LEFTOVERS.into_iter().position(is_leftover);
+        is_excluded || leftover().inspect(|&at| self.left_out[at].store(true, Ordering::Relaxed)).is_some()
+    }
+
+    /// What has been left out so far without an `exclude`.
+    pub fn left_out(&self) -> impl Iterator<Item = &str> {
+        let marks = LEFTOVERS.into_iter().zip(self.left_out.iter());
+        marks.filter(|(_, was_met)| was_met.load(Ordering::Relaxed)).map(|(name, _)| name)
     }
 
     /// Those that have matched nothing so far. That is no error, since one list may serve many checkpoints.

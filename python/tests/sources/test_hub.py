@@ -45,6 +45,16 @@ def test_the_real_client_and_we_get_the_same_version(hub, cluster):
     assert cluster.index("downloaded") == cluster.index("hf://org/llama")
 
 
+def test_publishing_from_the_hub_again_does_not_undo_a_download_into_the_store(hub, cluster):
+    files = checkpoint()
+    hub.push("org/llama", files)
+    ref = cluster.publish("m", files)
+    assert cluster.index("hf://org/llama") == ref
+    hub.site.log.clear()
+    assert load(cluster.add_agent(), ref) == files
+    assert not hub.site.log
+
+
 def test_a_fleet_reads_one_copy_of_the_commit_that_was_published(hub, cluster):
     files = checkpoint(20_000_000)
     hub.push("org/llama", checkpoint())

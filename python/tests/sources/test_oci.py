@@ -132,7 +132,9 @@ def test_a_fleet_reads_one_copy_of_the_digest_that_was_published(registry, clust
     files = checkpoint(20_000_000)
     pushed = registry.push_files(files)
     ref = cluster.index(f"oci://{registry.host}/models/llama:v1")
-    assert ref == cluster.publish("m", files), "a version does not depend on where it lies"
+    assert ref == cluster.publish("n", files).replace("n@", "m@"), (
+        "a version does not depend on where it lies"
+    )
     assert ref == cluster.index(f"oci://{registry.host}/models/llama@{pushed}")
     registry.push_files(checkpoint())
 
@@ -150,7 +152,7 @@ def test_files_inside_uncompressed_archives_are_read_in_place(registry, cluster)
         [(f"{MODELPACK}.tar", {}, archive(leftovers | packed)), (f"{MODELPACK}.raw", raw, b"raw")]
     )
     files = packed | {"raw.bin": b"raw"}
-    in_store = cluster.publish("m", files)
+    in_store = cluster.publish("n", files).replace("n@", "m@")
     ref = cluster.index(f"oci://{registry.host}/models/llama:v1", "--exclude", "*.md")
     assert ref == in_store
     assert load(cluster.add_agent(), ref) == files

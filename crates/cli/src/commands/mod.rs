@@ -21,9 +21,11 @@ use chainload_client::{
     command::Action,
     status::{Member, Targets},
 };
-use chainload_store::{Store, StoreError};
 
 use self::scope::Scope;
+use chainload_store::{Store, StoreError, retrying};
+use tracing::Level;
+use tracing_subscriber::{filter, layer::SubscriberExt, util::SubscriberInitExt};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -142,6 +144,11 @@ struct StoreLocation {
 
 impl StoreLocation {
     fn with<T>(&self, work: impl AsyncFnOnce(Store) -> Result<T, StoreError>) -> anyhow::Result<T> {
+        // The store says what it takes, what it passes over, and why it waits.
+        let shown =
+            filter::Targets::new().with_default(Level::WARN).with_target("chainload_store", Level::INFO);
+        let notes = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
+        _ = notes.without_time().with_target(false).finish().with(shown).try_init();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(work(Store::open(&self.store)?))?)
     }
@@ -150,7 +157,7 @@ impl StoreLocation {
         if let Some(model) = short.exact() {
             return Ok(model);
         }
-        let published = self.with(async |store| store.candidates(short).await)?;
+        let published = self.with(async |store| retrying(|| store.candidates(short)).await)?;
         Ok(short.choose(published)?.ok_or_else(|| StoreError::UnknownDigits(short.clone()))?)
     }
 }

@@ -37,10 +37,6 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     let selection = Selection::new(&args.include, &args.exclude)?;
-    // Says why nothing happens while a source's rate limit is waited out.
-    let warnings =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(tracing::Level::WARN);
-    warnings.without_time().with_target(false).init();
     if args.upload {
         args.path =
             args.store.with(async |store| store.upload(args.path.as_ref(), &args.name, &selection).await)?;
@@ -67,6 +63,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         output::note(format_args!(
             "warning: --exclude '{pattern}' left out no file; check that it is spelled right"
         ));
+    }
+    for name in selection.left_out() {
+        output::note(format_args!("left out {name}; an --include that names it would take it"));
     }
     Ok(output::line(model)?)
 }

@@ -33,6 +33,9 @@ fn row(PublishedVersion { model, tags, record }: &PublishedVersion) -> String {
     let tags = if tags.is_empty() { "-".into() } else { tags.join(",") };
     let since_epoch = Duration::from_secs(record.published_unix_seconds.min(LATEST_UNIX_SECONDS));
     let published = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_epoch);
-    let folder = if record.location.folder.is_empty() { "." } else { &record.location.folder };
+    let places = [&record.location].into_iter().chain(&record.fallbacks);
+    let mut folders = Vec::from_iter(places.map(|it| if it.folder.is_empty() { "." } else { &it.folder }));
+    folders.dedup();
+    let folder = folders.join(",");
     format!("{model}\t{tags}\t{}\t{}\t{published}\t{folder}", size(record.bytes), record.files)
 }

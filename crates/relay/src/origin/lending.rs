@@ -171,11 +171,24 @@ pub async fn lend(
             return Err(None);
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));
-        let bytes = shared.store.read(&path, offset, len).await.map_err(failed)?;
-        *folder = Some(known);
+        let (model, mut place) = known;
+        let chunk = match shared.store.read(&path, offset, len).await.map(|it| VerifiedChunk::check(it, hash))
+        {
+            Ok(Ok(chunk)) => chunk,
+            Err(error) if !error.is_permanent() => return Err(failed(error)),
+            bad => {
+                let found = shared.store.read_elsewhere(&model, &place, &file, (offset, len, hash)).await;
+                let Some((other, bytes)) = found.map_err(failed)? else {
+                    return Err(bad.map_or_else(failed, |_| Some(attempt.wrong_bytes(&path, offset))));
+                };
+                place = other;
+                VerifiedChunk::check(bytes, hash).map_err(|_| None)?
+            }
+        };
+        *folder = Some((model, place));
         shared.troubles.handle_good_read();
         shared.counters.add(Count::LentBytes, len.into());
-        Ok((VerifiedChunk::check(bytes, hash).map_err(|_| attempt.wrong_bytes(&path, offset))?, room))
+        Ok((chunk, room))
     });
     loop {
         let reply = match tokio::time::timeout(STILL_READING, &mut read).await {

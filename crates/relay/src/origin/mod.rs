@@ -4,3 +4,4 @@ pub mod lending;
 pub mod precheck;
 pub mod restorer;
 pub mod storage;
+mod whereabouts;

@@ -11,14 +11,19 @@ use std::{
 };
 
 use chainload_chain::{Failure, Outcome, Source};
-use chainload_model::{ChunkId, Digest, ModelRef};
-use chainload_store::{Location, Store, StoreError};
+use chainload_model::{Chunk, ChunkId, Digest, ModelRef};
+use chainload_store::{Store, StoreError};
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
 };
 
-use crate::{Shared, StorageFault, origin::lending::Lenders, session::job::Job, threads};
+use crate::{
+    Shared, StorageFault,
+    origin::{lending::Lenders, whereabouts::Whereabouts},
+    session::job::Job,
+    threads,
+};
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;
@@ -37,7 +42,7 @@ pub struct Origin {
 /// Belongs to one runtime, as its connections do.
 struct Reader {
     model: ModelRef,
-    folder: Arc<OnceCell<Location>>,
+    folder: Arc<OnceCell<Whereabouts>>,
     store: Store,
     lenders: Lenders,
     queued_bytes: Arc<AtomicU64>,
@@ -147,11 +152,25 @@ impl Reader {
 
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
         let attempt = Attempt { version: self.model.digest, chunk: job.id, shared: &self.shared };
-        let folder = self.folder.get_or_try_init(|| self.store.locate(&self.model)).await;
-        let path = folder.map_err(|error| attempt.failed(&error))?.path_of(file);
-        job.read(&self.store, &path).await.map_err(|error| attempt.failed(&error))?;
-        if job.outcome == Outcome::Corrupt {
-            return Err(Some(attempt.wrong_bytes(&path, job.chunk.offset)));
+        let locate = async || self.store.locate(&self.model).await.map(Whereabouts::new);
+        let whereabouts =
+            self.folder.get_or_try_init(locate).await.map_err(|error| attempt.failed(&error))?;
+        let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
+        let path = place.path_of(file);
+        let read = job.read(&self.store, &path).await;
+        if job.outcome == Outcome::Corrupt || read.as_ref().is_err_and(StoreError::is_permanent) {
+            let found = self.store.read_elsewhere(&self.model, &place, file, (offset, len, hash)).await;
+            let Some((place, bytes)) = found.map_err(|error| attempt.failed(&error))? else {
+                read.map_err(|error| attempt.failed(&error))?;
+                return Err(Some(attempt.wrong_bytes(&path, offset)));
+            };
+            let good = place.path_of(file);
+            if whereabouts.handle_found(job.id, place) {
+                tracing::warn!("{path} is gone or has changed, so {good} is read instead");
+            }
+            job.supply(&bytes);
+        } else {
+            read.map_err(|error| attempt.failed(&error))?;
         }
         self.shared.troubles.handle_good_read();
         Ok(())

@@ -57,14 +57,30 @@ impl Job {
     /// The same, from the file at `path` in storage.
     pub async fn read(&mut self, store: &Store, path: &str) -> Result<(), StoreError> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
-        let mut failure = None;
-        let take = |piece: &[u8]| failure = failure.take().or_else(|| slot.write(piece).err());
-        store.read_pieces(path, self.chunk.offset, self.chunk.len, take).await?;
+        let (mut failure, mut is_untouched) = (None, true);
+        let take = |piece: &[u8]| {
+            is_untouched = false;
+            failure = failure.take().or_else(|| slot.write(piece).err());
+        };
+        if let Err(error) = store.read_pieces(path, self.chunk.offset, self.chunk.len, take).await {
+            self.slot = is_untouched.then_some(slot);
+            return Err(error);
+        }
         match failure {
             Some(error) => self.fail_cache(&error),
             None => self.commit(slot).await,
         }
         Ok(())
+    }
+
+    /// The whole chunk, after a read that failed. If that used up the slot, the chunk is left to the next attempt.
+    pub fn supply(&mut self, bytes: &[u8]) {
+        self.outcome = Outcome::Failed;
+        let Some(mut slot) = self.slot.take() else { return };
+        match slot.write(bytes) {
+            Ok(()) => self.commit(slot),
+            Err(error) => self.fail_cache(&error),
+        }
     }
 
     fn fail_load(&self, error: RelayError) {

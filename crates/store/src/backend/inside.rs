@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     io,
     os::fd::OwnedFd,
-    path::{Component, Path},
+    path::{Component, Path, PathBuf},
 };
 
 use rustix::{
@@ -32,14 +32,7 @@ pub fn open_inside(root: &Path, path: &str) -> io::Result<File> {
     if let Ok(file) = open_folder(root).and_then(|root| open_beneath(&root, Path::new(path))) {
         return Ok(file);
     }
-    // A mistyped directory must not look like an unpublished version, and a mount may yet appear.
-    let real_root = fs::canonicalize(root).ok().filter(|root| root.is_dir());
-    let real_root = real_root.ok_or_else(|| {
-        io::Error::other(format!(
-            "{} is not a directory that can be opened; check --store, and the mount",
-            root.display()
-        ))
-    })?;
+    let real_root = real_root(root)?;
     let real = fs::canonicalize(real_root.join(path));
     let Some(inside) = real.as_ref().ok().and_then(|real| real.strip_prefix(&real_root).ok()) else {
         let has_link = Path::new(path).ancestors().any(|above| real_root.join(above).is_symlink());
@@ -49,6 +42,16 @@ pub fn open_inside(root: &Path, path: &str) -> io::Result<File> {
     };
     // The resolved path has no links, so one that is met now was swapped in meanwhile.
     open_beneath(&open_folder(&real_root)?, inside)
+}
+
+/// A mistyped directory must not look like an empty store, and a mount may yet appear.
+pub fn real_root(root: &Path) -> io::Result<PathBuf> {
+    fs::canonicalize(root).ok().filter(|root| root.is_dir()).ok_or_else(|| {
+        io::Error::other(format!(
+            "{} is not a directory that can be opened; check --store, and the mount",
+            root.display()
+        ))
+    })
 }
 
 pub fn open_folder(path: &Path) -> io::Result<OwnedFd> {

@@ -2,6 +2,7 @@
 
 pub mod credentials;
 pub mod directory;
+pub mod folder;
 pub mod inside;
 pub mod mount;
 pub mod remote;
@@ -23,8 +24,16 @@ pub enum Backend {
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ListedFile {
     pub path: String,
+    /// Where it really lies, if `path` leads through a link.
+    pub target: Option<String>,
     pub size: u64,
     pub stamp: String,
+}
+
+impl ListedFile {
+    pub fn real_path(&self) -> &str {
+        self.target.as_ref().unwrap_or(&self.path)
+    }
 }
 
 /// Refuses `..`, so that no record can send an agent outside the store.

@@ -14,7 +14,7 @@ use object_store::{
 };
 use url::Url;
 
-use super::{ListedFile, OWN_FOLDER, credentials::Credential, stall::StallTimeout};
+use super::{ListedFile, OWN_FOLDER, credentials::Credential, parse_path, stall::StallTimeout};
 use crate::{StoreError, lookup::Lookups};
 
 /// Room for a lost packet and a deep queue, a second each. Until then, no other node takes over our reads.
@@ -130,6 +130,23 @@ impl Remote {
         Ok(found.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
     }
 
+    /// Where `given` lies in the bucket. It is relative to the store, or begins with the store's URL.
+    pub fn find(&self, given: &str) -> Result<Path, StoreError> {
+        let name = self.name.trim_end_matches('/');
+        match given.strip_prefix(name).filter(|rest| rest.is_empty() || rest.starts_with('/')) {
+            Some(rest) => parse_path(rest),
+            None if given.contains("://") => {
+                Err(StoreError::Invalid(format!("that URL is outside the store {name}")))
+            }
+            None if matches!(given.split('/').next(), Some("" | "." | "..")) => {
+                Err(StoreError::Invalid(format!(
+                    "{given} is a local path, and the store is {name}; name a folder in the store, or add --upload"
+                )))
+            }
+            None => parse_path(given),
+        }
+    }
+
     /// Every file under `start`, or `start` itself if it is a file.
     pub async fn list(&self, start: &Path) -> Result<Vec<ListedFile>, StoreError> {
         use object_store::ObjectStoreExt;
@@ -141,6 +158,7 @@ impl Remote {
         }
         let listed = found.into_iter().map(|object| ListedFile {
             path: object.location.into(),
+            target: None,
             size: object.size,
             stamp: format!("{} {:?}", object.last_modified, object.e_tag),
         });

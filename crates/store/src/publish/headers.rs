@@ -53,10 +53,7 @@ impl Store {
             bytes.extend_from_slice(&read);
             if Digest::of(&read) != chunk.hash || !prefix.iter().zip(&bytes).all(|(one, other)| one == other)
             {
-                let advice = "publish again once it is complete";
-                return Err(StoreError::Invalid(format!(
-                    "{path} changed while it was being indexed; {advice}"
-                )));
+                return Err(super::changed(&path));
             }
         }
         Ok(str::from_utf8(&bytes[LENGTH_BYTES..end]).ok().filter(|it| it.starts_with('{')).map(Into::into))

@@ -3,6 +3,8 @@
 mod headers;
 mod upload;
 
+use std::time::Duration;
+
 use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -23,6 +25,9 @@ const SPAN_BYTES: u32 = 8 << 20;
 const LEAST_SPANS_IN_FLIGHT: usize = 32;
 /// Spans from a bucket are held whole.
 const MAX_BYTES_IN_FLIGHT: usize = 512 << 20;
+
+/// Two ticks of the slowest clock that Linux stamps files with.
+const CLOCK_TICK: Duration = Duration::from_millis(20);
 
 const CHECK_THE_CHOICE: &str = "check that name, and any --include or --exclude";
 
@@ -52,11 +57,9 @@ impl Store {
             return self.publish_from_source(path, name, selection, chunk_bytes, progress).await;
         }
         let start = match &*self.backend {
+            _ if path.is_empty() => return Err(StoreError::Invalid("the path to publish is empty".into())),
             Backend::Directory(directory) => directory.find(path)?,
-            Backend::Remote(remote) => {
-                let path = path.strip_prefix(remote.name()).unwrap_or(path);
-                parse_path(if path == "." { "" } else { path })?
-            }
+            Backend::Remote(remote) => remote.find(path)?,
         };
         let listed = self.list(&start, selection).await?;
         let folder = match &listed[..] {
@@ -77,19 +80,31 @@ impl Store {
         let files: Vec<_> = listed.iter().map(entry).collect();
         check(&files, selection, chunk_bytes)?;
 
+        let targets = listed.iter().filter_map(|file| Some((entry(file).path, file.target.clone()?)));
+        let location =
+            Location { folder: folder.to_owned(), targets: targets.collect(), ..Location::default() };
+        tracing::info!(
+            "taking {} file(s) from {}/{start}",
+            files.len(),
+            self.to_string().trim_end_matches('/')
+        );
+
+        let mut needs_second_look = false;
+        if let Backend::Directory(directory) = &*self.backend {
+            let paths = listed.iter().flat_map(|file| file.target.iter().chain([&file.path]));
+            directory.sync(&Vec::from_iter(paths.map(String::as_str))).await?;
+            // A write in the same tick as the last one would leave the times as they are.
+            tokio::time::sleep(CLOCK_TICK).await;
+            needs_second_look = directory.is_in_memory(folder);
+        }
         let hashes = self.hash_files(&listed, chunk_bytes, progress).await?;
-        let now = self.list(&start, selection).await?;
-        let differs = listed.iter().zip(&now).find(|(before, after)| before != after);
-        if differs.is_some() || listed.len() != now.len() {
-            let changed = differs.map_or(path, |(before, after)| &before.min(after).path);
-            return Err(StoreError::Invalid(format!(
-                "{changed} changed while it was being indexed; publish again once it is complete"
-            )));
+        check_unchanged(&listed, &self.list(&start, selection).await?)?;
+        if needs_second_look && hashes != self.hash_files(&listed, chunk_bytes, |_, _| {}).await? {
+            return Err(changed(path));
         }
 
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
-        let location = Location { folder: folder.to_owned(), ..Location::default() };
         self.enter(name, &self.add_headers(manifest, &location).await?, location).await
     }
 
@@ -165,7 +180,7 @@ impl Store {
     }
 
     async fn hash_span(&self, span: &Span<'_>, chunk_bytes: u32) -> Result<Vec<Digest>, StoreError> {
-        let path = parse_path(&span.file.path)?;
+        let path = parse_path(span.file.real_path())?;
         match &*self.backend {
             Backend::Directory(directory) => directory.hash(&path, span.offset, span.len, chunk_bytes).await,
             Backend::Remote(_) => {
@@ -174,6 +189,19 @@ impl Store {
             }
         }
     }
+}
+
+/// Both listings are sorted.
+fn check_unchanged(before: &[ListedFile], after: &[ListedFile]) -> Result<(), StoreError> {
+    let lacks = |files: &[ListedFile], file| files.binary_search(file).is_err();
+    let differs = before.iter().find(|it| lacks(after, it)).or(after.iter().find(|it| lacks(before, it)));
+    differs.map_or(Ok(()), |file| Err(changed(&file.path)))
+}
+
+fn changed(path: &str) -> StoreError {
+    StoreError::Invalid(format!(
+        "{path} changed while it was being indexed; publish again once it is complete"
+    ))
 }
 
 fn check(files: &[FileEntry], selection: &Selection, chunk_bytes: u32) -> Result<(), StoreError> {

@@ -49,7 +49,7 @@ impl Listing {
             })
         });
         let elsewhere = places.filter(|(name, place)| *place != format!("{}/{name}", self.folder));
-        Location { folder: self.folder.clone(), elsewhere: elsewhere.collect() }
+        Location { folder: self.folder.clone(), elsewhere: elsewhere.collect(), ..Location::default() }
     }
 }
 

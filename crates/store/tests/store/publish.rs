@@ -18,7 +18,7 @@ async fn the_same_bytes_are_the_same_version_however_they_are_named() {
     let store = open(&root);
     let model = publish(&store, "a/one", "m").await;
     let absolute = |base: &Path, path| base.join(path).to_str().unwrap().to_owned();
-    for path in ["./a/one/", "two", &absolute(&root, "two"), &absolute(&alias, "a/../a/one")] {
+    for path in ["a/./one/", "two", &absolute(&root, "two"), &absolute(&alias, "a/../a/one")] {
         assert_eq!(publish(&store, path, "m").await, model, "{path}");
         assert_holds(&store, &model, &files).await;
     }
@@ -31,7 +31,7 @@ async fn publishing_the_root_leaves_out_our_own_folder() {
     let (root, files) = (tempfile::tempdir().unwrap(), checkpoint());
     write(root.path(), &files);
     let store = open(root.path());
-    let model = publish(&store, ".", "m").await;
+    let model = publish(&store, &format!("{}/.", root.path().display()), "m").await;
     assert_eq!(publish(&store, root.path().to_str().unwrap(), "m").await, model);
     assert_holds(&store, &model, &files).await;
     assert!(refusal(&store, ".chainload/manifests").await.contains("no files"));
@@ -146,15 +146,18 @@ async fn the_manifest_carries_the_header_of_each_true_safetensors_file() {
 }
 
 #[tokio::test]
-async fn an_upload_copies_files_but_not_links_and_never_changes_an_earlier_one() {
+async fn an_upload_copies_files_refuses_links_and_never_changes_an_earlier_one() {
     let (root, local) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let store = open(root.path());
     symlink("/etc/passwd", local.path().join("link")).unwrap();
+    let refusal = store.upload(local.path(), "m", &Selection::default()).await.unwrap_err();
+    assert!(refusal.to_string().contains("link: it is a link"), "{refusal}");
+    let selection = Selection::new(&[], &["link".into()]).unwrap();
     let mut uploads = Vec::new();
     for files in [1, 2].map(|byte| [("deep/empty", vec![]), ("kernel.so", vec![byte; 2500])]) {
         write(local.path(), &files);
         uploads.push((
-            publish(&store, &store.upload(local.path(), "m", &Default::default()).await.unwrap(), "m").await,
+            publish(&store, &store.upload(local.path(), "m", &selection).await.unwrap(), "m").await,
             files,
         ));
     }

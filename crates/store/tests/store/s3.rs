@@ -32,7 +32,7 @@ async fn a_bucket_publishes_lists_tags_and_loads_like_a_directory() {
     let store = Store::open(&(serve(root.path()).await + "right")).unwrap();
 
     let model = publish(&store, "m", "org/m").await;
-    assert_eq!(model, publish(&open(plain.path()), ".", "org/m").await);
+    assert_eq!(model, publish(&open(plain.path()), plain.path().to_str().unwrap(), "org/m").await);
     assert_eq!(model, publish(&store, "s3://bucket/models/m/", "org/m").await);
     assert_holds(&store, &model, &files).await;
     assert_holds(&store, &publish(&store, "m2/only", "one").await, &[("only", vec![1; 10])]).await;

@@ -1,0 +1,15 @@
+# L1. A power cut loses a version that `publish` and `tag` confirmed
+Status: fixed
+
+**How it showed.** After a cut, the manifest, the record and the tag were there, and the model's file was empty.
+
+**Cause.** The files were hashed from the page cache. Only our own small files were synced.
+
+**Fix.** Before hashing, `publish` syncs each file, each link's target, and every folder above them. `publish` and `tag` also sync
+the folders above what they write, and `tag` the record that it points to, since a command that was killed may have left those
+unsynced. A failed sync fails the command.
+
+**Test.** `python/tests/sources/test_places.py::test_a_power_cut_keeps_the_files_of_a_version_that_was_published_and_tagged`,
+which fails without the fix.
+
+**Cost.** `publish` waits for files that are still being written back.

@@ -1,0 +1,15 @@
+# T17. `publish` misses a file that changes and keeps its time
+Status: fixed
+
+**How it showed.** After `cp -p` or a write through a mapping during the hashing, it printed a version that was not in the folder.
+
+**Cause.** The two listings compared only inode, size and mtime.
+
+**Fix.** They compare ctime too, and ask an NFS server afresh (not run on NFS). The sync of L1 makes the next write through a
+mapping change the times. In tmpfs it does not, so there the files are hashed twice.
+
+**Test.** `python/tests/sources/test_taking.py::test_a_file_that_changes_after_it_was_read_publishes_nothing`, which fails without
+the fix.
+
+**Cost.** A pause of 20 ms, for the clock to tick. Twice the hashing in tmpfs. A `chmod` or a new hard link during the hashing now
+fails the publish too.

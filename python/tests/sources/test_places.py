@@ -1,0 +1,128 @@
+"""A published version stays: through a power cut, a link that moves, and a second publish."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from checks import checkpoint, load
+from conftest import BINARY, require, wait_until
+from server import Server, ranged
+
+import chainload
+
+
+def test_a_power_cut_keeps_the_files_of_a_version_that_was_published_and_tagged():
+    require(
+        "mount", subprocess.run(["unshare", "--mount", "test", "-w", "/dev/loop-control"]).returncode == 0
+    )
+    # A copy of the image is what the disk holds at that instant.
+    script = """
+        truncate -s 32M disk; mkfs.ext4 -q disk; mkdir before after; mount -o loop disk before
+        mkdir -p before/store/m/deep before/store/blobs; head -c 1M /dev/urandom >weights
+        cp weights before/store/m/deep/plain; cp weights before/store/blobs/1
+        ln -s ../blobs/1 before/store/m/linked
+        version=$("$0" publish m --name m --store before/store); "$0" tag $version prod --store before/store
+        cp --sparse=always disk cut; mount -o loop cut after
+        test $("$0" resolve m:prod --store after/store) = $version
+        cmp weights after/store/m/deep/plain; cmp weights after/store/m/linked
+    """
+    with tempfile.TemporaryDirectory() as folder:
+        environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
+        subprocess.run(
+            ["unshare", "--mount", "sh", "-ec", script, BINARY], cwd=folder, env=environment, check=True
+        )
+
+
+@pytest.mark.parametrize(
+    ("link", "target", "path"),
+    [("latest", "{}", "latest"), ("latest", "{}", "latest/w"), ("w", "{}/w", "w"), ("m/w", "../{}/w", "m")],
+    ids=["folder", "above a file", "file", "below the folder"],
+)
+def test_a_version_outlives_the_link_that_it_was_published_through(cluster, link, target, path):
+    link, refs = cluster.store / link, {}
+    link.parent.mkdir(exist_ok=True)
+    for month in ["06", "07"]:
+        (cluster.store / month).mkdir()
+        (cluster.store / month / "w").write_text(month)
+        link.unlink(missing_ok=True)
+        link.symlink_to(target.format(month))
+        refs[month] = cluster.index(path)
+    agent = cluster.add_agent()
+    for month, ref in refs.items():
+        assert load(agent, ref) == {"w": month.encode()}
+
+
+def test_a_version_follows_a_link_whose_target_has_been_moved(cluster):
+    cluster.publish("old", {"w": b"weights"})
+    (cluster.store / "m").mkdir()
+    (link := cluster.store / "m/w").symlink_to("../old/w")
+    ref = cluster.index("m")
+    (cluster.store / "old").rename(cluster.store / "new")
+    link.unlink()
+    link.symlink_to("../new/w")
+    assert load(cluster.add_agent(), ref) == {"w": b"weights"}
+
+
+@pytest.mark.parametrize("is_lent", [False, True], ids=["read", "lent"])
+@pytest.mark.parametrize("fate", ["deleted", "overwritten", "each damaged"])
+def test_a_second_publish_does_not_forget_the_first_folder(cluster, fate, is_lent):
+    files = checkpoint()
+    ref = cluster.publish("m", files)
+    scratch = shutil.copytree(cluster.store / "m", cluster.store / "scratch")
+    assert cluster.index("scratch") == ref
+    if fate == "deleted":
+        shutil.rmtree(scratch)
+    else:
+        (scratch / "model.safetensors").write_bytes(bytes(len(files["model.safetensors"])))
+    if fate == "each damaged":
+        (cluster.store / "m/config.json").unlink()
+    agent = cluster.add_agent()
+    if is_lent:
+        (cluster.dir / "empty").mkdir()
+        agent = cluster.add_agent(store=cluster.dir / "empty")
+        wait_until(lambda: agent.command("status").stdout.startswith("2 nodes"))
+    assert load(agent, ref) == files
+
+
+def test_a_load_fails_once_every_folder_is_gone(cluster):
+    ref = cluster.publish("m", {"w": b"weights"})
+    (cluster.store / "m").rename(cluster.store / "moved")
+    assert cluster.index("moved") == ref
+    shutil.rmtree(cluster.store / "moved")
+    with pytest.raises(chainload.Error, match="moved/w is missing"):
+        load(cluster.add_agent(), ref)
+
+
+def test_publishers_of_one_version_at_once_keep_each_others_folders(cluster):
+    folders = [str(number) for number in range(8)]
+    for folder in folders:
+        (cluster.store / folder).mkdir()
+        (cluster.store / folder / "w").write_text("weights")
+    with ThreadPoolExecutor(len(folders)) as pool:
+        assert len(set(pool.map(cluster.index, folders))) == 1
+    [version] = json.loads(cluster.command("versions", "--json", "--store", cluster.store).stdout)
+    assert sorted(place["folder"] for place in [version, *version.get("fallbacks", [])]) == folders
+
+
+def test_a_load_follows_a_checkpoint_that_is_moved_under_it(cluster):
+    files = {"w": os.urandom(2_000_000)}
+    ref = cluster.publish("m", files)
+
+    def answer(exchange):
+        file = Path(f"{cluster.store}{exchange.path}")
+        content = file.read_bytes() if file.exists() else None
+        # The agent has just learnt where the files are.
+        if "/versions/" in exchange.path and (cluster.store / "m").exists():
+            shutil.copytree(cluster.store / "m", cluster.store / "moved")
+            cluster.index("moved")
+            shutil.rmtree(cluster.store / "m")
+        return (404, {}, b"") if content is None else ranged(exchange, content)
+
+    with Server(answer) as server:
+        assert load(cluster.add_agent(store=server.url), ref) == files
+        assert server.file_bytes() == len(files["w"])
