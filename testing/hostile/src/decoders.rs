@@ -117,9 +117,11 @@ fn status_seeds() -> Vec<Vec<u8>> {
 fn catalog(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes);
     let record = VersionRecord::decode(bytes).inspect(|record| {
-        let Location { folder, elsewhere } = &record.location;
-        assert!(stays_inside(folder), "{folder:?}");
-        assert!(elsewhere.values().all(|place| is_source(place) && stays_inside(place)), "{elsewhere:?}");
+        for Location { folder, elsewhere, targets } in record.fallbacks.iter().chain([&record.location]) {
+            assert!(stays_inside(folder), "{folder:?}");
+            assert!(elsewhere.values().all(|place| is_source(place) && stays_inside(place)), "{elsewhere:?}");
+            assert!(targets.values().all(|place| stays_inside(place)), "{targets:?}");
+        }
     });
     let model = text.parse::<ModelRef>().inspect(|model| assert!(stays_inside(&model.to_string())));
     let tag = text.parse::<Tag>().inspect(|tag| assert!(stays_inside(&text) && tag.to_string() == text));
@@ -129,6 +131,7 @@ fn catalog(bytes: &[u8]) -> bool {
 fn catalog_seeds() -> Vec<Vec<u8>> {
     let record = VersionRecord {
         location: Location { folder: "a/b".into(), ..Location::default() },
+        fallbacks: vec![Location { targets: [("w".into(), "c/d".into())].into(), ..Location::default() }],
         files: 1,
         bytes: 2,
         published_unix_seconds: 3,
