@@ -168,7 +168,7 @@ impl Reader {
             if whereabouts.handle_found(job.id, place) {
                 tracing::warn!("{path} is gone or has changed, so {good} is read instead");
             }
-            job.supply(&bytes);
+            job.supply(&bytes).await;
         } else {
             read.map_err(|error| attempt.failed(&error))?;
         }

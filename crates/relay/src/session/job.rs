@@ -74,11 +74,11 @@ impl Job {
     }
 
     /// The whole chunk, after a read that failed. If that used up the slot, the chunk is left to the next attempt.
-    pub fn supply(&mut self, bytes: &[u8]) {
+    pub async fn supply(&mut self, bytes: &[u8]) {
         self.outcome = Outcome::Failed;
         let Some(mut slot) = self.slot.take() else { return };
         match slot.write(bytes) {
-            Ok(()) => self.commit(slot),
+            Ok(()) => self.commit(slot).await,
             Err(error) => self.fail_cache(&error),
         }
     }
