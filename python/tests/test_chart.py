@@ -116,13 +116,13 @@ def test_the_agent_starts_on_its_rendered_flags_and_has_the_metrics_that_alerts_
     [agent] = pod(render(values)["DaemonSet"])["containers"]
     for mount in agent["volumeMounts"]:
         Path(f"{home}{mount['mountPath']}").mkdir(parents=True)
-    (home / "config/agent.toml").write_text('domain = "zone/rack"')
+    configure(values, home, "127.0.0.1")
     cluster.secret.rename(home / "secrets/cluster/secret")
     subprocess.run([ROOT / "deploy/make-certificates", home / "made"], check=True, capture_output=True)
     for name, made in {"ca.crt": "ca.pem", "tls.crt": "agent.pem", "tls.key": "agent.key"}.items():
         for use in ["tls", "etcd"]:
             (home / "secrets" / use / name).hardlink_to(home / "made" / made)
-    args = [it.replace("=/", f"={home}/").replace("$(NODE_IP)", "127.0.0.1") for it in agent["args"]]
+    args = [it.replace("=/", f"={home}/") for it in agent["args"]]
 
     with service([BINARY, *args], port, home / "log"):
         for probe in ["livenessProbe", "readinessProbe"]:
@@ -135,6 +135,40 @@ def test_the_agent_starts_on_its_rendered_flags_and_has_the_metrics_that_alerts_
     ).read_text()
     for name in re.findall(r"chainload_(\w+)", ALERTS.read_text()):
         assert f"\nchainload_{name}" in scraped or f'"{name.removesuffix("_total")}",' in source, name
+
+
+def configure(values, home, ip):
+    """Runs the init container that writes the agent's config file, with a stand-in for `node-domain`."""
+    init = pod(render(values)["DaemonSet"])["initContainers"][-1]
+    (home / "config").mkdir(exist_ok=True)
+    command = [it.replace("/config/", f"{home}/config/") for it in init["command"] + init["args"]]
+    command[2] = command[2].replace('node-domain "$NODE" "$@"', """echo 'domain = "zone/rack"'""")
+    given = {"spec.nodeName": "node", "status.hostIP": ip}
+    env = {it["name"]: given[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in init["env"]}
+    subprocess.run(command, env=env, check=True)
+
+
+def test_the_agent_accepts_the_addresses_of_an_ipv6_node(tmp_path):
+    [agent] = pod(render(LEAST)["DaemonSet"])["containers"]
+    configure(LEAST, tmp_path, "::1")
+    args = [it.replace("=/", f"={tmp_path}/").replace("$(NODE_IP)", "::1") for it in agent["args"]]
+    # It gets as far as its secret, so the test needs no IPv6 here.
+    assert "secrets/cluster/secret" in subprocess.run([BINARY, *args], capture_output=True, text=True).stderr
+    assert "listen = '[::1]:7400'" in (tmp_path / "config/agent.toml").read_text()
+
+
+def test_peers_are_remembered_on_the_hosts_disk_with_the_disk_tier_off():
+    agents = pod(render(LEAST | {"tiers": {"disk": {"gibibytes": 0}}})["DaemonSet"])
+    [agent] = agents["containers"]
+    [disk] = (it["mountPath"] for it in agent["volumeMounts"] if it["name"] == "disk")
+    assert f"--state-dir={disk}/state" in agent["args"]
+    assert any(it["name"] == "disk" and "hostPath" in it for it in agents["volumes"])
+
+
+def test_the_example_does_not_run_as_an_admin_of_the_fleet():
+    rendered = render(MOST)
+    agent, server = (pod(rendered[kind])["securityContext"] for kind in ["DaemonSet", "Deployment"])
+    assert server.get("runAsNonRoot") and server["runAsUser"] not in (0, agent["runAsUser"])
 
 
 def answers(url):

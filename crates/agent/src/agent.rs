@@ -167,7 +167,7 @@ impl Agent {
 }
 
 /// Whoever may load may read the tiers, and nobody else.
-fn readers(config: &Config) -> anyhow::Result<Readers> {
+pub fn readers(config: &Config) -> anyhow::Result<Readers> {
     let group = config.socket_group.as_deref().map(find_group).transpose()?;
     Ok(match config.socket_mode {
         mode if mode & 0o002 != 0 => Readers::Everybody,

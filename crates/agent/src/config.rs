@@ -18,6 +18,8 @@ pub struct Config {
     pub trust_proxy: bool,
     pub metrics_listen: Option<SocketAddr>,
     pub security: Security,
+    /// The files with the secret, keys and passwords, which readers must not be able to read.
+    pub private_files: Vec<PathBuf>,
     /// How often the files behind `security` are read again, besides on SIGHUP.
     pub reload_period: Option<Duration>,
     /// Allows an agent that lets anyone in to listen beyond loopback.

@@ -18,6 +18,7 @@ mod resolve;
 mod rollout;
 mod socket;
 mod start;
+mod state_dir;
 mod upkeep;
 
 use std::{fmt::Display, time::Duration};
@@ -26,6 +27,7 @@ use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 pub use chainload_relay::RelayConfig;
 pub use config::Config;
 pub use start::run;
+pub use state_dir::lasting_state_dir;
 
 /// Out of descriptors, accepting again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);

@@ -71,6 +71,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         }
     }
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
+    tokio::spawn(crate::doctor::warn_of_setup(config.clone()));
     early::resume(&agent.loader);
     fleet::answer_peers(&agent.relay, agent.surveyor.clone(), agent.commander.clone());
     upkeep::start(agent.cache.clone(), agent.relay.clone(), agent.loader.table.clone(), config.scrub_period);

@@ -1,5 +1,5 @@
 //! The last view, on disk, so that an agent restarted while etcd is down still knows its peers.
-//! It is never synced: a torn file fails its checksum and is the same as none.
+//! It is synced, since a loss of power is when it is needed. A torn file fails its checksum and is the same as none.
 
 use std::{
     fs, io,
@@ -38,6 +38,7 @@ fn save(dir: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = dir.join(FILE).with_extension("new");
     fs::create_dir_all(dir)?;
     fs::write(&draft, bytes)?;
+    fs::File::open(&draft)?.sync_data()?;
     fs::rename(draft, dir.join(FILE))
 }
 

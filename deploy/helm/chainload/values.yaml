@@ -41,7 +41,7 @@ tiers:
     # Add noswap on Linux 6.4 and later, if nodes have swap.
     mountOptions: huge=within_size
   disk:
-    # 0 turns it off.
+    # 0 turns it off. Agents still remember their peers there, so it must outlast a reboot.
     gibibytes: 2000
     hostPath: /var/cache/chainload
 
@@ -98,6 +98,8 @@ example:
   # Each is NAME@DIGEST, as `chainload publish` prints it. The cache is optional.
   model: ""
   compileCache: ""
+  # Any but root, whom the agent lets pin, evict and prefetch on every node. It need not exist in the image.
+  user: 10000
   replicas: 1
   gpus: 1
   # For the weights to arrive, and then for the engine to finish starting. The pod restarts after either.

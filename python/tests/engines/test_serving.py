@@ -131,3 +131,25 @@ def test_a_live_engine_swaps_to_a_prefetched_version_and_gives_up_the_old_one(cl
     (before, after), leased = swap(old, new)
     assert leased == [new] and before != after
     assert swap(new, old) == ([after, before], [old])
+
+
+def test_a_live_engine_refuses_a_version_that_lacks_a_shard_and_answers_as_before(cluster, today, tomorrow):
+    def without(files, word):
+        return {name: data for name, data in files.items() if word not in name}
+
+    # With no index, vLLM itself would only warn, and serve a mix.
+    old = cluster.publish("today", without(today, ".index."))
+    cut = cluster.publish("cut", without(without(tomorrow, ".index."), "model-00005-"))
+    script = f"""
+import chainload, pytest, runpy, vllm
+model = chainload.open("{old}")
+engine = vllm.LLM(str(model.path), enforce_eager=True, max_model_len=256)
+greedy = vllm.SamplingParams(temperature=0)
+ask = lambda: engine.generate("The capital of France is", greedy)[0].outputs[0].text
+before = ask()
+with pytest.raises(ValueError, match="model-00005-"):
+    runpy.run_path("{EXAMPLE}")["swap"](engine, model, "{cut}")
+assert ask() == before
+"""
+    environment = ENVIRONMENT | {"CHAINLOAD_SOCKET": str(cluster.add_agent(**ROOM).socket)}
+    subprocess.run([sys.executable, "-c", script], env=environment, check=True)

@@ -6,6 +6,7 @@ mod estimate;
 mod fleet;
 mod machine;
 mod probe;
+mod setup;
 mod storage;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use chainload_store::Store;
 use chainload_wire::Dialer;
 use tokio::{sync::oneshot, time::timeout};
 
+pub use self::setup::warn_of_setup;
 use self::{cpu::Capacity, estimate::Speeds, probe::Machine};
 use crate::{Config, manage::Manager};
 
@@ -44,11 +46,12 @@ impl Doctor {
         let (tiers, addr) = (self.config.tiers.clone(), self.config.listen.ip());
         let addr = if addr.is_unspecified() { self.me.addr.ip() } else { addr };
         let disk_dir = tiers.disk.as_ref().filter(|tier| tier.cap_bytes > 0).map(|tier| tier.dir.clone());
-        let (machine, disk, storage, fleet) = tokio::join!(
+        let (machine, disk, storage, fleet, setup) = tokio::join!(
             apart(move || Machine::probe(&tiers, addr)),
             apart(move || disk_dir.map(|dir| probe::disk(&dir))),
             storage::examine(self, model),
             fleet::examine(self),
+            setup::examine(&self.config),
         );
         // On its own, or the other checks would count against the cores.
         let (cpu_limit, is_encrypted) =
@@ -69,6 +72,7 @@ impl Doctor {
         findings.extend(disk.as_ref().map(|disk| machine::judge_disk(disk, &used, link, races_peers)));
         findings.push(storage.finding);
         findings.extend(fleet.findings);
+        findings.extend(setup);
 
         let mut estimate = None;
         if let Some((model, manifest)) = model.zip(storage.manifest) {

@@ -50,7 +50,7 @@ pub struct Args {
     /// Where to listen for this node's readers
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
     socket: PathBuf,
-    /// Where to remember peers across restarts [default: under --disk-dir, or beside the socket]
+    /// Where to remember peers across reboots [default: under --disk-dir, beside a socket on a disk, or in /var/lib/chainload/state]
     #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     #[command(flatten)]
@@ -201,9 +201,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
     let state_dir = args.state_dir.unwrap_or_else(|| match tiers.disk_size {
-        0 => args.socket.with_added_extension("state"),
+        0 if args.membership.etcd.is_empty() => args.socket.with_added_extension("state"),
+        0 => chainload_agent::lasting_state_dir(&args.socket),
         _ => tiers.disk_dir.join("state"),
     });
+    let private_files = [
+        &access.secret_file,
+        &access.tls_key,
+        &args.membership.etcd_key,
+        &args.membership.etcd_password_file,
+    ];
+    let private_files = private_files.into_iter().flatten().cloned().collect();
     let registry = args.membership.backend()?;
     chainload_agent::run(Config {
         node: args.node.unwrap_or_else(host_name),
@@ -213,6 +221,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         trust_proxy: args.trust_proxy,
         metrics_listen: monitoring.metrics_listen,
         security: access.security(args.listen, &registry)?,
+        private_files,
         reload_period: access.reload_every.filter(|period| !period.is_zero()),
         insecure: access.insecure,
         socket: args.socket,

@@ -48,10 +48,20 @@ spec:
         {{- end }}
         - name: domain
           image: {{ include "chainload.image" . }}
-          command: [sh, -c, 'node-domain "$NODE" "$@" >/config/agent.toml', node-domain]
+          command:
+            - sh
+            - -ec
+            - |
+              exec >/config/agent.toml
+              node-domain "$NODE" "$@"
+              case $NODE_IP in *:*) NODE_IP="[$NODE_IP]" ;; esac
+              echo "listen = '$NODE_IP:{{ int .Values.ports.peers }}'"
+              echo "metrics-listen = '$NODE_IP:{{ int .Values.ports.metrics }}'"
+            - node-domain
           args: {{ toJson .Values.domainLabels }}
           env:
             - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            - { name: NODE_IP, valueFrom: { fieldRef: { fieldPath: status.hostIP } } }
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
@@ -64,8 +74,6 @@ spec:
             - agent
             - --config=/config/agent.toml
             - --node=$(NODE)
-            - --listen=$(NODE_IP):{{ .Values.ports.peers }}
-            - --metrics-listen=$(NODE_IP):{{ .Values.ports.metrics }}
             - {{ printf "--store=%s" (required "set store to where the models are" .Values.store) | quote }}
             - --etcd={{ include "chainload.etcd" . }}
             {{- if $secrets.etcd }}
@@ -85,13 +93,14 @@ spec:
             - --ram-size={{ int $ram.gibibytes }}GiB
             - --disk-dir=/var/cache/chainload
             - --disk-size={{ int $disk.gibibytes }}GiB
+            # On the host's disk even if that tier is off, so that peers are remembered through a reboot.
+            - --state-dir=/var/cache/chainload/state
             - --log-format=json
             {{- range .Values.extraArgs }}
             - {{ quote . }}
             {{- end }}
           env:
             - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
-            - { name: NODE_IP, valueFrom: { fieldRef: { fieldPath: status.hostIP } } }
             {{- if $secrets.registries }}
             - { name: REGISTRY_AUTH_FILE, value: /secrets/registries/.dockerconfigjson }
             {{- end }}

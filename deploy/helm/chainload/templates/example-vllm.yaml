@@ -15,7 +15,11 @@ spec:
       labels: { app.kubernetes.io/name: vllm, app.kubernetes.io/instance: {{ .Release.Name }} }
     spec:
       {{- include "chainload.placement" . | nindent 6 }}
+      # Root would be an admin of the whole fleet.
       securityContext:
+        runAsNonRoot: true
+        runAsUser: {{ int $example.user }}
+        runAsGroup: {{ int $example.user }}
         supplementalGroups: [{{ int .Values.socket.group }}]
       containers:
         - name: vllm
@@ -32,6 +36,13 @@ spec:
             - --timeout={{ int $example.loadSeconds }}s
             - --
           args: {{ concat (list "vllm" "serve" "{}") $example.args | toJson }}
+          # PyTorch wants a user's name, and the caches need a home that this user can write.
+          env:
+            - { name: USER, value: vllm }
+            - { name: HOME, value: /tmp/home }
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
           ports:
             - { name: http, containerPort: 8000 }
           # The process starts long before its weights, and /health answers only once it has them all.

@@ -8,6 +8,7 @@ mod leases;
 mod meetings;
 mod oddities;
 mod rot;
+mod setup;
 mod users;
 
 use std::{

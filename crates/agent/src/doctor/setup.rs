@@ -1,0 +1,68 @@
+//! Mistakes in an agent's set-up that do no harm until an attack or a reboot. They are logged at its start too.
+
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
+
+use chainload_cache::Readers;
+use chainload_client::doctor::Finding;
+use chainload_registry::Backend;
+use rustix::fs::{Access, access};
+
+use super::apart;
+use crate::{Config, agent::readers, state_dir::is_lost_in_a_reboot};
+
+const READ: u32 = 0o4;
+const ENTER: u32 = 0o1;
+
+pub async fn warn_of_setup(config: Config) {
+    for Finding { found, advice, .. } in examine(&config).await {
+        tracing::warn!("{found}; {}", advice.unwrap_or_default());
+    }
+}
+
+/// Only what is wrong. The two are apart, so that a disk that hangs does not hide the other.
+pub async fn examine(config: &Config) -> Vec<Finding> {
+    let (one, other) = (config.clone(), config.clone());
+    let (secrets, state) =
+        tokio::join!(apart(move || exposed_secrets(&one)), apart(move || forgetfulness(&other)));
+    secrets.into_iter().flatten().chain(state.flatten()).collect()
+}
+
+fn exposed_secrets(config: &Config) -> Vec<Finding> {
+    let group = match readers(config) {
+        Ok(Readers::Group(group)) => Some(group),
+        _ => None,
+    };
+    let exposed = config.private_files.iter().filter(|path| is_open_to(group, path));
+    let warn = |path: &Path| {
+        Finding::warn(
+            "private files",
+            format!("users who may only load can read {}, and so act as an agent", path.display()),
+            "give it to the agent's user with mode 400, and change what it holds",
+        )
+    };
+    exposed.map(|path| warn(path)).collect()
+}
+
+/// Whether a user who has only `group`, or none, can reach the file and read it.
+fn is_open_to(group: Option<u32>, path: &Path) -> bool {
+    let allows = |path: &Path, right: u32| {
+        fs::metadata(path)
+            .is_ok_and(|it| it.mode() & right != 0 || Some(it.gid()) == group && it.mode() >> 3 & right != 0)
+    };
+    path.canonicalize()
+        .is_ok_and(|path| allows(&path, READ) && path.ancestors().skip(1).all(|it| allows(it, ENTER)))
+}
+
+fn forgetfulness(config: &Config) -> Option<Finding> {
+    let dir = &config.state_dir;
+    let why = match config.registry {
+        Backend::Etcd(_) if is_lost_in_a_reboot(dir) => "does not last",
+        Backend::Etcd(_) if access(dir, Access::WRITE_OK).is_err() => "cannot be written",
+        _ => return None,
+    };
+    Some(Finding::warn(
+        "state",
+        format!("{} {why}, so peers will not be remembered through a reboot", dir.display()),
+        "give a --state-dir on a disk, or each node that starts while etcd is down reads storage alone",
+    ))
+}

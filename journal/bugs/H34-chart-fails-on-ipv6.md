@@ -1,0 +1,12 @@
+# H34. The chart could not start on IPv6 nodes
+Status: fixed
+
+**How it showed.** The agent refused `--listen=2001:db8::1:7400`.
+
+**Cause.** The template joined the node's address and the port with no brackets.
+
+**Fix.** The init container, which has a shell, writes `listen` and `metrics-listen` into the agent's config file.
+
+**Test.** `python/tests/test_chart.py::test_the_agent_accepts_the_addresses_of_an_ipv6_node`, which fails without the fix.
+
+**Cost.** None.
