@@ -1,6 +1,7 @@
 """Replacements for each way in which Python code asks about a file, or opens one."""
 
 import builtins
+import glob
 import io
 import os
 import pathlib
@@ -42,6 +43,10 @@ def make_files_wait(awaited: Awaited) -> None:
     if accessor := getattr(pathlib, "_NormalAccessor", None):  # Python 3.10 keeps its own.
         accessor.open, accessor.stat = io.open, os.stat
         accessor.listdir, accessor.scandir = os.listdir, os.scandir
+    if sys.version_info[:2] == (3, 13):  # And so does its globbing.
+        globber = getattr(glob, "_StringGlobber", None)
+        for name in {"lstat", "scandir"} & set(dir(globber)):
+            setattr(globber, name, getattr(os, name))
 
     def patch(safetensors: ModuleType) -> None:
         replace_everywhere(safetensors.safe_open, _patient_class(safetensors.safe_open, awaited))
