@@ -5,9 +5,8 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use chainload_client::status::Member;
 use rustix::{
-    fs::Mode,
     io::fcntl_dupfd_cloexec,
-    process::{Resource, Rlimit, getrlimit, setrlimit, umask},
+    process::{Resource, Rlimit, getrlimit, setrlimit},
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
@@ -23,7 +22,7 @@ const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 /// A bulk stream takes about 6 at each end, and a relay may have 60 of them. The table costs 8 bytes each.
 const READY_DESCRIPTORS: i32 = 1024;
 
-/// Serves until SIGTERM or SIGINT.
+/// Serves until SIGTERM or SIGINT. The umask must be 022.
 pub fn run(config: Config) -> anyhow::Result<()> {
     // Every file of a version that is being filled or served takes a descriptor.
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -33,8 +32,6 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     // Once there are threads, each doubling of the descriptor table stalls all who open one for an RCU
     // grace period. So it is grown now, and never shrinks.
     _ = fcntl_dupfd_cloexec(io::stderr(), READY_DESCRIPTORS - 1);
-    // Readers may be other users: they must be able to read the tiers, and never to write them.
-    umask(Mode::WGRP | Mode::WOTH);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_keep_alive(IDLE_THREAD_LIFE)

@@ -66,6 +66,7 @@ impl Cache {
         let copier = Copier { ledger: ledger.clone(), disk: disk.clone(), verifier: verifier.clone() };
         let backups = Backups { ledger: ledger.clone(), copier: copier.clone() };
         digests.into_iter().for_each(|digest| backups.back_up(&mut ledger.lock(), digest));
+        verifier.verify_adopted();
         backups.catch_up();
         let admitter = Admitter { ledger: ledger.clone(), copier, backups };
         Ok(Self { admitter, ledger, disk, verifier, pinning: Arc::default() })

@@ -103,7 +103,11 @@ impl fmt::Display for WaitingFor {
                 write!(f, "space, behind {ahead} earlier loads, the first of {}", first.short())
             }
             Self::Space { needed_bytes, held_by } if held_by.is_empty() => {
-                write!(f, "{} of space, held by evicted files that are still open", size(*needed_bytes))
+                write!(
+                    f,
+                    "{} of space, held by evicted files that are still open or cannot be removed",
+                    size(*needed_bytes)
+                )
             }
             Self::Space { needed_bytes, held_by } => {
                 let describe = |(model, obstacle): &(ModelRef, Obstacle)| {

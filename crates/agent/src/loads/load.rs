@@ -4,7 +4,7 @@
 use std::{
     convert::Infallible,
     io,
-    sync::Arc,
+    sync::{Arc, Once},
     time::{Duration, Instant},
 };
 
@@ -29,6 +29,7 @@ pub struct Load {
     pub model: ModelRef,
     priority: Priority,
     pub is_follower: bool,
+    counted: Once,
     _awaited: Option<Awaited>,
 }
 
@@ -52,13 +53,14 @@ impl Load {
             speed: Arc::default(),
         };
         let id = loader.table.add(state);
-        Self { loader: loader.clone(), id, asked: Instant::now(), model, priority, is_follower, _awaited }
+        let (loader, asked, counted) = (loader.clone(), Instant::now(), Once::new());
+        Self { loader, id, asked, model, priority, is_follower, counted, _awaited }
     }
 
     /// Completes a version in memory, and makes its stable path lead there.
     pub async fn show_whole(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
         self.complete(fill).await?;
-        self.loader.metrics.completed(self.asked.elapsed());
+        self.counted.call_once(|| self.loader.metrics.completed(self.asked.elapsed()));
         fill.show(View::Whole).map(drop).map_err(|error| self.tier_failed(&error))
     }
 

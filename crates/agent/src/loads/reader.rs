@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use chainload_cache::{Fill, Offer, Placement, Priority};
+use chainload_cache::{Fill, Offer, Placement, Priority, View};
 use chainload_client::{ModelRef, Progress, Refusal, protocol};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::{
     Load, Loader,
@@ -38,14 +38,32 @@ impl Reader {
         let manifests = try_join_all(self.loads.iter().map(|load| load.manifest())).await?;
         let loads = Vec::from_iter(self.loads.iter().map(Arc::as_ref));
         let fills = Load::admit_together(&loads, manifests, placement, no_wait).await?;
-        let offered =
-            try_join_all(self.loads.iter().zip(fills).map(|(load, fill)| make_offer(load, fill, early)))
-                .await;
+        let offered = self.offer_all(&fills, early).await;
         if offered.is_err() {
             // Whoever hears this may try a smaller version at once.
             self.loads[0].loader.cache.given_back().await;
         }
         offered
+    }
+
+    /// What is handed over was looked at last. Root may spoil one version while another loads, or an early
+    /// reader's first file while its last does, so then all are readied again, until a look finds nothing new.
+    async fn offer_all(
+        &self,
+        fills: &[Arc<Fill>],
+        early: Option<&EarlyLoads>,
+    ) -> Result<Vec<Offered>, Refusal> {
+        let view = if early.is_some() { View::Early } else { View::Whole };
+        let offer_each = || {
+            try_join_all(self.loads.iter().zip(fills).map(|(it, fill)| make_offer(it, fill.clone(), early)))
+        };
+        let mut offered = offer_each().await?;
+        let mut is_settled = view == View::Whole && fills.len() == 1;
+        while !is_settled {
+            offered = offer_each().await?;
+            is_settled = !join_all(fills.iter().map(|fill| fill.is_unchanged(view))).await.contains(&false);
+        }
+        Ok(offered)
     }
 
     /// All the versions' bytes, and the stage of the one that has come furthest.

@@ -42,6 +42,11 @@ pub trait StoredReplica: Deref<Target = Contents> {
     /// What it really occupies. `None` if that cannot be told just now.
     fn measure(&self) -> Option<Space>;
 
+    /// What it occupies beyond its layout and its measure: files that root has put beyond the agent's removing.
+    fn set_aside(&self) -> Space {
+        Space::default()
+    }
+
     /// Nobody is filling it any more.
     fn close(&self);
 

@@ -13,8 +13,6 @@ use crate::{
 
 /// On disk a version is one file, in which each of its files starts at a multiple of this.
 pub(crate) const DISK_ALIGN_BYTES: u64 = 4096;
-/// Kept after the marks, for each file in memory.
-pub(crate) const FINGERPRINT_BYTES: u64 = 8;
 /// What the kernel keeps for a file or folder in a tmpfs, even an empty one.
 const INODE_BYTES: u64 = 1024;
 /// So few are not worth counting.
@@ -45,8 +43,7 @@ impl Sizes {
             bookkeeping: Space::default(),
             whole: Space::default(),
         };
-        let chunks = u64::from(manifest.chunk_count());
-        let mark_bytes = chunks + manifest.files().len() as u64 * FINGERPRINT_BYTES;
+        let mark_bytes = u64::from(manifest.chunk_count());
         let inode_bytes = count_inodes(manifest).saturating_sub(FREE_INODES) * INODE_BYTES;
         let early_pages: u64 =
             manifest.files().iter().enumerate().map(|(at, it)| link_pages(at, &it.path)).sum();

@@ -180,7 +180,7 @@ impl<M: TierBackend> Ledger<M> {
     /// With what a load on credit has yet to get.
     fn charged(&self) -> Space {
         self.entries()
-            .map(|(_, entry)| entry.charge)
+            .map(|(_, entry)| entry.charge + entry.set_aside)
             .chain(self.removals.iter().map(PendingRemoval::space))
             .chain(self.set_aside.iter().map(|(_, removal)| removal.space()))
             .sum()
@@ -200,8 +200,25 @@ impl<M: TierBackend> Ledger<M> {
         self.removals.iter().filter(|removal| removal.is_under_way()).map(PendingRemoval::space).sum()
     }
 
+    /// Whether filling the replica would pass a cap, because of what it has had to set aside.
+    pub(crate) fn is_crowded_out(&mut self, id: ReplicaId) -> bool {
+        let Some(entry) = self.entry_mut(id) else { return false };
+        entry.set_aside = entry.replica.set_aside();
+        let set_aside = entry.set_aside;
+        set_aside != Space::default() && {
+            self.collect_freed();
+            (self.used() - self.tiers.caps()).least(set_aside) != Space::default()
+        }
+    }
+
     /// Whether a chunk may be written now.
     pub(crate) fn draw(&mut self, replica: &Contents, id: ChunkId) -> bool {
+        if self.is_crowded_out(replica.id) {
+            self.shrink_to_caps();
+            if self.imminent() != Space::default() {
+                return false;
+            }
+        }
         match self.find(replica.id) {
             // A copy on disk was whole when it was claimed, and has rotted since. Its prefetch must ask again.
             Some((version, entry)) if !entry.is_writable() => {

@@ -41,6 +41,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     /// The whole layout while it may be written. Afterwards it is what the replica really occupies, which is
     /// less if it is unfinished, or lies coded on disk.
     pub charge: Space,
+    /// Charged on top of that: [`StoredReplica::set_aside`], as it was last seen.
+    pub set_aside: Space,
     /// Set while part of the charge is not free yet.
     pub credit: Option<Credit>,
     /// The charge has not been reviewed since the last claim.
@@ -71,6 +73,7 @@ impl<R: StoredReplica> Entry<R> {
     pub fn new(replica: R, demoted_bytes: Option<u64>) -> Self {
         let charge = replica.layout.space;
         Self {
+            set_aside: replica.set_aside(),
             replica: Arc::new(replica),
             charge,
             credit: None,
@@ -122,6 +125,7 @@ impl<R: StoredReplica> Entry<R> {
     }
 
     pub fn give_back_unused(&mut self) {
+        self.set_aside = self.replica.set_aside();
         if !self.reserved || self.is_claimed() || self.is_awaited() {
             return;
         }

@@ -168,6 +168,15 @@ impl Fill {
         Ok(Some(self.replica().model_dir.path().shown()))
     }
 
+    /// Whether nothing is known to have happened to what a reader with this view would get, since it was readied.
+    pub async fn is_unchanged(&self, view: View) -> bool {
+        let replica = self.replica().clone();
+        let is_quick = is_quick_to_look_at(&replica.manifest);
+        let view = if self.is_complete() { View::Whole } else { view };
+        let look = move || replica.suspects.lock().is_empty() && replica.model_dir.is_unchanged(view);
+        if is_quick { look() } else { tokio::task::spawn_blocking(look).await.unwrap_or(false) }
+    }
+
     /// Readies a version in memory for readers that take its files as they land, and tells which have.
     pub async fn open_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
         let (verifier, replica) = (self.copier.verifier.clone(), self.replica().clone());

@@ -168,10 +168,23 @@ impl Writer {
         let window = if let Some(copy) = &replica.on_disk {
             DiskWindow::open(copy.clone(), self.id, chunk)
         } else {
-            replica.region(chunk.file)?.window(chunk.offset, chunk.len)?
+            let region = replica.region(chunk.file)?;
+            self.require_room()?;
+            region.window(chunk.offset, chunk.len)?
         };
         crash::point("slot opened");
         Ok(window)
+    }
+
+    fn require_room(&self) -> io::Result<()> {
+        let folders = self.claim.0.model_dir.tree.folders_set_aside();
+        if folders.is_empty() || !self.verifier.ledger.lock().is_crowded_out(self.claim.0.id) {
+            return Ok(());
+        }
+        let folders = crate::request::join(&folders, " ", |folder| folder.display().to_string());
+        Err(io::Error::other(format!(
+            "it is full of files that were taken from the agent, as by `chown -R`, so root must delete {folders}"
+        )))
     }
 }
 

@@ -7,14 +7,15 @@
 use std::{
     fs,
     io::{self, BufReader, Read, Seek, SeekFrom},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, LazyLock, Weak, atomic::Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use chainload_model::{ChunkId, ChunkSet, Digest};
 
 use crate::{
+    ledger::backend::StoredReplica,
     shared::{Claim, SharedLedger},
     tiers::{
         files::{is_shortage, open_for_reading, open_for_writing, own_file},
@@ -23,8 +24,15 @@ use crate::{
     },
 };
 
-/// As many as copy between tiers.
-const CHECK_THREADS: usize = 8;
+/// Readers are waiting, so every core.
+static CHECK_THREADS: LazyLock<usize> =
+    LazyLock::new(|| thread::available_parallelism().map_or(8, Into::into));
+/// Hashed together. Each takes a watch of its own meanwhile.
+const FILES_AT_ONCE: usize = 256;
+/// Looks at a version, each of which finds a new change, before its reader is refused.
+const MOST_LOOKS: u32 = 16;
+/// Times the number of looks so far, so that a `chmod -R` can end: 3 s in all.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
 /// Fewer than this are not worth another thread.
 const CHUNKS_PER_THREAD: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
@@ -52,14 +60,36 @@ impl Verifier {
         let mut unready = claim.0.unready.lock();
         unready.push_back(file);
         if unready.len() == 1 {
-            let (verifier, claim) = (self.clone(), claim.clone());
-            let spawned =
-                thread::Builder::new().name("cache-check".into()).spawn(move || verifier.ready_files(&claim));
+            // It holds no claim, which would make the version look as if it were still loading.
+            let (verifier, replica, wanted) = (self.clone(), claim.0.clone(), Arc::downgrade(claim));
+            let ready = move || verifier.ready_files(&replica, &wanted);
+            let spawned = thread::Builder::new().name("cache-check".into()).spawn(ready);
             if let Err(error) = spawned {
                 tracing::warn!(%error, "early readers must wait for a file until all are there");
                 unready.clear();
             }
         }
+    }
+
+    /// Hashes what an earlier agent left in memory, on another thread, so that readers wait as little as they can.
+    pub fn verify_adopted(&self) {
+        let mut replicas: Vec<_> = self.ledger.lock().entries().map(|(_, it)| it.replica.clone()).collect();
+        replicas.retain(|replica| !replica.is_on_disk());
+        if replicas.is_empty() {
+            return;
+        }
+        let verifier = self.clone();
+        // If this fails, each is verified for its next reader.
+        _ = thread::Builder::new().name("cache-check".into()).spawn(move || {
+            replicas.sort_by_cached_key(|replica| (!replica.is_leased(), std::cmp::Reverse(replica.id)));
+            for replica in replicas {
+                let began = Instant::now();
+                if verifier.reverify(&replica).and_then(|()| verifier.verify_untracked(&replica)).is_ok() {
+                    let (model, seconds) = (replica.model().short(), began.elapsed().as_secs_f64());
+                    tracing::info!(%model, seconds, "verified what an earlier agent left in memory");
+                }
+            }
+        });
     }
 
     /// Blocks. Readies a replica in memory for readers, unless it turns out to lack chunks.
@@ -69,11 +99,13 @@ impl Verifier {
         if !replica.is_complete() {
             return Ok(());
         }
-        let failed = |error: &io::Error| replica.handle_write_error(error);
-        replica.model_dir.open_folders().inspect_err(failed)?;
-        self.verify_files(replica)?;
+        let sealed = until_settled(|_| {
+            replica.model_dir.tree.open()?;
+            self.verify_files(replica)?;
+            Ok(!replica.is_complete() || replica.model_dir.tree.close()?)
+        });
+        sealed.inspect_err(|error| replica.handle_write_error(error))?;
         if replica.is_complete() {
-            replica.model_dir.close_folders().inspect_err(failed)?;
             replica.is_forbidden.store(false, Relaxed);
         }
         Ok(())
@@ -95,55 +127,83 @@ impl Verifier {
     }
 
     fn verify_files(&self, replica: &Replica) -> io::Result<()> {
-        let mut begun = (0..replica.layout.files.len()).filter(|&file| replica.has_begun(file));
-        begun
-            .try_for_each(|file| self.verify_file(replica, file))
+        self.settle(replica, &Vec::from_iter(0..replica.layout.files.len()))
             .inspect_err(|error| replica.handle_write_error(error))
     }
 
-    /// Hashes the file if someone else may have changed it, and finishes it if it is whole and sound.
-    fn verify_file(&self, replica: &Replica, file: usize) -> io::Result<()> {
-        let is_whole = replica.holds_file(file);
-        let observe = || {
-            let Err(doubt) = replica.model_dir.check(file) else { return Ok(None) };
-            if let Doubt::Changed(sign) = doubt {
-                let path = replica.model_dir.place(file);
-                tracing::warn!(?path, sign, "a model's file may have been changed, so it is hashed again");
-            }
-            replica.model_dir.observe_afresh(file).map(Some)
-        };
-        let changed =
-            if is_whole { observe() } else { replica.unless_writing(file, observe).unwrap_or(Ok(None)) };
-        if let Some(observed) = changed? {
-            let held = replica.held().common(&replica.manifest.chunks_of_file(file).collect());
-            let rotten = find_rotten(replica, &held)?;
-            self.forget(replica, &rotten);
-            observed.into_iter().for_each(|observed| replica.model_dir.tracker.begin(file, observed));
-        }
-        if is_whole && replica.holds_file(file) {
-            replica.model_dir.finish(file)?;
-            replica.update_gate(file)?;
-        }
-        Ok(())
+    /// Hashing takes long, so after any it looks at all the files again.
+    fn settle(&self, replica: &Replica, files: &[usize]) -> io::Result<()> {
+        let _visit = replica.open_files.visit()?;
+        until_settled(|is_first| {
+            files
+                .chunks(FILES_AT_ONCE)
+                .try_fold(true, |settled, some| Ok(self.verify_some(replica, some, is_first)? && settled))
+        })
     }
 
-    fn ready_files(&self, claim: &Arc<Claim>) {
-        let replica = &claim.0;
+    /// Hashes the files that someone else may have changed, and finishes those that are whole and sound. Returns
+    /// whether it found nothing to do.
+    fn verify_some(&self, replica: &Replica, files: &[usize], is_first_look: bool) -> io::Result<bool> {
+        let (mut whole, mut observed, mut doubted) = (Vec::new(), Vec::new(), ChunkSet::default());
+        let mut is_settled = true;
+        for &file in files.iter().filter(|&&file| replica.has_begun(file)) {
+            let observe = || {
+                match replica.model_dir.check(file) {
+                    Ok(()) => return Ok(None),
+                    Err(Doubt::Unwatchable) if !is_first_look => return Ok(None),
+                    Err(Doubt::Unwatchable | Doubt::Untracked) => {}
+                    Err(Doubt::Changed(sign)) => {
+                        let path = replica.model_dir.place(file);
+                        tracing::warn!(
+                            ?path,
+                            sign,
+                            "a model's file may have been changed, so it is hashed again"
+                        );
+                    }
+                }
+                replica.model_dir.observe_afresh(file).map(Some)
+            };
+            // One that is not whole is looked at again when its last chunk lands.
+            let is_whole = replica.holds_file(file);
+            let changed = match is_whole {
+                true => observe(),
+                false if is_first_look => replica.unless_writing(file, observe).unwrap_or(Ok(None)),
+                false => Ok(None),
+            };
+            if let Some(found) = changed? {
+                doubted.add_all(&replica.manifest.chunks_of_file(file).collect());
+                observed.extend(found.map(|found| (file, found)));
+                is_settled = false;
+            }
+            whole.extend(is_whole.then_some(file));
+        }
+        let rotten = find_rotten(replica, &doubted.common(&replica.held()))?;
+        self.forget(replica, &rotten);
+        observed.retain(|&(file, _)| rotten.range(replica.manifest.chunks_of_file(file)).next().is_none());
+        observed.into_iter().for_each(|(file, found)| replica.model_dir.tracker.begin(file, found));
+        for file in whole.into_iter().filter(|&file| replica.holds_file(file)) {
+            is_settled &= replica.model_dir.finish(file)?;
+            replica.update_gate(file)?;
+        }
+        Ok(is_settled)
+    }
+
+    fn ready_files(&self, replica: &Replica, wanted: &Weak<Claim>) {
         let mut next = replica.unready.lock().front().copied();
         while let Some(file) = next {
             let turn = replica.checking.lock();
-            let outcome = self.verify_file(replica, file);
+            let outcome = self.settle(replica, &[file]);
             drop(turn);
             match outcome {
-                Err(error) if is_shortage(&error) && Arc::strong_count(claim) > 1 => {
+                Err(error) if is_shortage(&error) && wanted.strong_count() > 0 => {
                     thread::sleep(SHORTAGE_PAUSE);
                     continue;
                 }
-                Err(error) => {
+                Err(error) if wanted.strong_count() > 0 => {
                     let path = replica.model_dir.place(file);
                     tracing::warn!(?path, %error, "early readers must wait for this file until all are there");
                 }
-                Ok(()) => {}
+                _ => {}
             }
             let mut unready = replica.unready.lock();
             unready.pop_front();
@@ -160,6 +220,7 @@ impl Verifier {
             if suspects.is_empty() {
                 return Ok(());
             }
+            let _visit = replica.open_files.visit()?;
             let rotten = find_rotten(replica, &suspects.common(&replica.held()))?;
             if !rotten.is_empty() || note.exists() {
                 // So that the rest is not trusted if this fails, or the agent restarts meanwhile.
@@ -173,8 +234,7 @@ impl Verifier {
     }
 
     fn forget(&self, replica: &Replica, rotten: &ChunkSet) {
-        // Its files may only have been evicted under our feet.
-        if rotten.is_empty() || self.ledger.lock().find(replica.id).is_none() {
+        if rotten.is_empty() {
             return;
         }
         rotten.iter().for_each(|id| _ = replica.forget(id));
@@ -190,15 +250,23 @@ impl Verifier {
     }
 }
 
+/// Calls `look` until that finds nothing to do. It is told whether it is the first.
+fn until_settled(mut look: impl FnMut(bool) -> io::Result<bool>) -> io::Result<()> {
+    for looks in 0..MOST_LOOKS {
+        if look(looks == 0)? {
+            return Ok(());
+        }
+        thread::sleep(BETWEEN_LOOKS * looks);
+    }
+    Err(io::Error::other("another process keeps changing the version's files"))
+}
+
 /// An error says nothing about the chunk.
 pub fn is_sound(replica: &Replica, id: ChunkId) -> io::Result<bool> {
-    let chunk = replica.manifest.chunk(id);
+    let (chunk, _visit) = (replica.manifest.chunk(id), replica.open_files.visit()?);
     // By its path, since the file that is open for peers may have been replaced.
-    let path = replica.model_dir.place(chunk.file);
-    if own_file(&path).is_none() {
-        return Ok(false);
-    }
-    let mut file = open_for_reading(&path)?;
+    let open = |path, _| own_file(&path).map(|_| open_for_reading(&path)).transpose();
+    let Some(mut file) = replica.folders.while_in_place(chunk.file, open)? else { return Ok(false) };
     file.seek(SeekFrom::Start(chunk.offset))?;
     let mut hasher = blake3::Hasher::new();
     let read = io::copy(&mut BufReader::with_capacity(PIECE_BYTES, file.take(chunk.len.into())), &mut hasher);
@@ -207,7 +275,7 @@ pub fn is_sound(replica: &Replica, id: ChunkId) -> io::Result<bool> {
 
 fn find_rotten(replica: &Replica, chunks: &ChunkSet) -> io::Result<ChunkSet> {
     let ids = Vec::from_iter(chunks.iter());
-    let mut shares = ids.chunks(ids.len().div_ceil(CHECK_THREADS).max(CHUNKS_PER_THREAD));
+    let mut shares = ids.chunks(ids.len().div_ceil(*CHECK_THREADS).max(CHUNKS_PER_THREAD));
     let check = |share: &[ChunkId]| -> io::Result<ChunkSet> {
         share
             .iter()

@@ -31,14 +31,10 @@ impl Scrubber {
         Self { ledger, disk, verifier, period, next: (0, 0) }
     }
 
-    /// Blocks. Checks one chunk, and returns how long to pause. `None` if there is none, or a tier is being filled.
+    /// Blocks. Checks one chunk, and returns how long to pause. `None` if there is none.
     pub fn step(&mut self) -> Option<Duration> {
-        let ledger = self.ledger.lock();
-        if ledger.entries().any(|(_, entry)| entry.is_claimed() && !entry.replica.is_complete()) {
-            return None;
-        }
-        let mut replicas: Vec<_> = ledger.entries().map(|(_, entry)| entry.replica.clone()).collect();
-        drop(ledger);
+        let mut replicas: Vec<_> =
+            self.ledger.lock().entries().map(|(_, entry)| entry.replica.clone()).collect();
         replicas.sort_by_key(|replica| replica.id);
         let first_from = |(from, chunk): (ReplicaId, ChunkId)| {
             replicas.iter().filter(|replica| replica.id >= from).find_map(|replica| {

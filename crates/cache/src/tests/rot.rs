@@ -48,6 +48,7 @@ async fn a_file_that_is_being_mended_never_shows_unverified_bytes() {
     let cache = node.open();
     let reader = model.load(&cache).await;
     rot(&cache, &reader.dir, &model, 0);
+    let opened = File::open(&files_under(&reader.dir)[0]).unwrap();
     let fill = model.admit(&cache).await;
     cache.report_mismatch(model.digest(), 0);
     assert!(fill.seal().await.is_err());
@@ -55,11 +56,13 @@ async fn a_file_that_is_being_mended_never_shows_unverified_bytes() {
     let mut slot = fill.slot(0).unwrap();
     slot.write(&vec![7; 1 << 20]).unwrap();
     assert!(slot.commit().is_err());
-    assert!(fs::read(&files_under(&reader.dir)[0]).unwrap()[1..] == model.files[0][1..]);
+    let mut rest = vec![0; (1 << 20) - 1];
+    opened.read_exact_at(&mut rest, 1).unwrap();
+    assert!(rest == model.files[0][1..] && fs::read(&files_under(&reader.dir)[0]).is_err());
 }
 
 #[tokio::test]
-async fn the_scrub_keeps_to_its_period_and_its_rate_and_stops_for_a_load() {
+async fn the_scrub_keeps_to_its_period_and_its_rate_and_goes_on_beside_a_load_that_waits() {
     let (node, [a, b]) = (Node::new([2 * ONE, 0, 0]), ["a", "b"].map(Model::new));
     let cache = node.open();
     let reader = a.load(&cache).await;
@@ -71,9 +74,7 @@ async fn the_scrub_keeps_to_its_period_and_its_rate_and_stops_for_a_load() {
     assert!(a.manifest.total_bytes() as f64 / round(Duration::from_nanos(1)).as_secs_f64() < 100.1e6);
 
     rot(&cache, &reader.dir, &a, 3);
-    let loading = b.admit(&cache).await;
-    assert_eq!(cache.scrubber(Duration::from_secs(1)).step(), None);
-    drop(loading);
+    let _loading = b.admit(&cache).await;
     round(Duration::from_secs(1));
     assert_eq!(a.load(&cache).await.fetched_chunks, 1);
 }

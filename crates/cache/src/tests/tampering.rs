@@ -69,7 +69,7 @@ enum Then {
     Restart,
 }
 
-fn writable(file: &Path) -> File {
+pub fn writable(file: &Path) -> File {
     let mode = file.metadata().unwrap().mode();
     // Root needs no change of mode, which would give it away.
     File::options().read(true).write(true).open(file).unwrap_or_else(|_| {
@@ -80,18 +80,19 @@ fn writable(file: &Path) -> File {
 }
 
 #[allow(unsafe_code, reason = "this is what the cache must notice")]
-fn map(file: &Path) -> memmap2::MmapMut {
+pub fn map(file: &Path) -> memmap2::MmapMut {
     // SAFETY: nothing else touches these bytes while `flip` does.
     unsafe { memmap2::MmapMut::map_mut(&writable(file)) }.unwrap()
 }
 
 /// Reads first, after which a write changes none of the file's times.
-fn flip(bytes: &mut [u8]) {
+pub fn flip(bytes: &mut [u8]) {
     bytes[0] = !std::hint::black_box(bytes[0]);
 }
 
-fn first_file(node: &Node) -> PathBuf {
-    let is_it = |path: &PathBuf| path.ends_with("0000.bin") && !path.is_symlink();
+pub fn first_file(node: &Node) -> PathBuf {
+    let is_it =
+        |path: &PathBuf| (path.ends_with("0000.bin") || path.ends_with("filling/0")) && !path.is_symlink();
     let roots = Tier::MEMORY.into_iter().map(|tier| node.root(tier)).filter(|root| root.exists());
     let file = roots.flat_map(|root| files_under(&root)).find(is_it).unwrap().canonicalize().unwrap();
     // So that a user who is not root can play root's part.
@@ -100,7 +101,7 @@ fn first_file(node: &Node) -> PathBuf {
 }
 
 /// Fetches again what sealing finds missing, as the agent does.
-async fn complete(model: &Model, fill: Arc<Fill>) -> Reader {
+pub async fn complete(model: &Model, fill: Arc<Fill>) -> Reader {
     for _ in 0..3 {
         fill.restore().await.unwrap();
         model.write(&fill, fill.missing().iter());
@@ -129,8 +130,6 @@ async fn survives(caps: [u64; 3], tamper: Tamper, stage: Stage, then: Then) {
         Then::Scrub => _ = cache.scrubber(Duration::from_secs(1)).step(),
         Then::Restart => {
             drop(fill);
-            // The watcher's thread does this too, but might not have run yet.
-            cache.ledger().tiers.watcher.catch_up();
             drop(cache);
             cache = node.open();
         }
@@ -148,10 +147,6 @@ async fn survives_all() {
     {
         for stage in [Stage::DuringTheLoad, Stage::BetweenLoads, Stage::Sealed] {
             for then in [Then::Load, Then::Scrub, Then::Restart] {
-                // One of the two gaps that docs/security.md lists.
-                if name == "written through a hard link" && stage != Stage::Sealed && then != Then::Restart {
-                    continue;
-                }
                 println!("{caps:?}: {name}, {stage:?}, then {then:?}");
                 survives(caps, tamper, stage, then).await;
             }
@@ -190,7 +185,7 @@ async fn a_mapping_that_is_still_open_is_noticed_for_every_reader_and_by_the_nex
 }
 
 #[tokio::test]
-async fn an_untouched_version_is_not_hashed_again_even_by_the_next_agent() {
+async fn an_untouched_version_is_not_hashed_again_and_by_the_next_agent_only_once() {
     let (node, model) = (Node::new([ONE / 2, ONE, 0]), Model::new("a"));
     let are_untouched = |cache: &Cache| {
         let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
@@ -202,7 +197,8 @@ async fn an_untouched_version_is_not_hashed_again_even_by_the_next_agent() {
     assert!(are_untouched(&cache), "its own writes do not count");
     model.finish(fill).await;
     drop(cache);
-    assert!(are_untouched(&node.open()));
+    let cache = node.open();
+    wait_until(|| are_untouched(&cache));
 }
 
 #[tokio::test]
@@ -237,8 +233,7 @@ async fn a_child_that_the_agent_is_starting_does_not_keep_a_file_from_early_read
 
 #[tokio::test]
 async fn a_file_that_is_changed_while_it_fills_is_mended_and_shown_without_waiting_for_the_others() {
-    // One of the two gaps that docs/security.md lists.
-    for (name, tamper) in TAMPERS.into_iter().filter(|&(name, _)| name != "written through a hard link") {
+    for (name, tamper) in TAMPERS {
         let (node, model) = (Node::new([0, 2 * ONE, 0]), Model::new("a"));
         let outside = TempDir::new_in("/dev/shm").unwrap();
         fs::write(outside.path().join("0000.bin"), [9; 4 * CHUNK]).unwrap();

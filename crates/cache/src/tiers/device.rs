@@ -108,7 +108,12 @@ impl Region for SharedFile {
         if len <= STAGED_BYTES {
             return Ok(StagedWindow::open(self.file.clone(), offset, len));
         }
-        let map = self.map()?;
+        let map = match self.map() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                return Ok(StagedWindow::open(self.file.clone(), offset, len));
+            }
+            map => map?,
+        };
         let range = offset as usize..offset as usize + len as usize;
         let mut lent = self.lent.lock();
         assert!(lent.iter().all(|other| other.end <= range.start || range.end <= other.start));
@@ -138,6 +143,10 @@ impl SharedFile {
 
     fn populate(&self, map: &Mapping, range: &Range<usize>) -> rustix::io::Result<()> {
         match map.populate(range) {
+            // Root has cut it short.
+            Err(Errno::FAULT) if rustix::fs::fstat(&self.file)?.st_size < self.size as i64 => {
+                rustix::fs::ftruncate(&self.file, self.size as u64).and_then(|()| self.populate(map, range))
+            }
             Err(Errno::FAULT) => Err(Errno::NOSPC),
             // Only before Linux 5.14, since some kernels zero the pages here, under the file's lock.
             Err(Errno::INVAL) => rustix::fs::fallocate(
@@ -156,7 +165,8 @@ impl Window for MappedWindow {
     fn bytes(&mut self) -> &mut [u8] {
         // SAFETY: these bytes are in the mapping, which `self` keeps alive, and their pages exist. No
         // other window of this mapping overlaps it, and the cache gives a chunk one writer and no
-        // reader until it is committed. Only the agent's user can write the file, and it never shrinks.
+        // reader until it is committed. Only root and the agent's user can write the file, and if they cut it
+        // short, `bus_error` puts other pages here.
         unsafe { std::slice::from_raw_parts_mut(self.map.at(&self.range), self.ready_to - self.range.start) }
     }
 

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
 use crate::{
@@ -39,6 +39,7 @@ pub struct Extent {
 pub(crate) struct OpenFiles {
     files: Mutex<HashMap<PathBuf, OpenFile>>,
     evicted: watch::Sender<bool>,
+    visits: RwLock<()>,
 }
 
 struct OpenFile {
@@ -67,6 +68,18 @@ impl OpenFiles {
 
     pub fn announce_eviction(&self) {
         self.evicted.send_replace(true);
+    }
+
+    /// For checking or mending files in memory with no claim on them. Nothing is unlinked until the guard is
+    /// dropped, so whoever holds it for long asks again as it goes. Fails if they have been evicted.
+    pub fn visit(&self) -> io::Result<RwLockReadGuard<'_, ()>> {
+        let visit = self.visits.read_recursive();
+        if *self.evicted.borrow() { Err(io::Error::other("it has been evicted")) } else { Ok(visit) }
+    }
+
+    /// Blocks. Due between announcing the eviction and unlinking.
+    pub fn await_visitors(&self) {
+        drop(self.visits.write());
     }
 
     /// `None` while a file is being opened, which on a hanging disk may be for ever.

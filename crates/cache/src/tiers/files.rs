@@ -8,7 +8,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, FileType, Mode, OFlags, Stat},
+    fs::{AtFlags, FileType, Mode, OFlags, Stat, Timespec, Timestamps},
     io::Errno,
 };
 
@@ -16,6 +16,9 @@ use crate::tiers::root::TierPath;
 
 /// Of a file that readers may have.
 pub(crate) const FILE_MODE: u32 = 0o444;
+/// What is finished has this modification time, which a write replaces however coarse the kernel's clock is.
+/// It is the start of 2000: some archive formats cannot hold a time before 1980.
+const STAMP: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
 
 /// A new file is private, since it is about to hold bytes that nobody has verified.
 pub(crate) fn open_for_writing(path: &TierPath) -> io::Result<File> {
@@ -72,6 +75,12 @@ pub(crate) fn own_file(path: &TierPath) -> Option<Stat> {
     stat(path).ok().filter(|found| kind(found).is_file() && is_own(found))
 }
 
+/// Whether the way to it leads only through real folders of ours that we can enter.
+pub(crate) fn is_beneath_own_folders(path: &TierPath) -> bool {
+    let is_sound = |found: Stat| kind(&found).is_dir() && is_own(&found) && found.st_mode & 0o500 == 0o500;
+    path.folders_above().all(|folder| stat(&folder).is_ok_and(is_sound))
+}
+
 /// Makes every level a real folder. Others may look, and only the agent's user may change anything.
 pub(crate) fn make_dirs(path: &TierPath) -> io::Result<()> {
     path.folders_above().try_for_each(|folder| make_dir(&folder).map(drop))?;
@@ -111,6 +120,17 @@ pub(crate) fn remove(path: &TierPath) -> io::Result<()> {
 
 pub(crate) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
     fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+/// Gives a finished file or folder its mode and its time. One that is immutable needs only to have that mode.
+pub(crate) fn stamp(place: &TierPath, mode: u32) -> io::Result<()> {
+    let ((root, path), times) = (place.at(), Timestamps { last_access: STAMP, last_modification: STAMP });
+    let stamped = rustix::fs::chmodat(root, path, Mode::from_raw_mode(mode), AtFlags::empty())
+        .and_then(|()| rustix::fs::utimensat(root, path, &times, AtFlags::empty()));
+    match stamped {
+        Err(Errno::PERM) if stat(place).is_ok_and(|it| is_own(&it) && it.st_mode & 0o777 == mode) => Ok(()),
+        stamped => Ok(stamped?),
+    }
 }
 
 /// Returns whether it was there already, and writable.

@@ -2,20 +2,31 @@
 
 use std::{io, sync::Arc};
 
+use parking_lot::RwLock;
+
 use crate::{
     Tier,
     ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, links::MODEL},
-    tiers::{open::Tiers, root::TierPath},
+    tiers::{
+        files::{make_dirs, set_mode, stat},
+        open::Tiers,
+        root::TierPath,
+    },
 };
 
 /// On disk, all the files end to end.
 pub(crate) const DATA: &str = "data";
+/// In memory, the files that readers must not have yet, by their places in the manifest.
+pub(crate) const FILLING: &str = "filling";
+const FILLING_MODE: u32 = 0o700;
 
 pub(crate) struct Folders {
     contents: Arc<Contents>,
     dirs: [Option<TierPath>; 3],
     /// Where each file starts in [`DATA`].
     starts: Vec<u64>,
+    /// For each file in memory, whether it is in [`MODEL`] rather than in [`FILLING`].
+    is_in_model: RwLock<Vec<bool>>,
 }
 
 impl Folders {
@@ -28,7 +39,8 @@ impl Folders {
         }
         let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
         let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
-        Self { contents, dirs, starts }
+        let is_in_model = RwLock::new(vec![false; layout.files.len()]);
+        Self { contents, dirs, starts, is_in_model }
     }
 
     pub fn of(&self, tier: Tier) -> &TierPath {
@@ -54,9 +66,49 @@ impl Folders {
 
     /// Where a file's bytes are, and at what offset they start.
     pub fn locate(&self, file: usize) -> (TierPath, u64) {
-        match self.contents.layout.files[file] {
-            Tier::Disk => (self.home().join(DATA), self.starts[file]),
-            tier => (self.of(tier).join(MODEL).join(&self.contents.manifest.files()[file].path), 0),
+        self.while_in_place(file, |path, start| (path, start))
+    }
+
+    /// The same, and keeps the file from being moved until `open` has opened it.
+    pub fn while_in_place<T>(&self, file: usize, open: impl FnOnce(TierPath, u64) -> T) -> T {
+        if self.contents.is_on_disk() {
+            return open(self.home().join(DATA), self.starts[file]);
         }
+        let is_in_model = self.is_in_model.read();
+        open(if is_in_model[file] { self.in_model(file) } else { self.in_filling(file) }, 0)
+    }
+
+    pub fn is_in_model(&self, file: usize) -> bool {
+        self.is_in_model.read()[file]
+    }
+
+    /// `work` moves the file.
+    pub fn relocate(
+        &self,
+        file: usize,
+        to_model: bool,
+        work: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut is_in_model = self.is_in_model.write();
+        work().map(|()| is_in_model[file] = to_model)
+    }
+
+    pub fn in_model(&self, file: usize) -> TierPath {
+        self.beside(file).join(MODEL).join(&self.contents.manifest.files()[file].path)
+    }
+
+    pub fn in_filling(&self, file: usize) -> TierPath {
+        self.beside(file).join(FILLING).join(file.to_string())
+    }
+
+    /// Makes the folder of [`Self::in_filling`].
+    pub fn make_filling(&self, file: usize) -> io::Result<()> {
+        let folder = self.beside(file).join(FILLING);
+        make_dirs(&folder)?;
+        if stat(&folder)?.st_mode & 0o777 == FILLING_MODE { Ok(()) } else { set_mode(&folder, FILLING_MODE) }
+    }
+
+    fn beside(&self, file: usize) -> &TierPath {
+        self.of(self.contents.layout.files[file])
     }
 }

@@ -6,6 +6,8 @@ use std::{ffi::c_void, fs::File, io, ops::Range, ptr};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 
+use super::bus_error::Guard;
+
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Since Linux 6.1.
 const MADV_COLLAPSE: libc::c_int = 25;
@@ -15,6 +17,7 @@ pub(super) struct Mapping {
     /// A huge page longer than the file, which is mapped inside it.
     reserved: *mut c_void,
     len: usize,
+    guard: Option<Guard>,
 }
 
 // SAFETY: it is only a range of addresses. Whoever reads or writes there answers for that.
@@ -23,16 +26,19 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl Mapping {
+    /// Fails with `WouldBlock` if the agent has too many.
     pub fn new(file: &File, len: usize) -> io::Result<Self> {
         // SAFETY: the kernel chooses addresses that nothing else uses.
         let reserved = unsafe {
             mmap_anonymous(ptr::null_mut(), len + HUGE_PAGE_BYTES, ProtFlags::empty(), MapFlags::PRIVATE)
         }?;
-        let (mapping, access) = (Self { reserved, len }, ProtFlags::READ | ProtFlags::WRITE);
+        let (mut mapping, access) = (Self { reserved, len, guard: None }, ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: this replaces only a part of what has just been reserved.
         unsafe {
             mmap(mapping.at(&(0..len)).cast(), len, access, MapFlags::SHARED | MapFlags::FIXED, file, 0)
         }?;
+        let start = mapping.at(&(0..len)).addr();
+        mapping.guard = Some(Guard::new(start..start + len.next_multiple_of(rustix::param::page_size()))?);
         Ok(mapping)
     }
 
@@ -64,6 +70,7 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
+        self.guard = None;
         // SAFETY: these addresses are ours, and whoever uses them keeps `self` alive.
         _ = unsafe { munmap(self.reserved, self.len + HUGE_PAGE_BYTES) };
     }

@@ -1,6 +1,7 @@
 //! The files in the three tiers.
 
 mod backend;
+mod bus_error;
 pub(crate) mod coded;
 pub(crate) mod device;
 pub(crate) mod disk_copy;
@@ -10,6 +11,7 @@ pub(crate) mod files;
 pub(crate) mod folders;
 mod mapping;
 pub(crate) mod model_dir;
+mod model_tree;
 pub(crate) mod open;
 pub(crate) mod pins;
 pub(crate) mod record;

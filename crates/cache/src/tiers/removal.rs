@@ -66,9 +66,10 @@ impl Removal {
     }
 
     fn end_leases(&self) -> bool {
-        let mut in_memory =
-            self.dirs.iter().filter(|(tier, _)| *tier != Tier::Disk).map(|(_, dir)| Leases(dir));
-        in_memory.all(|leases| !leases.are_held_elsewhere() && leases.end())
+        let in_memory = || self.dirs.iter().filter(|(tier, _)| *tier != Tier::Disk).map(|(_, it)| Leases(it));
+        // With both parts in hand, the one that has the leases answers for itself, even if it has been deleted.
+        let has_home = in_memory().count() > 1;
+        in_memory().all(|leases| (has_home || !leases.are_held_elsewhere()) && leases.end())
     }
 
     /// On a thread, since freeing hundreds of gigabytes takes seconds.
@@ -77,8 +78,11 @@ impl Removal {
             self.dirs.iter().for_each(|(_, dir)| remove_link_to(dir, links));
         }
         let linked = Arc::new(Mutex::new(self.space));
-        let (dirs, left) = (self.dirs.clone(), linked.clone());
-        let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || unlink(&dirs, &left));
+        let (dirs, left, open_files) = (self.dirs.clone(), linked.clone(), self.open_files.clone());
+        let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || {
+            open_files.await_visitors();
+            unlink(&dirs, &left)
+        });
         thread.map_or(Stage::Waiting, |thread| Stage::Unlinking { thread, linked })
     }
 }

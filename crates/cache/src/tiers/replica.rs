@@ -3,9 +3,9 @@
 //! Its folder in its home tier holds:
 //!
 //! - `record`: the manifest and the layout;
-//! - `marks`: a byte for each chunk, set only after the chunk is verified and written, and then the
-//!   fingerprints of [`super::tracking`];
+//! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
 //! - in memory, the leases and `model/`, where files in the other tier appear as links;
+//! - in each memory tier, `filling/`: the files that are not whole and verified yet;
 //! - if a reader has started early, the links of [`super::early`];
 //! - on disk, `data`: all the files end to end.
 //!
@@ -82,7 +82,7 @@ pub struct Replica {
     ran_out: AtomicBool,
     /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
     pub(crate) is_forbidden: AtomicBool,
-    open_files: Arc<OpenFiles>,
+    pub(crate) open_files: Arc<OpenFiles>,
     links: Option<TierPath>,
     accel: Arc<dyn Device>,
     watchdog: Arc<Watchdog>,
@@ -97,8 +97,7 @@ impl Replica {
     pub fn new(contents: Contents, tiers: &Tiers) -> Self {
         let contents = Arc::new(contents);
         let folders = Arc::new(Folders::new(contents.clone(), tiers));
-        let (files, chunks) = (contents.layout.files.len(), contents.manifest.chunk_count().into());
-        let tracker = Tracker::new(tiers.watcher.clone(), files, folders.home().join(MARKS), chunks);
+        let tracker = Tracker::new(tiers.watcher.clone(), contents.layout.files.len());
         Self {
             model_dir: ModelDir::new(contents.clone(), folders.clone(), tracker),
             early_dir: EarlyDir::new(contents.manifest.clone(), folders.home().clone()),
@@ -146,6 +145,7 @@ impl Replica {
         let mut is_created = self.is_created.lock();
         if *is_created {
             self.folders.all().filter(|_| !self.is_on_disk()).for_each(|dir| Leases(dir).unlock_folder());
+            self.model_dir.tree.measure_set_aside();
             return self.on_disk.as_ref().map_or(Ok(()), |copy| copy.check_data());
         }
         self.folders.renew_roots()?;
@@ -175,7 +175,7 @@ impl Replica {
             self.set_held(id, true);
         }
         if !self.is_on_disk() {
-            for file in self.model_dir.adopt(marks) {
+            for file in self.model_dir.adopt() {
                 self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
             }
         }
@@ -204,6 +204,7 @@ impl Replica {
         let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
         let region = self.model_dir.open_region(file, device)?;
         if regions.len() == KEPT_REGIONS {
+            self.model_dir.tracker.watcher.catch_up();
             regions.pop_first();
         }
         regions.insert(file, region.clone());
@@ -240,8 +241,10 @@ impl Replica {
         drop(marks);
         // Unmapped outside both locks.
         let region = self.regions.lock().remove(&file);
+        self.model_dir.tracker.watcher.catch_up();
         drop(region);
-        let is_finished = self.model_dir.is_intact_once_closed(file) && self.model_dir.finish(file).is_ok();
+        let is_finished =
+            self.model_dir.is_intact_once_closed(file) && self.model_dir.finish(file).unwrap_or(false);
         self.set_held(id, true);
         let is_ready = is_finished && self.update_gate(file).is_ok();
         Ok((!is_ready).then_some(file))
@@ -253,6 +256,7 @@ impl Replica {
     }
 
     pub(crate) fn open_early(&self) -> io::Result<()> {
+        self.model_dir.list_missing()?;
         self.early_dir.open(|file| self.is_ready(file))
     }
 
@@ -291,7 +295,8 @@ impl Replica {
         }
         let _ = open_existing(&self.home().join(MARKS)).and_then(|marks| marks.write_all_at(&[0], id.into()));
         let file = self.manifest.chunk(id).file;
-        self.model_dir.tracker.abandon(file);
+        // If this fails, so does the load that would mend the file.
+        _ = self.model_dir.withdraw(file);
         // It may be of a file that is no longer in its place.
         self.regions.lock().remove(&file);
         let was_held = self.set_held(id, false);
@@ -301,8 +306,9 @@ impl Replica {
 
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
         let chunk = self.manifest.chunk(id);
-        let (path, start) = self.folders.locate(chunk.file);
-        self.open_files.extent(&path, self.layout.files[chunk.file], start + chunk.offset, chunk.len)
+        self.folders.while_in_place(chunk.file, |path, start| {
+            self.open_files.extent(&path, self.layout.files[chunk.file], start + chunk.offset, chunk.len)
+        })
     }
 
     /// Root may have deleted them, and a missing mark only costs the next agent that chunk.
@@ -348,17 +354,23 @@ impl StoredReplica for Replica {
             // A disk may not count its list of extents until it has written them.
             return Some(Space::only(Tier::Disk, occupied? + extent_list_bytes(&self.manifest)));
         }
-        self.layout.tiers().map(|tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))?))).sum()
+        let in_tier = |tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))?));
+        Some(self.layout.tiers().map(in_tier).sum::<Option<Space>>()? - self.set_aside())
+    }
+
+    fn set_aside(&self) -> Space {
+        self.model_dir.tree.space_set_aside()
     }
 
     fn close(&self) {
         *self.marks.lock() = None;
         let regions = std::mem::take(&mut *self.regions.lock());
+        self.model_dir.tracker.watcher.catch_up();
         drop(regions);
     }
 
     fn remove(&self, charge: Space) -> Removal {
         let dirs = self.layout.tiers().map(|tier| (tier, self.folders.of(tier).clone())).collect();
-        Removal::new(dirs, self.links.clone(), charge, self.open_files.clone())
+        Removal::new(dirs, self.links.clone(), charge + self.set_aside(), self.open_files.clone())
     }
 }

@@ -2,29 +2,23 @@
 //!
 //! Root can write, replace or delete any file at any time. So a file is trusted only while it is *tracked*:
 //! watched without a break since it was empty, or since it was last hashed. Any other is hashed before a reader
-//! gets it. A finished file's fingerprint is also kept in `marks`, which lets the next agent go on tracking it.
+//! gets it. That includes all that an earlier agent left, since nobody watched in between.
 
-use std::{io, os::unix::fs::FileExt, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rustix::fs::{Stat, fstat};
 
-use crate::{
-    ledger::layout::FINGERPRINT_BYTES,
-    tiers::{
-        files::{open_existing, open_for_reading, stat, unless_shortage},
-        root::TierPath,
-        watcher::{FileWatch, FileWatcher, may_have_writer},
-    },
+use crate::tiers::{
+    files::{open_for_reading, stat, unless_shortage},
+    root::TierPath,
+    watcher::{FileWatch, FileWatcher, may_have_writer},
 };
 
 /// For the files of one replica, by their places in the manifest.
 pub(crate) struct Tracker {
-    watcher: Arc<FileWatcher>,
+    pub watcher: Arc<FileWatcher>,
     states: Mutex<Vec<State>>,
-    marks: Arc<TierPath>,
-    /// Where the fingerprints start in `marks`.
-    start: u64,
 }
 
 #[derive(Clone)]
@@ -34,10 +28,14 @@ pub(crate) struct Observed {
 }
 
 /// Why a file must be hashed before a reader gets it.
+#[derive(PartialEq)]
 pub(crate) enum Doubt {
     Untracked,
     /// With the sign of that, for the log.
     Changed(&'static str),
+    /// Nothing is known to have changed since it was hashed, but hashing it again will not end the doubt.
+    /// Someone has it open for writing, or it has another name, or the kernel would not watch it.
+    Unwatchable,
 }
 
 #[derive(Clone)]
@@ -49,20 +47,35 @@ enum State {
 }
 
 impl Tracker {
-    pub fn new(watcher: Arc<FileWatcher>, files: usize, marks: TierPath, start: u64) -> Self {
-        Self { watcher, states: Mutex::new(vec![State::Unopened; files]), marks: marks.into(), start }
+    pub fn new(watcher: Arc<FileWatcher>, files: usize) -> Self {
+        Self { watcher, states: Mutex::new(vec![State::Unopened; files]) }
     }
 
-    /// Due before a file's first chunk is written.
-    pub fn observe(&self, file: usize, path: &TierPath) -> io::Result<Observed> {
-        Ok(Observed { watch: self.watch(file, path), inode: stat(path)?.st_ino })
+    /// `open` opens the file for writing, once, by a name that is not watched.
+    pub fn open_for_filling<T>(
+        &self,
+        file: usize,
+        path: &TierPath,
+        open: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let opened = match self.get(file) {
+            State::Filling(Observed { watch, .. }) => self.watcher.excuse(&watch, open)?,
+            _ => open()?,
+        };
+        if matches!(self.get(file), State::Unopened) {
+            self.begin(file, self.observe(path)?);
+        }
+        if let State::Filling(Observed { watch, .. }) = self.get(file) {
+            watch.expect_own_close();
+        }
+        Ok(opened)
     }
 
     /// Due before a file is hashed. A writer that is there already may have come by a name that nobody watches.
-    pub fn observe_closed(&self, file: usize, path: &TierPath) -> io::Result<Observed> {
-        let observed = self.observe(file, path)?;
-        if may_have_writer(&open_for_reading(path)?, Duration::ZERO) {
-            observed.watch.fire();
+    pub fn observe_closed(&self, path: &TierPath) -> io::Result<Observed> {
+        let (observed, opened) = (self.observe(path)?, open_for_reading(path)?);
+        if fstat(&opened)?.st_nlink != 1 || may_have_writer(&opened, Duration::ZERO) {
+            observed.watch.blind();
         }
         Ok(observed)
     }
@@ -72,39 +85,32 @@ impl Tracker {
         self.set(file, State::Filling(observed));
     }
 
-    /// Any change from now on, even to its times or its links, is someone else's.
-    pub fn finish(&self, file: usize, path: &TierPath) -> io::Result<()> {
-        let State::Filling(Observed { watch, .. }) = self.get(file) else { return Ok(()) };
-        let fingerprint = fingerprint([stat(path)?]);
-        // Without it, the next agent merely hashes the file.
-        _ = save(&self.marks, self.offset(file), fingerprint);
+    /// Unless the file has been changed, has `install` give it its mode and its last name, `path`. Any change
+    /// after that, even to its times or its links, is someone else's.
+    pub fn finish(
+        &self,
+        file: usize,
+        path: &TierPath,
+        install: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let State::Filling(Observed { watch, inode }) = self.get(file) else { return Ok(()) };
+        self.watcher.watch_name(path, &watch);
         if watch.has_fired() {
-            save(&self.marks, self.offset(file), 0)?;
+            return Ok(());
         }
-        self.set(file, State::Finished { watch, fingerprint });
+        self.watcher.excuse(&watch, install)?;
+        let found = stat(path)?;
+        self.watcher.unwatch_inode(&watch);
+        let fingerprint = fingerprint([found]);
+        self.set(
+            file,
+            if found.st_ino == inode { State::Finished { watch, fingerprint } } else { State::Untracked },
+        );
         Ok(())
     }
 
-    /// Takes up a file that an earlier agent wrote to. `marks` is all that that file holds.
-    pub fn adopt(&self, file: usize, path: &TierPath, marks: &[u8]) {
-        let saved = marks.get(self.offset(file) as usize..).and_then(<[u8]>::first_chunk);
-        match saved.map_or(0, |&bytes| u64::from_le_bytes(bytes)) {
-            0 => self.abandon(file),
-            fingerprint => self.set(file, State::Finished { watch: self.watch(file, path), fingerprint }),
-        }
-    }
-
     pub fn abandon(&self, file: usize) {
-        if matches!(
-            std::mem::replace(&mut self.states.lock()[file], State::Untracked),
-            State::Finished { .. }
-        ) {
-            _ = save(&self.marks, self.offset(file), 0);
-        }
-    }
-
-    pub fn is_unopened(&self, file: usize) -> bool {
-        matches!(self.get(file), State::Unopened)
+        self.set(file, State::Untracked);
     }
 
     pub fn is_finished(&self, file: usize) -> bool {
@@ -130,23 +136,21 @@ impl Tracker {
             }
             State::Unopened | State::Untracked => {}
         }
-        require(found.st_nlink == 1, "it has another name")?;
-        if !watch.is_placed() {
-            return Err(Doubt::Untracked);
-        }
         // In this order: a writer that has gone by now has left its event.
-        require(!may_have_writer(&opened, grace), "it is open for writing")?;
+        if !watch.is_blind() {
+            require(found.st_nlink == 1, "it has another name")?;
+            require(!may_have_writer(&opened, grace), "it is open for writing")?;
+        }
         self.watcher.catch_up();
-        require(!watch.has_fired(), "it was written, moved or deleted")
+        require(!watch.has_fired(), "it was written, linked, moved or deleted")?;
+        if watch.is_blind() { Err(Doubt::Unwatchable) } else { Ok(()) }
     }
 
-    fn watch(&self, file: usize, path: &TierPath) -> Arc<FileWatch> {
-        let (marks, offset) = (self.marks.clone(), self.offset(file));
-        self.watcher.watch(path, move || _ = save(&marks, offset, 0))
-    }
-
-    fn offset(&self, file: usize) -> u64 {
-        self.start + file as u64 * FINGERPRINT_BYTES
+    fn observe(&self, path: &TierPath) -> io::Result<Observed> {
+        let watch = Arc::default();
+        self.watcher.watch_name(path, &watch);
+        self.watcher.watch_inode(path, &watch);
+        Ok(Observed { watch, inode: stat(path)?.st_ino })
     }
 
     fn get(&self, file: usize) -> State {
@@ -168,8 +172,4 @@ pub(crate) fn fingerprint(all: impl IntoIterator<Item = Stat>) -> u64 {
         }
     }
     u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
-}
-
-fn save(marks: &TierPath, offset: u64, fingerprint: u64) -> io::Result<()> {
-    open_existing(marks)?.write_all_at(&fingerprint.to_le_bytes(), offset)
 }

@@ -2,6 +2,9 @@
 //!
 //! A write through a mapping leaves no trace on a tmpfs file, not even in its times. But the writer must have
 //! opened the file for writing: [`may_have_writer`] sees that while it lasts, and inotify reports its end.
+//!
+//! A name is watched through its folder, which takes few watches, but hears nothing of the file's other names.
+//! A new link shows in a finished file's times. Until then those keep changing, so the inode is watched too.
 
 use std::{
     collections::HashMap,
@@ -16,7 +19,7 @@ use std::{
     path::Path,
     sync::{
         Arc, Once, Weak,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicI32, Ordering::SeqCst},
     },
     thread,
     time::{Duration, Instant},
@@ -25,7 +28,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags, poll},
-    fs::inotify::{self, CreateFlags, WatchFlags},
+    fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags},
 };
 
 /// The same on every architecture, and missing from `libc`.
@@ -37,64 +40,99 @@ pub(crate) struct FileWatcher(Mutex<Option<Inotify>>);
 
 struct Inotify {
     events: Arc<OwnedFd>,
-    /// By the folder's watch descriptor, and the name in it.
+    /// By the watch descriptor, and the name in that folder. The empty name is the watched inode itself.
     watches: HashMap<i32, HashMap<OsString, Weak<FileWatch>>>,
     /// Its closing ends the thread.
     _alive: PipeWriter,
 }
 
-/// On one name. It fires once, when that is written, moved or deleted, or as soon as that might be missed.
+/// On one file. It fires once, when that is written, linked, moved or deleted, or as soon as that might be missed.
+#[derive(Default)]
 pub(crate) struct FileWatch {
-    is_placed: AtomicBool,
     has_fired: AtomicBool,
-    on_fire: Box<dyn Fn() + Send + Sync>,
+    is_blind: AtomicBool,
+    /// The agent itself is linking, moving or stamping the file.
+    is_excused: AtomicBool,
+    /// How often the agent has the file open for writing. Any further close is another writer's.
+    own_writers: AtomicI32,
+    /// The watch descriptor of the inode, or 0.
+    inode: AtomicI32,
 }
 
 impl FileWatcher {
     /// Hears only of what is done through this name, and not through another link to the same file.
-    pub fn watch(
+    pub fn watch_name(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) {
+        let (folder, name) = path.parent().zip(path.file_name()).expect("it is in a tier");
+        let changes =
+            WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_FROM | WatchFlags::DELETE;
+        self.add(folder, name, changes, watch);
+    }
+
+    /// Hears of new names, and of writers that came by any name or through `/proc`.
+    pub fn watch_inode(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) {
+        let changes = WatchFlags::ATTRIB | WatchFlags::CLOSE_WRITE | WatchFlags::DONT_FOLLOW;
+        watch.inode.store(self.add(path, "".as_ref(), changes, watch).unwrap_or(0), SeqCst);
+    }
+
+    pub fn unwatch_inode(&self, watch: &FileWatch) {
+        let inode = watch.inode.swap(0, SeqCst);
+        if let Some(inotify) = &mut *self.0.lock() {
+            inotify.read_events();
+            if inotify.watches.remove(&inode).is_some() {
+                _ = inotify::remove_watch(&inotify.events, inode);
+            }
+        }
+    }
+
+    /// While the agent does `work` to the file, only writers fire its watch.
+    pub fn excuse<T>(&self, watch: &FileWatch, work: impl FnOnce() -> T) -> T {
+        self.catch_up();
+        watch.is_excused.store(true, SeqCst);
+        let outcome = work();
+        self.catch_up();
+        watch.is_excused.store(false, SeqCst);
+        outcome
+    }
+
+    /// Fires the watches on all that has happened until now. Also due before the agent closes a file that it
+    /// has written, or the kernel would report that and another writer's close as one.
+    pub fn catch_up(&self) {
+        self.0.lock().iter_mut().for_each(Inotify::read_events);
+    }
+
+    fn add(
         self: &Arc<Self>,
         path: &Path,
-        on_fire: impl Fn() + Send + Sync + 'static,
-    ) -> Arc<FileWatch> {
-        let watch = Arc::new(FileWatch {
-            is_placed: false.into(),
-            has_fired: false.into(),
-            on_fire: Box::new(on_fire),
-        });
-        if let Err(error) = self.add(path, &watch) {
+        name: &OsStr,
+        changes: WatchFlags,
+        watch: &Arc<FileWatch>,
+    ) -> Option<i32> {
+        let add = || -> io::Result<i32> {
+            let mut inotify = self.0.lock();
+            let inotify = match &mut *inotify {
+                Some(inotify) => inotify,
+                unmade => unmade.insert(self.start()?),
+            };
+            inotify.read_events();
+            let watched = inotify::add_watch(&inotify.events, path, changes | WatchFlags::MASK_ADD)?;
+            let watch = Arc::downgrade(watch);
+            let earlier = inotify.watches.entry(watched).or_default().insert(name.into(), watch.clone());
+            // It would hear no more.
+            earlier.filter(|it| !it.ptr_eq(&watch)).iter().filter_map(Weak::upgrade).for_each(|it| it.fire());
+            Ok(watched)
+        };
+        let blind = |error: &io::Error| {
             static WARNED: Once = Once::new();
             WARNED.call_once(|| {
                 let advice = "raise fs.inotify.max_user_instances and max_user_watches";
                 tracing::warn!(%error, "cannot watch files, so each reader waits for them to be hashed; {advice}");
             });
-            watch.fire();
-        }
-        watch
-    }
-
-    /// Fires the watches on all that has happened until now.
-    pub fn catch_up(&self) {
-        self.0.lock().iter_mut().for_each(Inotify::read_events);
-    }
-
-    fn add(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) -> io::Result<()> {
-        let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
-        let mut inotify = self.0.lock();
-        let inotify = match &mut *inotify {
-            Some(inotify) => inotify,
-            unmade => unmade.insert(self.start()?),
+            watch.blind();
         };
-        inotify.read_events();
-        let changes =
-            WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_FROM | WatchFlags::DELETE;
-        let folder = inotify::add_watch(&inotify.events, folder, changes)?;
-        inotify.watches.entry(folder).or_default().insert(name.into(), Arc::downgrade(watch));
-        watch.is_placed.store(true, SeqCst);
-        Ok(())
+        add().inspect_err(blind).ok()
     }
 
-    /// A thread takes events as they come, since those still in the kernel are lost if the agent is killed.
+    /// A thread takes events as they come, so that the kernel's queue does not overflow.
     fn start(self: &Arc<Self>) -> io::Result<Inotify> {
         let events = Arc::new(inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?);
         let (watcher, polled, (ended, _alive)) = (Arc::downgrade(self), events.clone(), io::pipe()?);
@@ -115,34 +153,56 @@ impl Inotify {
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
         while let Ok(event) = reader.next() {
-            let fired: Vec<_> = match (event.file_name(), event.wd()) {
-                (Some(name), folder) => {
-                    let name = OsStr::from_bytes(name.to_bytes());
-                    self.watches.get_mut(&folder).and_then(|all| all.remove(name)).into_iter().collect()
+            let (watched, what) = (event.wd(), event.events());
+            let lost: Vec<_> = if what.contains(ReadFlags::QUEUE_OVERFLOW) {
+                self.watches.drain().flat_map(|(_, all)| all.into_values()).collect()
+            } else if what.contains(ReadFlags::IGNORED) {
+                // The folder or the file has gone.
+                self.watches.remove(&watched).unwrap_or_default().into_values().collect()
+            } else {
+                let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
+                if let Some(watch) = self.watches.get(&watched).and_then(|all| all.get(name)?.upgrade()) {
+                    watch.hear(what, name.is_empty());
                 }
-                // The queue has overflowed.
-                (None, -1) => self.watches.drain().flat_map(|(_, all)| all.into_values()).collect(),
-                // The folder has gone.
-                (None, folder) => self.watches.remove(&folder).unwrap_or_default().into_values().collect(),
+                continue;
             };
-            fired.iter().filter_map(Weak::upgrade).for_each(|watch| watch.fire());
+            lost.iter().filter_map(Weak::upgrade).for_each(|watch| watch.fire());
         }
     }
 }
 
 impl FileWatch {
-    /// If not, it has fired only because the kernel would not watch.
-    pub fn is_placed(&self) -> bool {
-        self.is_placed.load(SeqCst)
-    }
-
     pub fn has_fired(&self) -> bool {
         self.has_fired.load(SeqCst)
     }
 
-    pub fn fire(&self) {
+    /// Whether a write may fail to fire it.
+    pub fn is_blind(&self) -> bool {
+        self.is_blind.load(SeqCst)
+    }
+
+    pub fn blind(&self) {
+        self.is_blind.store(true, SeqCst);
+    }
+
+    /// The agent has opened the file for writing.
+    pub fn expect_own_close(&self) {
+        self.own_writers.fetch_add(1, SeqCst);
+    }
+
+    fn hear(&self, what: ReadFlags, is_from_inode: bool) {
+        let is_own = if what.intersects(ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE) {
+            is_from_inode && self.own_writers.fetch_sub(1, SeqCst) > 0
+        } else {
+            self.is_excused.load(SeqCst)
+        };
+        if !is_own {
+            self.fire();
+        }
+    }
+
+    fn fire(&self) {
         self.has_fired.store(true, SeqCst);
-        (self.on_fire)();
     }
 }
 

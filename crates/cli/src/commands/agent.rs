@@ -197,6 +197,8 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // Readers may be other users: they must be able to read the tiers, and never to write them.
+    rustix::process::umask(rustix::fs::Mode::WGRP | rustix::fs::Mode::WOTH);
     let Args { tiers, transfers, access, monitoring, .. } = args;
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();

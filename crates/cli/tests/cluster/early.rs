@@ -133,7 +133,7 @@ fn files_that_are_deleted_while_they_fill_are_fetched_again_by_the_same_load() -
     let mut find = std::process::Command::new("find");
     find.arg(&cluster.nodes[0].ram_dir).args([
         "-path",
-        "*/model/*",
+        "*/filling/*",
         "-perm",
         "600",
         "-size",

@@ -1,0 +1,61 @@
+//! A reader gets nothing that was spoilt while it waited for something else.
+
+use std::os::unix::fs::FileExt;
+
+use super::*;
+
+fn spoil(path: &Path) -> Result<()> {
+    fs::set_permissions(path, Permissions::from_mode(0o644))?;
+    Ok(File::options().write(true).open(path)?.write_all_at(b"spoilt", 0)?)
+}
+
+/// Runs `a` with flags that make it wait for `b`, and spoils `a` meanwhile.
+fn survives_a_wait(flags: impl Fn(&str) -> String) -> Result<()> {
+    let host = Host::new()?;
+    let (a, b) = (host.publish("a", &[CHUNK])?, host.publish("b", &[30 * CHUNK])?);
+    let _agent = host.agent(&["--max-storage-rate", "700kB"])?;
+    let (dir, flags) = (host.load(&a)?, flags(&b));
+    let command = ["--", "sh", "-c", "diff -r $0 store/a >&2 || ! test -e spoilt", "{}"];
+    let args = [&["run", &a][..], &Vec::from_iter(flags.split(' ')), &command].concat();
+    let mut reader = Background::start(&mut host.command(&args))?;
+    let held = || host.connect().and_then(|mut line| line.ask("list", &b));
+    wait_until("the other has begun", || held().unwrap()["versions"][1]["tiers"]["ram"].as_u64() > Some(0))?;
+    spoil(&dir.join("0"))?;
+    // On a crowded machine the command may have begun by now, and nothing can be asked of that.
+    if held()?["versions"][1]["ready"] == false {
+        fs::write(host.path("spoilt"), "")?;
+    }
+    assert_eq!(reader.exit_code()?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_version_that_is_spoilt_while_its_companion_loads_is_mended_first() -> Result<()> {
+    survives_a_wait(|b| format!("--with b={b}"))
+}
+
+#[test]
+fn so_is_that_of_an_early_reader() -> Result<()> {
+    survives_a_wait(|b| format!("--early --with b={b}"))
+}
+
+#[test]
+fn so_is_one_that_is_spoilt_while_its_compile_cache_loads() -> Result<()> {
+    survives_a_wait(|b| format!("--compile-cache {b} --compile-cache-dir copy --compile-cache-wait 30s"))
+}
+
+#[test]
+fn so_is_a_compile_cache_that_is_spoilt_while_its_model_loads() -> Result<()> {
+    let host = Host::new()?;
+    let (cache, model) = (host.publish("a", &[CHUNK])?, host.publish("b", &[30 * CHUNK])?);
+    let _agent = host.agent(&["--max-storage-rate", "700kB"])?;
+    let dir = host.load(&cache)?;
+    let flags = ["run", &model, "--compile-cache", &cache, "--compile-cache-dir", "copy", "--", "true"];
+    let mut reader = Background::start(&mut host.command(&flags))?;
+    wait_until("the cache is served", || host.log().matches("load served").count() >= 2)?;
+    spoil(&dir.join("0"))?;
+    let was_in_time = host.connect()?.ask("list", &model)?["versions"][1]["ready"] == false;
+    assert_eq!(reader.exit_code()?, 0);
+    assert!(!was_in_time || fs::read(host.path("copy/0"))? == fs::read(host.path("store/a/0"))?);
+    Ok(())
+}
