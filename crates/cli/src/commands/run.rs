@@ -24,6 +24,9 @@ use self::{
 use super::VersionOnNode;
 use crate::{progress::Meter, signals, units};
 
+/// For asking again for versions that are leased already, even if the wait for a compile cache took all the time.
+const LEAST_FOR_A_LOOK: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -87,15 +90,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
         cache.follow_model(progress.stage);
     });
-    let leases = leases.map_err(|error| explain(error, &label))?;
+    let mut leases = leases.map_err(|error| explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });
+    let (is_delayed, cache_variable) = (cache.is_wanted(), cache.install(time_left()));
+    if is_delayed {
+        // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
+        let timeout = time_left().map(|left| left.max(LEAST_FOR_A_LOOK));
+        let options = LoadOptions { no_wait: false, timeout, ..options };
+        let again = client.load_with(&models[0], &models[1..], &options, |_| {});
+        leases = again.map_err(|error| explain(error, &label))?;
+    }
 
     let held = || versions.iter().zip(&leases);
     let directories: Vec<_> = held().map(|(version, lease)| (&*version.label, lease.path())).collect();
     let words: Vec<_> = args.command.iter().map(|word| substitute(word, &directories)).collect();
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
-    command.envs(cache.install(time_left()));
+    command.envs(cache_variable);
     signals::pass_on_sigpipe(&mut command);
     let _inherited = leases.iter().map(inheritable).collect::<io::Result<Vec<_>>>()?;
     if args.early {

@@ -180,7 +180,9 @@ impl Race {
             let open = fs::read_dir(process.join("fd")).unwrap().flat_map(|fd| fs::read_link(fd?.path()));
             let open: String = open.map(|path| format!("{}\n", path.display())).collect();
             let held = open + &fs::read_to_string(process.join("maps")).unwrap();
-            !held.lines().any(|line| line.contains("/model/") || line.contains("/filling/") || line.ends_with("/data (deleted)"))
+            !held.lines().any(|line| {
+                line.contains("/model/") || line.contains("/filling/") || line.ends_with("/data (deleted)")
+            })
         })?;
         // The books agree: the largest model needs most of both memory tiers.
         self.cluster.load_with(id, &self.models[MODEL_BYTES.len() - 1], &["--no-wait"])?.served().map(drop)

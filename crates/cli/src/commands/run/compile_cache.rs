@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
-use chainload_client::{CancelOnDrop, Client, Error, Lease, LoadOptions, ShortRef, Stage};
+use chainload_client::{CancelOnDrop, Client, Error, Lease, LoadOptions, ModelRef, ShortRef, Stage};
 
 use crate::{output, signals, units};
 
@@ -41,13 +41,17 @@ pub struct CompileCache {
 
 /// Dropping it cancels the load, or ends its lease.
 struct Pending {
-    outcome: Receiver<Result<Lease, Error>>,
+    outcome: Receiver<Result<(ModelRef, Lease), Error>>,
     _wanted: CancelOnDrop,
 }
 
 impl CompileCache {
     pub fn new(flags: Flags, client: Client) -> Self {
         Self { flags, client, load: None }
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.flags.compile_cache.is_some()
     }
 
     /// Loads it beside the model, and lets go if the model has to ask for space again, as after an agent's restart.
@@ -64,7 +68,7 @@ impl CompileCache {
         let options = LoadOptions { no_wait: true, ..LoadOptions::default() };
         _ = signals::spawn_deaf(move || {
             let exact = client.resolve_retrying(&cache, None, |_| {});
-            sender.send(exact.and_then(|cache| client.load(&cache, &options, |_| {})))
+            sender.send(exact.and_then(|it| client.load(&it, &options, |_| {}).map(|lease| (it, lease))))
         });
         self.load = Some(Pending { outcome, _wanted });
     }
@@ -85,7 +89,10 @@ impl CompileCache {
 
     fn copy(&self, load: &Pending, time_left: Duration) -> anyhow::Result<()> {
         let lease = load.outcome.recv_timeout(self.flags.compile_cache_wait.min(time_left)).ok();
-        let lease = lease.context("it did not arrive in time (--compile-cache-wait)")??;
+        let (cache, _first) = lease.context("it did not arrive in time (--compile-cache-wait)")??;
+        // It may have arrived long before the model, so the agent looks at it again.
+        let options = LoadOptions { timeout: Some(super::LEAST_FOR_A_LOOK), ..LoadOptions::default() };
+        let lease = self.client.load(&cache, &options, |_| {})?;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
         let place = place.context("there is no home directory; give --compile-cache-dir")?;
         copy::install(lease.path(), &place).with_context(|| format!("cannot copy it to {}", place.display()))
