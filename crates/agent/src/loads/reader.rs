@@ -38,7 +38,7 @@ impl Reader {
         let manifests = try_join_all(self.loads.iter().map(|load| load.manifest())).await?;
         let loads = Vec::from_iter(self.loads.iter().map(Arc::as_ref));
         let fills = Load::admit_together(&loads, manifests, placement, no_wait).await?;
-        let offered = self.offer_all(&fills, early).await;
+        let offered = self.offer_all(fills, early).await;
         if offered.is_err() {
             // Whoever hears this may try a smaller version at once.
             self.loads[0].loader.cache.given_back().await;
@@ -50,12 +50,12 @@ impl Reader {
     /// reader's first file while its last does, so then all are readied again, until a look finds nothing new.
     async fn offer_all(
         &self,
-        fills: &[Arc<Fill>],
+        fills: Vec<Arc<Fill>>,
         early: Option<&EarlyLoads>,
     ) -> Result<Vec<Offered>, Refusal> {
         let view = if early.is_some() { View::Early } else { View::Whole };
         let offer_each = || {
-            try_join_all(self.loads.iter().zip(fills).map(|(it, fill)| make_offer(it, fill.clone(), early)))
+            try_join_all(self.loads.iter().zip(&fills).map(|(it, fill)| make_offer(it, fill.clone(), early)))
         };
         let mut offered = offer_each().await?;
         let mut is_settled = view == View::Whole && fills.len() == 1;

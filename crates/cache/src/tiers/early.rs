@@ -43,6 +43,11 @@ impl EarlyDir {
         self.arrivals.subscribe()
     }
 
+    /// Whether this agent has opened it.
+    pub fn is_open(&self) -> bool {
+        self.arrivals.borrow().is_some()
+    }
+
     pub fn exists(&self) -> bool {
         self.home.join(EARLY).exists()
     }

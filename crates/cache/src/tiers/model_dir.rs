@@ -153,7 +153,6 @@ impl ModelDir {
                 if must_move { self.folders.relocate(file, true, || rename(&from, &to)) } else { Ok(()) }
             })?;
         }
-        self.tree.link_from_home(file)?;
         Ok(self.tracker.is_finished(file))
     }
 

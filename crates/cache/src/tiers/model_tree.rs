@@ -81,6 +81,7 @@ impl ModelTree {
         if self.is_closed() {
             return Ok(true);
         }
+        (0..self.contents.layout.files.len()).try_for_each(|file| self.link_from_home(file))?;
         self.all_folders().try_for_each(|folder| stamp(&folder, FOLDER_MODE))?;
         // In this order, so that a change shows either in the listing or in the next fingerprint.
         let closed = self.fingerprint();
@@ -106,7 +107,7 @@ impl ModelTree {
         closed.is_some() && closed == self.fingerprint()
     }
 
-    /// A file in the other tier appears as a link.
+    /// A file in the other tier appears as a link. That may take a page, so the layout must be reserved.
     pub fn link_from_home(&self, file: usize) -> io::Result<()> {
         let home = self.contents.layout.home;
         if self.contents.layout.files[file] == home {

@@ -252,6 +252,9 @@ impl Replica {
 
     /// Due whenever a file may have been finished, or ceased to be.
     pub(crate) fn update_gate(&self, file: usize) -> io::Result<()> {
+        if self.early_dir.is_open() && self.is_ready(file) {
+            self.model_dir.tree.link_from_home(file)?;
+        }
         self.early_dir.update_gate(file, |file| self.is_ready(file))
     }
 
