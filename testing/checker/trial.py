@@ -23,6 +23,7 @@ from cases import (
     mirrors,
     mounts,
     neighbours,
+    orders,
     restore,
     rollouts,
     sites,
@@ -43,6 +44,7 @@ RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The 
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
 MODULES = [crawl, rollouts, tiers, commands, fleets, council, mounts, views]
 MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest, delays, stalls, upgrade]
+MODULES += [orders]
 DIRECTED = {module.__name__.removeprefix("cases."): module for module in MODULES}
 STRETCHES = ["storms", *DIRECTED, "combinations"]
 

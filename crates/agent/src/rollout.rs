@@ -10,7 +10,7 @@ use std::{
 use chainload_cache::{Cache, Placement, Priority};
 use chainload_client::{
     CachedVersion, ModelRef, Refusal, RefusalKind, Tier,
-    status::{Member, Rollout, Staging, Targets},
+    status::{Member, NodeStatus, Rollout, Staging, Targets},
 };
 use chainload_registry::{NewRollout, Registry, RegistryError};
 use chainload_store::{Store, StoreError};
@@ -22,14 +22,16 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 use crate::{
+    fleet::Surveyor,
     loads::{Load, Loader},
     manage::describe,
     refusal,
 };
 
-/// Well inside the time for which a client awaits an answer.
+/// Together, these are inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
-const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
+const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Rollouts {
     me: Member,
@@ -104,10 +106,11 @@ impl Rollouts {
         tier: Option<Tier>,
         targets: Targets,
         lifetime_seconds: u64,
+        surveyor: &Surveyor,
     ) -> Result<Rollout, Refusal> {
         // A typing mistake must not replace a good rollout, or send the whole fleet looking for it.
         let lookup = Load::begin(&self.loader, model.clone(), Priority::Prefetch);
-        timeout(LOOKUP_TIMEOUT, lookup.manifest()).await.map_err(|_| {
+        let manifest = timeout(LOOKUP_TIMEOUT, lookup.manifest()).await.map_err(|_| {
             refusal(
                 &self.me,
                 RefusalKind::Failed,
@@ -115,6 +118,7 @@ impl Rollouts {
                 "neither storage nor any peer answers; try again later",
             )
         })??;
+        drop(lookup);
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
         let new = Rollout { id, model, tier, targets, expires_unix_seconds };
@@ -122,16 +126,32 @@ impl Rollouts {
             (&old.model.name, old.tier, &old.targets) == (&new.model.name, new.tier, &new.targets)
         };
         let refuse = |error| self.registry_refusal(&new.model, &error);
-        if let Some(trouble) = self.check_published(&new.model).await? {
-            // Other nodes may be able to read storage, so this one's trouble stops only what could do harm.
-            let earlier = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
-            if let Some(old) = earlier.iter().find(|old| replaces(old) && old.model != new.model) {
+        let storage_trouble = self.check_published(&new.model).await?;
+        let earlier = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
+        // Where it would do no harm, it is left to each target to try.
+        if let Some(old) = earlier.iter().find(|old| replaces(old) && old.model != new.model) {
+            let keep_old = |kind, why: String| {
                 let cause = format!(
-                    "storage cannot confirm that it is published ({trouble}), so it does not replace the rollout \
-                     of {}; ask another node, or cancel that one first",
+                    "{why}, so it does not replace the rollout of {}; cancel that to insist",
                     old.model.short()
                 );
-                return Err(refusal(&self.me, RefusalKind::Failed, &new.model, cause));
+                Err(refusal(&self.me, kind, &new.model, cause))
+            };
+            if let Some(trouble) = storage_trouble {
+                return keep_old(
+                    RefusalKind::Failed,
+                    format!("storage cannot confirm that it is published ({trouble})"),
+                );
+            }
+            let nodes =
+                timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, false)).await.unwrap_or_default().nodes;
+            if nodes
+                .iter()
+                .map(|node| capacity(node, tier))
+                .max()
+                .is_some_and(|most| most < manifest.total_bytes())
+            {
+                return keep_old(RefusalKind::TooLarge, "no target that answers could ever hold it".into());
             }
         }
         let wish = NewRollout {
@@ -172,6 +192,11 @@ impl Rollouts {
     fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {
         refusal(&self.me, RefusalKind::Failed, model, format_args!("rollouts need the registry, but {error}"))
     }
+}
+
+fn capacity(node: &NodeStatus, tier: Option<Tier>) -> u64 {
+    let usable = node.tiers.iter().filter(|it| tier.map_or(it.tier != Tier::Disk, |tier| it.tier == tier));
+    usable.fold(0, |sum, it| it.cap_bytes.saturating_add(sum))
 }
 
 /// A version that has moved up from RAM to the accelerator is as good.

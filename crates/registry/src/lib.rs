@@ -230,7 +230,7 @@ impl Registry {
         }
     }
 
-    /// Gives up membership and seat now, instead of when the lease runs out. Takes at most a second.
+    /// Gives up membership and seat now, instead of when the lease runs out. Takes at most 3 s.
     pub async fn leave(&self) {
         if let Some(task) = &self.0.membership {
             task.abort();

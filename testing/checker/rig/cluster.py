@@ -158,6 +158,10 @@ class Node:
         command = ["timeout", str(seconds), self.cluster.binary, *words, "--socket", self.socket]
         return subprocess.run(command, capture_output=True, text=True, **identity)
 
+    def begin(self, *words):
+        command = [self.cluster.binary, *words, "--socket", self.socket]
+        return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
     def versions(self):
         listed = json.loads(self.ask("ls", "--json").stdout or "[]")
         return {entry["model"]: entry for entry in listed}

@@ -11,14 +11,23 @@ from rig.network import ETCD
 from rig.record import wait_until
 
 
-def holders(url, kind, nodes):
-    """Who holds the `seats` or the `council`, oldest key first. None stands for one that is not among `nodes`."""
+def entries(url, kind):
+    """Those under `/chainload/KIND/`, oldest first."""
     keys = {"key": f"/chainload/{kind}/", "range_end": f"/chainload/{kind}0"}
     query = json.dumps({name: base64.b64encode(key.encode()).decode() for name, key in keys.items()})
     with urllib.request.urlopen(f"{url}/v3/kv/range", query.encode()) as answer:
-        entries = sorted(json.load(answer).get("kvs", []), key=lambda entry: int(entry["create_revision"]))
+        return sorted(json.load(answer).get("kvs", []), key=lambda entry: int(entry["create_revision"]))
+
+
+def members(url, domain):
+    return [base64.b64decode(entry["key"]).decode().split("/")[-1] for entry in entries(url, f"members/{domain}")]
+
+
+def holders(url, kind, nodes):
+    """Who holds the `seats` or the `council`, oldest key first. None stands for one that is not among `nodes`."""
     by_name = {node.name: node for node in nodes}
-    return [by_name.get(re.split("[ /]", base64.b64decode(entry["value"]).decode())[-1]) for entry in entries]
+    values = [base64.b64decode(entry["value"]).decode() for entry in entries(url, kind)]
+    return [by_name.get(re.split("[ /]", value)[-1]) for value in values]
 
 
 class SpareEtcd:

@@ -149,6 +149,16 @@ def no_etcd(cluster, node, rng, versions):
 
 
 @contextmanager
+def emptied_etcd(cluster):
+    cluster.etcd.kill()
+    cluster.etcd.wait()
+    cluster.record.add("etcd_emptied")
+    shutil.rmtree(cluster.work / "etcd")
+    yield
+    cluster.start_etcd()
+
+
+@contextmanager
 def etcd_frozen(cluster, node, rng, versions):
     cluster.etcd.send_signal(signal.SIGSTOP)
     yield

@@ -139,7 +139,7 @@ impl Session<'_> {
             }
             Request::Prefetch { model, tier, targets, lifetime_seconds } => {
                 return Ok(Reply::Rollout(
-                    agent.rollouts.start(model, tier, targets, lifetime_seconds).await?,
+                    agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor).await?,
                 ));
             }
             Request::CancelPrefetch { model } => agent.rollouts.cancel(&model).await?,

@@ -13,7 +13,10 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-use super::{keys, messages::Range};
+use super::{
+    keys,
+    messages::{KeyValue, Range, Ranged},
+};
 
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const PUT: &str = "/etcdserverpb.KV/Put";
@@ -76,6 +79,15 @@ impl Client {
     /// The cheapest read. A member answers it only once it has caught up with its leader.
     pub async fn probe(&self) -> Result<(), Status> {
         self.call(RANGE, Range::under(keys::NOTHING)).await
+    }
+
+    /// A revision, and what lay under each prefix then. A full etcd would refuse a transaction, even of reads.
+    pub async fn list(&self, prefixes: &[&str]) -> Result<(i64, Vec<Vec<KeyValue>>), Status> {
+        let first: Ranged = self.call(RANGE, Range::under(prefixes[0])).await?;
+        let revision = first.header.unwrap_or_default().revision;
+        let rest = prefixes[1..].iter().map(|prefix| self.call(RANGE, Range::under(prefix).at(revision)));
+        let rest: Vec<Ranged> = futures::future::try_join_all(rest).await?;
+        Ok((revision, [first.kvs].into_iter().chain(rest.into_iter().map(|list| list.kvs)).collect()))
     }
 
     pub async fn call<Q, A>(&self, method: &'static str, question: Q) -> Result<A, Status>

@@ -29,6 +29,9 @@ pub struct Range {
     key: Vec<u8>,
     #[prost(bytes, tag = "2")]
     range_end: Vec<u8>,
+    /// Zero is the latest.
+    #[prost(int64, tag = "4")]
+    revision: i64,
     #[prost(int32, tag = "5")]
     sort_order: i32,
     #[prost(int32, tag = "6")]
@@ -41,7 +44,11 @@ impl Range {
         const ASCENDING: i32 = 1;
         const BY_CREATION: i32 = 2;
         let (key, range_end) = bounds(prefix);
-        Self { key, range_end, sort_order: ASCENDING, sort_target: BY_CREATION }
+        Self { key, range_end, revision: 0, sort_order: ASCENDING, sort_target: BY_CREATION }
+    }
+
+    pub fn at(self, revision: i64) -> Self {
+        Self { revision, ..self }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
 const ELECTION: Duration = Duration::from_secs(1);
 /// A member with an old log can spoil election after election.
 const MOST_ELECTIONS: usize = 30;
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd's limit.
 const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
 /// Each lost race is another's start or cancellation that went through.
@@ -176,10 +176,7 @@ impl Etcd {
 
 /// What lies under each prefix, at one moment.
 async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -> Result<[Vec<KeyValue>; N], Status> {
-    let lists = prefixes.map(|prefix| Step::from(Range::under(prefix)));
-    let done: TxnDone = client.call(TXN, Txn::always(lists.into())).await?;
-    let lists: Vec<_> = done.steps.into_iter().filter_map(|step| Some(step.ranged?.kvs)).collect();
-    lists.try_into().map_err(|_| Status::internal("a listing is incomplete"))
+    Ok(client.list(&prefixes).await?.1.try_into().expect("a list for each prefix"))
 }
 
 fn live(entries: &[KeyValue]) -> Rollouts {

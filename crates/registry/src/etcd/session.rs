@@ -37,6 +37,7 @@ pub struct Session<'a> {
     /// Our domain's members, the councils, the rollouts and, if we are on a council, its seats, by key.
     mirror: BTreeMap<Vec<u8>, KeyValue>,
     has_seat: bool,
+    has_warned: bool,
 }
 
 impl<'a> Session<'a> {
@@ -77,7 +78,16 @@ impl<'a> Session<'a> {
 
     fn new(client: &'a Client, me: &'a Peer, Leases { short: lease, long: long_lease }: Leases) -> Self {
         let entry = keys::put_member(me, lease);
-        Self { client, me, lease, long_lease, entry, mirror: BTreeMap::new(), has_seat: false }
+        Self {
+            client,
+            me,
+            lease,
+            long_lease,
+            entry,
+            mirror: BTreeMap::new(),
+            has_seat: false,
+            has_warned: false,
+        }
     }
 
     /// Joins and lists in one transaction, in which the first member of a domain also takes its seat and
@@ -95,22 +105,41 @@ impl<'a> Session<'a> {
             then: [&join, &[seat, chair][..], &lists].concat(),
             otherwise: [&join[..], &lists].concat(),
         };
-        let (done, refusal): (TxnDone, _) = match self.client.call(TXN, txn).await {
-            // A full etcd still answers reads and renewals, so an entry that we have can be kept.
-            Err(full) if full.code() == Code::ResourceExhausted => {
-                (self.client.call(TXN, Txn::always(lists)).await?, Some(full))
-            }
-            outcome => (outcome?, None),
+        let done: TxnDone = match self.client.call(TXN, txn).await {
+            Err(full) if full.code() == Code::ResourceExhausted => return self.carry_on(full).await,
+            outcome => outcome?,
         };
-        self.has_seat = done.succeeded && refusal.is_none();
-        self.mirror.clear();
-        done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.copy(list.kvs));
-        if self.mirror.contains_key(keys::put_namesake(self.me, self.lease).key.as_bytes()) {
-            self.entry = keys::put_namesake(self.me, self.lease);
+        self.has_seat = done.succeeded;
+        self.start_mirror(done.steps.into_iter().filter_map(|step| Some(step.ranged?.kvs)).collect());
+        Ok(done.header.unwrap_or_default().revision)
+    }
+
+    /// A full etcd still answers reads and renewals, so an entry that we have can be kept.
+    async fn carry_on(&mut self, full: Status) -> Result<i64, Status> {
+        let prefixes: Vec<_> = self.prefixes().collect();
+        let (revision, lists) =
+            self.client.list(&Vec::from_iter(prefixes.iter().map(String::as_str))).await?;
+        self.has_seat = false;
+        self.start_mirror(lists);
+        if self.own_entry().is_none_or(|entry| entry.lease != self.lease) {
+            return Err(full);
         }
-        match refusal {
-            Some(full) if self.own_entry().is_none_or(|entry| entry.lease != self.lease) => Err(full),
-            _ => Ok(done.header.unwrap_or_default().revision),
+        self.warn_of_fullness();
+        Ok(revision)
+    }
+
+    fn start_mirror(&mut self, lists: Vec<Vec<KeyValue>>) {
+        self.mirror.clear();
+        self.copy(lists.concat());
+        let namesake = keys::put_namesake(self.me, self.lease);
+        if self.mirror.contains_key(namesake.key.as_bytes()) {
+            self.entry = namesake;
+        }
+    }
+
+    fn warn_of_fullness(&mut self) {
+        if !std::mem::replace(&mut self.has_warned, true) {
+            tracing::error!("etcd is full: no agent can join, and no rollout start, until it is compacted");
         }
     }
 
@@ -200,9 +229,12 @@ impl<'a> Session<'a> {
     }
 
     /// A full etcd refuses an office. That is not worth our membership.
-    async fn try_for(&self, office: Txn) -> Result<TxnDone, Status> {
+    async fn try_for(&mut self, office: Txn) -> Result<TxnDone, Status> {
         match self.client.call(TXN, office).await {
-            Err(status) if status.code() == Code::ResourceExhausted => Ok(TxnDone::default()),
+            Err(status) if status.code() == Code::ResourceExhausted => {
+                self.warn_of_fullness();
+                Ok(TxnDone::default())
+            }
             outcome => outcome,
         }
     }

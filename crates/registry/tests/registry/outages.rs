@@ -74,6 +74,20 @@ async fn an_agent_whose_entry_is_deleted_joins_again_at_the_back() {
 }
 
 #[tokio::test]
+async fn an_etcd_that_is_past_its_quota_keeps_its_members_and_lets_rollouts_be_cancelled() {
+    let mut etcd = Etcd::start().await;
+    let a1 = join(&backend([&etcd]), "a1").await;
+    put(&a1, "m", &json!(1)).await;
+    etcd.kill();
+    until("the loss of etcd", || !a1.is_connected()).await;
+    etcd.spawn("http", &["--quota-backend-bytes=1".into()]);
+    until("its return", || a1.is_connected()).await;
+    let roster = a1.roster().await.unwrap();
+    assert!(roster.registered == [peer("a1")] && roster.alarm.is_some(), "{roster:?}");
+    assert_eq!(a1.cancel_rollouts(&|_| true).await.unwrap(), 1);
+}
+
+#[tokio::test]
 async fn a_silent_etcd_is_noticed() {
     let etcd = Etcd::start().await;
     let backend = backend([&etcd]);

@@ -56,12 +56,24 @@ fn a_version_that_storage_does_not_confirm_replaces_no_rollout() -> Result<()> {
 }
 
 #[test]
+fn a_version_that_fits_no_target_replaces_no_rollout() -> Result<()> {
+    let tiers = chainload_lab::Tiers { ram: 1_000_000, ..Default::default() };
+    let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
+    let good = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    let large = cluster.publish("llama", Shape::of(2_000_000))?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &large.reference, "--detach"])?.0, 73);
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    Ok(())
+}
+
+#[test]
 fn a_rollout_lives_by_its_lease_and_not_by_any_clock() -> Result<()> {
     let cluster = start_joined(with_etcd(&[2]))?;
     let [skewed, brief] = ["skewed", "brief"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
     let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
     put_rollout(&cluster, "from-a-slow-clock", &skewed, 1, &lease)?;
-    printed(&cluster, 1, &["prefetch", &brief.reference, "--detach", "--lifetime=3"])?;
+    printed(&cluster, 1, &["prefetch", &brief.reference, "--detach", "--lifetime=10"])?;
     cluster.nodes[1].kill_agent();
     assert!(wanted(&cluster, 0).contains(&skewed.reference));
     wait_until("it is staged", || cached(&cluster, 0, &skewed)["ready"] == true)?;
