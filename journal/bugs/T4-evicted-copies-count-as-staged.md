@@ -1,0 +1,10 @@
+# T4. `prefetch` and `status` counted copies that had been evicted
+Status: fixed
+
+**How it showed.** A node staged a version and lost it to another load. `prefetch` said "2 of 2", and `ls --fleet` "1 of 2".
+**Cause.** A node remembered `Staged` for ever.
+**Fix.** Each status asks the cache. A copy that is no longer whole in the tier that was asked for is reported as failed: "staged, but has
+been evicted since". One that has moved up from RAM to the accelerator still counts.
+**Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_copy_that_has_been_evicted_is_not_counted_as_staged`, which fails without the
+fix.
+**Cost.** A status lists the cache's versions once, while a rollout concerns the node.

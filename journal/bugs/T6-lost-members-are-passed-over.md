@@ -1,0 +1,14 @@
+# T6. A full etcd dropped whole racks, and `evict --fleet` exited with 0 after any loss of members that spared the asker
+Status: fixed
+
+**How it showed.** With the NOSPACE alarm raised, a rack lost a member every 10 s. `evict --fleet` then reached one node of eight, and
+`doctor` said "ok".
+**Cause.** A refused seat or chair ended the session, and renewals began only after a write. And the fleet was whoever held a 10 s lease.
+**Fix.** A refused office is logged and tried again later, and a session can resume with reads alone. The alarm is a doubt for every fleet
+command, and fails `doctor`. Each agent is also on a roster until it stops, with a mark under a 10 minute lease. A lapsed agent is still
+called. If it is silent, it fails the command while its mark lasts, and is struck off after that.
+**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::a_full_etcd_drops_nobody_and_is_reported`,
+`crates/cli/tests/cluster/registry/lost_members.rs::a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does_not`,
+which fail without the fix.
+**Cost.** For each agent, two more keys, one more lease, and one more renewal a minute. A listing reads three keys for each agent, not one.
+A machine that dies fails fleet commands for 10 minutes. An agent that cannot reach etcd takes up to 3 s to stop, not 1.
