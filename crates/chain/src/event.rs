@@ -51,6 +51,8 @@ pub enum Event {
     LendingFailed(Failure),
     /// We are about to read this chunk from storage for another node. One that wants the version must refuse instead.
     Lent(ChunkId),
+    /// Storage has refused that read, and sent none of it.
+    NotLent(ChunkId),
 }
 
 /// Who is registered, most senior first. It may be stale, and nodes may disagree.

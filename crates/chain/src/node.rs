@@ -13,6 +13,10 @@ use crate::{
     timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY},
 };
 
+/// A node's parts talk to each other with no time passing, so whatever sets them going in circles would stop the agent.
+/// The longest honest exchange, a lone node's start, takes about twenty rounds. Any more wait for the next event.
+const MAX_ROUNDS: u32 = 100;
+
 pub struct Node {
     config: Config,
     lines: Lines,
@@ -22,6 +26,8 @@ pub struct Node {
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
     due: Due,
+    /// Since the last event.
+    rounds: u32,
     /// After a pause we stand aside, or a node that keeps stopping would be elected whenever it woke.
     aside_until: Time,
 }
@@ -53,6 +59,7 @@ impl Node {
             domain: None,
             fleet: None,
             due: Due::default(),
+            rounds: 0,
             aside_until: Time::ZERO,
         }
     }
@@ -65,21 +72,28 @@ impl Node {
 
     pub fn handle(&mut self, now: Time, event: Event) {
         self.advance(now);
+        self.rounds = 0;
         self.dispatch(event);
     }
 
     /// Call until it returns `None` after each event, or after each batch of them.
     pub fn poll_action(&mut self) -> Option<Action> {
-        while self.lines.actions.is_empty() {
+        while self.lines.actions.is_empty() && self.rounds < MAX_ROUNDS {
             while let Some(event) = self.lines.inbox.pop_front() {
                 self.dispatch(event);
             }
             if !(self.due.member || self.due.planners) {
                 break;
             }
+            self.rounds += 1;
             self.act();
         }
         self.lines.actions.pop_front()
+    }
+
+    /// Whether the last event set off more work than any honest one does.
+    pub fn is_spinning(&self) -> bool {
+        self.rounds == MAX_ROUNDS
     }
 
     /// Nothing is going on, and the node may be dropped.
@@ -219,6 +233,10 @@ impl Node {
         if let Some(directory) = directory.filter(|_| due.planners) {
             let members = if is_alone[0] { &[] } else { &directory.members[..] };
             let seats = if is_alone[1] { &[] } else { &directory.seats[..] };
+            let rosters = self.domain.iter_mut().map(|p| &mut p.roster);
+            for roster in rosters.chain(self.fleet.iter_mut().map(|p| &mut p.roster)) {
+                roster.true_count = self.member.chunk_count();
+            }
             self.domain.take_if(|planner| !planner.poll(due.tick, members, directory, lines));
             self.fleet.take_if(|planner| !planner.poll(due.tick, self.config.budget, seats, lines));
         }
@@ -258,6 +276,7 @@ impl Node {
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }
             Event::Lent(chunk) => self.member.spend(chunk, lines),
+            Event::NotLent(chunk) => self.member.handle_refused(chunk),
             Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
             Event::ManifestFailed(source, failure) => {
                 self.member.handle_manifest_failed(source, failure, lines)

@@ -46,7 +46,7 @@ use crate::{
         precheck::{self, Precheck},
     },
     peers::{allowance::Allowances, protocol::MAX_MESSAGE_BYTES, server},
-    session::{Handle, departure::Departure, input::Input},
+    session::{Handle, departure::Departure, hearing::Debts, input::Input},
     stats::{counters::Counters, traffic::Link, trouble::Troubles},
 };
 
@@ -110,6 +110,7 @@ struct Shared {
     sender: Sender,
     background: Arc<Background>,
     allowances: Allowances,
+    debts: Debts,
     lending_bytes: Semaphore,
     precheck: Precheck,
     counters: Arc<Counters>,
@@ -146,6 +147,7 @@ impl Relay {
             sessions: Mutex::default(),
             in_order: Mutex::default(),
             allowances: Allowances::default(),
+            debts: Debts::default(),
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
             precheck: Precheck::new(),
             counters,

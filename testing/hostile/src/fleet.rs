@@ -10,8 +10,8 @@ use std::{
 };
 
 use chainload_chain::{
-    Action, Addr, Budget, Config, ConnId, Directory, Event, Inventory, Message, Node, Outcome, Source, Time,
-    Want,
+    Action, Addr, Budget, Command, Config, ConnId, Directory, Event, FollowerState, Inventory, Level,
+    Message, Node, Outcome, Source, Time, Want,
 };
 use chainload_model::{ChunkId, Manifest};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ const LATE: Scene = Scene { loaders: 1, lenders_deliver: false, middle_tick: 100
 const NODES: usize = 6;
 /// Long enough for an honest load, and for the timers that a forgery sets off.
 const TICKS: u8 = 120;
+/// It comes before every node, so a planner takes its word first.
+const FORGER: Addr = Addr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::UNSPECIFIED), 0);
 const MAX_FORGERIES: usize = 16;
 const MAX_ACTIONS_AT_ONCE: usize = 10_000;
 
@@ -67,7 +69,7 @@ struct Fleet {
 }
 
 fn addr(node: usize) -> Addr {
-    ([0, 0, 0, node as u8], 0).into()
+    ([0, 0, 0, node as u8], 1).into()
 }
 
 fn node_at(place: Addr) -> Option<usize> {
@@ -154,7 +156,9 @@ impl Fleet {
         }
         self.nodes[node].0.handle(self.now, event);
         for _ in 0..MAX_ACTIONS_AT_ONCE {
-            let Some(action) = self.nodes[node].0.poll_action() else { return };
+            let Some(action) = self.nodes[node].0.poll_action() else {
+                return assert!(!self.nodes[node].0.is_spinning(), "node {node} talks to itself without end");
+            };
             self.carry_out(node, action);
         }
         panic!("node {node} does not stop acting");
@@ -260,7 +264,31 @@ impl Scene {
     }
 
     fn forgeries(self) -> impl Iterator<Item = Forgery> {
-        self.honest_forgeries().into_iter().chain(self.blank_forgeries()).chain(self.complaints())
+        self.honest_forgeries()
+            .into_iter()
+            .chain(self.blank_forgeries())
+            .chain(self.complaints())
+            .chain(self.exaggerations())
+    }
+
+    /// Blind mutation seldom finds a number that is wrong in just the right way, and those have set planners spinning.
+    fn exaggerations(self) -> impl Iterator<Item = Forgery> {
+        let count = sample::manifest().chunk_count();
+        let join = |level, count| {
+            let state =
+                FollowerState { want: Want::Manifest, chunk_count: Some(count), ..Default::default() };
+            let (follower, (have, permit, spent)) = (FORGER, Default::default());
+            Message::Join { level, follower, state: state.into(), have, permit, spent }
+        };
+        let joins = [Level::Domain, Level::Fleet]
+            .into_iter()
+            .flat_map(move |level| [1, count + 1, count * 1000].map(|count| join(level, count)))
+            .map(|message| (None, message));
+        let revokes = (0..4).map(|line| (Some(line), Message::Command(Command::Revoke(u32::MAX))));
+        joins.chain(revokes).flat_map(move |(line, message)| {
+            let forge = |(tick, node)| Forgery { tick, node, line, message: Some(message.clone()) };
+            [(1, 0), (self.middle_tick, 0), (self.middle_tick, 3)].map(forge)
+        })
     }
 
     /// These links never queue. So here are the honest stats again, as from a node that another keeps waiting.

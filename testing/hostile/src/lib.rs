@@ -3,6 +3,8 @@
 //! `scripts/fuzz` drives these targets by coverage, and `tests/quick.rs` by blind mutation. Seeds
 //! come from the real encoders, so they follow any change of format.
 
+#[cfg(test)]
+mod bounds;
 mod codec;
 mod decoders;
 mod fleet;

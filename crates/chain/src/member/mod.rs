@@ -36,6 +36,8 @@ pub struct Member {
     traffic: Traffic,
     /// What this agent has ever read from storage, for itself or for others.
     spent: ChunkSet,
+    /// Those of them that storage refused.
+    unread: ChunkSet,
     load: Option<Load>,
     uploader: Uploader,
     plan: Plan,
@@ -87,11 +89,22 @@ impl Member {
 
     /// The chunk was read from storage here.
     pub fn spend(&mut self, chunk: ChunkId, lines: &mut Lines) {
-        if self.spent.insert(chunk) {
+        if self.spent.insert(chunk) | self.unread.remove(chunk) {
             self.follower.news.spent.insert(chunk);
+            self.follower.news.unread.remove(chunk);
         } else {
             lines.note(Note::Reread { chunks: 1 });
         }
+    }
+
+    /// It stays spent, which is the safe side for promise 5. But the next read of it is not reported as a second one.
+    pub fn handle_refused(&mut self, chunk: ChunkId) {
+        self.unread.insert(chunk);
+        self.follower.news.unread.insert(chunk);
+    }
+
+    pub fn chunk_count(&self) -> Option<u32> {
+        self.load.as_ref().map(|load| load.needs.manifest.chunk_count())
     }
 
     pub fn handle_inventory(&mut self, inventory: Inventory, lines: &mut Lines) {
@@ -279,6 +292,7 @@ impl Member {
                 // To leave unbidden would look like a death, and our chunks would be written off.
                 self.is_enlisted = true;
                 self.follower.join(self.state(lines), [have, permit, self.spent.clone()], lines);
+                self.follower.news.unread = self.unread.clone();
             }
         } else {
             self.follower.leave(lines);

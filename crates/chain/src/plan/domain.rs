@@ -30,8 +30,8 @@ pub struct DomainPlanner {
     /// What the fleet planner believes that we may read, and that we hold.
     fleet_grant: ChunkSet,
     fleet_credit: ChunkSet,
-    /// The fleet planner's, which we have yet to answer.
-    censuses: Vec<ChunkSet>,
+    /// How many of the fleet planner's we have yet to answer, and about what.
+    censuses: (u32, ChunkSet),
     /// Chunks that a thief in another domain is waiting for, and until when.
     owed: Option<(u32, Time)>,
     /// Where to get the manifest, and how many members to send there.
@@ -127,7 +127,7 @@ impl DomainPlanner {
         let is_ready = self.roster.roll_call.is_over() || lines.waited(self.born) > patience;
         if is_ready && self.is_sought && self.follower.poll_election(directory, lines) {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
-            self.censuses.clear();
+            self.censuses = Default::default();
             self.follower.join(
                 self.state(directory, lines),
                 [self.fleet_credit.clone(), self.fleet_grant.clone(), ChunkSet::default()],
@@ -182,12 +182,14 @@ impl DomainPlanner {
                 let short = count - self.roster.grants.pool.take_last(count as usize).len() as u32;
                 if let Some((head, command)) = self.roster.grants.reclaim(short, lines.now) {
                     self.roster.command(head, command, lines);
-                    self.owed = Some((short, lines.now + BEAT));
+                    let most = self.roster.grants.granted().len() as u32;
+                    self.owed = Some((short.min(most), lines.now + BEAT));
                 }
             }
             Command::Census(chunks) => {
                 self.roster.lost.add_all(&chunks);
-                self.censuses.push(chunks);
+                self.censuses.0 = self.censuses.0.saturating_add(1);
+                self.censuses.1.add_all(&chunks);
             }
             Command::Dismiss => {
                 self.follower.leave(lines);
@@ -255,12 +257,10 @@ impl DomainPlanner {
             let unreported = lost.common(&self.fleet_grant).without(&self.outstanding());
             self.fleet_grant.remove_all(&unreported);
             self.credit(unreported);
-        } else if !self.censuses.is_empty() && !self.roster.awaits_census() && self.roster.roll_call.is_over()
-        {
-            for chunks in mem::take(&mut self.censuses) {
-                self.credit(chunks.common(&self.roster.held));
-                self.follower.news.answers += 1;
-            }
+        } else if self.censuses.0 > 0 && !self.roster.awaits_census() && self.roster.roll_call.is_over() {
+            let (count, chunks) = mem::take(&mut self.censuses);
+            self.credit(chunks.common(&self.roster.held));
+            self.follower.news.answers = self.follower.news.answers.saturating_add(count);
         }
     }
 
@@ -322,6 +322,10 @@ impl DomainPlanner {
         self.credit(gained);
         if !self.fleet_grant.is_empty() {
             let returned = self.fleet_grant.without(&self.outstanding());
+            // Asking again at once would get us the same chunks, round and round.
+            if !returned.is_empty() && self.follower.news.ask > 0 {
+                (self.follower.news.ask, self.follower.has_asked, self.has_declined) = (0, false, true);
+            }
             self.fleet_grant.remove_all(&returned);
             self.follower.news.returned.add_all(&returned);
         }

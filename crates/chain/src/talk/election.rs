@@ -10,11 +10,13 @@ use std::collections::BTreeMap;
 use super::{ConnId, Level, Lines, Message, Role, Standing};
 use crate::{
     Addr, Time,
-    timing::{ANSWER, IDLE_BEAT, RETRY},
+    timing::{ANSWER, DEAD, IDLE_BEAT, PENALTY, RETRY},
 };
 
 /// If this many stand aside, the trouble is everyone's, and the first of them plans after all.
 const MAX_ASIDE: usize = 4;
+/// A planner that restarts or resigns hangs up once or twice. One that does so this often in a row will not have us.
+const MAX_HANG_UPS: u32 = 8;
 
 #[derive(Default)]
 pub struct Election {
@@ -23,6 +25,8 @@ pub struct Election {
     /// A planner that knows us for its junior, though we do not know it.
     stranger: Option<Addr>,
     widened: Time,
+    /// How often each has answered and soon hung up, with no command in between, and when we last knocked.
+    hang_ups: BTreeMap<Addr, (u32, Time)>,
 }
 
 #[derive(Default)]
@@ -42,9 +46,12 @@ impl Election {
     }
 
     pub fn handle_message(&mut self, conn: ConnId, message: &Message) {
-        let Some(knock) = self.knocks.values_mut().find(|knock| knock.conn == Some(conn)) else { return };
+        let Some((addr, knock)) = self.knocks.iter_mut().find(|(_, knock)| knock.conn == Some(conn)) else {
+            return;
+        };
         match *message {
             Message::Present(standing) => knock.answer = Some(standing),
+            Message::Command(_) => _ = self.hang_ups.remove(addr),
             Message::Leave => knock.is_leaving = false,
             _ => {}
         }
@@ -60,17 +67,27 @@ impl Election {
         self.knocks.values_mut().for_each(|knock| knock.is_leaving |= knock.conn == Some(conn));
     }
 
-    /// One that had answered gets a fresh chance.
+    /// One that had answered gets a fresh chance, but only so many.
     pub fn handle_closed(&mut self, conn: ConnId) {
-        self.knocks
-            .retain(|_, knock| knock.conn.take_if(|line| *line == conn).is_none() || knock.answer.is_none());
+        let had_answered = |_: &Addr, knock: &mut Knock| {
+            knock.conn.take_if(|line| *line == conn).is_some() && knock.answer.is_some()
+        };
+        for (addr, knock) in self.knocks.extract_if(.., had_answered) {
+            self.hang_ups.retain(|_, (_, at)| knock.at < *at + PENALTY);
+            let (count, at) = self.hang_ups.entry(addr).or_default();
+            (*count, *at) = (if knock.at < *at + DEAD { *count + 1 } else { 1 }, knock.at);
+        }
         self.stranger.take_if(|stranger| !self.knocks.contains_key(stranger));
     }
 
     /// A summons is as good as an answer, so we keep its line unless we have a live one.
     pub fn handle_summon(&mut self, conn: ConnId, by: Addr, is_stranger: bool, lines: &mut Lines) {
         let has_line = self.knocks.get(&by).is_some_and(|knock| knock.live(lines).is_some());
-        if has_line || by == lines.me || (is_stranger && *self.stranger.get_or_insert(by) != by) {
+        if has_line
+            || by == lines.me
+            || self.shuns(by, lines)
+            || (is_stranger && *self.stranger.get_or_insert(by) != by)
+        {
             return lines.close(conn);
         }
         lines.set_role(conn, Role::Follower(self.level));
@@ -88,6 +105,9 @@ impl Election {
         // While nobody answers, knock on twice as many doors each time.
         let (mut doors, may_widen) = (self.knocks.len() + 1, lines.waited(self.widened) >= RETRY);
         for addr in candidates {
+            if self.shuns(addr, lines) {
+                continue;
+            }
             considered.push(addr);
             if !self.knocks.contains_key(&addr) {
                 if doors == 0 || (is_open && !may_widen && self.widened != lines.now) {
@@ -115,6 +135,11 @@ impl Election {
         let gone = self.knocks.extract_if(.., |&addr, _| on(addr));
         gone.filter_map(|(_, knock)| knock.conn).for_each(|conn| lines.close(conn));
         self.stranger.take_if(|stranger| on(*stranger));
+    }
+
+    fn shuns(&self, addr: Addr, lines: &Lines) -> bool {
+        let is_lately = |&(count, at): &(u32, Time)| count >= MAX_HANG_UPS && lines.now < at + PENALTY;
+        addr != lines.me && self.hang_ups.get(&addr).is_some_and(is_lately)
     }
 
     /// Knocks unless we are on the line, or have just been refused.

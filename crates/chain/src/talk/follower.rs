@@ -151,7 +151,11 @@ impl Follower {
         let Some((_, conn)) = self.planner else { return };
         let (news, beat) = (&self.news, lines.their_beat(conn));
         lines.set_beat(conn, beat);
-        let is_urgent = news.state.is_some() || news.ask > 0 || news.answers > 0 || !news.returned.is_empty();
+        let is_urgent = news.state.is_some()
+            || news.ask > 0
+            || news.answers > 0
+            || !news.returned.is_empty()
+            || !news.unread.is_empty();
         let is_due = self.reported + beat * 3 / 4 <= lines.now && *news != Report::default();
         if is_urgent || is_due {
             self.reported = lines.now;

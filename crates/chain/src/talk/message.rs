@@ -1,11 +1,12 @@
 //! Each connection is one conversation, named by its first message. State lasts as long as the
 //! connection, so a node that returns on an old address cannot be mistaken for its former self.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
+use super::bounds;
 use crate::{Addr, PeakRates, Source, Want, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
@@ -71,7 +72,7 @@ pub enum Message {
 
     /// From a domain planner, to the planner of a domain that feeds it.
     WatchExits,
-    Exits(Vec<Exit>),
+    Exits(#[serde(with = "bounds::addrs")] Vec<Exit>),
 
     /// From downstream. Sent again, it changes the feed.
     Subscribe {
@@ -80,7 +81,7 @@ pub enum Message {
         have: ChunkSet,
     },
     /// From downstream, to an upstream that is behind: what those ahead of it lack, most urgent first.
-    Hurry(Vec<Lack>),
+    Hurry(#[serde(with = "bounds::few")] Vec<Lack>),
     Offer(Offer),
 }
 
@@ -89,16 +90,16 @@ impl Message {
     pub fn claims(&self) -> (Vec<&ChunkSet>, Option<u32>) {
         let (mut sets, state) = match self {
             Self::Join { state, have, permit, spent, .. } => (vec![have, permit, spent], Some(&**state)),
-            Self::Report(it) => (vec![&it.gained, &it.lost, &it.returned, &it.spent], it.state.as_ref()),
+            Self::Report(it) => {
+                (vec![&it.gained, &it.lost, &it.returned, &it.spent, &it.unread], it.state.as_ref())
+            }
             Self::Hurry(lacks) => (lacks.iter().map(|lack| &lack.chunks).collect(), None),
             Self::Subscribe { have: chunks, .. }
             | Self::Offer(Offer { chunks, .. })
             | Self::Command(
-                Command::Grant(chunks)
-                | Command::Relieve(chunks)
-                | Command::Census(chunks)
-                | Command::Covered { chunks, .. },
+                Command::Grant(chunks) | Command::Relieve(chunks) | Command::Covered { chunks, .. },
             ) => (vec![chunks], None),
+            Self::Command(Command::Census(chunks)) => (vec![&**chunks], None),
             _ => (Vec::new(), None),
         };
         sets.extend(state.into_iter().flat_map(|it| [&it.restoring, &it.first, &it.trapped, &it.forgone]));
@@ -129,6 +130,7 @@ pub struct FollowerState {
     /// It has joined only because a planner of its own domain asked, and does not know of anyone who needs it.
     pub is_bystander: bool,
     /// The sites that a domain lies in, outermost first. Empty for a member.
+    #[serde(with = "bounds::site")]
     pub site: Vec<String>,
     /// When it began to load. `None` for one that only holds.
     pub since: Option<u64>,
@@ -143,8 +145,10 @@ pub struct FollowerState {
     /// Those of a domain's loaders that are slower than the rest.
     pub slow: u32,
     /// Idle nodes, which can read storage for others.
+    #[serde(with = "bounds::few")]
     pub lenders: Vec<Addr>,
     /// Members that a fleet planner may take for the domain's planner, though they are not.
+    #[serde(with = "bounds::addrs")]
     pub deposed: Vec<Addr>,
     /// It has been told that it may be reading storage for another domain, and is still idle.
     pub is_lending: bool,
@@ -152,6 +156,7 @@ pub struct FollowerState {
     pub storage_failures: u32,
     pub blame: Blame,
     /// Upstreams that stay unreachable or send garbage.
+    #[serde(with = "bounds::addrs")]
     pub accused: Vec<Addr>,
     /// It gets nothing from other domains.
     pub cut_off: bool,
@@ -187,6 +192,8 @@ pub struct Report {
     /// Chunks that a member has read from storage, for itself or for another. A domain names only
     /// those that it is declining for that reason.
     pub spent: ChunkSet,
+    /// Chunks that a member has called spent, here or before, and that storage then refused. A read of one is no second read.
+    pub unread: ChunkSet,
     /// It has now answered this many more censuses.
     pub answers: u32,
     /// It would like this many chunks to read from storage.
@@ -231,7 +238,8 @@ pub enum Command {
     /// Return up to this many granted chunks whose reads have not begun.
     Revoke(u32),
     /// These may be lost. Report at once any that you hold.
-    Census(ChunkSet),
+    /// Every follower gets the same, so they share one copy.
+    Census(Arc<ChunkSet>),
     /// Your lenders are wanted by another domain, which gets them once you have said so yourself. Or no longer.
     Lend(bool),
     /// Nobody wants this version any more.
@@ -256,6 +264,7 @@ pub enum Command {
 /// A member's place in its domain.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
+    #[serde(with = "bounds::addrs")]
     pub feeds: Vec<Feed>,
     pub permit: Permit,
 }
@@ -290,11 +299,14 @@ impl Feed {
 /// A domain's place in the fleet. Domains go by their planners' addresses.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Route {
+    #[serde(with = "bounds::addrs")]
     pub primaries: Vec<Addr>,
+    #[serde(with = "bounds::few")]
     pub standbys: Vec<Addr>,
     /// So many of the fleet's nodes are slow that every feed is used in full.
     pub is_meshed: bool,
     /// For each of those, how many sites a chunk enters on its way from there.
+    #[serde(with = "bounds::addrs")]
     pub crossings: BTreeMap<Addr, u8>,
     pub permit: Permit,
 }
@@ -304,6 +316,7 @@ pub struct Route {
 pub struct Permit {
     /// Loading nodes that may read storage themselves.
     pub heads: u32,
+    #[serde(with = "bounds::addrs")]
     pub lenders: Vec<Addr>,
     /// For each head and each lender.
     pub bytes_per_second: Option<u64>,

@@ -1,10 +1,12 @@
 //! Conversations between nodes: what they say, the lines they say it on, and finding a planner.
 
+mod bounds;
 mod election;
 mod follower;
 mod lines;
 mod message;
 
+pub use bounds::MAX_ADDRS;
 pub use follower::Follower;
 pub use lines::{ConnId, Lines, Role};
 pub use message::{

@@ -106,3 +106,23 @@ fn a_load_does_not_fail_on_an_error_from_before_it_was_asked_for() -> Result<()>
     fs::write(folder.join("w.bin"), bytes)?;
     cluster.load(0, &model)?.served().map(drop)
 }
+
+#[test]
+fn a_read_that_a_lender_was_refused_is_not_reported_as_a_second_read() -> Result<()> {
+    let (mut cluster, mirror) = (Cluster::without_agents(spec(&[2]))?, tempfile::tempdir()?);
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES / 2))?;
+    // The lender finds the version, and none of its files.
+    stale_mirror(&cluster, &model, mirror.path())?;
+    fs::remove_dir_all(mirror.path().join(&model.folder))?;
+    cluster.nodes[1].store_url = mirror.path().display().to_string();
+    cluster.start_agents(cluster.all())?;
+    wait_until("they have met", || {
+        printed(&cluster, 0, &["status"]).is_ok_and(|it| it.starts_with("2 nodes"))
+    })?;
+    cluster.load(0, &model)?.served()?;
+    crate::assert_read_once(&cluster, &model);
+    for node in &cluster.nodes {
+        assert!(!node.log().contains("from storage again"), "{}", node.log());
+    }
+    Ok(())
+}

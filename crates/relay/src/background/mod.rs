@@ -15,9 +15,13 @@ use chainload_chain::Node;
 use chainload_model::Digest;
 use chainload_wire::Connection;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use self::{foreground::Foreground, link_rate::LinkRate, schedule::Schedule};
+use self::{
+    foreground::Foreground,
+    link_rate::LinkRate,
+    schedule::{MAX_WAIT, Schedule},
+};
 use crate::{
     peers::socket_option,
     stats::counters::{Count, Counters, Supplier},
@@ -30,6 +34,8 @@ const LEASES_FRESH: Duration = Duration::from_millis(500);
 
 pub struct Background {
     state: Mutex<State>,
+    /// Our own fetches queue here, and book a turn only once it has come. So one that leaves costs the rest nothing.
+    fetch_queue: tokio::sync::Mutex<()>,
     cache: Cache,
     counters: Arc<Counters>,
 }
@@ -49,6 +55,20 @@ struct Direction {
     schedule: Schedule,
 }
 
+impl State {
+    fn book(&mut self, direction: fn(&mut Self) -> &mut Direction, len: u32, limit: f64) -> Instant {
+        // Either direction's measurement holds back both.
+        self.inward.rate.handle_held_back(len);
+        self.outward.rate.handle_held_back(len);
+        direction(self).schedule.book(len, limit.max(least_rate(len)), Instant::now())
+    }
+}
+
+/// No chunk is held to less.
+fn least_rate(len: u32) -> f64 {
+    f64::from(len) / MAX_WAIT.as_secs_f64()
+}
+
 /// While it lives, a reader waits for its version, and no node holds that back.
 pub struct Awaited {
     background: Arc<Background>,
@@ -63,7 +83,7 @@ impl Drop for Awaited {
 
 impl Background {
     pub fn new(cache: Cache, counters: Arc<Counters>) -> Self {
-        Self { state: Mutex::default(), cache, counters }
+        Self { state: Mutex::default(), fetch_queue: Default::default(), cache, counters }
     }
 
     pub fn awaited(self: &Arc<Self>, version: Digest) -> Awaited {
@@ -93,9 +113,26 @@ impl Background {
 
     /// Waits until we may ask for `len` more bytes of a version.
     pub async fn pace_fetch(&self, version: Digest, len: u32) {
-        if let Some(limit) = self.fetch_limit(version) {
-            let turn = self.state.lock().inward.schedule.book(len, limit, Instant::now());
+        let Some(limit) = self.fetch_limit(version) else { return };
+        let in_turn = async {
+            let _first = self.fetch_queue.lock().await;
+            let turn = self.state.lock().inward.schedule.next_turn(Instant::now());
             sleep_until(turn).await;
+            self.state.lock().book(|state| &mut state.inward, len, limit);
+        };
+        self.unless_awaited(version, in_turn).await;
+    }
+
+    /// Cuts a wait short once a reader wants the version.
+    async fn unless_awaited(&self, version: Digest, wait: impl Future<Output = ()>) {
+        let awaited = async {
+            while self.contains(version) {
+                sleep(Node::TICK).await;
+            }
+        };
+        tokio::select! {
+            () = wait => {}
+            () = awaited => {}
         }
     }
 
@@ -121,21 +158,22 @@ impl Pacer {
         &mut self,
         connection: &Connection,
         (version, len, is_background): (Digest, u32, bool),
-        background: &Background,
+        background: &Arc<Background>,
     ) -> io::Result<impl Future<Output = ()> + use<>> {
         let now = Instant::now();
         if !is_background {
             background.state.lock().foreground.handle_request(version, now);
         }
-        let limit = is_background.then(|| background.limit()).flatten();
+        let limit = is_background.then(|| background.fetch_limit(version)).flatten();
+        let limit = limit.map(|limit| limit.max(least_rate(len)));
         if std::mem::replace(&mut self.limit, limit) != limit {
             socket_option::set_pacing_rate(connection.tcp(), limit.map_or(u64::MAX, |limit| limit as u64))?;
         }
-        let turn = limit.map(|limit| background.state.lock().outward.schedule.book(len, limit, now));
+        let turn = limit.map(|limit| background.state.lock().book(|state| &mut state.outward, len, limit));
+        let background = background.clone();
         Ok(async move {
             if let Some(turn) = turn {
-                // The peer must hear from us before it takes us to have stalled.
-                sleep_until(turn.min(now + Node::STALL / 2)).await;
+                background.unless_awaited(version, sleep_until(turn)).await;
             }
         })
     }

@@ -9,12 +9,13 @@ use chainload_store::Location;
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::{
     Count, Shared,
     background::Pacer,
     coding::{self, Content, Decoder},
-    origin::storage::Attempt,
+    origin::{precheck::PATIENCE, storage::Attempt},
     peers::{
         alarm::Alarm,
         allowance::Use,
@@ -87,7 +88,7 @@ impl Lenders {
         };
         step(frame::write(&mut connection, &errand)).await?;
         loop {
-            match tokio::time::timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await?? {
+            match timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await?? {
                 Reply::StillReading => continue,
                 Reply::Read => receive(&mut connection, lender, job, false, shared).await?,
                 Reply::ReadCoded => receive(&mut connection, lender, job, true, shared).await?,
@@ -156,7 +157,6 @@ pub async fn lend(
     let mut read = std::pin::pin!(async {
         turn.await;
         let attempt = Attempt { version: model.digest, chunk: id, shared };
-        let failed = |error| attempt.failed(&error);
         let known = match folder.take().filter(|(known, _)| *known == model) {
             Some(known) => known,
             None => {
@@ -166,14 +166,24 @@ pub async fn lend(
         };
         let path = known.1.path_of(&file);
         let size = len.min(BUFFER_BYTES);
-        let room = (allowance.take(size).await, shared.lending_bytes.acquire_many(size).await);
+        // Frozen borrowers may hold all the room for minutes. Nothing has been read yet, so refusing costs no second read.
+        // At the borrower's own address it is usually held by its own errands, which are worth a longer wait.
+        let own = timeout(Node::PROOF, allowance.take(size)).await.map_err(|_| None)?;
+        let room = (own, timeout(PATIENCE, shared.lending_bytes.acquire_many(size)).await.map_err(|_| None)?);
         if session::is_loading(shared, model.digest) {
             return Err(None);
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));
         let (model, mut place) = known;
-        let chunk = match shared.store.read(&path, offset, len).await.map(|it| VerifiedChunk::check(it, hash))
-        {
+        let read = shared.store.read(&path, offset, len).await;
+        let is_refused = read.is_err();
+        let failed = |error| {
+            if is_refused {
+                session::send(shared, attempt.version, Input::Event(Event::NotLent(id)));
+            }
+            attempt.failed(&error)
+        };
+        let chunk = match read.map(|it| VerifiedChunk::check(it, hash)) {
             Ok(Ok(chunk)) => chunk,
             Err(error) if !error.is_permanent() => return Err(failed(error)),
             bad => {
@@ -191,7 +201,7 @@ pub async fn lend(
         Ok((chunk, room))
     });
     loop {
-        let reply = match tokio::time::timeout(STILL_READING, &mut read).await {
+        let reply = match timeout(STILL_READING, &mut read).await {
             Ok(Ok((chunk, _room))) => {
                 shared.link.serve(model.digest, by, len);
                 frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;

@@ -33,8 +33,10 @@ pub const MAX_DISK_BYTES: u32 = Manifest::MAX_CHUNK_BYTES;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Use {
-    /// Those that it has opened. One more is closed.
+    /// Those that it has opened, and those that we have for versions that it has brought up. One more is closed.
     Connections,
+    /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
+    UnsentBytes,
     /// Those that it has started, for versions that we do not have. A call that would start one more is closed.
     Sessions,
     /// The sizes that its connections have claimed for versions, where no manifest of ours agrees. One that claims more is closed.
@@ -86,7 +88,7 @@ impl Use {
             Self::Threads => one_in(32, 256),
             Self::Questions => one_in(256, 64),
             Self::Manifests => 64,
-            Self::MessageBytes => 2 * MAX_MESSAGE_BYTES,
+            Self::MessageBytes | Self::UnsentBytes => 2 * MAX_MESSAGE_BYTES,
             Self::Decodings => 1,
             Self::LentBytes => lending::BUFFER_BYTES as usize,
             Self::DiskBytes => MAX_DISK_BYTES as usize,
@@ -97,15 +99,18 @@ impl Use {
 
 impl Allowances {
     pub fn of(&self, connection: &Connection, what: Use) -> io::Result<Allowance> {
-        let key = (connection.tcp().peer_addr()?.ip(), what);
+        Ok(self.at(connection.tcp().peer_addr()?.ip(), what))
+    }
+
+    pub fn at(&self, peer: IpAddr, what: Use) -> Allowance {
         let mut all = self.0.lock();
         if all.len() == all.capacity() {
             all.retain(|_, allowance| allowance.strong_count() > 0);
         }
-        let entry = all.entry(key).or_default();
+        let entry = all.entry((peer, what)).or_default();
         let allowance = entry.upgrade().unwrap_or_else(|| Semaphore::new(what.limit()).into());
         *entry = Arc::downgrade(&allowance);
-        Ok(Allowance(allowance))
+        Allowance(allowance)
     }
 
     pub fn messages(&self, connection: &Connection) -> io::Result<Messages> {
@@ -117,6 +122,18 @@ impl Allowances {
 }
 
 impl Allowance {
+    /// One that no peer shares.
+    pub fn private(what: Use) -> Self {
+        Self(Semaphore::new(what.limit()).into())
+    }
+
+    /// As much of what `amount` returns as is left. It is not called if nothing is.
+    pub fn try_take_up_to(&self, amount: impl FnOnce() -> usize) -> io::Result<Share> {
+        let mut share = self.try_one()?;
+        share.merge(self.try_take(amount().min(self.0.available_permits()) as u32)?);
+        Ok(share)
+    }
+
     pub fn try_one(&self) -> io::Result<Share> {
         self.try_take(1)
     }
@@ -132,16 +149,14 @@ impl Allowance {
 }
 
 impl Messages {
-    /// Reads one, once there is room for it. It is decoded only if its bytes pass `check`.
+    /// Reads one, once there is room for it.
     pub async fn read<T: DeserializeOwned>(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
-        check: fn(&[u8]) -> io::Result<()>,
     ) -> io::Result<(T, Share)> {
         let len = frame::read_len(stream, MAX_MESSAGE_BYTES).await?;
         let room = self.bytes.take(len.max(MIN_MESSAGE_BYTES) as u32).await;
         let body = frame::read_body(stream, len).await?;
-        check(&body)?;
         if len <= QUICK_MESSAGE_BYTES {
             return Ok((frame::decode(&body)?, room));
         }

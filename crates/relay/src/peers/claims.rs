@@ -1,7 +1,7 @@
 //! A few bytes can name millions of chunks, and a planner works on each. So what a peer says of chunks
 //! counts against its allowances, unless we have the manifest and they are in it.
 
-use std::{io, sync::LazyLock, time::Duration};
+use std::{io, time::Duration};
 
 use chainload_chain::Message;
 use chainload_model::Digest;
@@ -14,23 +14,6 @@ use crate::{
 
 /// So few cost little more than the message that names them.
 const FEW_CHUNKS: u64 = 4096;
-/// A node sends 13 at most.
-const MAX_LACKS: usize = 64;
-
-/// Seven bytes can decode to a set of 4 KiB, and a `Hurry` is a list of sets. So its length is read first.
-pub fn has_few_sets(message: &[u8]) -> io::Result<()> {
-    fn kind_and_len(message: &[u8]) -> Option<(u32, usize)> {
-        postcard::from_bytes(message).ok()
-    }
-    static HURRY: LazyLock<Option<(u32, usize)>> =
-        LazyLock::new(|| kind_and_len(&postcard::to_stdvec(&Message::Hurry(Vec::new())).ok()?));
-    match kind_and_len(message).zip(*HURRY) {
-        Some(((kind, len), (hurry, _))) if kind == hurry && len > MAX_LACKS => {
-            Err(io::ErrorKind::InvalidData.into())
-        }
-        _ => Ok(()),
-    }
-}
 
 /// Those of one control connection.
 pub struct Claims<'a> {

@@ -165,8 +165,14 @@ async fn stream(
     };
     let receive = async {
         let mut best_speed = 0.0f64;
-        while let Some((mut job, takes_coding, asked_at)) = tokio::time::timeout(IDLE, awaited.recv()).await?
-        {
+        loop {
+            let (mut job, takes_coding, asked_at) = match tokio::time::timeout(IDLE, awaited.recv()).await {
+                Ok(Some(next)) => next,
+                Ok(None) => return Ok(()),
+                // A fetch is waiting for its turn.
+                Err(_) if queue.bytes.load(Relaxed) > 0 => continue,
+                Err(idle) => return Err(idle.into()),
+            };
             decoder.expect(job.chunk.len, takes_coding);
             let received = job.receive(&mut reader, &mut decoder).await;
             shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
@@ -183,7 +189,6 @@ async fn stream(
                 tokio::task::yield_now().await;
             }
         }
-        Ok(())
     };
     tokio::select! {
         result = ask => result,

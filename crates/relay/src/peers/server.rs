@@ -36,8 +36,7 @@ pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
 
 async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
     let open = shared.allowances.of(&connection, Use::Connections)?.try_one()?;
-    let (hello, room) =
-        step(shared.allowances.messages(&connection)?.read(&mut connection, |_| Ok(()))).await?;
+    let (hello, room) = step(shared.allowances.messages(&connection)?.read(&mut connection)).await?;
     // Only a question may be of any length.
     let _room = matches!(hello, Hello::Ask(_)).then_some(room);
     match hello {

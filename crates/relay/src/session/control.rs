@@ -1,9 +1,9 @@
 //! One conversation between state machines, on a connection of its own so that it never waits
 //! behind chunks.
 
-use std::{future::Future, io, sync::Arc, time::Duration};
+use std::{future::Future, io, net::IpAddr, sync::Arc, time::Duration};
 
-use chainload_chain::{ConnId, Event, Message};
+use chainload_chain::{ConnId, Message};
 use chainload_model::Digest;
 use chainload_wire::{Connection, frame};
 use tokio::{
@@ -15,10 +15,13 @@ use tokio_util::io::InspectReader;
 use crate::{
     Count, Shared,
     peers::{
-        allowance::Share,
-        claims::{Claims, has_few_sets},
+        allowance::{Allowance, Share, Use},
+        claims::Claims,
     },
-    session::input::{Backlog, Inbox, Input},
+    session::{
+        hearing::Heard,
+        input::{Backlog, Inbox, Input},
+    },
 };
 
 /// How long last words have to get through.
@@ -27,11 +30,17 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// look again after a pause. That allows a peer 200,000 a second, where a whole load takes thousands.
 pub const MAX_BACKLOG: usize = 1024;
 const PAUSE: Duration = Duration::from_millis(5);
+/// What a queued message takes besides its own bytes.
+const OVERHEAD_BYTES: usize = 128;
+
+type Unsent = (Vec<u8>, Backlog, Share);
 
 /// Dropping it closes the connection. A peer that does not read is not heard either, so it earns no more
 /// answers, and the node hangs up on it as on any that is silent. That bounds the queue.
 pub struct Control {
-    outbox: mpsc::UnboundedSender<(Message, Backlog)>,
+    pub peer: IpAddr,
+    outbox: mpsc::UnboundedSender<Unsent>,
+    room: Allowance,
     backlog: Backlog,
     _open: oneshot::Sender<()>,
 }
@@ -39,15 +48,22 @@ pub struct Control {
 impl Control {
     pub fn start(
         (version, id): (Digest, ConnId),
+        peer: IpAddr,
         connect: impl Future<Output = io::Result<Connection>> + Send + 'static,
-        share: Option<Share>,
+        share: Share,
         inbox: Inbox,
         shared: Arc<Shared>,
     ) -> Self {
         let (outbox, queued) = mpsc::unbounded_channel();
         let (_open, closed) = oneshot::channel();
         let backlog = Backlog::default();
-        let control = Self { outbox, backlog: backlog.clone(), _open };
+        let control = Self {
+            peer,
+            outbox,
+            room: shared.allowances.at(peer, Use::UnsentBytes),
+            backlog: backlog.clone(),
+            _open,
+        };
         tokio::spawn(async move {
             let _share = share;
             let farewell = async {
@@ -55,23 +71,30 @@ impl Control {
                 tokio::time::sleep(FAREWELL).await;
             };
             tokio::select! {
-                _ = async { converse((version, id), connect.await?, queued, &backlog, &inbox, &shared).await } => {}
+                _ = async { converse((version, id, peer), connect.await?, queued, &backlog, &inbox, &shared).await } => {}
                 () = farewell => {}
             }
-            _ = inbox.send(Input::Event(Event::Closed(id)));
+            _ = inbox.send(Input::Heard(Heard { conn: id, from: peer, message: None }));
         });
         control
     }
 
-    pub fn send(&self, message: Message) {
-        _ = self.outbox.send((message, self.backlog.clone()));
+    /// Fails if too much is unsent to the peer's address. The connection must then be closed.
+    pub fn send(&self, message: &Message) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        let room = self.room.try_take_up_to(|| {
+            frame::encode(message, &mut bytes);
+            bytes.len() + OVERHEAD_BYTES
+        })?;
+        _ = self.outbox.send((bytes, self.backlog.clone(), room));
+        Ok(())
     }
 }
 
 async fn converse(
-    (version, id): (Digest, ConnId),
+    (version, id, from): (Digest, ConnId, IpAddr),
     connection: Connection,
-    mut queued: mpsc::UnboundedReceiver<(Message, Backlog)>,
+    mut queued: mpsc::UnboundedReceiver<Unsent>,
     backlog: &Backlog,
     inbox: &Inbox,
     shared: &Shared,
@@ -81,25 +104,32 @@ async fn converse(
     let (reader, mut writer) = tokio::io::split(connection);
     // It owns the queue, so that a failed write clears the backlog.
     let speak = async move {
-        let (mut messages, mut bytes) = (Vec::new(), Vec::new());
+        let mut messages = Vec::new();
         while queued.recv_many(&mut messages, 64).await > 0 {
             shared.counters.add(Count::ControlMessages, messages.len() as u64);
-            messages.drain(..).for_each(|(message, _)| frame::encode(&message, &mut bytes));
+            let (mut bytes, mut rooms) = (Vec::new(), Vec::new());
+            for (message, _, room) in messages.drain(..) {
+                bytes.extend_from_slice(&message);
+                rooms.push(room);
+            }
             shared.counters.add(Count::ControlBytes, bytes.len() as u64);
             writer.write_all(&bytes).await?;
             writer.flush().await?;
-            bytes.clear();
         }
         writer.shutdown().await
     };
     let listen = async {
         let count = |bytes: &[u8]| _ = shared.counters.add(Count::ControlBytesReceived, bytes.len() as u64);
         let mut reader = BufReader::with_capacity(2048, InspectReader::new(reader, count));
-        while let Ok((message, _room)) = heard.read(&mut reader, has_few_sets).await
+        while let Ok((message, room)) = heard.read(&mut reader).await
             && claims.admit(&message).await.is_ok()
         {
             shared.counters.add(Count::ControlMessagesReceived, 1);
-            _ = inbox.send(Input::Heard { conn: id, message, _backlog: backlog.clone(), _room });
+            _ = inbox.send(Input::Heard(Heard {
+                conn: id,
+                from,
+                message: Some((message, backlog.clone(), room)),
+            }));
             while Arc::strong_count(backlog) >= MAX_BACKLOG {
                 tokio::time::sleep(PAUSE).await;
             }

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use chainload_cache::Fill;
-use chainload_chain::{ConnId, Event, Message, Source};
+use chainload_chain::{Event, Source};
 use chainload_model::{ChunkId, Manifest, ModelRef};
 use chainload_wire::Connection;
 use tokio::sync::mpsc;
 
-use crate::{RelayError, peers::allowance::Share, session::waiters::Reply};
+use crate::{
+    RelayError,
+    peers::allowance::Share,
+    session::{hearing::Heard, waiters::Reply},
+};
 
 /// Each queued message of a control connection has a clone, so its count is the backlog.
 pub type Backlog = Arc<()>;
@@ -17,12 +21,7 @@ pub type Inbox = mpsc::UnboundedSender<Input>;
 
 pub enum Input {
     Event(Event),
-    Heard {
-        conn: ConnId,
-        message: Message,
-        _backlog: Backlog,
-        _room: Share,
-    },
+    Heard(Heard),
     Accepted(Connection, Share),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),

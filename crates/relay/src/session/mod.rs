@@ -2,6 +2,7 @@
 
 pub mod control;
 pub mod departure;
+pub mod hearing;
 pub mod input;
 pub mod job;
 pub mod order;
@@ -10,7 +11,7 @@ mod waiters;
 use std::{
     collections::HashMap,
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Instant, SystemTime},
 };
@@ -28,7 +29,7 @@ use crate::{
     Count, RelayError, Shared, Supplier, TransferStatus,
     origin::{restorer::Restorer, storage::Origin},
     peers::{
-        allowance::{Share, Use},
+        allowance::{Allowance, Share, Use},
         call::Sign,
         manifests::fetch_manifest,
         pipe::Pipe,
@@ -36,6 +37,7 @@ use crate::{
     },
     session::{
         control::Control,
+        hearing::{Heard, Hearing, SLICE, Stopwatch},
         input::{Inbox, Input},
         job::Job,
         waiters::Waiters,
@@ -112,6 +114,9 @@ struct Session {
     /// From another node, and from our own storage.
     manifest_fetches: [Option<AbortHandle>; 2],
     controls: HashMap<ConnId, Control>,
+    hearing: Hearing,
+    /// For the connections that we open: this session's own, and that of the peer that first called.
+    calls: (Allowance, Option<Allowance>),
     pipes: HashMap<SocketAddr, Pipe>,
     /// Fetches in flight, as the meter was told of them: their lengths, and whether they cross the uplink.
     metered: HashMap<ChunkId, (u32, bool)>,
@@ -155,6 +160,8 @@ impl Session {
             restorer: None,
             manifest_fetches: Default::default(),
             controls: HashMap::new(),
+            hearing: Hearing::default(),
+            calls: (Allowance::private(Use::Connections), None),
             pipes: HashMap::new(),
             metered: HashMap::new(),
             status,
@@ -173,31 +180,52 @@ impl Session {
         self.handle_view(view.borrow_and_update().as_ref());
         self.restock();
         loop {
+            let mut is_tick = false;
             tokio::select! {
-                            _ = inputs.recv_many(&mut batch, 256) => {
-                                batch.drain(..).for_each(|input| self.handle_input(input));
-                            }
-                            Ok(()) = view.changed() => self.handle_view(view.borrow_and_update().as_ref()),
-                            lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
-                                self.restock();
-                            },
-                            _ = ticker.tick() => {
-                                let Shared { link, counters, .. } = &*self.shared;
-            self.tell(Event::Traffic(link.traffic(self.status.version, &self.node, counters)));
-                                self.tell(Event::Tick);
-                                ticks = (ticks + 1) % CHORE_TICKS;
-                                if ticks == 0 && !self.do_chores(&inputs) {
-                                    return;
-                                }
-                            }
-                        }
+                _ = inputs.recv_many(&mut batch, 256) => batch.drain(..).for_each(|input| self.handle_input(input)),
+                Ok(()) = view.changed() => self.handle_view(view.borrow_and_update().as_ref()),
+                lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
+                    self.restock();
+                },
+                _ = ticker.tick() => is_tick = true,
+                () = std::future::ready(()), if self.hearing.is_behind => {}
+            }
+            let (began, speakers) = (Instant::now(), self.hear());
+            let mut watch = Stopwatch::start();
+            if is_tick {
+                let Shared { link, counters, .. } = &*self.shared;
+                self.tell(Event::Traffic(link.traffic(self.status.version, &self.node, counters)));
+                self.tell(Event::Tick);
+                ticks = (ticks + 1) % CHORE_TICKS;
+                if ticks == 0 && !self.do_chores(&inputs) {
+                    return;
+                }
+            }
             if self.waiters.settle(self.manifest.as_ref()) {
                 self.restock();
             }
             while let Some(action) = self.node.poll_action() {
                 self.carry_out(action);
             }
+            // A message is paid for by its sender, with all that it sets off. A costly tick is by all who are on the line.
+            match watch.lap() {
+                work if !is_tick => self.shared.debts.charge(speakers.into_iter(), work),
+                work if work > SLICE => {
+                    self.shared.debts.charge(self.controls.values().map(|it| it.peer), work)
+                }
+                _ => {}
+            }
+            if began.elapsed() >= SLICE {
+                tokio::task::yield_now().await;
+            }
         }
+    }
+
+    fn hear(&mut self) -> Vec<IpAddr> {
+        self.hearing.take_turn(&self.shared.debts, |Heard { conn, message, .. }| {
+            let event = message.map_or(Event::Closed(conn), |(message, ..)| Event::Message(conn, message));
+            self.node.handle(self.began.elapsed(), event);
+        })
     }
 
     fn tell(&mut self, event: Event) {
@@ -217,7 +245,6 @@ impl Session {
                     Event::Fetched(Source::Peer(peer), chunk, Outcome::Corrupt) => {
                         self.shared.tell_of_rot(peer, self.status.version, chunk);
                     }
-                    Event::Closed(conn) if !self.controls.contains_key(&conn) => return,
                     _ => {}
                 }
                 // The cache may have found the chunk's file changed, and dropped it, before we heard that it had landed.
@@ -228,13 +255,16 @@ impl Session {
                     return;
                 }
             }
-            Input::Heard { conn, message, .. } => return self.tell(Event::Message(conn, message)),
+            Input::Heard(heard) => return self.hearing.push(heard),
             Input::Accepted(connection, share) => {
+                let Ok(peer) = connection.tcp().peer_addr().map(|addr| addr.ip()) else { return };
+                self.calls.1.get_or_insert_with(|| self.shared.allowances.at(peer, Use::Connections));
                 let conn = self.node.accept(self.began.elapsed());
                 let control = Control::start(
                     (self.status.version, conn),
+                    peer,
                     async { Ok(connection) },
-                    Some(share),
+                    share,
                     self.inbox.clone(),
                     self.shared.clone(),
                 );
@@ -324,6 +354,12 @@ impl Session {
         let (shared, inbox, version) = (self.shared.clone(), self.inbox.clone(), self.status.version);
         match action {
             Action::Open(conn, peer) => {
+                // Where nobody here wants the version, we call only because a peer has told us to.
+                let allowance =
+                    self.calls.1.as_ref().filter(|_| !self.status.loading).unwrap_or(&self.calls.0);
+                let Ok(share) = allowance.try_one() else {
+                    return self.hearing.push(Heard { conn, from: peer.ip(), message: None });
+                };
                 let tell = inbox.clone();
                 let tell = move |sign| {
                     _ = tell.send(Input::Event(match sign {
@@ -333,12 +369,14 @@ impl Session {
                 };
                 let connect =
                     async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
-                let control = Control::start((version, conn), connect, None, inbox, self.shared.clone());
+                let control =
+                    Control::start((version, conn), peer.ip(), connect, share, inbox, self.shared.clone());
                 self.controls.insert(conn, control);
             }
             Action::Send(conn, message) => {
-                if let Some(control) = self.controls.get(&conn) {
-                    control.send(message);
+                if self.controls.get(&conn).is_some_and(|control| control.send(&message).is_err()) {
+                    self.controls.remove(&conn);
+                    self.tell(Event::Closed(conn));
                 }
             }
             Action::Close(conn) => _ = self.controls.remove(&conn),

@@ -72,3 +72,19 @@ async fn a_serving_node_keeps_half_its_link_unless_a_reader_waits_here_or_downst
     fetch(&relay, version, false).await;
     assert_eq!(relay.background.fetch_limit(version), None);
 }
+
+#[tokio::test]
+async fn a_reader_ends_the_wait_of_every_fetch_that_is_held_back() {
+    let dir = TempDir::new().unwrap();
+    let ((relay, fill), next) = (holder(&dir).await, Digest::of(b"next"));
+    fill.tie_to_process(std::process::id()).unwrap();
+    tokio::time::pause();
+    let began = tokio::time::Instant::now();
+    let fetches = futures::future::join_all((0..50).map(|_| relay.background.pace_fetch(next, 500_000)));
+    let reader = async {
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        relay.background.awaited(next)
+    };
+    let _ended = tokio::join!(fetches, reader);
+    assert!((2500..2700).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
+}

@@ -1,4 +1,4 @@
-//! A lender whose stream stalls in the middle of a chunk.
+//! A lender whose stream stalls in the middle of a chunk, or that has no room.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,8 @@ use tokio::{io::AsyncWriteExt, sync::mpsc, time::timeout};
 use super::{listener, relay};
 use crate::{
     Hello,
-    origin::lending::{Lenders, Reply},
+    origin::lending::{BUFFER_BYTES, Lenders, Reply},
+    peers::allowance::Use,
     session::job::Job,
 };
 
@@ -67,4 +68,36 @@ async fn a_stalled_chunk_is_given_up_if_its_lender_is_frozen_or_never_goes_on() 
         }
     });
     assert_eq!(tokio::join!(frozen, only_takes_calls), (Outcome::Failed, Outcome::Failed));
+}
+
+#[tokio::test]
+async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
+    let (dir, store) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    std::fs::write(store.path().join("a"), b"lent").unwrap();
+    let relay = super::relay_with_store(dir.path(), store.path());
+    relay.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
+    let (files, hash) = (vec![FileEntry { path: "a".into(), size: 4 }], Digest::of(b"lent"));
+    let model = ModelRef { name: "m".into(), digest: Manifest::new(4, files, vec![hash]).unwrap().digest() };
+    let mut line = relay.call(relay.me, &Hello::Lend).await.unwrap();
+    let mut ask = async || {
+        frame::write(&mut line, &(&model, "a", 0u32, 0u64, 4u32, hash, false, false, relay.me))
+            .await
+            .unwrap();
+        for _ in 0..20 {
+            match frame::read(&mut line, 16).await.unwrap() {
+                Reply::StillReading => {}
+                last => return last,
+            }
+        }
+        panic!("it says for ever that it is reading");
+    };
+    let own = relay.allowances.at(relay.me.ip(), Use::LentBytes);
+    let all = relay.lending_bytes.acquire_many(2 * BUFFER_BYTES).await;
+    assert!(matches!(ask().await, Reply::Failed));
+    drop(all);
+    let all = own.take(BUFFER_BYTES).await;
+    assert!(matches!(ask().await, Reply::Failed));
+    drop(all);
+    // On a busy machine the store may be late.
+    timeout(Duration::from_secs(60), async { while !matches!(ask().await, Reply::Read) {} }).await.unwrap();
 }

@@ -20,6 +20,10 @@ fn listener() -> Listener {
 
 /// It has no view, so it answers and makes no plans.
 fn relay(dir: &Path) -> Arc<Shared> {
+    relay_with_store(dir, dir)
+}
+
+fn relay_with_store(dir: &Path, store: &Path) -> Arc<Shared> {
     let config = RelayConfig {
         max_send_rate: None,
         max_storage_rate: None,
@@ -31,6 +35,6 @@ fn relay(dir: &Path) -> Arc<Shared> {
     let ram = Some(TierConfig { dir: dir.into(), cap_bytes: 16 << 20 });
     let cache = Cache::open(Config { ram, ..Config::default() }).unwrap();
     let (listener, dialer) = (listener(), Dialer::new(Security::new(None, None).unwrap(), None));
-    let store = Store::open(dir.to_str().unwrap()).unwrap();
+    let store = Store::open(store.to_str().unwrap()).unwrap();
     Relay::start(listener.local_addr(), config, listener, dialer, cache, store, watch::channel(None).1).0
 }

@@ -1,6 +1,6 @@
 //! What fuzzing has found here, as typed messages. Saved bytes would mean something else whenever `Message` changed.
 
-use chainload_chain::{Command, FollowerState, Level, Report};
+use chainload_chain::Report;
 use chainload_model::ChunkSet;
 
 use super::*;
@@ -71,4 +71,31 @@ fn a_fleet_planner_that_quarantines_a_domain_ends_its_census() {
     let most = TICKS_TRIED.flat_map(|tick| [0, 3].map(|accused| censuses(tick, accused))).max();
     // One for each tick would be endless too.
     assert!(matches!(most, Some(1..30)), "{most:?} censuses");
+}
+
+#[test]
+fn a_wrong_count_of_chunks_neither_spins_a_planner_nor_stalls_its_load() {
+    let is_join = |forgery: &Forgery| matches!(forgery.message, Some(Message::Join { .. }));
+    for forgery in CALM.exaggerations().filter(is_join) {
+        let what = format!("{:?} at tick {}", forgery.message, forgery.tick);
+        assert!(Fleet::run(CALM, &[forgery]).is_loaded(), "{what}");
+    }
+}
+
+/// The forger becomes the fleet's planner, takes back all that there could be, and hangs up.
+#[test]
+fn a_huge_revocation_does_not_spin_a_planner() {
+    for (tick, line) in ticks_and_lines() {
+        let summons = Message::Summon { level: Level::Fleet, planner: FORGER, is_senior: true };
+        let said = [
+            (0, None, Some(summons)),
+            (0, line, Some(Message::Present(Default::default()))),
+            (1, line, Some(Message::Command(Command::Revoke(u32::MAX)))),
+            (1, line, None),
+        ];
+        Fleet::run(
+            CALM,
+            &said.map(|(later, line, message)| Forgery { tick: tick + later, node: 0, line, message }),
+        );
+    }
 }

@@ -36,6 +36,10 @@ pub struct Roster {
     queried: ChunkSet,
     /// What the members of a domain have read from storage.
     pub spent: ChunkSet,
+    /// Those of them whose last read was refused.
+    unread: ChunkSet,
+    /// From this node's own manifest, which no follower's word can outweigh.
+    pub true_count: Option<u32>,
     pub grants: GrantTable,
     pub roll_call: RollCall,
     manifest_scheduler: ManifestScheduler,
@@ -64,7 +68,8 @@ impl Roster {
     }
 
     pub fn chunk_count(&self) -> Option<u32> {
-        self.entries.values().find_map(|entry| entry.state.chunk_count).map(|count| count.min(MAX_CHUNKS))
+        let claimed = || self.entries.values().find_map(|entry| entry.state.chunk_count);
+        self.true_count.or_else(claimed).map(|count| count.min(MAX_CHUNKS))
     }
 
     /// When the first of them began to load.
@@ -192,7 +197,9 @@ impl Roster {
             (self.queried, self.is_dirty) = (ChunkSet::default(), true);
         }
         let lost = Some(mem::take(&mut self.lost).without(&self.held)).filter(|lost| !lost.is_empty())?;
-        self.tell_all(&Message::Command(Command::Census(lost.clone())), lines);
+        // A member reports all that it has gained, whatever it is asked.
+        let asked = if self.level == Level::Fleet { lost.clone() } else { ChunkSet::default() };
+        self.tell_all(&Message::Command(Command::Census(asked.into())), lines);
         self.entries.values_mut().for_each(|entry| entry.unanswered_censuses += 1);
         self.queried.add_all(&lost);
         self.is_dirty = true;
@@ -275,11 +282,17 @@ impl Roster {
             entry.trapped.remove_all(&report.returned.without(&entry.have));
             (self.must_recount, self.is_dirty) = (true, true);
         }
-        match (self.level, report.spent.intersection_len(&self.spent)) {
+        match (
+            self.level,
+            report.spent.without(&report.unread).without(&self.unread).intersection_len(&self.spent),
+        ) {
             (Level::Fleet, _) => entry.declined.add_all(&report.spent),
             (Level::Domain, 0) => {}
             (Level::Domain, chunks) => lines.note(Note::Reread { chunks }),
         }
+        // A refusal that comes with its claim changes nothing that we knew before.
+        self.unread.remove_all(&report.spent.without(&report.unread));
+        self.unread.add_all(&report.unread.without(&report.spent.common(&self.spent)));
         self.spent.add_all(&report.spent);
         entry.stats = report.stats.unwrap_or(entry.stats);
         self.must_recount |= !report.lost.is_empty();

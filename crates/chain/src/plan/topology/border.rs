@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Addr, Time,
-    talk::{ConnId, Exit, Lines, Message, Role, Route},
+    talk::{ConnId, Exit, Lines, MAX_ADDRS, Message, Role, Route},
     timing::{BEAT, PROOF},
 };
 
@@ -39,13 +39,16 @@ impl Border {
 
     /// Returns whether an upstream domain's exits have changed.
     pub fn handle_message(&mut self, conn: ConnId, message: Message, lines: &mut Lines) -> bool {
+        // Each plan is made from all the exits of all our neighbours.
+        let others = self.upstream.values().filter(|n| n.conn != Some(conn));
+        let room = (4 * MAX_ADDRS).saturating_sub(others.map(|n| n.exits.len()).sum());
         if let Message::WatchExits = message {
             self.watchers.insert(conn);
             lines.send(conn, Message::Exits(self.ours.clone()));
         } else if let Some(neighbour) = self.upstream.values_mut().find(|n| n.conn == Some(conn)) {
             neighbour.heard = lines.now;
             if let Message::Exits(exits) = message {
-                neighbour.exits = exits;
+                neighbour.exits = exits.into_iter().take(room).collect();
                 return true;
             }
         }
@@ -59,7 +62,8 @@ impl Border {
 
     pub fn watch(&mut self, route: &Route, lines: &mut Lines) {
         let domains = || route.primaries.iter().chain(&route.standbys);
-        for (_, gone) in self.upstream.extract_if(.., |addr, _| !domains().any(|domain| domain == addr)) {
+        let wanted: BTreeSet<_> = domains().collect();
+        for (_, gone) in self.upstream.extract_if(.., |addr, _| !wanted.contains(addr)) {
             gone.conn.into_iter().for_each(|conn| lines.close(conn));
         }
         for &addr in domains() {

@@ -18,7 +18,7 @@ use crate::{
         grants::permits,
         roster::{Roster, entry::Entry},
     },
-    talk::{Exit, Feed, Plan, Route},
+    talk::{Exit, Feed, MAX_ADDRS, Plan, Route},
 };
 
 /// Bounds the connections into a small domain from a large one.
@@ -123,6 +123,9 @@ fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Rout
 
 /// There is one link to each peer: the first named, widened by any others of its rank.
 fn add(feeds: &mut Vec<Feed>, feed: Feed) {
+    if feeds.len() == MAX_ADDRS {
+        return;
+    }
     match feeds.iter_mut().find(|known| known.from == feed.from) {
         Some(known) if known.rank == feed.rank => known.lane = known.lane.span(feed.lane),
         Some(_) => {}

@@ -1,0 +1,107 @@
+//! Messages that cost their hearer far more than their sender.
+
+use chainload_chain::Command;
+
+use super::*;
+
+fn framed(message: &impl serde::Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::encode(message, &mut bytes);
+    bytes
+}
+
+/// A message's first byte.
+fn kind(message: &Message) -> u8 {
+    postcard::to_stdvec(message).expect("a Vec takes any length")[0]
+}
+
+async fn join(peer: &Peer, version: Digest, level: Level, want: Want) -> io::Result<Connection> {
+    let mut line = peer.call(Some(Hello::Control(version))).await?;
+    let (follower, (have, permit, spent)) = (line.tcp().local_addr()?, Default::default());
+    let state = FollowerState { want, ..FollowerState::default() }.into();
+    frame::write(&mut line, &Message::Join { level, follower, state, have, permit, spent }).await?;
+    frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await?;
+    Ok(line)
+}
+
+#[test]
+fn a_flood_of_subscriptions_leaves_time_for_other_loads() -> Result<()> {
+    let cluster = pair()?;
+    let model = cluster.publish("many", Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * 40_000) })?;
+    cluster.load(0, &model)?.served()?;
+    let (version, by) = (model.reference.parse::<ModelRef>()?.digest, SocketAddr::from(([127, 0, 0, 66], 1)));
+    // For a lane that is not quite the whole circle, each chunk has to be looked at.
+    let feed = (by, (0u32, 4095u32), 0u8, 0u8, false);
+    let subscribe = framed(&(kind(&Message::Hurry(Vec::new())) - 1, by, feed, ChunkSet::default()));
+    ensure!(matches!(frame::decode(&subscribe[1..])?, Message::Subscribe { .. }));
+    let flood: &[u8] = subscribe.repeat(1000).leak();
+    let attack = move |peer: Peer| async move {
+        let (mut reader, mut writer) = tokio::io::split(peer.call(Some(Hello::Control(version))).await?);
+        tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+        loop {
+            writer.write_all(flood).await?;
+        }
+    };
+    survive(&cluster, 32, attack).map(drop)
+}
+
+#[test]
+fn a_ragged_census_of_many_followers_takes_little_memory() -> Result<()> {
+    const CHUNKS: u32 = 1 << 20;
+    let (cluster, ragged) = (pair()?, ChunkSet::from_iter((0..CHUNKS).step_by(2)));
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    for level in [Level::Domain, Level::Fleet] {
+        let (peer, version, mut lines) = (Peer::at(66, &cluster)?, made_up(), Vec::new());
+        let attack = async {
+            for _ in 0..300 {
+                lines.push(join(&peer, version, level, Want::Manifest).await?);
+            }
+            let mut loser = join(&Peer::at(67, &cluster)?, version, level, Want::Manifest).await?;
+            let gain = Report { gained: ragged.clone(), ..Report::default() };
+            for report in [gain, Report { lost: ragged.clone(), ..Report::default() }] {
+                frame::write(&mut loser, &Message::Report(report.into())).await?;
+            }
+            while !matches!(frame::read(&mut loser, 16 << 20).await?, Message::Command(Command::Census(_))) {}
+            anyhow::Ok(())
+        };
+        runtime.block_on(async { timeout(Duration::from_secs(100), attack).await })??;
+        let (mut peak, pid) = (Peak::default(), cluster.nodes[0].pid().context("the agent runs")?);
+        peak.note(Path::new(&format!("/proc/{}", pid.as_raw_nonzero())))?;
+        ensure!(peak.megabytes < 200, "{level:?}: {peak:?}");
+    }
+    Ok(())
+}
+
+/// Has the victim plan for its domain, becomes its fleet's planner, and names this many upstream domains.
+async fn route(peer: Peer, domains: u32) -> io::Result<()> {
+    let version = made_up();
+    let _member = join(&peer, version, Level::Domain, Want::Manifest).await?;
+    sleep(Duration::from_millis(500)).await;
+    let mut line = peer.call(Some(Hello::Control(version))).await?;
+    let summons = Message::Summon { level: Level::Fleet, planner: line.tcp().local_addr()?, is_senior: true };
+    for message in [summons, Message::Present(Default::default()), Message::Heartbeat { every_ms: u16::MAX }]
+    {
+        frame::write(&mut line, &message).await?;
+    }
+    while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Join { .. }) {}
+    let nobody = |at: u32| SocketAddr::from((std::net::Ipv4Addr::from_bits(0x7fc8_0000 + at), 1));
+    let empty = postcard::to_stdvec(&Message::Command(Command::Route(Default::default())))
+        .map_err(io::Error::other)?;
+    let [message, command, _, rest @ ..] = <[u8; 9]>::try_from(empty).expect("a route's bytes");
+    line.write_all(&framed(&(message, command, Vec::from_iter((0..domains).map(nobody)), rest))).await?;
+    until_hung_up_on(line).await
+}
+
+#[test]
+fn a_long_route_takes_little_memory() -> Result<()> {
+    let (peak, _) = survive(&pair()?, 1, |peer| route(peer, 50_000))?;
+    ensure!(peak.megabytes < 200, "{peak:?}");
+    Ok(())
+}
+
+#[test]
+fn routes_for_many_versions_take_little_memory() -> Result<()> {
+    let (peak, _) = survive(&pair()?, 50, |peer| route(peer, 1000))?;
+    ensure!(peak.megabytes < 200, "{peak:?}");
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! What peers have said, until the session has time to hear it.
+//!
+//! A short message can cost much work, and no rule can tell which beforehand. So the work is timed, and each address
+//! may have half of the agent's thread. Beyond that its messages wait here, in order, while others go ahead.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    net::IpAddr,
+    time::{Duration, Instant},
+};
+
+use chainload_chain::{ConnId, Message};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{peers::allowance::Share, session::input::Backlog};
+
+/// A session that has worked this long lets the agent's other tasks run.
+pub const SLICE: Duration = Duration::from_millis(5);
+/// How far an address may run ahead of its half. A mass start comes in bursts.
+const CREDIT: Duration = Duration::from_millis(400);
+
+pub struct Heard {
+    pub conn: ConnId,
+    pub from: IpAddr,
+    /// `None` is the end of the connection.
+    pub message: Option<(Message, Backlog, Share)>,
+}
+
+/// When each address will have rested for as long as it has kept us working, in all sessions together.
+#[derive(Default)]
+pub struct Debts(Mutex<HashMap<IpAddr, Instant>>);
+
+impl Debts {
+    /// Shares `work` evenly among these. One that is named twice pays twice.
+    pub fn charge(&self, payers: impl ExactSizeIterator<Item = IpAddr>, work: Duration) {
+        let (now, mut debts) = (Instant::now(), self.0.lock());
+        let each = work * 2 / payers.len().max(1) as u32;
+        if debts.len() == debts.capacity() {
+            debts.retain(|_, paid_at| *paid_at > now);
+        }
+        for payer in payers {
+            let paid_at = debts.entry(payer).or_insert(now);
+            *paid_at = now.max(*paid_at) + each;
+        }
+    }
+
+    fn must_wait(&self, from: IpAddr, now: Instant) -> bool {
+        self.0.lock().get(&from).is_some_and(|&paid_at| paid_at > now + CREDIT)
+    }
+}
+
+/// Counts only this thread's own work, so that no peer pays for our being paused or starved.
+pub struct Stopwatch(Duration);
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self(clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default())
+    }
+
+    pub fn lap(&mut self) -> Duration {
+        let began = std::mem::replace(self, Self::start()).0;
+        self.0.saturating_sub(began)
+    }
+}
+
+/// Allowances bound it: each message holds a share.
+#[derive(Default)]
+pub struct Hearing {
+    waiting: VecDeque<Heard>,
+    /// The last turn ran out of time.
+    pub is_behind: bool,
+}
+
+impl Hearing {
+    pub fn push(&mut self, heard: Heard) {
+        self.waiting.push_back(heard);
+    }
+
+    /// Hears all that may be heard, for up to a slice. Returns who said each.
+    pub fn take_turn(&mut self, debts: &Debts, mut hear: impl FnMut(Heard)) -> Vec<IpAddr> {
+        let (mut speakers, mut resting, mut worked) = (Vec::new(), Vec::new(), Duration::ZERO);
+        // One time for the whole turn, so that a message never overtakes one that had to wait.
+        let (now, mut watch) = (Instant::now(), Stopwatch::start());
+        while worked < SLICE
+            && let Some(heard) = self.waiting.pop_front()
+        {
+            let from = heard.from;
+            if debts.must_wait(from, now) {
+                resting.push(heard);
+                continue;
+            }
+            hear(heard);
+            let work = watch.lap();
+            debts.charge([from].into_iter(), work);
+            worked += work;
+            speakers.push(from);
+        }
+        self.is_behind = !self.waiting.is_empty();
+        resting.into_iter().rev().for_each(|heard| self.waiting.push_front(heard));
+        speakers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_that_has_had_its_time_waits_in_order_while_others_go_ahead() {
+        let (debts, mut hearing) = (Debts::default(), Hearing::default());
+        let [greedy, other] = [66, 67].map(|host| IpAddr::from([127, 0, 0, host]));
+        for (conn, from) in (0..).map(ConnId).zip([greedy, other, greedy, other]) {
+            hearing.push(Heard { conn, from, message: None });
+        }
+        let mut heard = Vec::new();
+        debts.charge([greedy].into_iter(), Duration::from_secs(3600));
+        for (debts, expected) in [(&debts, &[1, 3][..]), (&Debts::default(), &[1, 3, 0, 2])] {
+            (0..4).for_each(|_| drop(hearing.take_turn(debts, |it| heard.push(it.conn.0))));
+            assert_eq!(heard, expected);
+        }
+    }
+}
