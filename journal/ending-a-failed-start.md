@@ -27,12 +27,12 @@ Details that took thought:
 - `tee log & exec chainload run …` gives `run` a child that the command did not start. Such children are noted first, and spared.
 - The terminal's Ctrl-C reaches both processes, and is not passed on again. A program's signal to the whole group cannot be told
   from one to `run` alone, so the command gets it twice. A second, idle process in the group could tell them apart, but `pkill` would
-  hit it too, and the command would then get nothing. Twice is the lesser harm.
+  hit it too, and the command would then get nothing. Twice seemed the lesser harm. It has since been built, under another name: see [H26](bugs/H26-group-signal-twice.md).
 - The command shares standard error with `run`. If nobody read that pipe and the command filled it, `run` blocked on its own message and stopped
   nothing. It now skips progress that would block, and waits only a moment to give the cause, before the stop and again after it.
 - A command that waits for its files hears of the failure too, and may exit with 0 before `run` has read its own socket. So a command
   that ends while weights are still due costs a quarter of a second, in which that news can come.
 - A command that starts a daemon and exits with 0 leaves `run` to watch that daemon until the weights are there. One that fails, or is told to end, does
-  not: a server that has crashed often leaves workers, and its restart must not wait for them.
+  not: a server that has crashed often leaves workers, and its restart must not wait for them. They are now ended: see [H25](bugs/H25-daemon-outlives-failed-load.md).
 - A watcher that was paused past `--timeout` stopped a healthy server. Now every wait, in Rust and in Python, looks at the
   directory once more before it reports an error.

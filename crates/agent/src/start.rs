@@ -87,6 +87,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
+    agent.cache.untie_dead_readers();
     agent.registry.leave().await;
     Ok(())
 }

@@ -114,6 +114,13 @@ impl Cache {
     pub fn tidy(&self) {
         self.ledger().refresh();
         self.admitter.backups.catch_up();
+        self.untie_dead_readers();
+    }
+
+    /// Forgets the readers that have ended, while there is an agent that can tell.
+    pub fn untie_dead_readers(&self) {
+        let replicas: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
+        replicas.iter().filter_map(|replica| replica.leases()).for_each(|leases| leases.untie_the_dead());
     }
 
     /// Ends once the loads that failed on their tier have given its memory back, or soon.

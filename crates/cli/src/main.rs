@@ -21,6 +21,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    if commands::run::supervisor::helper::serve_if_started_as_one() {
+        return ExitCode::SUCCESS;
+    }
     run().map_or_else(|error| exit::report(&error).into(), |()| ExitCode::SUCCESS)
 }
 

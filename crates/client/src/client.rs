@@ -46,6 +46,7 @@ pub struct LoadOptions {
     /// Bounds the whole load, the wait for the agent included.
     pub timeout: Option<Duration>,
     /// Keep the lease until this process ends, even if the [`Lease`] is dropped or its descriptor closed.
+    /// [`Lease::is_tied`] says whether the agent could.
     pub whole_process: bool,
     /// Return before the weights have arrived. [`Client::load_early`] sets this, and can wait for them.
     pub early: bool,
@@ -243,9 +244,11 @@ impl Client {
             with: with.into(),
         })?;
         let leases: Result<_, _> = match self.outcome(&mut connection, deadline, on_progress)? {
-            Some(Reply::Ready { path, lease, with: others }) if others.len() == with.len() => {
+            Some(Reply::Ready { path, lease, with: others, unseen }) if others.len() == with.len() => {
                 let offers = [Offer { path, lease }].into_iter().chain(others);
-                offers.map(|offer| Lease::take(offer.path, offer.lease)).collect()
+                offers
+                    .map(|offer| Lease::take(offer.path, offer.lease, options.whole_process && !unseen))
+                    .collect()
             }
             Some(other) => return Err(unexpected(&other)),
             None => return Ok(None),
@@ -347,7 +350,12 @@ mod tests {
             for (path, confirmation) in [("/stale", ""), ("/fresh", "{\"event\":\"done\"}\n")] {
                 let mut stream = listener.accept().unwrap().0;
                 let mut requests = BufReader::new(stream.try_clone().unwrap()).lines();
-                let ready = Reply::Ready { path: path.into(), lease: lock_path.clone(), with: Vec::new() };
+                let ready = Reply::Ready {
+                    path: path.into(),
+                    lease: lock_path.clone(),
+                    with: Vec::new(),
+                    unseen: false,
+                };
                 requests.next();
                 writeln!(stream, "{}", serde_json::to_string(&ready).unwrap()).unwrap();
                 requests.next();

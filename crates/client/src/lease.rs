@@ -13,12 +13,13 @@ use crate::Error;
 pub struct Lease {
     path: PathBuf,
     lock: File,
+    is_tied: bool,
 }
 
 impl Lease {
-    pub(crate) fn take(path: PathBuf, lock_path: PathBuf) -> Result<Self, Error> {
+    pub(crate) fn take(path: PathBuf, lock_path: PathBuf, is_tied: bool) -> Result<Self, Error> {
         match File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?)) {
-            Ok(lock) => Ok(Self { path, lock }),
+            Ok(lock) => Ok(Self { path, lock, is_tied }),
             Err(source) => Err(Error::Lease { path: lock_path, source }),
         }
     }
@@ -26,6 +27,12 @@ impl Lease {
     /// A read-only directory that holds exactly the version's files.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,
+    /// and the agent must be able to see the process.
+    pub fn is_tied(&self) -> bool {
+        self.is_tied
     }
 }
 

@@ -125,6 +125,9 @@ pub enum Reply {
         /// The same for each version in the request's `with`.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         with: Vec<Offer>,
+        /// The agent cannot see the client's process, so `whole_process` will do nothing.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        unseen: bool,
     },
     File {
         size: u64,

@@ -1,11 +1,17 @@
 //! Keeps one user's requests from taking the descriptors and the time that other users' loads need.
+//!
+//! One person may have many uids, for rootless containers. Those that `/etc/subuid` gives out together count as
+//! one user. That file may be out of sight, so all ordinary users also have limits between them.
 
-use std::{collections::HashMap, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{collections::HashMap, fs, ops::Range, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use futures::{pending, poll};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::{
+    process::{Resource, geteuid, getrlimit},
+    time::{ClockId, clock_gettime},
+};
 use tokio::{
-    sync::{Mutex, Semaphore, SemaphorePermit},
+    sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit},
     time::{Instant, sleep_until},
 };
 
@@ -19,9 +25,22 @@ const BURST: Duration = Duration::from_millis(250);
 /// made up, or the request withdrawn. So a user may start this many at once, and then one for each gap.
 const SEARCH_BURST: u32 = 128;
 const SEARCH_GAP: Duration = Duration::from_millis(100);
+/// All ordinary users together may search as much as this many.
+const SEARCHERS: u32 = 4;
 
-#[derive(Default)]
-pub struct Users(HashMap<u32, Arc<Share>>);
+pub struct Users {
+    shares: HashMap<u32, Arc<Share>>,
+    ranges: Vec<Range<u32>>,
+    commons: Arc<Commons>,
+}
+
+/// What all users but root and our own have between them. They take turns at each.
+struct Commons {
+    versions: Semaphore,
+    /// They may have three quarters of the thread.
+    rested: Mutex<Instant>,
+    searches_paid: Mutex<Instant>,
+}
 
 /// What one user's connections have between them.
 pub struct Share {
@@ -31,23 +50,55 @@ pub struct Share {
     rested: Mutex<Instant>,
     /// When a gap will have passed for each search that it has started.
     searches_paid: parking_lot::Mutex<Instant>,
+    commons: Option<Arc<Commons>>,
+}
+
+impl Default for Users {
+    fn default() -> Self {
+        Self::with_sub_uids(&fs::read_to_string("/etc/subuid").unwrap_or_default())
+    }
 }
 
 impl Users {
+    fn with_sub_uids(table: &str) -> Self {
+        let range = |line: &str| {
+            let [_, first, count] = line.trim().split(':').collect::<Vec<_>>()[..] else { return None };
+            let first: u32 = first.parse().ok()?;
+            Some(first..first.saturating_add(count.parse().ok()?))
+        };
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into());
+        let (versions, now) = ((descriptors as usize / 4).max(2 * versions_each()), Instant::now());
+        let commons =
+            Commons { versions: Semaphore::new(versions), rested: now.into(), searches_paid: now.into() };
+        Self {
+            shares: HashMap::new(),
+            ranges: table.lines().filter_map(range).collect(),
+            commons: commons.into(),
+        }
+    }
+
+    /// The number that stands for all the uids of `uid`'s range.
+    pub fn user_of(&self, uid: u32) -> u32 {
+        let range = self.ranges.iter().find(|range| range.contains(&uid) && !is_privileged(uid));
+        range.map(|range| range.start).filter(|&first| !is_privileged(first)).unwrap_or(uid)
+    }
+
     pub fn share_of(&mut self, user: u32) -> Arc<Share> {
-        self.0.retain(|_, share| Arc::strong_count(share) > 1 || share.is_tired());
-        let versions = Semaphore::new((max_clients() / 2).max(MAX_VERSIONS));
-        let now = Instant::now();
-        self.0
-            .entry(user)
-            .or_insert_with(|| Share { versions, rested: now.into(), searches_paid: now.into() }.into())
-            .clone()
+        self.shares.retain(|_, share| Arc::strong_count(share) > 1 || share.is_tired());
+        let (versions, now) = (Semaphore::new(versions_each()), Instant::now());
+        let commons = (!is_privileged(user)).then(|| self.commons.clone());
+        let share = Share { versions, rested: now.into(), searches_paid: now.into(), commons };
+        self.shares.entry(user).or_insert_with(|| share.into()).clone()
     }
 }
 
 impl Share {
-    pub async fn draw(&self, versions: usize) -> SemaphorePermit<'_> {
-        self.versions.acquire_many(versions as u32).await.expect("it is never closed")
+    pub async fn draw(&self, versions: usize) -> Vec<SemaphorePermit<'_>> {
+        let mut drawn = Vec::new();
+        for pool in [&self.versions].into_iter().chain(self.commons.as_ref().map(|it| &it.versions)) {
+            drawn.push(pool.acquire_many(versions as u32).await.expect("it is never closed"));
+        }
+        drawn
     }
 
     /// Waits until the user may start as many searches as `count` then says. None never waits.
@@ -56,23 +107,36 @@ impl Share {
             let (now, paid) = (Instant::now(), *self.searches_paid.lock());
             if paid <= now + SEARCH_GAP * SEARCH_BURST {
                 *self.searches_paid.lock() = paid.max(now) + SEARCH_GAP * searches;
-                return;
+                break;
             }
             sleep_until(paid - SEARCH_GAP * (SEARCH_BURST - 1)).await;
         }
+        let Some(commons) = &self.commons else { return };
+        // One at a time, so that a load of one version does not wait for all of each larger one.
+        let mut taken = 0;
+        while taken < count() {
+            let mut paid = rest(&commons.searches_paid, SEARCH_GAP * SEARCH_BURST).await;
+            *paid = Instant::now().max(*paid) + SEARCH_GAP / SEARCHERS;
+            taken += 1;
+        }
     }
 
-    /// Runs a session in turn with the user's others.
+    /// Runs a session in turn with the user's others, and then with other users'.
     pub async fn pace<T>(&self, session: impl Future<Output = T>) -> T {
         let mut session = pin!(session);
         loop {
-            let mut rested = self.rested.lock().await;
-            if *rested > Instant::now() + BURST {
-                sleep_until(*rested - BURST).await;
-            }
+            let mut rested = rest(&self.rested, BURST).await;
+            let all_rested = match &self.commons {
+                Some(commons) => Some(rest(&commons.rested, BURST).await),
+                None => None,
+            };
             let (began, before) = (Instant::now(), cpu_time());
             let polled = poll!(&mut session);
-            *rested = rested.max(began) + (cpu_time() - before) * 2;
+            let worked = cpu_time() - before;
+            *rested = rested.max(began) + worked * 2;
+            if let Some(mut all_rested) = all_rested {
+                *all_rested = all_rested.max(began) + worked * 4 / 3;
+            }
             drop(rested);
             match polled {
                 Poll::Ready(outcome) => return outcome,
@@ -85,6 +149,23 @@ impl Share {
         let now = Instant::now();
         self.rested.try_lock().is_ok_and(|rested| *rested > now) || *self.searches_paid.lock() > now
     }
+}
+
+/// Waits for a turn, and then until no more than `burst` is owed.
+async fn rest(paid: &Mutex<Instant>, burst: Duration) -> MutexGuard<'_, Instant> {
+    let paid = paid.lock().await;
+    if *paid > Instant::now() + burst {
+        sleep_until(*paid - burst).await;
+    }
+    paid
+}
+
+fn versions_each() -> usize {
+    (max_clients() / 2).max(MAX_VERSIONS)
+}
+
+fn is_privileged(user: u32) -> bool {
+    user == 0 || user == geteuid().as_raw()
 }
 
 /// Unlike the wall clock, it charges nobody for a pause of the agent.
@@ -107,4 +188,26 @@ async fn a_users_requests_leave_turns_for_everything_else() {
         let in_a_row = std::iter::from_fn(|| sessions.try_join_next()).count();
         assert!(in_a_row < 40);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_uids_get_only_a_few_users_searches_and_leave_roots_alone() {
+    let (mut users, began) = (Users::with_sub_uids(""), Instant::now());
+    let (burst, seconds) = (SEARCHERS * SEARCH_BURST, 10);
+    for uid in 0..burst + SEARCHERS * 10 * (seconds + 1) {
+        users.share_of(1_000_000 + uid).start_searches(|| 1).await;
+    }
+    assert!(began.elapsed() >= Duration::from_secs(seconds.into()), "{:?}", began.elapsed());
+    let began = Instant::now();
+    users.share_of(0).start_searches(|| MAX_VERSIONS).await;
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}
+
+#[test]
+fn a_range_of_sub_uids_is_one_user() {
+    let users = Users::with_sub_uids("ann:1000000:65536\nnonsense\nbob:1065536:65536\n");
+    assert_eq!(
+        [1_000_007, 1_065_535, 1_065_540, 7].map(|uid| users.user_of(uid)),
+        [1_000_000, 1_000_000, 1_065_536, 7]
+    );
 }

@@ -99,14 +99,15 @@ impl Socket {
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            let (agent, share) = (agent.clone(), users.share_of(client.uid()));
+            let user = users.user_of(client.uid());
+            let (agent, share) = (agent.clone(), users.share_of(user));
             let serve = async move |silence| {
                 if let Err(error) = share.pace(session::serve(&agent, stream, client, &share, silence)).await
                 {
                     tracing::debug!(%error, "a client went away");
                 }
             };
-            clients.admit(client.uid(), serve).await;
+            clients.admit(user, serve).await;
         }
     }
 }

@@ -212,15 +212,15 @@ impl Session<'_> {
         agent.loader.metrics.served(seconds);
         let Offer { path, lease } = offered[0].offer();
         let with = offered[1..].iter().map(Offered::offer).collect();
-        send(&mut self.replies, &Reply::Ready { path, lease, with }).await?;
+        let pid = visible_pid(self.client);
+        send(&mut self.replies, &Reply::Ready { path, lease, with, unseen: pid.is_none() }).await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
         let Request::Leased { whole_process } = self.listen().await?.context("it hung up")?? else {
             return Err(bad_request("only `leased` may follow `ready`").into());
         };
-        // A process in another pid namespace appears as 0, and has only its lock.
-        if let Some(pid) = self.client.pid().filter(|&pid| whole_process && pid > 0)
-            && let Err(error) = offered.iter().try_for_each(|it| it.fill.tie_to_process(pid.unsigned_abs()))
+        if let Some(pid) = pid.filter(|_| whole_process)
+            && let Err(error) = offered.iter().try_for_each(|it| it.fill.tie_to_process(pid))
         {
             return Err(refusal(
                 &agent.me,
@@ -232,6 +232,12 @@ impl Session<'_> {
         }
         Ok(())
     }
+}
+
+/// A process in another pid namespace appears as 0. And in another namespace's `/proc`, our numbers mean others.
+fn visible_pid(client: UCred) -> Option<u32> {
+    let is_our_proc = std::fs::read_link("/proc/self").is_ok_and(|us| us == *std::process::id().to_string());
+    client.pid().filter(|&pid| pid > 0 && is_our_proc).map(i32::unsigned_abs)
 }
 
 fn behind_own_loads() -> Progress {

@@ -128,11 +128,29 @@ impl Leases<'_> {
 
     pub fn holders(self) -> Vec<Holder> {
         let entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
-        let tied = entries.iter().filter_map(tied_process).filter(Process::may_be_alive).map(|it| it.pid);
-        let mut pids: Vec<_> = locking_processes(&entries).into_iter().chain(tied).collect();
+        let tied = entries.iter().filter_map(tied_process).filter(Process::may_be_alive);
+        let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_out_of_sight);
+        let mut pids: Vec<_> =
+            locking_processes(&entries).into_iter().chain(seen.iter().map(|it| it.pid)).collect();
         pids.sort_unstable();
         pids.dedup();
-        pids.into_iter().map(|pid| Holder { pid, command: process::command_of(pid) }).collect()
+        let advise = |it: Process| Holder {
+            pid: it.pid,
+            command: format!(
+                "out of the agent's sight; if it has ended, delete {TIE_PREFIX}{it} in the tier"
+            ),
+        };
+        let seen = pids.into_iter().map(|pid| Holder { pid, command: process::command_of(pid) });
+        seen.chain(unseen.into_iter().map(advise)).collect()
+    }
+
+    /// The next agent may not see these processes, and would take them for alive. It needs no lock.
+    pub fn untie_the_dead(self) {
+        for entry in fs::read_dir(self.0).into_iter().flatten().flatten() {
+            if tied_process(&entry).is_some_and(|process| !process.may_be_alive()) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
     }
 
     fn are_held_here(self) -> bool {

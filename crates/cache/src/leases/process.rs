@@ -9,14 +9,15 @@ use rustix::{
 
 /// The kernel gives the machine's own pid namespace this number.
 const HOST_NAMESPACE: u64 = 0xEFFF_FFFC;
-/// Ends the name of a process whose pid is the machine's, and not a container's.
-const ON_HOST: &str = "-host";
+/// Ends the name of a process whose pid is the machine's. A container's has that namespace's number instead.
+const ON_HOST: &str = "host";
 
 pub struct Process {
     pub pid: u32,
     /// With the pid, this names a process for good. Zero if `/proc` hides it.
     started: u64,
-    is_on_host: bool,
+    /// The pid namespace of the agent that tied it.
+    namespace: Option<u64>,
 }
 
 impl Process {
@@ -29,21 +30,23 @@ impl Process {
             }
             started => started?.unwrap_or(0),
         };
-        Ok(Self { pid, started, is_on_host: sees_the_host() })
+        Ok(Self { pid, started, namespace: our_namespace() })
     }
 
     pub fn parse(name: &str) -> Option<Self> {
-        let (pid, started) = name.trim_end_matches(ON_HOST).split_once('-')?;
-        Some(Self {
-            pid: pid.parse().ok()?,
-            started: started.parse().ok()?,
-            is_on_host: name.ends_with(ON_HOST),
-        })
+        let mut parts = name.split('-');
+        let (pid, started) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let namespace =
+            parts.next().and_then(|it| if it == ON_HOST { Some(HOST_NAMESPACE) } else { it.parse().ok() });
+        Some(Self { pid, started, namespace })
     }
 
     pub fn may_be_alive(&self) -> bool {
-        if self.is_on_host && !sees_the_host() {
+        if self.is_out_of_sight() {
             return true;
+        }
+        if self.namespace.is_some() && self.namespace != our_namespace() {
+            return self.may_be_in_a_container();
         }
         match start_time(self.pid) {
             Ok(started) => started.is_some_and(|started| started == self.started || self.started == 0),
@@ -53,11 +56,37 @@ impl Process {
             }
         }
     }
+
+    /// It was tied by an agent that saw the machine's processes, and we see only a container's.
+    pub fn is_out_of_sight(&self) -> bool {
+        self.namespace == Some(HOST_NAMESPACE) && self.namespace != our_namespace()
+    }
+
+    /// It was tied by an agent in a container, and has another number here. A container that we cannot see into
+    /// has most likely ended with its agent.
+    fn may_be_in_a_container(&self) -> bool {
+        let has_our_pid = |status: String| {
+            let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:")).unwrap_or_default();
+            pids.split_whitespace().any(|pid| pid.parse() == Ok(self.pid))
+        };
+        let may_be_it = |pid: u32| match start_time(pid) {
+            Ok(started) if started != Some(self.started) => false,
+            Ok(_) => fs::read_to_string(format!("/proc/{pid}/status")).map_or(true, has_our_pid),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        };
+        let Ok(entries) = fs::read_dir("/proc") else { return true };
+        entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).any(may_be_it)
+    }
 }
 
 impl fmt::Display for Process {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}{}", self.pid, self.started, if self.is_on_host { ON_HOST } else { "" })
+        write!(f, "{}-{}", self.pid, self.started)?;
+        match self.namespace {
+            Some(HOST_NAMESPACE) => write!(f, "-{ON_HOST}"),
+            Some(namespace) => write!(f, "-{namespace}"),
+            None => Ok(()),
+        }
     }
 }
 
@@ -69,8 +98,8 @@ pub fn command_of(pid: u32) -> String {
     }
 }
 
-fn sees_the_host() -> bool {
-    fs::metadata("/proc/self/ns/pid").is_ok_and(|namespace| namespace.ino() == HOST_NAMESPACE)
+fn our_namespace() -> Option<u64> {
+    fs::metadata("/proc/self/ns/pid").ok().map(|namespace| namespace.ino())
 }
 
 /// `None` if it has exited, and is only waiting to be reaped.

@@ -1,9 +1,10 @@
 //! `run` takes the lease and then becomes the command, so nothing stands between the command and its
-//! streams, signals and exit code. Only a load that may yet fail needs a [`supervisor`].
+//! streams, signals and exit code. Only a load that may yet fail needs a [`supervisor`], or a lease that
+//! the agent cannot tie to the command.
 
 mod compile_cache;
 mod early;
-mod supervisor;
+pub mod supervisor;
 mod words;
 
 use std::{
@@ -117,6 +118,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             early::make_python_wait(&mut command);
             return Err(supervisor::supervise(command, arriving, time_left()));
         }
+    }
+    if !leases.iter().all(Lease::is_tied) {
+        return Err(supervisor::supervise(command, Vec::new(), None));
     }
     Err(CannotStart { program: words[0].clone(), source: command.exec() }.into())
 }

@@ -84,13 +84,31 @@ fn a_daemon_is_watched_until_its_weights_are_there_or_run_is_told_to_end() -> Re
 
     let (mut told, mut served) = (start("600")?, start("600")?);
     kill_process(Pid::from_child(&told.0.0), Signal::TERM)?;
-    assert_eq!(told.0.exit_code()?, 0);
+    wait_until("it ends", || told.0.0.try_wait().unwrap().is_some())?;
+    assert_eq!((told.0.0.wait()?.signal(), is_alive(&told.1)), (Some(Signal::TERM.as_raw()), false));
     outage.heal()?;
-    assert_eq!(served.0.exit_code()?, 0);
-    for daemon in [told.1, served.1] {
-        assert!(is_alive(&daemon));
-        kill_process(Pid::from_raw(daemon.parse()?).unwrap(), Signal::KILL)?;
-    }
+    assert_eq!((served.0.exit_code()?, is_alive(&served.1)), (0, true));
+    Ok(kill_process(Pid::from_raw(served.1.parse()?).unwrap(), Signal::KILL)?)
+}
+
+#[test]
+fn a_command_that_fails_before_its_weights_leaves_nothing_behind() -> Result<()> {
+    let (cluster, model) = started()?;
+    let _outage = cluster.strike(Fault::NoStorage, &[])?;
+    let mut run = early(&cluster, &model, PLAINLY, "600", "setsid sleep 100 & echo $!; exit 3")?;
+    let daemon = run.lines().next().unwrap();
+    assert_eq!((run.exit_code()?, is_alive(&daemon)), (3, false));
+    Ok(())
+}
+
+#[test]
+fn a_signal_that_the_caller_ignores_does_not_end_the_watch_on_a_daemon() -> Result<()> {
+    let (cluster, model) = started()?;
+    let _outage = cluster.strike(Fault::NoStorage, &[])?;
+    let launcher = r#"exec env --ignore-signal=HUP "$@""#;
+    let mut run = early(&cluster, &model, launcher, "5", "sleep 100 & echo $!; kill -HUP $PPID")?;
+    let daemon = run.lines().next().unwrap();
+    assert_eq!((run.exit_code()?, is_alive(&daemon)), (124, false));
     Ok(())
 }
 

@@ -38,3 +38,89 @@ fn a_leased_version_in_both_tiers_stays_whole_when_the_agent_restarts_without_on
     }
     Ok(())
 }
+
+/// An agent that sees no process but its own.
+fn agent_in_a_container(host: &Host) -> Result<Background> {
+    let mut agent = host.program(None, "unshare");
+    agent.args(["--pid", "--kill-child", "--mount-proc", BINARY, "agent"]);
+    host.start(agent, "home/socket")
+}
+
+fn ties(host: &Host) -> Vec<PathBuf> {
+    let mut files = files_under(&host.path("home/ram"));
+    files.retain(|file| file.file_name().is_some_and(|name| name.to_string_lossy().starts_with("tied-")));
+    files
+}
+
+#[test]
+fn a_command_that_closes_its_lock_keeps_its_lease_where_the_agent_cannot_see_it() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, agent_in_a_container(&host)?);
+    let script = "exec 100<&-; echo started; read _; exit 7";
+    let mut run = Background::start(&mut host.command(&["run", &model, "--", "bash", "-c", script]))?;
+    run.lines().next();
+    assert_eq!(host.connect()?.ask("evict", &model)?["kind"], "in_use");
+    run.0.stdin.take();
+    assert_eq!(run.exit_code()?, 7);
+    assert_eq!(host.connect()?.ask("evict", &model)?["event"], "done");
+    Ok(())
+}
+
+#[test]
+fn a_dead_readers_tie_is_not_left_for_an_agent_that_could_not_judge_it() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let (living, dying) = (host.reader(&model)?, host.reader(&model)?);
+    assert_eq!(ties(&host).len(), 2);
+    drop(dying);
+    wait_until("one tie is left", || ties(&host).len() == 1)?;
+    drop(living);
+    wait_until("none is left", || ties(&host).is_empty())
+}
+
+#[test]
+fn a_lease_ends_with_a_reader_that_outlives_the_agents_move_into_a_container() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let reader = host.reader(&model)?;
+    drop(agent);
+    // As an agent on the machine itself names it, wherever this test runs.
+    let tie = ties(&host).remove(0);
+    fs::rename(&tie, format!("{}-host", tie.to_string_lossy().rsplit_once('-').unwrap().0))?;
+    let _agent = agent_in_a_container(&host)?;
+    let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
+    assert!(evict()["message"].as_str().unwrap().contains("if it has ended, delete tied-"));
+    drop(reader);
+    chainload_abilities::known_bug("H23", "a dead reader holds its model", || {
+        assert_eq!(evict()["event"], "done", "a dead reader holds its model");
+    });
+    fs::remove_file(ties(&host).remove(0))?;
+    assert_eq!(evict()["event"], "done");
+    Ok(())
+}
+
+#[test]
+fn a_lease_outlasts_the_agents_move_out_of_its_readers_container() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let model = host.publish("a", &[10])?;
+    let script = r#""$0" agent &
+        exec "$0" run $1 -- bash -c "exec 100<&-; while kill -9 $! ; do sleep 0.01; done; echo started; read _""#;
+    let mut container = host.program(None, "unshare");
+    container.args(["--pid", "--kill-child", "--mount-proc", "bash", "-c", script, BINARY, &model]);
+    let mut container = Background::start(&mut container)?;
+    container.lines().next();
+    let _agent = host.agent(&[])?;
+    let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
+    assert_eq!(evict()["kind"], "in_use");
+    drop(container);
+    wait_until("the lease ends", || evict()["event"] == "done")
+}

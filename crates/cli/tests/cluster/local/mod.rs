@@ -11,6 +11,7 @@ mod oddities;
 mod ownership;
 mod rot;
 mod setup;
+mod signals;
 mod users;
 
 use std::{

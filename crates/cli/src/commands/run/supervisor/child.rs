@@ -14,8 +14,9 @@ use nix::{
     libc,
     sys::{
         signal::{self, SigHandler, SigSet, SigmaskHow},
-        signalfd::{SfdFlags, SignalFd, siginfo},
+        signalfd::{SfdFlags, SignalFd},
     },
+    unistd::{self, getpgid, getpgrp},
 };
 use rustix::{
     event::{PollFd, PollFlags, poll},
@@ -26,16 +27,26 @@ use rustix::{
     stdio::{dup2_stdin, dup2_stdout},
 };
 
+use super::{
+    helper::Helper,
+    keeper,
+    witness::{Sent, Target, Witness},
+};
+use crate::signals;
+
 /// These suspend us along with the command, or the shell would never get its prompt back.
 const JOB_CONTROL: [signal::Signal; 3] = [signal::SIGTSTP, signal::SIGTTIN, signal::SIGTTOU];
-/// These ask for an end.
-const ENDING: [i32; 4] = [libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT];
+/// A terminal sends these to the whole process group, which needs no witness.
+const FROM_TERMINAL: [i32; 3] = [libc::SIGINT, libc::SIGQUIT, libc::SIGWINCH];
 
 pub struct Child {
     pid: Pid,
     status: Option<WaitStatus>,
     signals: SignalFd,
-    was_told_to_end: bool,
+    witness: Witness,
+    _keeper: Option<Helper>,
+    /// The first signal that asked for an end.
+    told_to_end: Option<i32>,
 }
 
 impl Child {
@@ -48,12 +59,16 @@ impl Child {
         let callers_mask = taken.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
         // SAFETY: no handler is installed. If our caller ignores SIGCHLD, the command's status would be lost.
         let callers_choice = unsafe { signal::signal(signal::SIGCHLD, SigHandler::SigDfl) }?;
-        let parent = getpid();
+        let (parent, witness, keeper) = (getpid(), Witness::start(), keeper::start().ok());
+        let lines = witness.line().into_iter().chain(keeper.as_ref().map(|keeper| &keeper.line));
+        let lines = lines.map(|line| line.try_clone()).collect::<io::Result<Vec<_>>>()?;
         let prepare = move || {
             set_parent_process_death_signal(Some(Signal::KILL))?;
             if getppid() != Some(parent) {
                 return Err(io::ErrorKind::Interrupted.into());
             }
+            // What the witness has had so far came before the command was there to get it.
+            lines.iter().for_each(|line| _ = line.exchange(process::id(), |_, _| {}));
             // SAFETY: what survives an exec is the default or to ignore, and never a handler.
             unsafe { signal::signal(signal::SIGCHLD, callers_choice) }?;
             Ok(callers_mask.thread_set_mask()?)
@@ -64,7 +79,14 @@ impl Child {
         if let Ok(null) = File::options().read(true).write(true).open("/dev/null") {
             _ = (dup2_stdin(&null), dup2_stdout(&null));
         }
-        Ok(Self { pid: Pid::from_child(&child), status: None, signals, was_told_to_end: false })
+        Ok(Self {
+            pid: Pid::from_child(&child),
+            status: None,
+            signals,
+            witness,
+            _keeper: keeper,
+            told_to_end: None,
+        })
     }
 
     /// Makes [`Self::wait`] return, from any thread.
@@ -74,12 +96,29 @@ impl Child {
 
     /// Until a signal comes or a child ends. It passes on the signals, and reaps the children, adopted ones too.
     pub fn wait(&mut self, deadline: Option<Instant>) {
+        let deadline = deadline.into_iter().chain(self.witness.deadline()).min();
         let left = deadline.and_then(|it| it.saturating_duration_since(Instant::now()).try_into().ok());
-        _ = poll(&mut [PollFd::new(&self.signals, PollFlags::IN)], left.as_ref());
-        while let Ok(Some(signal)) = self.signals.read_signal() {
-            self.was_told_to_end |= ENDING.contains(&(signal.ssi_signo as i32));
-            if is_for_the_command(&signal) {
-                self.signal(signal.ssi_signo as i32);
+        let mut sources = vec![PollFd::new(&self.signals, PollFlags::IN)];
+        sources.extend(self.witness.line().map(|line| PollFd::new(line, PollFlags::IN)));
+        _ = poll(&mut sources, left.as_ref());
+        let mut from_terminal = Vec::new();
+        let take = || {
+            let mut taken = Vec::new();
+            while let Ok(Some(signal)) = self.signals.read_signal() {
+                let (number, sender) = (signal.ssi_signo as i32, signal.ssi_pid);
+                self.told_to_end = self.told_to_end.or(signals::asks_for_an_end(number).then_some(number));
+                if signal.ssi_code == libc::SI_KERNEL && FROM_TERMINAL.contains(&number) {
+                    from_terminal.push((number, Target::Group));
+                } else if number != libc::SIGCHLD && sender != process::id() {
+                    taken.push(Sent { number, sender });
+                }
+            }
+            taken
+        };
+        for (number, target) in self.witness.sort(take).into_iter().chain(from_terminal) {
+            match target {
+                Target::Us => self.signal(number),
+                Target::Group => self.signal_if_outside_our_group(number),
             }
         }
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
@@ -100,13 +139,15 @@ impl Child {
 
     /// It has succeeded, and of its own accord, as one does that starts a daemon.
     pub fn is_done(&self) -> bool {
-        !self.was_told_to_end && self.status.is_some_and(|status| status.exit_status() == Some(0))
+        self.told_to_end.is_none() && self.has_succeeded()
     }
 
-    /// Ends this process as the command ended.
-    pub fn exit_if_ended(&self) {
-        let Some(status) = self.status else { return };
-        let Some(number) = status.terminating_signal() else {
+    /// Ends this process as the command ended. But it is no success if what it left had to be stopped.
+    pub fn exit_alike(self, has_stopped_others: bool) -> ! {
+        let status = self.status.expect("the command has ended");
+        let instead = self.told_to_end.filter(|_| has_stopped_others && self.has_succeeded());
+        drop(self);
+        let Some(number) = status.terminating_signal().or(instead) else {
             process::exit(status.exit_status().unwrap_or(1))
         };
         // Our core would take the place of the command's.
@@ -120,12 +161,21 @@ impl Child {
         // Process 1 cannot kill itself, so it says what a shell would.
         process::exit(128 + number)
     }
-}
 
-fn is_for_the_command(signal: &siginfo) -> bool {
-    let number = signal.ssi_signo as i32;
-    // A terminal sends these to the whole process group, and many servers take a second Ctrl-C as "quit now".
-    let has_it_already =
-        signal.ssi_code == libc::SI_KERNEL && [libc::SIGINT, libc::SIGQUIT, libc::SIGWINCH].contains(&number);
-    number != libc::SIGCHLD && signal.ssi_pid != process::id() && !has_it_already
+    fn has_succeeded(&self) -> bool {
+        self.status.is_some_and(|status| status.exit_status() == Some(0))
+    }
+
+    /// `timeout` and many launchers make a group of their own, which would be our caller's job but for us.
+    fn signal_if_outside_our_group(&self, number: i32) {
+        let pid = unistd::Pid::from_raw(self.pid.as_raw_pid());
+        match getpgid(Some(pid)) {
+            Ok(group) if group == pid && !self.has_ended() => {
+                // SAFETY: it takes only numbers. The group is still the command's, since we have not reaped it.
+                unsafe { libc::killpg(pid.as_raw(), number) };
+            }
+            group if group != Ok(getpgrp()) => self.signal(number),
+            _ => {}
+        }
+    }
 }

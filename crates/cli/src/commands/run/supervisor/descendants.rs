@@ -14,6 +14,8 @@ use rustix::{
     process::{Signal, WaitId, WaitIdOptions, getpid, pidfd_send_signal, set_child_subreaper, waitid},
 };
 
+use super::helper;
+
 pub struct Descendants {
     /// What a script had started before it became `run`, such as a `tee` of its log. They are not the command's.
     older: Vec<Process>,
@@ -24,6 +26,7 @@ pub struct Descendants {
 struct Process {
     pid: u32,
     started_ticks: u64,
+    is_helper: bool,
 }
 
 impl Descendants {
@@ -56,7 +59,8 @@ impl Descendants {
         let mut children = HashMap::<_, Vec<_>>::new();
         for (_, process, parent) in fs::read_dir("/proc")?.filter_map(|it| inspect(pid_in(&it.ok()?.path())?))
         {
-            if !self.older.contains(&process) {
+            let is_ours = process.is_helper && parent == us;
+            if !is_ours && !self.older.contains(&process) {
                 children.entry(parent).or_default().push(process);
             }
         }
@@ -78,7 +82,12 @@ fn inspect(pid: u32) -> Option<(File, Process, u32)> {
     // The name comes second, and may hold any bytes. proc_pid_stat(5) numbers the fields.
     let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
     let field = |number: usize| after_name.split_whitespace().nth(number - 3);
-    Some((folder, Process { pid, started_ticks: field(22)?.parse().ok()? }, field(4)?.parse().ok()?))
+    let is_helper = helper::NAMES.iter().any(|name| stat.starts_with(format!("{pid} ({name}) ").as_bytes()));
+    Some((
+        folder,
+        Process { pid, started_ticks: field(22)?.parse().ok()?, is_helper },
+        field(4)?.parse().ok()?,
+    ))
 }
 
 fn pid_in(path: &Path) -> Option<u32> {

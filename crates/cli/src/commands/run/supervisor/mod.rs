@@ -1,9 +1,13 @@
 //! While weights are still arriving, `run --early` stays as its command's parent, to end it if they never come.
+//! Any `run` stays, to hold the leases, if the agent cannot see the command's process.
 //!
-//! It takes one thread, and one more for each version until that is whole.
+//! It takes one thread, one more for each version until that is whole, and two idle [`helper`] processes.
 
 mod child;
 mod descendants;
+pub mod helper;
+mod keeper;
+mod witness;
 
 use std::{
     process::{self, Command},
@@ -60,11 +64,18 @@ pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);
+            drop(child);
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
-        // A daemon that the command has left must be stopped too, if its weights never come.
-        if !(is_arriving && child.is_done() && descendants.remain().unwrap_or(false)) {
-            child.exit_if_ended();
+        if child.has_ended() {
+            // What the command has left is watched until its weights are there, or else it is stopped now.
+            let has_left_others = is_arriving && descendants.remain().unwrap_or(false);
+            if !(has_left_others && child.is_done()) {
+                if has_left_others {
+                    stop(&mut child, &descendants);
+                }
+                child.exit_alike(has_left_others);
+            }
         }
         child.wait(None);
     }

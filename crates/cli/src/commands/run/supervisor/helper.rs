@@ -1,0 +1,119 @@
+//! The supervisor's two idle processes: this program again, under other names, so that `pkill chainload` misses them.
+//!
+//! A helper's standard input is a socket. It is sent numbers, of which the first is the command's pid, and echoes
+//! each once it has told all that it knew before. The command does without a helper that cannot start.
+
+use std::{
+    env,
+    ffi::CString,
+    io::{self, Read},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::{net::UnixStream, process::CommandExt},
+    },
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+use nix::sys::signal::SigSet;
+use rustix::{
+    net::{SendFlags, send},
+    process::{DumpableBehavior, Pid, Signal, kill_process, set_dumpable_behavior},
+};
+
+use super::{keeper, witness};
+
+pub const NAMES: [&str; 2] = [keeper::NAME, witness::NAME];
+/// A helper answers at once, unless the machine is starved.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Dropping it ends the process.
+pub struct Helper {
+    process: Child,
+    pub line: Line,
+}
+
+/// Each message is two numbers: a signal and its sender, or [`ECHO`] and what is echoed.
+pub struct Line(UnixStream);
+
+pub const ECHO: u32 = 0;
+
+/// If this process is a helper, does its work and returns true.
+pub fn serve_if_started_as_one() -> bool {
+    let Some(name) = NAMES.into_iter().find(|&name| env::args_os().eq([name])) else { return false };
+    _ = SigSet::all().thread_block();
+    _ = CString::new(name).map(|name| rustix::thread::set_name(&name));
+    // This hides which program it is from `pidof`.
+    _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);
+    let serve = if name == keeper::NAME { keeper::serve } else { witness::serve };
+    _ = io::stdin().as_fd().try_clone_to_owned().and_then(|line| serve(Line(line.into())));
+    true
+}
+
+impl Helper {
+    /// It inherits the leases, as the command does.
+    pub fn start(name: &str, prepare: impl FnOnce(&mut Command) -> &mut Command) -> io::Result<Self> {
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_read_timeout(Some(PATIENCE))?;
+        ours.set_write_timeout(Some(PATIENCE))?;
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(name).stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
+        Ok(Self { process: prepare(&mut command).spawn()?, line: Line(ours) })
+    }
+
+    /// It may have been stopped with its group, and left so.
+    pub fn wake(&mut self) {
+        if self.is_unreaped() {
+            _ = kill_process(Pid::from_child(&self.process), Signal::CONT);
+        }
+    }
+
+    fn is_unreaped(&mut self) -> bool {
+        matches!(self.process.try_wait(), Ok(None))
+    }
+}
+
+impl Drop for Helper {
+    fn drop(&mut self) {
+        if self.is_unreaped() && self.process.kill().is_ok() {
+            _ = self.process.wait();
+        }
+    }
+}
+
+/// None of these allocates, so they may be used between a fork and an exec.
+impl Line {
+    pub fn try_clone(&self) -> io::Result<Self> {
+        self.0.try_clone().map(Self)
+    }
+
+    pub fn send(&self, kind: u32, value: u32) -> io::Result<()> {
+        let message = u64::from(kind) << 32 | u64::from(value);
+        Ok(send(&self.0, &message.to_ne_bytes(), SendFlags::NOSIGNAL).map(drop)?)
+    }
+
+    pub fn receive(&self) -> io::Result<(u32, u32)> {
+        let mut message = [0; 8];
+        (&self.0).read_exact(&mut message)?;
+        let message = u64::from_ne_bytes(message);
+        Ok(((message >> 32) as u32, message as u32))
+    }
+
+    /// Sends a number, and hears all that comes before its echo.
+    pub fn exchange(&self, number: u32, mut hear: impl FnMut(u32, u32)) -> io::Result<()> {
+        self.send(ECHO, number)?;
+        loop {
+            match self.receive()? {
+                (ECHO, echoed) if echoed == number => return Ok(()),
+                (ECHO, _) => {}
+                (signal, sender) => hear(signal, sender),
+            }
+        }
+    }
+}
+
+impl AsFd for Line {
+    fn as_fd(&self) -> std::os::fd::BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

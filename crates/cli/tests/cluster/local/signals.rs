@@ -1,0 +1,128 @@
+//! Each signal reaches an early command once, however it is sent, and its lease lasts as long as it does.
+
+use std::os::unix::process::ExitStatusExt;
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+use super::*;
+
+/// Says which signals it gets, and ends at the last. They are real-time ones, so two never merge into one.
+const COUNTER: &str = "
+import os, signal
+first = signal.SIGRTMIN
+signal.pthread_sigmask(signal.SIG_BLOCK, [first, first + 1])
+print(os.getpid(), flush=True)
+while signal.sigwait([first, first + 1]) == first:
+    print('got', flush=True)";
+
+/// An agent that would take a minute and more for this model.
+fn slow(host: &Host) -> Result<(String, Background)> {
+    let model = host.publish_as("a", &[("weights.bin", 40 * CHUNK)])?;
+    Ok((model, host.agent(&["--max-storage-rate=10kB", "--socket-mode=666", "--ram-size=8MB"])?))
+}
+
+fn early(host: &Host, model: &str, words: &[&str]) -> Command {
+    let mut run = host.command(&[&["run", model, "--early", "--timeout=600", "--"], words].concat());
+    run.process_group(0);
+    run
+}
+
+fn state(pid: &str) -> Option<char> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit(") ").next()?.chars().next().filter(|&state| state != 'Z')
+}
+
+#[test]
+fn a_signal_arrives_once_whether_it_is_sent_to_run_to_its_group_or_by_name() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = slow(&host)?;
+    // The second leaves the group, as `timeout` does.
+    for prelude in ["", "import os; os.setpgid(0, 0)"] {
+        for send in ["kill -RTMIN $0", "kill -RTMIN -- -$0", "pkill -RTMIN -g $0 -x $(cat /proc/$0/comm)"] {
+            let script = format!("{prelude}{COUNTER}");
+            let mut run = Background::start(&mut early(&host, &model, &["python3", "-c", &script]))?;
+            let mut lines = run.lines();
+            lines.next();
+            let mut sender = host.program(None, "bash");
+            sender.args(["-c", &format!("{send} && {send} && kill -RTMIN+1 $0"), &run.0.id().to_string()]);
+            succeeds(sender)?;
+            assert_eq!(lines.count(), 2, "{send}, after `{prelude}`");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn ctrl_c_reaches_a_command_that_has_a_group_of_its_own() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = slow(&host)?;
+    let run =
+        format!("'{BINARY}' run {model} --early --timeout=600 -- timeout 600 sh -c 'echo up; sleep 600'");
+    let mut terminal = host.program(None, "script");
+    let mut terminal =
+        Background::start(terminal.args(["-qec", &format!("exec env --default-signal {run}"), "/dev/null"]))?;
+    let mut lines = terminal.lines();
+    lines.find(|line| line.trim_end().ends_with("up"));
+    terminal.0.stdin.as_ref().unwrap().write_all(b"\x03")?;
+    assert_eq!(terminal.exit_code()?, 130);
+    Ok(())
+}
+
+#[test]
+fn a_job_stops_and_goes_on_with_a_command_that_has_a_group_of_its_own() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = slow(&host)?;
+    let script = format!(
+        "import os, signal; os.setpgid(0, 0); signal.signal(signal.SIGTSTP, signal.SIG_DFL){COUNTER}"
+    );
+    let mut run = Background::start(&mut early(&host, &model, &["python3", "-c", &script]))?;
+    let command = run.lines().next().unwrap();
+    kill_process_group(Pid::from_child(&run.0), Signal::TSTP)?;
+    wait_until("it stops", || state(&command) == Some('T'))?;
+    kill_process_group(Pid::from_child(&run.0), Signal::CONT)?;
+    wait_until("it goes on", || state(&command) == Some('S'))
+}
+
+#[test]
+fn a_late_compile_cache_takes_no_signal_from_the_command() -> Result<()> {
+    let host = Host::new()?;
+    let (cache, (model, _agent)) = (host.publish("k", &[40 * CHUNK])?, slow(&host)?);
+    let flags = ["--compile-cache", &cache, "--compile-cache-wait=300ms", "--timeout=600"];
+    // At once, while the thread that gave up on the cache is still there.
+    let script = "trap 'exit 42' TERM; kill $PPID; while :; do sleep 0.1; done";
+    let mut run = Background::start(&mut host.early(&model, &flags, script))?;
+    assert_eq!(run.exit_code()?, 42);
+    Ok(())
+}
+
+#[test]
+fn a_command_that_has_changed_its_user_and_its_session_dies_with_run() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let (model, _agent) = slow(&host)?;
+    let user = format!("--reuid={STRANGER}");
+    for kill in [kill_process, kill_process_group] {
+        let words = ["setsid", "setpriv", &user, "sh", "-c", "echo $$; exec sleep 100"];
+        let mut run = Background::start(&mut early(&host, &model, &words))?;
+        let command = run.lines().next().unwrap();
+        kill(Pid::from_child(&run.0), Signal::KILL)?;
+        assert_eq!(run.0.wait()?.signal(), Some(Signal::KILL.as_raw()));
+        wait_until("the command has gone", || state(&command).is_none())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_command_that_run_may_not_kill_keeps_its_lease() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let (model, _agent) = slow(&host)?;
+    let script = "exec 100<&-; echo $$; read _";
+    let mut run = host.program(None, "setpriv");
+    run.args(["--bounding-set=-kill", BINARY, "run", &model, "--early", "--timeout=600", "--", "setpriv"]);
+    let mut run = Background::start(run.arg(format!("--reuid={STRANGER}")).args(["bash", "-c", script]))?;
+    let (command, input) = (run.lines().next().unwrap(), run.0.stdin.take());
+    drop(run);
+    let is_leased = || host.connect().unwrap().ask("list", &model).unwrap()["versions"][0]["leased"] == true;
+    assert!(state(&command).is_some() && is_leased());
+    drop(input);
+    wait_until("the lease ends", || !is_leased())
+}

@@ -1,0 +1,14 @@
+# H24. Ctrl-C never reached an early command that had its own process group
+Status: fixed
+
+**How it showed.** `run --early -- timeout 600 SERVER` ignored Ctrl-C for the server's whole life. Ctrl-Z stopped only `run`.
+
+**Cause.** `run` took it for granted that the command had had the terminal's signal.
+
+**Fix.** A signal to `run`'s group is passed to a command that has left it, and to the whole of the command's own group. Ctrl-Z stops `run`,
+so the witness of H26 passes that on.
+
+**Test.** `crates/cli/tests/cluster/local/signals.rs::ctrl_c_reaches_a_command_that_has_a_group_of_its_own` and
+`a_job_stops_and_goes_on_with_a_command_that_has_a_group_of_its_own`, which fail without the fix.
+
+**Cost.** None.
