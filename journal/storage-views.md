@@ -98,7 +98,7 @@ The checker found nodes at 97% for over 65 s beside whole copies, because a chun
 from a peer. A head now abandons its reads once all have stalled and upstreams have every one. At first it then read them
 again through a lender (uneven seed 858), so an abandoned read now counts as read. The wait for a store that answers nothing
 also doubled with each failure, to 384 s by arithmetic, while others waited for that chunk. It now stops at 24 s, which only
-a unit test has shown. The price is that a store whose smallest request takes longer cannot be read.
+a unit test has shown. The price is that a store whose smallest request takes longer cannot be read ([since mended](bugs/P14-very-slow-store.md)).
 
 ## What the rigs still assume away
 

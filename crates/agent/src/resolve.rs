@@ -6,13 +6,15 @@ use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_model::ShortRef;
 use chainload_store::{Store, StoreError, Tag};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::loads::{LoadState, LoadTable};
 
 /// A version that is here is not kept waiting for a store that is down.
 const STORE_TIMEOUT_WITH_A_COPY: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A reader asks again as soon as it hears that the store is down.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Resolver {
     pub node: String,
@@ -52,8 +54,11 @@ impl Resolver {
                 known.extend(published);
                 None
             }
-            Ok(Err(error)) => Some(error.to_string()),
-            Err(_) => Some("it does not answer".to_owned()),
+            Ok(Err(error)) => Some(error),
+            Err(_) => Some(StoreError::Unavailable {
+                path: self.store.to_string(),
+                cause: "it does not answer".into(),
+            }),
         };
         let refuse =
             |kind, cause: String| Refusal::new(kind, format_args!("{short} on {}: {cause}", self.node));
@@ -64,6 +69,10 @@ impl Resolver {
                 RefusalKind::UnknownVersion,
                 "no version begins so; `chainload versions` lists what is published".to_owned(),
             )),
+            (Ok(None), Some(cause)) if !cause.is_permanent() => {
+                sleep(OUTAGE_PAUSE).await;
+                Err(refuse(RefusalKind::Unavailable, cause.to_string()))
+            }
             (Ok(None), Some(cause)) => Err(refuse(
                 RefusalKind::BadRequest,
                 format!("give the whole digest, since the store cannot be listed ({cause})"),

@@ -10,9 +10,17 @@ use toml::{Table, Value};
 pub fn apply(cli: Command) -> anyhow::Result<Command> {
     let Some(path) = named_file(&cli) else { return Ok(cli) };
     let agent = cli.find_subcommand("agent").expect("it has just been parsed").clone();
-    let configure = || with_defaults(agent, fs::read_to_string(&path)?.parse()?);
+    let configure = || with_defaults(agent, parse(&fs::read_to_string(&path)?)?);
     let agent = configure().with_context(|| format!("cannot use {} as the config file", path.display()))?;
     Ok(cli.mut_subcommand("agent", |_| agent))
+}
+
+/// The parser's own error quotes the line, which may hold a password.
+fn parse(text: &str) -> anyhow::Result<Table> {
+    text.parse().map_err(|error: toml::de::Error| {
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        anyhow::anyhow!("line {}: {}", before.filter(|&byte| byte == b'\n').count() + 1, error.message())
+    })
 }
 
 fn named_file(cli: &Command) -> Option<PathBuf> {

@@ -59,7 +59,7 @@ pub fn code(error: &anyhow::Error) -> u8 {
             RefusalKind::NoRoom => NO_ROOM,
             RefusalKind::InUse => IN_USE,
             RefusalKind::Denied => DENIED,
-            RefusalKind::Failed => FAILED,
+            RefusalKind::Failed | RefusalKind::Unavailable => FAILED,
         },
         Some(Error::NoAgent { .. }) => NO_AGENT,
         Some(Error::Denied { .. } | Error::Impostor { .. }) => DENIED,

@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    CachedVersion, Error, Lease, ModelRef, Progress, ShortRef, Stage, Tier,
+    CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, ShortRef, Stage, Tier,
     command::{Action, Report},
     connection::Connection,
     doctor::Diagnosis,
@@ -129,6 +129,15 @@ impl Client {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => return Err(Error::TimedOut { last }),
                 Err(Error::NoAgent { .. }) => {}
+                Err(Error::Refused(Refusal { kind: RefusalKind::Unavailable, message })) => {
+                    last =
+                        Progress { waiting_for: Some(format!("storage ({message})")), ..Progress::default() };
+                    if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                        return Err(Error::TimedOut { last });
+                    }
+                    on_progress(&last);
+                    continue;
+                }
                 Err(error) => return Err(error),
             }
             let waiting_for = Some(format!("an agent at {}", self.socket.display()));

@@ -27,6 +27,8 @@ pub enum RefusalKind {
     /// Leased, pinned or loading.
     InUse,
     Denied,
+    /// The store cannot be reached just now, so it is worth asking again.
+    Unavailable,
     #[serde(other)]
     Failed,
 }

@@ -14,6 +14,9 @@ const DEFLATE_LEVEL: u8 = 6;
 /// Lengths and a size take under 20 bytes for each file.
 const MAX_LISTING_BYTES: usize =
     Manifest::MAX_HEADER_BYTES + Manifest::MAX_PATH_BYTES + 20 * Manifest::MAX_FILES;
+const MAX_DEPTH: usize = 64;
+/// Making a folder costs an agent a step for each level above it. This is the sum, and allows 262,144 folders at the fourth.
+const MAX_FOLDER_LEVELS: usize = 1 << 20;
 
 /// Always valid: paths are sorted, distinct and stay inside their directory, and every chunk has a hash.
 #[derive(Debug)]
@@ -171,6 +174,7 @@ impl Manifest {
             return Err(ManifestError::Malformed("more than 32 MiB of headers"));
         }
         check_paths(&body.files)?;
+        check_folders(&body.files)?;
         if !body.headers.is_empty() && body.headers.len() != body.files.len() {
             return Err(ManifestError::Malformed("the headers do not match the files"));
         }
@@ -238,6 +242,21 @@ fn check_paths(files: &[FileEntry]) -> Result<(), ManifestError> {
     Ok(())
 }
 
+/// The paths are sorted, so a folder is new unless the previous path is in it too.
+fn check_folders(files: &[FileEntry]) -> Result<(), ManifestError> {
+    let (mut previous, mut levels) = ("", 0);
+    for FileEntry { path, .. } in files {
+        for (depth, (end, _)) in (1..).zip(path.match_indices('/')) {
+            levels += if previous.starts_with(&path[..=end]) { 0 } else { depth };
+            if depth > MAX_DEPTH || levels > MAX_FOLDER_LEVELS {
+                return Err(ManifestError::Malformed("its folders are more than 64 deep, or too many"));
+            }
+        }
+        previous = path;
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -262,6 +281,18 @@ mod tests {
             let files: Vec<_> = paths.iter().map(|&path| (path, 1)).collect();
             assert!(matches!(manifest(&files), Err(ManifestError::Path(_))), "{paths:?}");
         }
+    }
+
+    #[test]
+    fn folders_that_are_too_deep_or_too_many_are_refused_from_any_source() {
+        let decode = |branches: usize, depth: usize, leaves: usize| {
+            let path = |at| format!("{:06}/{}{at:06}", at / leaves, "a/".repeat(depth - 1));
+            let files = (0..branches * leaves).map(|at| FileEntry { path: path(at), size: 0 }).collect();
+            let bytes = Body { chunk_bytes: 10, files, ..Body::default() }.encode();
+            Manifest::decode(&bytes, Digest::of(&bytes)).is_ok()
+        };
+        assert!(decode(1, 64, 1000) && decode(50_000, 5, 1));
+        assert!(!decode(1, 65, 1) && !decode(1000, 64, 1));
     }
 
     #[test]

@@ -58,21 +58,27 @@ impl Store {
         let tags = self.entries("tags").await?.into_iter();
         let tags = tags.filter_map(|entry| entry.replace('@', ":").parse::<Tag>().ok());
         let mut resolved = stream::iter(tags.filter(|tag| wanted(&tag.name)))
-            .map(|tag| async move { self.resolve(&tag).await.map(|model| (model, tag.label)) })
+            .map(
+                |tag| async move { unless_damaged(self.resolve(&tag).await.map(|model| (model, tag.label))) },
+            )
             .buffered(RECORDS_IN_FLIGHT);
         let mut labels = BTreeMap::<ModelRef, Vec<String>>::new();
-        while let Some((model, label)) = resolved.try_next().await? {
-            labels.entry(model).or_default().push(label);
+        while let Some(found) = resolved.try_next().await? {
+            found.into_iter().for_each(|(model, label)| labels.entry(model).or_default().push(label));
         }
 
         let models = self.entries("versions").await?.into_iter();
         let models = models.filter_map(|entry| entry.parse::<ModelRef>().ok());
         let describe = |model: ModelRef| {
             let tags = labels.remove(&model).unwrap_or_default();
-            async move { Ok(PublishedVersion { record: retrying(|| self.record(&model)).await?, model, tags }) }
+            async move {
+                let record = retrying(|| self.record(&model)).await;
+                unless_damaged(record.map(|record| PublishedVersion { record, model, tags }))
+            }
         };
         let versions = stream::iter(models.filter(|model| wanted(&model.name))).map(describe);
-        let mut versions: Vec<_> = versions.buffered(RECORDS_IN_FLIGHT).try_collect().await?;
+        let versions: Vec<_> = versions.buffered(RECORDS_IN_FLIGHT).try_collect().await?;
+        let mut versions = Vec::from_iter(versions.into_iter().flatten());
         versions.sort_by_key(|version| {
             (version.model.name.clone(), std::cmp::Reverse(version.record.published_unix_seconds))
         });
@@ -158,6 +164,19 @@ impl FromStr for Tag {
 impl fmt::Display for Tag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.name, self.label)
+    }
+}
+
+/// One bad entry does not hide the rest.
+fn unless_damaged<T>(entry: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match entry {
+        Err(error @ (StoreError::Damaged { .. } | StoreError::Invalid(_))) => {
+            tracing::warn!("this listing is not whole: {error}");
+            Ok(None)
+        }
+        // It has just been withdrawn.
+        Err(error) if error.is_not_found() => Ok(None),
+        entry => entry.map(Some),
     }
 }
 

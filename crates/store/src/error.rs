@@ -80,8 +80,16 @@ impl StoreError {
                 Self::Denied { path, cause }
             }
             (_, Some(416)) => Self::Shrunk(path),
+            // These few say that the same request may work later. S3 has two such under 400.
+            (_, Some(408 | 409 | 412 | 421 | 423 | 425 | 429 | 499)) => Self::Unavailable { path, cause },
+            (_, Some(400..500)) if !cause.contains("RequestTimeout") && !cause.contains("ExpiredToken") => {
+                Self::Invalid(format!("the store refuses the request for {path}: {cause}"))
+            }
+            _ if cause.starts_with("Received redirect without LOCATION") => {
+                Self::Invalid(format!("the store refuses the request for {path}: {cause}"))
+            }
             (NotSupported { .. }, _) => Self::Invalid(format!(
-                "the server did not answer for {path} with a range: the file is now empty, \
+                "the server did not answer for {path} with the range that was asked for: the file is now empty, \
                  or the server does not support `Range`"
             )),
             (Generic { store: "LocalFileSystem", .. }, _)

@@ -11,6 +11,7 @@
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
 
 mod backend;
+mod buffer;
 mod catalog;
 mod error;
 mod lookup;
@@ -22,6 +23,7 @@ mod source;
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
+pub use buffer::ManifestBuffer;
 pub use catalog::{PublishedVersion, Tag};
 pub use error::StoreError;
 use object_store::ObjectStore;
@@ -124,15 +126,15 @@ impl Store {
     pub fn reopen(&self) -> Result<Self, StoreError> {
         let backend = match &*self.backend {
             Backend::Directory(_) => self.backend.clone(),
-            Backend::Remote(remote) => Self::open(remote.url().as_str())?.backend,
+            Backend::Remote(remote) => Backend::Remote(remote.reopen().map_err(StoreError::Invalid)?).into(),
         };
         Ok(Self { backend, sources: self.sources.reopen() })
     }
 
-    async fn read_whole(&self, path: &str, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
+    async fn read_whole(&self, path: &str, max_bytes: usize) -> Result<ManifestBuffer, StoreError> {
         let path = parse_path(path)?;
         let bytes = match &*self.backend {
-            Backend::Directory(directory) => directory.read_at_most(&path, 0, max_bytes + 1).await?,
+            Backend::Directory(directory) => directory.read_start(&path, max_bytes + 1).await?,
             Backend::Remote(remote) => remote.read_start(&path, max_bytes + 1).await?,
         };
         if bytes.len() > max_bytes {

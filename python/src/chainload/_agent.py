@@ -6,7 +6,7 @@ from contextlib import closing
 from dataclasses import fields, replace
 from typing import Any, TypeVar
 
-from ._connection import AgentGone, Connection, DeadlinePassed
+from ._connection import AgentGone, Connection, DeadlinePassed, StoreDown
 from ._errors import TimedOut
 from ._progress import Progress
 
@@ -55,6 +55,9 @@ def ask(
             error = TimedOut(f"{subject} was not ready after {timeout:g} s ({last}); {advice}")
             error.last = last
             raise error from None
+        except StoreDown as cause:
+            report(Progress("manifest", waiting_for=f"storage ({cause})"))
+            continue
         except AgentGone:
             pass
         report(replace(last, stage="connecting", bytes_per_second=0, waiting_for=f"an agent at {socket}"))

@@ -23,6 +23,10 @@ class AgentGone(Exception):
     """The agent is starting or restarting."""
 
 
+class StoreDown(Exception):
+    """The agent cannot answer until it reaches its store."""
+
+
 class DeadlinePassed(Exception):
     pass
 
@@ -69,6 +73,8 @@ class Connection:
             reply: dict[str, Any] = json.loads(line)
             if reply["event"] in expected:
                 return reply
+            if reply["kind"] == "unavailable":
+                raise StoreDown(reply["message"])
             refusal = REFUSALS.get(reply["kind"], Error)(reply["message"])
         except (ValueError, KeyError, TypeError):
             advice = "use the same release for client and agent"

@@ -69,3 +69,13 @@ def service(argv, port, log):
 def is_listening(port):
     with socket.socket() as probe:
         return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+@contextmanager
+def hanging(file, provoke):
+    """Within this, someone is stuck reading `file`, as on a dead mount."""
+    file.unlink(missing_ok=True)
+    os.mkfifo(file)
+    provoke()
+    with file.open("w"):
+        yield

@@ -6,6 +6,7 @@ import threading
 import time
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import unquote
 
 
 @dataclass
@@ -37,12 +38,17 @@ class Server:
                 exchange.sent_bytes = 0 if self.command == "HEAD" else len(body)
                 log.append(exchange)
                 self.send_response(exchange.status)
-                for name, value in {"Content-Length": len(body), **headers}.items():
-                    self.send_header(name, value)
+                if headers.get("Transfer-Encoding") == "chunked":
+                    body = b"%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)
+                else:
+                    headers = {"Content-Length": len(body), **headers}
+                for name, values in headers.items():
+                    for value in values if isinstance(values, list) else [values]:
+                        self.send_header(name, value)
                 self.end_headers()
-                self.wfile.write(body[: exchange.sent_bytes])
+                self.wfile.write(b"" if self.command == "HEAD" else body)
 
-            do_HEAD = do_POST = do_GET
+            do_HEAD = do_POST = do_PUT = do_GET
 
             def log_message(self, *args):
                 pass
@@ -66,6 +72,12 @@ class Server:
 
     def file_bytes(self):
         return sum(exchange.sent_bytes for exchange in self.log if exchange.status == 206)
+
+
+def served(exchange, folder):
+    """As a plain web server answers."""
+    file = folder / unquote(exchange.path).lstrip("/")
+    return ranged(exchange, file.read_bytes()) if file.is_file() else (404, {}, b"")
 
 
 def ranged(exchange, content, headers=()):

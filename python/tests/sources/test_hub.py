@@ -5,10 +5,12 @@ import time
 import pytest
 from checks import (
     BAD_DATA,
+    BAD_REQUEST,
     DENIED,
     NO_SUCH_VERSION,
     assert_fails,
     checkpoint,
+    hanging,
     load,
     load_on_a_fleet,
     read_folder,
@@ -189,3 +191,36 @@ def test_an_agent_reads_only_the_sources_that_it_is_allowed(hub, cluster):
     with pytest.raises(chainload.Error, match="--sources does not list it"):
         load(cluster.add_agent(sources="hf://other,oci://"), ref)
     assert not hub.site.log
+
+
+@pytest.mark.parametrize("form", ["unquoted", "second header", "comma", "lost", "broken"])
+def test_a_listing_of_several_pages_is_published_whole_or_not_at_all(hub, cluster, form):
+    files, page = {f"shard-{number}": b"%d" % number for number in range(5)}, hub.page
+    hub.push("org/llama", files)
+    rewrite = {
+        "unquoted": lambda link: link.replace('"', ""),
+        "second header": lambda link: ["</>; rel=preconnect", link],
+        "comma": lambda link: link.replace(">", "&more=a,b>"),
+        "lost": lambda link: [],
+        "broken": lambda link: link.replace("<", ""),
+    }[form]
+
+    def rewritten(*args):
+        status, headers, body = page(*args)
+        return status, {name: rewrite(link) for name, link in headers.items()}, body
+
+    hub.page = rewritten
+    if form in ["lost", "broken"]:
+        assert_fails(cluster.try_index("hf://org/llama"), BAD_REQUEST, "the listing of")
+    else:
+        assert cluster.index("hf://org/llama") == cluster.publish("m", files)
+
+
+def test_a_token_file_that_hangs_holds_up_no_other_load(hub, cluster, monkeypatch, tmp_path):
+    hub.push("org/llama", checkpoint(1000))
+    ref, token = cluster.index("hf://org/llama"), tmp_path / "token"
+    monkeypatch.delenv("HF_TOKEN")
+    monkeypatch.setenv("HF_HOME", str(tmp_path))
+    agent = cluster.add_agent()
+    with hanging(token, lambda: agent.spawn("run", ref, "--", "true")):
+        assert load(agent, cluster.publish("sound", {"a": b"a"})) == {"a": b"a"}

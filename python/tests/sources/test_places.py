@@ -6,12 +6,11 @@ import shutil
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from checks import checkpoint, load
 from conftest import BINARY, require, wait_until
-from server import Server, ranged
+from server import Server, served
 
 import chainload
 
@@ -82,6 +81,7 @@ def test_a_second_publish_does_not_forget_the_first_folder(cluster, fate, is_len
     if fate == "each damaged":
         (cluster.store / "m/config.json").unlink()
     agent = cluster.add_agent()
+    assert "reads that version at" in agent.command("doctor", ref).stdout
     if is_lent:
         (cluster.dir / "empty").mkdir()
         agent = cluster.add_agent(store=cluster.dir / "empty")
@@ -114,14 +114,13 @@ def test_a_load_follows_a_checkpoint_that_is_moved_under_it(cluster):
     ref = cluster.publish("m", files)
 
     def answer(exchange):
-        file = Path(f"{cluster.store}{exchange.path}")
-        content = file.read_bytes() if file.exists() else None
+        outcome = served(exchange, cluster.store)
         # The agent has just learnt where the files are.
         if "/versions/" in exchange.path and (cluster.store / "m").exists():
             shutil.copytree(cluster.store / "m", cluster.store / "moved")
             cluster.index("moved")
             shutil.rmtree(cluster.store / "m")
-        return (404, {}, b"") if content is None else ranged(exchange, content)
+        return outcome
 
     with Server(answer) as server:
         assert load(cluster.add_agent(store=server.url), ref) == files

@@ -77,11 +77,20 @@ async fn sample(
     let location = &doctor.store.locate(model).await?;
     let read = |id| async move {
         let chunk = manifest.chunk(id);
-        let path = location.path_of(&manifest.files()[chunk.file].path);
-        let bytes = doctor.store.read(&path, chunk.offset, chunk.len).await?;
-        if Digest::of(&bytes) != chunk.hash {
-            return Err(StoreError::Invalid(format!("{path} has changed since it was published")));
-        }
+        let (file, (offset, len, hash)) =
+            (&manifest.files()[chunk.file].path, (chunk.offset, chunk.len, chunk.hash));
+        let path = location.path_of(file);
+        let bytes = match doctor.store.read(&path, offset, len).await {
+            Ok(bytes) if Digest::of(&bytes) == hash => bytes,
+            Err(error) if !error.is_permanent() => return Err(error),
+            bad => match doctor.store.read_elsewhere(model, location, file, (offset, len, hash)).await? {
+                Some((_, bytes)) => bytes,
+                None => {
+                    return bad
+                        .and(Err(StoreError::Invalid(format!("{path} has changed since it was published"))));
+                }
+            },
+        };
         Ok((f64::from(chunk.len), cpu::coded_size(&bytes)))
     };
     let chunks_in = |bytes: u32| (bytes / manifest.chunk_bytes()).max(1);

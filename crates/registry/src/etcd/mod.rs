@@ -166,6 +166,12 @@ impl EtcdConfig {
     }
 
     fn endpoint(&self, url: &str) -> Result<Endpoint, RegistryError> {
+        // It is not repeated, since it may hold a password.
+        if url.contains('@') {
+            return Err(RegistryError::Invalid(
+                "an etcd URL cannot hold a login; use --etcd-user and --etcd-password-file".into(),
+            ));
+        }
         let invalid = |cause: &str| RegistryError::Invalid(format!("cannot use etcd at `{url}`: {cause}"));
         let endpoint = Endpoint::from_shared(url.to_owned()).map_err(|error| invalid(&root_cause(&error)))?;
         match endpoint.uri().scheme_str() {

@@ -4,12 +4,15 @@ use std::{io, net::SocketAddr};
 
 use chainload_chain::{Failure, Source};
 use chainload_model::{Digest, Manifest, ModelRef};
+use chainload_store::ManifestBuffer;
 use tokio::io::AsyncReadExt;
 
 use crate::{
     Shared, StorageFault,
     peers::protocol::{Hello, step},
 };
+
+const PIECE_BYTES: usize = 256 << 10;
 
 /// A failure of `None` is worth another try.
 pub async fn fetch_manifest(
@@ -47,7 +50,11 @@ async fn manifest_from_peer(
 ) -> io::Result<Manifest> {
     let mut connection = shared.call(peer, hello).await?;
     let len = step(connection.read_u32_le()).await?.min(Manifest::MAX_ENCODED_BYTES as u32);
-    let (mut body, mut bytes) = (connection.take(len.into()), Vec::new());
-    while step(body.read_buf(&mut bytes)).await? > 0 {}
+    let (mut body, mut bytes) = (connection.take(len.into()), ManifestBuffer::default());
+    let mut piece = Vec::with_capacity(PIECE_BYTES);
+    while step(body.read_buf(&mut piece)).await? > 0 {
+        bytes.push(&piece)?;
+        piece.clear();
+    }
     Manifest::decode(&bytes, version).map_err(io::Error::other)
 }

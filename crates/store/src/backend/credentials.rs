@@ -1,20 +1,24 @@
 //! Credentials for an HTTP store. One that is given is either sent or refused, and never ignored.
 
-use std::{env, fs, path::PathBuf};
+use std::{
+    env, fs, io,
+    path::{Path, PathBuf},
+    sync::LazyLock,
+};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use object_store::{
-    ClientOptions,
-    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
-};
+use chainload_watchdog::{Helper, Watchdog};
 use percent_encoding::percent_decode_str;
-use reqwest::header::{AUTHORIZATION, HeaderValue};
+use reqwest::header::HeaderValue;
 use url::Url;
 
+use super::mount::{Mount, STALL_TIMEOUT};
 use crate::StoreError;
 
 const TOKEN: &str = "CHAINLOAD_STORE_TOKEN";
 const TOKEN_FILE: &str = "CHAINLOAD_STORE_TOKEN_FILE";
+
+static TOKEN_MOUNT: LazyLock<Mount> = LazyLock::new(Mount::new);
 
 /// Sent with every request. The HTTP client takes it off one that is redirected to another host.
 #[derive(Clone)]
@@ -47,19 +51,29 @@ impl Credential {
         if !is_http {
             return Err(format!("{what} is only for an http or https store, and would be ignored"));
         }
-        credential.header().map_err(|error| error.to_string())?;
         Ok(Some(credential))
     }
 
-    fn header(&self) -> Result<HeaderValue, StoreError> {
+    /// Finds a mistake when the store is opened. It blocks, but not for ever.
+    pub fn check(&self) -> Result<(), StoreError> {
         let header = match self {
-            Self::Header(header) => HeaderValue::try_from(header),
-            Self::TokenFile(path) => HeaderValue::try_from(format!("Bearer {}", read_token(path)?)),
+            Self::Header(header) => header.clone(),
+            Self::TokenFile(path) => {
+                let (mut helper, file) = (Helper::with_patience(STALL_TIMEOUT), path.clone());
+                let read = Watchdog::default().attempt(&mut helper, || fs::read(file));
+                format!("Bearer {}", token_in(path, read.unwrap_or(Err(io::ErrorKind::TimedOut.into())))?)
+            }
         };
-        let mut header =
-            header.map_err(|_| StoreError::Invalid("a token must be one line of text".into()))?;
-        header.set_sensitive(true);
-        Ok(header)
+        sensitive(&header).map(drop)
+    }
+
+    pub async fn header(&self) -> Result<HeaderValue, StoreError> {
+        match self {
+            Self::Header(header) => sensitive(header),
+            Self::TokenFile(path) => {
+                sensitive(&format!("Bearer {}", token_in(path, TOKEN_MOUNT.read(path.clone()).await)?))
+            }
+        }
     }
 }
 
@@ -69,36 +83,27 @@ impl std::fmt::Debug for Credential {
     }
 }
 
-impl HttpConnector for Credential {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = crate::lookup::Lookups.connect(options)?;
-        Ok(HttpClient::new(Authorized { client, credential: self.clone() }))
-    }
-}
-
-#[derive(Debug)]
-struct Authorized {
-    client: HttpClient,
-    credential: Credential,
-}
-
-#[async_trait::async_trait]
-impl HttpService for Authorized {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let header =
-            self.credential.header().map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
-        request.headers_mut().insert(AUTHORIZATION, header);
-        self.client.execute(request).await
-    }
-}
-
-pub fn read_token(path: &std::path::Path) -> Result<String, StoreError> {
-    let unusable =
-        |cause: String| StoreError::Invalid(format!("cannot read a token in {}: {cause}", path.display()));
-    match fs::read_to_string(path).map_err(|error| unusable(error.to_string()))?.trim() {
+/// What came of reading a token's file.
+pub fn token_in(path: &Path, read: io::Result<Vec<u8>>) -> Result<String, StoreError> {
+    let shown = path.display();
+    let unusable = |cause: String| StoreError::Invalid(format!("cannot read a token in {shown}: {cause}"));
+    let bytes = read.map_err(|error| match error.kind() {
+        io::ErrorKind::TimedOut => {
+            StoreError::Unavailable { path: shown.to_string(), cause: "reading this token hangs".into() }
+        }
+        _ => unusable(error.to_string()),
+    })?;
+    match String::from_utf8_lossy(&bytes).trim() {
         "" => Err(unusable("it is empty".to_owned())),
         token => Ok(token.to_owned()),
     }
+}
+
+fn sensitive(header: &str) -> Result<HeaderValue, StoreError> {
+    let header = HeaderValue::try_from(header);
+    let mut header = header.map_err(|_| StoreError::Invalid("a token must be one line of text".into()))?;
+    header.set_sensitive(true);
+    Ok(header)
 }
 
 pub fn basic(user: &str, password: &str) -> String {

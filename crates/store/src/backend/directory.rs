@@ -17,7 +17,7 @@ use super::{
     inside::{open_inside, real_root},
     mount::{Mount, STALL_TIMEOUT},
 };
-use crate::{StoreError, blocking};
+use crate::{ManifestBuffer, StoreError, blocking};
 
 /// Fits a core's own cache, so that bytes are hashed where the read left them.
 const HASH_BUFFER_BYTES: usize = 256 << 10;
@@ -52,36 +52,53 @@ impl Directory {
     }
 
     pub async fn read(&self, path: &Path, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
-        let bytes = self.read_at_most(path, offset, len as usize).await?;
-        if bytes.len() < len as usize {
-            return Err(StoreError::Shrunk(path.to_string()));
-        }
-        Ok(bytes)
-    }
-
-    pub async fn read_at_most(
-        &self,
-        path: &Path,
-        offset: u64,
-        max_bytes: usize,
-    ) -> Result<Vec<u8>, StoreError> {
-        let (root, place) = (self.root.clone(), path.clone());
-        let open = move |watchdog: &Watchdog| {
-            // A mount that has failed already may be one that opens files, and hangs only on reading them.
-            if watchdog.has_stuck_calls() {
-                _ = open_at(&root, &place, offset)?.read(&mut [0])?;
-            }
-            Ok(open_at(&root, &place, offset)?.take(max_bytes as u64))
-        };
-        let outcome = self.mount.call(self.open_patience, open, |mut file, watchdog| {
-            // `max_bytes` may be a peer's word.
+        let bytes = self.read_with(path, offset, len.into(), |mut file, watchdog| {
+            // `len` may be a peer's word.
             let mut bytes = Vec::with_capacity(file.get_ref().metadata()?.len().min(file.limit()) as usize);
             while file.by_ref().take(PIECE_BYTES).read_to_end(&mut bytes)? as u64 == PIECE_BYTES {
                 watchdog.beat();
             }
             Ok(bytes)
         });
-        outcome.await.map_err(|error| StoreError::from_io(path, error))
+        Some(bytes.await?)
+            .filter(|bytes| bytes.len() == len as usize)
+            .ok_or_else(|| StoreError::Shrunk(path.to_string()))
+    }
+
+    /// The whole file, or its first `max_bytes`.
+    pub async fn read_start(&self, path: &Path, max_bytes: usize) -> Result<ManifestBuffer, StoreError> {
+        let bytes = self.read_with(path, 0, max_bytes as u64, |mut file, watchdog| {
+            let (mut bytes, mut piece) = (ManifestBuffer::default(), Vec::new());
+            bytes.reserve(file.get_ref().metadata()?.len().min(file.limit()) as usize)?;
+            while file.by_ref().take(PIECE_BYTES).read_to_end(&mut piece)? > 0 {
+                bytes.push(&piece)?;
+                piece.clear();
+                watchdog.beat();
+            }
+            Ok(bytes)
+        });
+        bytes.await
+    }
+
+    async fn read_with<T: Send + 'static>(
+        &self,
+        path: &Path,
+        offset: u64,
+        max_bytes: u64,
+        read: impl FnOnce(io::Take<File>, &Watchdog) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (root, place) = (self.root.clone(), path.clone());
+        let open = move |watchdog: &Watchdog| {
+            // A mount that has failed already may be one that opens files, and hangs only on reading them.
+            if watchdog.has_stuck_calls() {
+                _ = open_at(&root, &place, offset)?.read(&mut [0])?;
+            }
+            Ok(open_at(&root, &place, offset)?.take(max_bytes))
+        };
+        self.mount
+            .call(self.open_patience, open, read)
+            .await
+            .map_err(|error| StoreError::from_io(path, error))
     }
 
     /// The hash of each chunk in `len` bytes from `offset`.

@@ -6,7 +6,8 @@ pub mod folder;
 pub mod inside;
 pub mod mount;
 pub mod remote;
-mod stall;
+mod requests;
+pub mod stall;
 
 use object_store::path::Path;
 

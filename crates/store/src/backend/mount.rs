@@ -7,6 +7,7 @@
 use std::{
     cell::RefCell,
     io,
+    path::PathBuf,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -27,6 +28,9 @@ pub const STALL_TIMEOUT: Duration =
 static POOL: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().thread_name("mount").build().expect("it opens nothing"));
 
+/// For logins in a home directory, which may be on a mount too.
+pub static HOME: LazyLock<Mount> = LazyLock::new(Mount::new);
+
 thread_local! {
     /// Starting a thread for each read would cost more than a small read does. It ends with the pool's idle thread.
     static HELPER: RefCell<Helper> = RefCell::new(Helper::with_patience(STALL_TIMEOUT));
@@ -40,6 +44,11 @@ pub struct Mount {
 impl Mount {
     pub fn new() -> Self {
         Self { calls: Semaphore::new(MAX_CALLS).into(), watchdog: Watchdog::irreplaceable().into() }
+    }
+
+    /// A small file, whole.
+    pub async fn read(&self, path: PathBuf) -> io::Result<Vec<u8>> {
+        self.call(STALL_TIMEOUT, |_| std::fs::read(path), |bytes, _| Ok(bytes)).await
     }
 
     /// `read` never runs if `open` is given up on. A long one should tell the watchdog of its headway.

@@ -1,10 +1,14 @@
 //! Stores behind a URL: a plain HTTP server, S3, GCS or Azure.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, io, ops::Range, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{self, BoxFuture},
+    stream,
+};
 use object_store::{
-    ClientConfigKey, ClientOptions, GetOptions, ObjectStore, RetryConfig,
+    ClientConfigKey, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     azure::{AzureConfigKey, MicrosoftAzureBuilder},
     gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
@@ -14,13 +18,20 @@ use object_store::{
 };
 use url::Url;
 
-use super::{ListedFile, OWN_FOLDER, credentials::Credential, parse_path, stall::StallTimeout};
-use crate::{StoreError, lookup::Lookups};
+use super::{
+    ListedFile, OWN_FOLDER,
+    credentials::Credential,
+    parse_path,
+    requests::{Server, TimedByCaller, UNKNOWN_LENGTH},
+    stall::StallTimeout,
+};
+use crate::{ManifestBuffer, StoreError};
 
 /// Room for a lost packet and a deep queue, a second each. Until then, no other node takes over our reads.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// With TLS, connecting takes a lookup and several round trips.
 const TLS_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const HEADS_IN_FLIGHT: usize = 16;
 
 pub struct Remote {
     url: Url,
@@ -28,22 +39,32 @@ pub struct Remote {
     name: String,
     objects: Arc<dyn ObjectStore>,
     read_only: bool,
-    stall_timeout: StallTimeout,
+    stall_timeout: Arc<StallTimeout>,
 }
 
 impl Remote {
     pub fn open(url: Url) -> Result<Self, String> {
-        let read_only = matches!(url.scheme(), "http" | "https");
         let credential = Credential::find(Some(&url))?;
+        credential.iter().try_for_each(Credential::check).map_err(|error| error.to_string())?;
+        Self::connect(url, credential, StallTimeout::new().into())
+    }
+
+    /// Shares what is known of the store's pace, but no connection.
+    pub fn reopen(&self) -> Result<Self, String> {
+        Self::connect(self.url.clone(), Credential::find(Some(&self.url))?, self.stall_timeout.clone())
+    }
+
+    fn connect(
+        url: Url,
+        credential: Option<Credential>,
+        stall_timeout: Arc<StallTimeout>,
+    ) -> Result<Self, String> {
+        let read_only = matches!(url.scheme(), "http" | "https");
         let objects = if read_only { open_http(&url, credential) } else { open_bucket(&url) };
         let name =
             format!("{}://{}", url.scheme(), &url[url::Position::BeforeHost..url::Position::AfterPath]);
         let objects = objects.map_err(|cause| format!("{name}: {cause}"))?;
-        Ok(Self { url, name, objects, read_only, stall_timeout: StallTimeout::new() })
-    }
-
-    pub fn url(&self) -> &Url {
-        &self.url
+        Ok(Self { url, name, objects, read_only, stall_timeout })
     }
 
     pub fn name(&self) -> &str {
@@ -65,19 +86,24 @@ impl Remote {
         path: &Path,
         offset: u64,
         len: u32,
-        take: impl FnMut(&[u8]),
+        mut take: impl FnMut(&[u8]),
     ) -> Result<(), StoreError> {
-        let options = GetOptions::new().with_range(Some(offset..offset.saturating_add(len.into())));
-        if self.get(path, options, len as usize, take).await? < len.into() {
+        let take = |piece: &[u8]| {
+            take(piece);
+            Ok(())
+        };
+        if self.get(path, Some(offset..offset.saturating_add(len.into())), len as usize, take).await?
+            < len.into()
+        {
             return Err(StoreError::Shrunk(path.to_string()));
         }
         Ok(())
     }
 
     /// The whole file, or its first `max_bytes`.
-    pub async fn read_start(&self, path: &Path, max_bytes: usize) -> Result<Vec<u8>, StoreError> {
-        let mut bytes = Vec::new();
-        self.get(path, GetOptions::new(), max_bytes, |piece| bytes.extend_from_slice(piece)).await?;
+    pub async fn read_start(&self, path: &Path, max_bytes: usize) -> Result<ManifestBuffer, StoreError> {
+        let mut bytes = ManifestBuffer::default();
+        self.get(path, None, max_bytes, |piece| bytes.push(piece)).await?;
         Ok(bytes)
     }
 
@@ -85,43 +111,64 @@ impl Remote {
     async fn get(
         &self,
         path: &Path,
-        options: GetOptions,
+        range: Option<Range<u64>>,
         max_bytes: usize,
-        mut take: impl FnMut(&[u8]),
+        mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<u64, StoreError> {
         let unavailable = |cause: String| StoreError::Unavailable { path: path.to_string(), cause };
         let stalled = |waited: Duration| unavailable(format!("no byte came for {waited:.0?}"));
         let failed = |error| StoreError::from_objects(path, error);
         let mut timer = self.stall_timeout.start();
-        let answer = timer
-            .wait(self.objects.get_opts(path, options), || self.probe())
-            .await
-            .map_err(stalled)?
-            .map_err(failed)?;
+        let mut request = self.request(path.clone(), range);
+        let answer = match timer.wait(&mut request, || self.probe()).await {
+            Ok(answer) => answer?,
+            Err(waited) => {
+                self.stall_timeout.follow(waited, request.map(is_answer));
+                return Err(stalled(waited));
+            }
+        };
         let promised = answer.range.end.saturating_sub(answer.range.start);
         let (mut body, mut room) = (answer.into_stream(), promised.min(max_bytes as u64) as usize);
         // Reading on to the end of the body is what frees the connection for the next request.
-        while let Some(piece) = timer.wait(body.next(), || self.probe()).await.map_err(stalled)? {
-            let piece = piece.map_err(failed)?;
+        loop {
+            let piece = match timer.wait(body.next(), || self.probe()).await {
+                Ok(Some(piece)) => piece.map_err(failed)?,
+                Ok(None) => break,
+                Err(waited) => {
+                    self.stall_timeout
+                        .follow(waited, async move { matches!(body.next().await, Some(Ok(_))) });
+                    return Err(stalled(waited));
+                }
+            };
             let count = piece.len().min(room);
-            take(&piece[..count]);
+            take(&piece[..count]).map_err(|error| unavailable(error.to_string()))?;
             room -= count;
             if count < piece.len() {
                 break;
             }
         }
-        if room > 0 {
+        if room > 0 && promised != UNKNOWN_LENGTH {
             return Err(unavailable("the answer ended early".to_owned()));
         }
         timer.finish();
         Ok(promised)
     }
 
-    /// Whether the store answers at all. Saying that there is no such file will do.
+    fn request(
+        &self,
+        path: Path,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'static, Result<GetResult, StoreError>> {
+        let (objects, mut options) = (self.objects.clone(), GetOptions::new().with_range(range));
+        options.extensions.insert(TimedByCaller);
+        Box::pin(async move {
+            objects.get_opts(&path, options).await.map_err(|it| StoreError::from_objects(path, it))
+        })
+    }
+
+    /// Whether the store answers at all.
     async fn probe(&self) -> bool {
-        let path = Path::from_iter([OWN_FOLDER, "probe"]);
-        let answer = self.objects.get_opts(&path, GetOptions::new()).await;
-        answer.err().is_none_or(|error| StoreError::from_objects(path, error).is_permanent())
+        is_answer(self.request(Path::from_iter([OWN_FOLDER, "probe"]), None).await)
     }
 
     pub async fn names_in(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
@@ -156,21 +203,32 @@ impl Remote {
         if found.is_empty() && !start.is_root() {
             found.push(objects.head(start).await.map_err(failed)?);
         }
-        let listed = found.into_iter().map(|object| ListedFile {
+        let paths = found.iter().map(|object| object.location.as_ref());
+        let folders: HashSet<_> =
+            paths.flat_map(|path| path.match_indices('/').map(|(at, _)| path[..at].to_owned())).collect();
+        // Consoles mark a folder with an empty object, `NAME/`. The listing has lost its slash, so it is not found by that name.
+        let unless_marker = async |object: ObjectMeta| match object.size {
+            0 if folders.contains(object.location.as_ref()) => Ok(None),
+            0 => match objects.head(&object.location).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                head => head.map(|_| Some(object)).map_err(failed),
+            },
+            _ => Ok(Some(object)),
+        };
+        let files = stream::iter(found).map(unless_marker).buffered(HEADS_IN_FLIGHT);
+        let describe = |object: ObjectMeta| ListedFile {
             path: object.location.into(),
             target: None,
             size: object.size,
             stamp: format!("{} {:?}", object.last_modified, object.e_tag),
-        });
-        let mut listed: Vec<_> = listed.collect();
-        // Consoles mark a folder with an empty object, which lists under the folder's own name.
-        let folders: std::collections::HashSet<_> = listed
-            .iter()
-            .flat_map(|file| file.path.match_indices('/').map(|(at, _)| file.path[..at].to_owned()))
-            .collect();
-        listed.retain(|file| file.size > 0 || !folders.contains(&file.path));
-        Ok(listed)
+        };
+        files.try_filter_map(|object| future::ok(object.map(describe))).try_collect().await
     }
+}
+
+/// Saying that there is no such file will do.
+fn is_answer(outcome: Result<GetResult, StoreError>) -> bool {
+    outcome.err().is_none_or(|error| error.is_permanent())
 }
 
 type Opened = Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
@@ -189,18 +247,17 @@ fn open_http(url: &Url, credential: Option<Credential>) -> Opened {
     let mut url = url.clone();
     url.path_segments_mut().map_err(|()| "it has no host")?.pop_if_empty();
     _ = (url.set_username(""), url.set_password(None));
-    let mut builder =
-        HttpBuilder::new().with_url(url).with_client_options(options).with_http_connector(Lookups);
-    if let Some(credential) = credential {
-        builder = builder.with_http_connector(credential);
-    }
+    let builder = HttpBuilder::new()
+        .with_url(url)
+        .with_client_options(options)
+        .with_http_connector(Server::Web(credential));
     Ok(Arc::new(builder.with_retry(one_attempt()).build()?))
 }
 
 /// Settings come from the provider's usual environment variables, then from the URL's query.
 fn open_bucket(url: &Url) -> Opened {
     let connect_timeout = format!("{}s", TLS_CONNECT_TIMEOUT.as_secs());
-    // Whoever names an `http://` endpoint means it. Silence ends a read, never its length.
+    // Whoever names an `http://` endpoint means it. Silence ends a request, never its length.
     let client = [
         (ClientConfigKey::AllowHttp, "true"),
         (ClientConfigKey::Timeout, "1day"),
@@ -212,7 +269,7 @@ fn open_bucket(url: &Url) -> Opened {
     macro_rules! build {
         ($builder:ty, $key:ty) => {{
             let mut builder = <$builder>::from_env().with_url(bucket).with_retry(one_attempt());
-            builder = builder.with_http_connector(Lookups);
+            builder = builder.with_http_connector(Server::Bucket);
             for (key, value) in client {
                 builder = builder.with_config(<$key>::Client(key), value);
             }

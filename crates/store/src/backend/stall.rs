@@ -1,15 +1,22 @@
 //! When to give up a silent read. Asking again reads the chunk twice, and a saturated store or a lossy
 //! path can silence one client for seconds, so silence alone is not enough. Small probes tell more:
 //! if the store was out and is back, the read is dropped at once, where TCP would go on backing off.
+//! A store that is too slow even for the probes is known by a dropped read that is answered after all.
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use futures::future::{Either, select};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
 /// Ten times a bucket's usual wait for the first byte.
 const LEAST_MS: u64 = 2_000;
@@ -25,10 +32,16 @@ const OUTAGE_PROBES: u32 = 2;
 const PROBE_GAP: Duration = Duration::from_millis(500);
 /// Lets waiting bytes win against a timer or a probe that woke with them.
 const SECOND_LOOK: Duration = Duration::from_millis(300);
+/// How long the first dropped read is followed. It doubles each time that none is answered.
+const LEAST_FOLLOWING: Duration = Duration::from_secs(60);
 
 /// Shared by all reads of one store. It grows, so that a store that is always slow stays readable.
 pub struct StallTimeout {
     limit_ms: AtomicU64,
+    /// No read is dropped sooner. Zero unless the store has lately proved to need it.
+    proven_ms: AtomicU64,
+    /// How long to follow a dropped read. It is locked meanwhile, so only one is.
+    following: Arc<Mutex<Duration>>,
 }
 
 /// Times the silences of one read.
@@ -40,7 +53,34 @@ pub struct StallTimer<'a> {
 
 impl StallTimeout {
     pub fn new() -> Self {
-        Self { limit_ms: AtomicU64::new(LEAST_MS) }
+        Self {
+            limit_ms: AtomicU64::new(LEAST_MS),
+            proven_ms: AtomicU64::new(0),
+            following: Mutex::new(LEAST_FOLLOWING).into(),
+        }
+    }
+
+    pub fn proven(&self) -> Duration {
+        Duration::from_millis(self.proven_ms.load(Relaxed))
+    }
+
+    /// Takes over a read that was dropped after `waited`, only to learn whether the store answers it, and when.
+    pub fn follow(
+        self: &Arc<Self>,
+        waited: Duration,
+        is_answered: impl Future<Output = bool> + Send + 'static,
+    ) {
+        let Ok(mut following) = self.following.clone().try_lock_owned() else { return };
+        let (this, dropped) = (self.clone(), Instant::now());
+        tokio::spawn(async move {
+            match timeout(*following, is_answered).await {
+                Ok(true) => {
+                    _ = this.proven_ms.fetch_max(2 * (waited + dropped.elapsed()).as_millis() as u64, Relaxed)
+                }
+                Ok(false) => {}
+                Err(_) => *following *= 2,
+            }
+        });
     }
 
     pub fn start(&self) -> StallTimer<'_> {
@@ -56,6 +96,7 @@ impl StallTimer<'_> {
         probe: impl Fn() -> P,
     ) -> Result<T, Duration> {
         let (began, limit) = (Instant::now(), Duration::from_millis(self.limit_ms));
+        let stall_timeout = self.stall_timeout;
         let overtaken = async {
             let mut unanswered = 0;
             let answered = async {
@@ -69,6 +110,7 @@ impl StallTimer<'_> {
             if is_reachable && unanswered < OUTAGE_PROBES {
                 sleep_until(began + limit * LOSS_FACTOR).await;
             }
+            sleep_until(began + stall_timeout.proven()).await;
         };
         let outcome = match select(pin!(step), pin!(overtaken)).await {
             Either::Left((done, _)) => Ok(done),
@@ -87,12 +129,18 @@ impl StallTimer<'_> {
         let eased = self.stall_timeout.limit_ms.load(Relaxed) * 3 / 4;
         let needed = 2 * self.longest.as_millis() as u64;
         self.stall_timeout.limit_ms.store(eased.max(needed).clamp(LEAST_MS, MOST_MS), Relaxed);
+        let ease = |proven: u64| {
+            (proven > 0).then_some((proven / 2).max(needed)).map(|it| if it > LEAST_MS { it } else { 0 })
+        };
+        _ = self.stall_timeout.proven_ms.fetch_update(Relaxed, Relaxed, ease);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::{cell::Cell, future::pending};
+
+    use futures::FutureExt;
 
     use super::*;
 
@@ -108,6 +156,28 @@ mod tests {
         assert!(kept_for(2).await < 3.5);
         assert!(kept_for(0).await < 8.5);
         assert!(kept_for(u32::MAX).await < 12.5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_is_read_however_slowly_it_answers_and_is_hurried_again_once_it_is_quick() {
+        for delay in [26, 100, 1000].map(Duration::from_secs) {
+            let (stall_timeout, began) = (Arc::new(StallTimeout::new()), Instant::now());
+            let read = async |delay| {
+                let (mut timer, mut answer) = (stall_timeout.start(), Box::pin(sleep(delay)));
+                let outcome = timer.wait(&mut answer, || sleep(delay).map(|()| true)).await;
+                outcome
+                    .map(|()| timer.finish())
+                    .inspect_err(|&waited| stall_timeout.follow(waited, answer.map(|()| true)))
+            };
+            while read(delay).await.is_err() {
+                assert!(began.elapsed() < delay * 6, "{delay:?}");
+            }
+            read(delay).await.unwrap();
+            for _ in 0..20 {
+                read(Duration::ZERO).await.unwrap();
+            }
+            assert!(read(delay).await.unwrap_err() < MOST_ALONE);
+        }
     }
 
     #[tokio::test(start_paused = true)]

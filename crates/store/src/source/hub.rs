@@ -1,6 +1,6 @@
 //! `hf://ORG/REPO@REVISION`, with the variables and the token file that `huggingface_hub` uses.
 
-use std::{env, fmt, fs, path::PathBuf, str::FromStr};
+use std::{collections::HashSet, env, fmt, path::PathBuf, str::FromStr};
 
 use reqwest::{Method, Response};
 use serde::Deserialize;
@@ -9,9 +9,14 @@ use url::Url;
 use super::{
     is_hex, is_plain,
     listing::{Blob, Checksum, Listing},
+    pages,
     web::{self, Login, Request, Web},
 };
-use crate::{StoreError, backend::credentials::read_token, retry::retrying};
+use crate::{
+    StoreError,
+    backend::{credentials::token_in, mount::HOME},
+    retry::retrying,
+};
 
 const DEFAULT_ENDPOINT: &str = "https://huggingface.co";
 const COMMIT_DIGITS: usize = 40;
@@ -33,6 +38,14 @@ pub struct HubFile {
 #[derive(Deserialize)]
 struct Info {
     sha: String,
+    /// The commit's files, by name only.
+    #[serde(default)]
+    siblings: Vec<Sibling>,
+}
+
+#[derive(Deserialize)]
+struct Sibling {
+    rfilename: String,
 }
 
 #[derive(Deserialize)]
@@ -54,20 +67,32 @@ impl Revision {
     /// The revision is looked up once, so a branch that moves meanwhile cannot give a mix.
     pub async fn list(&self, web: &Web) -> Result<Listing, StoreError> {
         let (info, _) = retrying(|| self.describe(web, self.api("revision"))).await?;
-        let commit = Self { name: web::parse::<Info>(self, &info)?.sha, ..self.clone() };
+        let Info { sha, siblings } = web::parse(self, &info)?;
+        let commit = Self { name: sha, ..self.clone() };
         commit.confirm(self.is_commit().then_some(&self.name))?;
 
         let mut first = commit.api("tree");
         first.set_query(Some("recursive=true"));
-        let (mut blobs, mut page) = (Vec::new(), Some(first));
+        let unsound = |cause: String| StoreError::Invalid(format!("the listing of {self} {cause}"));
+        let (mut blobs, mut page, mut seen) = (Vec::new(), Some(first), HashSet::new());
         while let Some(url) = page {
+            if !seen.insert(url.clone()) {
+                return Err(unsound("goes round in a circle".into()));
+            }
             let entries;
             (entries, page) = retrying(|| commit.describe(web, url.clone())).await?;
-            let entries = web::parse::<Vec<Entry>>(self, &entries)?.into_iter();
-            blobs.extend(entries.filter(|entry| entry.r#type == "file").map(|entry| {
-                let checksum = entry.lfs.map_or(Checksum::Git(entry.oid), |lfs| Checksum::Sha256(lfs.oid));
-                Blob::of_one_file(format!("{commit}/{}", entry.path), entry.path, entry.size, checksum)
-            }));
+            for Entry { r#type: kind, path, size, oid, lfs } in web::parse::<Vec<Entry>>(self, &entries)? {
+                let checksum = lfs.map_or(Checksum::Git(oid), |lfs| Checksum::Sha256(lfs.oid));
+                match &*kind {
+                    "file" => blobs.push(Blob::of_one_file(format!("{commit}/{path}"), path, size, checksum)),
+                    "directory" => {}
+                    _ => return Err(unsound(format!("has {path}, which is neither a file nor a folder"))),
+                }
+            }
+        }
+        let listed: HashSet<_> = blobs.iter().flat_map(|blob| &blob.files).map(|file| &file.name).collect();
+        if let Some(Sibling { rfilename }) = siblings.iter().find(|it| !listed.contains(&it.rfilename)) {
+            return Err(unsound(format!("is cut short: it lacks {rfilename}")));
         }
         Ok(Listing { folder: commit.to_string(), blobs })
     }
@@ -75,10 +100,9 @@ impl Revision {
     /// One page of an answer, and where the next one is.
     async fn describe(&self, web: &Web, url: Url) -> Result<(Vec<u8>, Option<Url>), StoreError> {
         let answer = self.send(web, Request::get(url), self).await?;
-        let next = web::text(&answer, "link").and_then(|links| {
-            let link = links.split(',').find(|link| link.contains(r#"rel="next""#))?;
-            answer.url().join(link.split_once('<')?.1.split_once('>')?.0).ok()
-        });
+        let next = pages::next(answer.url(), answer.headers()).map_err(|pages::Unreadable| {
+            StoreError::Invalid(format!("the listing of {self} has a `Link` header that makes no sense"))
+        })?;
         Ok((web::document(self, answer).await?, next))
     }
 
@@ -88,8 +112,10 @@ impl Revision {
         request: Request,
         what: impl fmt::Display,
     ) -> Result<Response, StoreError> {
-        let login =
-            Login { home: self.endpoint.origin(), value: token()?.map(|token| format!("Bearer {token}")) };
+        let login = Login {
+            home: self.endpoint.origin(),
+            value: token().await?.map(|token| format!("Bearer {token}")),
+        };
         let answer = web.send(request, &login).await?;
         let Self { repo, name, .. } = self;
         let denied = |cause: String| Err(StoreError::Denied { path: format!("hf://{repo}"), cause });
@@ -212,19 +238,22 @@ impl fmt::Display for HubFile {
 }
 
 /// Read for each request, so that a new token needs no restart.
-fn token() -> Result<Option<String>, StoreError> {
+async fn token() -> Result<Option<String>, StoreError> {
     if let Some(token) = variable("HF_TOKEN").or_else(|| variable("HUGGING_FACE_HUB_TOKEN")) {
         return Ok(Some(token));
     }
     if let Some(path) = variable("HF_TOKEN_PATH") {
-        return read_token(path.as_ref()).map(Some);
+        return token_in(path.as_ref(), HOME.read(path.clone().into()).await).map(Some);
     }
     let place = |name, below| variable(name).map(|dir| PathBuf::from(dir).join(below));
     let path = place("HF_HOME", "token")
         .or_else(|| place("XDG_CACHE_HOME", "huggingface/token"))
         .or_else(|| place("HOME", ".cache/huggingface/token"));
-    let token = path.and_then(|path| fs::read_to_string(path).ok());
-    Ok(token.map(|token| token.trim().to_owned()).filter(|token| !token.is_empty()))
+    let Some(path) = path else { return Ok(None) };
+    match token_in(&path, HOME.read(path.clone()).await) {
+        Err(error) if error.is_permanent() => Ok(None),
+        token => token.map(Some),
+    }
 }
 
 fn variable(name: &str) -> Option<String> {

@@ -27,7 +27,8 @@ impl Sources {
         };
         listing.blobs.retain_mut(|blob| {
             blob.files.retain(|file| selection.takes(&file.name));
-            !blob.files.is_empty()
+            // Only its checksum can prove that an archive has nothing for us.
+            blob.is_archive || !blob.files.is_empty()
         });
         Ok(listing)
     }
@@ -69,13 +70,14 @@ impl Sources {
 /// Is given all of a blob's bytes, in order.
 struct BlobHasher {
     whole: Context,
-    chunk_bytes: u64,
     files: Vec<FileHasher>,
+    glimpses: Vec<FileHasher>,
 }
 
 struct FileHasher {
     /// What is still to come, as offsets in the blob.
     rest: std::ops::Range<u64>,
+    chunk_bytes: u64,
     chunk: blake3::Hasher,
     hashes: Vec<Digest>,
 }
@@ -90,23 +92,28 @@ impl BlobHasher {
                 whole
             }
         };
-        let files = blob.files.iter().map(|file| FileHasher {
-            rest: file.start..file.start + file.size,
+        let hasher = |rest, chunk_bytes| FileHasher {
+            rest,
+            chunk_bytes,
             chunk: blake3::Hasher::new(),
             hashes: Vec::new(),
-        });
-        Self { whole, chunk_bytes: chunk_bytes.into(), files: files.collect() }
+        };
+        let files =
+            blob.files.iter().map(|file| hasher(file.start..file.start + file.size, chunk_bytes.into()));
+        let glimpses = blob.glimpses.iter().map(|glimpse| hasher(glimpse.range.clone(), u64::MAX));
+        Self { whole, files: files.collect(), glimpses: glimpses.collect() }
     }
 
     fn update(mut self, start: u64, bytes: &[u8]) -> Self {
         self.whole.update(bytes);
         let end = start + bytes.len() as u64;
-        for FileHasher { rest, chunk, hashes } in &mut self.files {
+        for FileHasher { rest, chunk_bytes, chunk, hashes } in self.files.iter_mut().chain(&mut self.glimpses)
+        {
             while rest.start < rest.end.min(end) {
-                let len = (rest.end.min(end) - rest.start).min(self.chunk_bytes - chunk.count());
+                let len = (rest.end.min(end) - rest.start).min(*chunk_bytes - chunk.count());
                 chunk.update(&bytes[(rest.start - start) as usize..][..len as usize]);
                 rest.start += len;
-                if chunk.count() == self.chunk_bytes || rest.is_empty() {
+                if chunk.count() == *chunk_bytes || rest.is_empty() {
                     hashes.push(std::mem::take(chunk).finalize().into());
                 }
             }
@@ -118,6 +125,17 @@ impl BlobHasher {
         let (Checksum::Sha256(expected) | Checksum::Git(expected)) = &blob.checksum;
         if hex(self.whole.finish().as_ref()) != *expected {
             return Err(StoreError::damaged(&blob.path, "its bytes do not match the source's own checksum"));
+        }
+        if self
+            .glimpses
+            .iter()
+            .zip(&blob.glimpses)
+            .any(|(now, then)| now.hashes.iter().any(|it| *it != then.hash))
+        {
+            return Err(StoreError::damaged(
+                &blob.path,
+                "the source listed it with bytes that its checksum refutes",
+            ));
         }
         Ok(self.files.into_iter().map(|file| file.hashes))
     }

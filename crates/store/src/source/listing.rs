@@ -1,6 +1,6 @@
 //! Which files a source has, and where in its blobs they lie.
 
-use chainload_model::FileEntry;
+use chainload_model::{Digest, FileEntry};
 
 use crate::Location;
 
@@ -16,6 +16,14 @@ pub struct Blob {
     pub size: u64,
     pub checksum: Checksum,
     pub files: Vec<BlobFile>,
+    pub glimpses: Vec<Glimpse>,
+    pub is_archive: bool,
+}
+
+/// Bytes of a blob that were read to learn what is in it, before its checksum could vouch for them.
+pub struct Glimpse {
+    pub range: std::ops::Range<u64>,
+    pub hash: Digest,
 }
 
 pub struct BlobFile {
@@ -55,6 +63,19 @@ impl Listing {
 
 impl Blob {
     pub fn of_one_file(path: String, name: String, size: u64, checksum: Checksum) -> Self {
-        Self { path, size, checksum, files: vec![BlobFile { name, start: 0, size }] }
+        Self {
+            path,
+            size,
+            checksum,
+            files: vec![BlobFile { name, start: 0, size }],
+            glimpses: Vec::new(),
+            is_archive: false,
+        }
+    }
+}
+
+impl Glimpse {
+    pub fn of(start: u64, bytes: &[u8]) -> Self {
+        Self { range: start..start + bytes.len() as u64, hash: Digest::of(bytes) }
     }
 }

@@ -7,6 +7,7 @@ mod hub;
 mod import;
 mod listing;
 mod oci;
+mod pages;
 mod renewable;
 mod web;
 
@@ -74,14 +75,16 @@ impl Sources {
         }
         let first = offset.saturating_add(place.start());
         let range = format!("bytes={first}-{}", first.saturating_add(u64::from(len) - 1));
-        let answer = tokio::time::timeout(ANSWER_TIMEOUT, self.open(&place, &range)).await;
-        let mut answer = answer.map_err(|_| web::unavailable(path, "no answer came in 30s"))??;
+        let limit = ANSWER_TIMEOUT + self.web.slowest() * 4;
+        let answer = tokio::time::timeout(limit, self.open(&place, &range)).await;
+        let mut answer =
+            answer.map_err(|_| web::unavailable(path, format_args!("no answer came in {limit:.0?}")))??;
         let is_whole_file = first == 0 && answer.content_length() == Some(len.into());
         if answer.status() != StatusCode::PARTIAL_CONTENT && !is_whole_file {
             return Err(StoreError::Invalid(format!("the server of {path} does not support `Range`")));
         }
         let mut room = len as usize;
-        while let Some(piece) = answer.chunk().await.map_err(|error| web::broken(path, error))? {
+        while let Some(piece) = web::next_piece(path, &mut answer).await? {
             room = room
                 .checked_sub(piece.len())
                 .ok_or_else(|| web::unavailable(path, "the answer is too long"))?;

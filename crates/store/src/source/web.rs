@@ -5,20 +5,24 @@ use std::{
     collections::HashMap,
     error::Error,
     fmt::Display,
+    ops::Deref,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::Mutex;
-use reqwest::{Client, Method, Response, StatusCode, header, redirect};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header, redirect};
 use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
 use url::{Origin, Url};
 
-use crate::{StoreError, blocking};
+use crate::{StoreError, backend::stall::StallTimeout, blocking};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Once an answer has begun.
 const SILENCE: Duration = Duration::from_secs(20);
+/// Whoever publishes chooses them.
+const MAX_HOSTS: usize = 256;
 const MAX_REDIRECTS: usize = 10;
 /// An OCI manifest may be 4 MiB, and a page of the hub's listing is smaller.
 const MAX_DOCUMENT_BYTES: usize = 8 << 20;
@@ -31,6 +35,7 @@ const MAX_HOLD: Duration = Duration::from_secs(3600);
 pub struct Web {
     client: Arc<OnceCell<Client>>,
     holds: Arc<Mutex<HashMap<Origin, Instant>>>,
+    paces: Arc<Mutex<HashMap<Origin, Arc<StallTimeout>>>>,
 }
 
 #[derive(Clone)]
@@ -61,7 +66,31 @@ impl Request {
 
 impl Web {
     pub fn reopen(&self) -> Self {
-        Self { client: Arc::default(), holds: self.holds.clone() }
+        Self { client: Arc::default(), ..self.clone() }
+    }
+
+    /// How long the slowest host has lately proved to need for an answer, if that is unusually long.
+    pub fn slowest(&self) -> Duration {
+        self.paces.lock().values().map(|pace| pace.proven()).max().unwrap_or_default()
+    }
+
+    /// Gives up on a silent host as on a silent store, so one that is merely slow is still heard.
+    async fn await_answer(&self, url: &Url, call: RequestBuilder) -> Result<Response, StoreError> {
+        let pace = {
+            let mut paces = self.paces.lock();
+            if paces.len() >= MAX_HOSTS {
+                paces.clear();
+            }
+            paces.entry(url.origin()).or_insert_with(|| StallTimeout::new().into()).clone()
+        };
+        let (mut timer, mut answer) = (pace.start(), Box::pin(call.send()));
+        match timer.wait(&mut answer, std::future::pending).await {
+            Ok(answer) => answer.inspect(|_| timer.finish()).map_err(|error| broken(host(url), error)),
+            Err(waited) => {
+                pace.follow(waited, async { answer.await.is_ok_and(|it| !it.status().is_server_error()) });
+                Err(unavailable(host(url), format_args!("no answer came in {waited:.0?}")))
+            }
+        }
     }
 
     /// Any answer but a rate limit is the caller's to judge.
@@ -102,7 +131,7 @@ impl Web {
         if let Some(body) = request.body.clone() {
             call = call.body(body);
         }
-        let answer = call.send().await.map_err(|error| broken(&host, error))?;
+        let answer = self.await_answer(&request.url, call).await?;
         let Some(wait) = hold_asked(&answer) else { return Ok(answer) };
         let (now, error) = (Instant::now(), StoreError::RateLimited { host, wait });
         if self.holds.lock().insert(origin, now + wait).is_none_or(|last_end| last_end <= now) {
@@ -117,7 +146,6 @@ fn connect() -> reqwest::Result<Client> {
         .user_agent(concat!("chainload/", env!("CARGO_PKG_VERSION")))
         .redirect(redirect::Policy::none())
         .connect_timeout(CONNECT_TIMEOUT)
-        .read_timeout(SILENCE)
         .dns_resolver(crate::lookup::Lookups)
         // HTTP/2 would put every read on one connection, and so behind one congestion window.
         .http1_only()
@@ -153,9 +181,17 @@ pub fn text<'a>(answer: &'a Response, header: &str) -> Option<&'a str> {
     answer.headers().get(header)?.to_str().ok()
 }
 
+pub async fn next_piece(
+    what: impl Display,
+    answer: &mut Response,
+) -> Result<Option<impl Deref<Target = [u8]> + 'static>, StoreError> {
+    let piece = tokio::time::timeout(SILENCE, answer.chunk()).await;
+    piece.map_err(|_| unavailable(&what, "the answer has stalled"))?.map_err(|error| broken(&what, error))
+}
+
 pub async fn document(what: impl Display, mut answer: Response) -> Result<Vec<u8>, StoreError> {
     let mut bytes = Vec::new();
-    while let Some(piece) = answer.chunk().await.map_err(|error| broken(&what, error))? {
+    while let Some(piece) = next_piece(&what, &mut answer).await? {
         bytes.extend_from_slice(&piece);
         if bytes.len() > MAX_DOCUMENT_BYTES {
             return Err(StoreError::Invalid(format!("the description of {what} is too large")));
@@ -186,7 +222,7 @@ fn host(url: &Url) -> String {
     url.origin().ascii_serialization()
 }
 
-pub fn broken(what: impl Display, error: reqwest::Error) -> StoreError {
+fn broken(what: impl Display, error: reqwest::Error) -> StoreError {
     let error = error.without_url();
     let causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
     unavailable(what, causes.last().unwrap_or(&error))

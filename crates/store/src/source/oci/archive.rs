@@ -8,35 +8,42 @@ use tokio::runtime::Handle;
 use crate::{
     Selection, StoreError, blocking,
     retry::retrying,
-    source::{Sources, listing::BlobFile},
+    source::{
+        Sources,
+        listing::{BlobFile, Glimpse},
+    },
 };
 
 /// Takes in a header's extensions and any small files that follow it, in one request.
 const READ_AHEAD_BYTES: u64 = 16 << 10;
 
+/// Also returns all that it read, which has yet to be verified.
 pub async fn list(
     sources: &Sources,
     path: &str,
     size: u64,
     selection: &Selection,
-) -> Result<Vec<BlobFile>, StoreError> {
+) -> Result<(Vec<BlobFile>, Vec<Glimpse>), StoreError> {
     let (sources, path, selection) = (sources.clone(), path.to_owned(), selection.clone());
     blocking(move || {
-        let blob = RemoteFile { sources, path: &path, size, position: 0, ahead: io::Cursor::default() };
-        members(blob, &selection).map_err(|error| match error.downcast() {
+        let (ahead, glimpses) = Default::default();
+        let mut blob = RemoteFile { sources, path: &path, size, position: 0, ahead, glimpses };
+        let members = members(&mut blob, &selection).map_err(|error| match error.downcast() {
             Ok(error) => error,
             Err(cause) => StoreError::Invalid(format!("cannot index the archive {path}: {cause}")),
-        })
+        })?;
+        Ok((members, blob.glimpses))
     })
     .await
 }
 
-fn members(blob: RemoteFile, selection: &Selection) -> io::Result<Vec<BlobFile>> {
+fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Vec<BlobFile>> {
     let (blob_size, mut members) = (blob.size, Vec::new());
     for entry in tar::Archive::new(blob).entries_with_seek()? {
-        let entry = entry?;
+        let mut entry = entry?;
         let name = String::from_utf8(entry.path_bytes().into_owned()).map_err(io::Error::other)?;
         let (name, start, size) = (name.trim_start_matches("./"), entry.raw_file_position(), entry.size());
+        check_is_plain(&mut entry).map_err(|cause| io::Error::other(format!("{name} {cause}")))?;
         match entry.header().entry_type() {
             EntryType::Directory | EntryType::XGlobalHeader => {}
             _ if !selection.takes(name) => {}
@@ -48,6 +55,25 @@ fn members(blob: RemoteFile, selection: &Selection) -> io::Result<Vec<BlobFile>>
     Ok(members)
 }
 
+/// Refuses what `tar` or a container runtime would unpack as something else. It may bear on any file, chosen or not.
+fn check_is_plain(entry: &mut tar::Entry<impl Read>) -> Result<(), &'static str> {
+    if entry.path_bytes().split(|&byte| byte == b'/').any(|part| part.starts_with(b".wh.")) {
+        return Err("deletes files of an earlier layer; push the files as they should end up");
+    }
+    let is_global = entry.header().entry_type() == EntryType::XGlobalHeader;
+    let unreadable = |_| "has an extended header that makes no sense";
+    for extension in entry.pax_extensions().map_err(unreadable)?.into_iter().flatten() {
+        match extension.map_err(unreadable)?.key_bytes() {
+            key if key.starts_with(b"GNU.sparse.") => {
+                return Err("is a sparse file; pack it without --sparse");
+            }
+            b"path" | b"size" if is_global => return Err("sets a name or a size for all later files"),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// For a blocking thread only.
 struct RemoteFile<'a> {
     sources: Sources,
@@ -56,6 +82,7 @@ struct RemoteFile<'a> {
     position: u64,
     /// The bytes from `position` on that have been fetched.
     ahead: io::Cursor<Vec<u8>>,
+    glimpses: Vec<Glimpse>,
 }
 
 impl Read for RemoteFile<'_> {
@@ -64,6 +91,7 @@ impl Read for RemoteFile<'_> {
             let len = self.size.saturating_sub(self.position).min(READ_AHEAD_BYTES) as u32;
             let read = retrying(|| self.sources.read_to_vec(self.path, self.position, len));
             self.ahead = io::Cursor::new(Handle::current().block_on(read).map_err(io::Error::other)?);
+            self.glimpses.push(Glimpse::of(self.position, self.ahead.get_ref()));
         }
         self.ahead.read(buffer).inspect(|&count| self.position += count as u64)
     }

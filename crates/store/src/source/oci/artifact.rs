@@ -17,7 +17,7 @@ use crate::{
     retry::retrying,
     source::{
         Sources, hex, is_plain,
-        listing::{Blob, Checksum, Listing},
+        listing::{Blob, Checksum, Glimpse, Listing},
         web::{self, Request},
     },
 };
@@ -78,11 +78,16 @@ impl Artifact {
         let (path, size) = (format!("{}@{}", self.repository.shown, layer.digest), layer.size);
         let checksum = Checksum::Sha256(layer.digest.trim_start_matches("sha256:").to_owned());
         let start = retrying(|| sources.read_to_vec(&path, 0, size.min(SNIFF_BYTES) as u32)).await?;
+        let glimpse = Glimpse::of(0, &start);
         match layer.packing(&start) {
-            Ok(Packing::File { name }) => Ok(Some(Blob::of_one_file(path, name.to_owned(), size, checksum))),
+            Ok(Packing::File { name }) => Ok(Some(Blob {
+                glimpses: vec![glimpse],
+                ..Blob::of_one_file(path, name.to_owned(), size, checksum)
+            })),
             Ok(Packing::Tar) => {
-                let files = archive::list(sources, &path, size, selection).await?;
-                Ok(Some(Blob { path, size, checksum, files }))
+                let (files, mut glimpses) = archive::list(sources, &path, size, selection).await?;
+                glimpses.push(glimpse);
+                Ok(Some(Blob { path, size, checksum, files, glimpses, is_archive: true }))
             }
             Err(trouble) => Err(StoreError::Invalid(format!(
                 "layer {} of {self} {trouble} ({}); push each file as a layer of its own, as `oras push REF \

@@ -1,6 +1,6 @@
 //! What `docker login` or `oras login` left behind. It is looked up for each login, so a new one needs no restart.
 
-use std::{env, fs, io, path::PathBuf, process::Stdio, sync::LazyLock, time::Duration};
+use std::{env, io, path::PathBuf, process::Stdio, time::Duration};
 
 use docker_credential::{CredentialRetrievalError, DockerCredential};
 use rustix::process::{Pid, Signal, kill_process_group};
@@ -13,15 +13,13 @@ use tokio::{
     time::timeout,
 };
 
-use crate::backend::mount::{Mount, STALL_TIMEOUT};
+use crate::backend::mount::HOME;
 
 /// A locked keyring or a dead metadata server never answers. A whole request gets 30 s.
 const HELPER_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_ANSWER_BYTES: u64 = 64 << 10;
 
 static HELPERS: Semaphore = Semaphore::const_new(16);
-/// A home directory may be on a mount that hangs.
-static HOME: LazyLock<Mount> = LazyLock::new(Mount::new);
 
 pub enum LookupError {
     /// It may work next time.
@@ -42,7 +40,7 @@ struct HelperProcess(Child);
 pub async fn look_up(registry: &str) -> Result<Option<DockerCredential>, LookupError> {
     let unusable = |cause| LookupError::Unusable(format!("Docker's config.json is unusable: {cause}"));
     let Some(path) = config_path() else { return Ok(None) };
-    let config = match HOME.call(STALL_TIMEOUT, |_| fs::read(path), |config, _| Ok(config)).await {
+    let config = match HOME.read(path).await {
         Ok(config) => config,
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         Err(error) if error.kind() == io::ErrorKind::TimedOut => {

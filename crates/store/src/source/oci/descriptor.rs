@@ -5,8 +5,9 @@ use std::collections::HashMap;
 
 use serde::Deserialize;
 
-/// Enough for a tar's first header.
-pub const SNIFF_BYTES: u64 = 512;
+/// Enough for a tar's first header, even once it is gzipped.
+pub const SNIFF_BYTES: u64 = 4096;
+const TAR_HEADER_BYTES: usize = 512;
 
 /// ORAS names a file with this, whatever the layer's media type says.
 const TITLE: &str = "org.opencontainers.image.title";
@@ -15,13 +16,8 @@ const UNPACK: &str = "io.deis.oras.content.unpack";
 /// ModelPack's name for a file.
 const FILE_PATH: &str = "org.cncf.model.filepath";
 
-/// The ending of a compressed file's name and of its media type, and its first bytes.
-const COMPRESSIONS: [(&str, &str, &[u8]); 4] = [
-    (".gz", "gzip", b"\x1f\x8b\x08"),
-    (".zst", "zstd", b"\x28\xb5\x2f\xfd"),
-    (".xz", "xz", b"\xfd7zXZ\0"),
-    (".bz2", "bzip2", b"BZh91AY&SY"),
-];
+/// How the media types of compressed layers end.
+const COMPRESSIONS: [&str; 5] = ["gzip", "zstd", "xz", "bzip2", "lz4"];
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -52,31 +48,73 @@ impl Descriptor {
             return file;
         }
         let is_folder = self.annotations.get(UNPACK).is_some_and(|it| it == "true");
-        let is_wrapped_tar = kind.contains("tar+") || kind.contains(".tar.");
-        let compression = COMPRESSIONS.iter().find(|it| kind.ends_with(it.1) || start.starts_with(it.2));
-        // Such as a vocabulary that the engine itself unpacks.
-        let is_named_so = |ending| name.strip_suffix(ending).is_some_and(|stem| !stem.ends_with(".tar"));
-        match compression {
-            Some(&(ending, ..)) if is_named_so(ending) && !is_wrapped_tar && !is_folder => return file,
-            Some(_) => return Err("is compressed, so it cannot be read in ranges"),
-            None if is_wrapped_tar => return Err("is packed in a way that cannot be read in ranges"),
-            None => {}
+        let is_wrapped_tar = kind.contains("tar+") || kind.contains(".tar.") || is_named_as_wrapped_tar(name);
+        if is_compressed(start) || COMPRESSIONS.iter().any(|ending| kind.ends_with(ending)) {
+            // Such as a vocabulary that the engine itself unpacks. We can look inside no other kind.
+            let is_a_file = name.ends_with(".gz") && gunzip_start(start).is_some_and(|it| !is_tar(&it));
+            let is_a_file = is_a_file && !is_wrapped_tar && !is_folder;
+            return if is_a_file { file } else { Err("is compressed, so it cannot be read in ranges") };
+        }
+        if is_wrapped_tar {
+            return Err("is packed in a way that cannot be read in ranges");
         }
         let may_be_a_file = self.annotations.contains_key(TITLE) && !self.annotations.contains_key(FILE_PATH);
         let is_called_a_tar = is_folder || (kind.ends_with(".tar") && !may_be_a_file);
-        match start.get(257..262) == Some(b"ustar") {
-            _ if is_called_a_tar => Ok(Packing::Tar),
-            true if name.is_empty() || name.ends_with(".tar") => Ok(Packing::Tar),
+        match is_tar(start) {
+            _ if is_called_a_tar || name.ends_with(".tar") => Ok(Packing::Tar),
+            true if name.is_empty() => Ok(Packing::Tar),
             true => Err("is a tar with a file's name, so it is unclear whether to unpack it"),
             false => file,
         }
     }
 }
 
+/// `model.tar.br` is one, and `checkpoint.tar.index.json` is not.
+fn is_named_as_wrapped_tar(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(stem, _)| stem.ends_with(".tar"))
+}
+
+fn is_tar(start: &[u8]) -> bool {
+    start.get(257..262) == Some(b"ustar")
+}
+
+fn is_compressed(start: &[u8]) -> bool {
+    matches!(
+        start,
+        [0x1f, 0x8b, 0x08, ..] // gzip
+            | [0x28, 0xb5, 0x2f, 0xfd, ..] // zstd
+            | [0x04, 0x22, 0x4d, 0x18, ..] // lz4
+            | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] // a frame that those two skip
+            | [0xfd, b'7', b'z', b'X', b'Z', 0, ..]
+            | [b'B', b'Z', b'h', b'1'..=b'9', b'1', b'A', b'Y', b'&', b'S', b'Y', ..]
+    )
+}
+
+/// What a gzip begins with (RFC 1952), if `start` shows enough of that to tell a tar.
+fn gunzip_start(start: &[u8]) -> Option<Vec<u8>> {
+    const EXTRA: u8 = 4;
+    const NAME_AND_COMMENT: [u8; 2] = [8, 16];
+    const CHECKSUM: u8 = 2;
+    let (&[0x1f, 0x8b, _, flags, ..], mut rest) = start.split_first_chunk::<10>()? else { return None };
+    if flags & EXTRA != 0 {
+        let (&len, after) = rest.split_first_chunk()?;
+        rest = after.get(u16::from_le_bytes(len).into()..)?;
+    }
+    for _ in NAME_AND_COMMENT.iter().filter(|&flag| flags & flag != 0) {
+        rest = rest.splitn(2, |&byte| byte == 0).nth(1)?;
+    }
+    let rest = rest.get(if flags & CHECKSUM != 0 { 2 } else { 0 }..)?;
+    match miniz_oxide::inflate::decompress_to_vec_with_limit(rest, TAR_HEADER_BYTES) {
+        Ok(whole) => Some(whole),
+        Err(cut) => (cut.status == miniz_oxide::inflate::TINFLStatus::HasMoreOutput).then_some(cut.output),
+    }
+}
+
 #[test]
 fn no_archive_passes_for_a_file_unless_it_is_called_raw() {
     const ORAS: &str = "application/vnd.oci.image.layer.v1.tar";
-    let (tar, gzip, plain) = (&[&[0; 257][..], b"ustar"].concat()[..], &b"\x1f\x8b\x08\0"[..], &b"{}"[..]);
+    let (tar, gzip, plain) =
+        (&[&[0; 257][..], b"ustar"].concat()[..], &b"\x1f\x8b\x08\0\0\0\0\0\0\0\x03\0"[..], &b"{}"[..]);
     let cases = [
         (ORAS, &[(TITLE, "config.json")][..], plain, "File"),
         (ORAS, &[(TITLE, "vocab.txt.gz")], gzip, "File"),

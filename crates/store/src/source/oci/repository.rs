@@ -49,6 +49,10 @@ impl Repository {
         let kept = logins.of(&self.shown);
         let mut login = Login { home: self.url.origin(), value: kept.get().await };
         let mut answer = web.send(request.clone(), &login).await?;
+        // Some registries answer an expired login with 403, which does not say how to get another.
+        if answer.status() == 403 && answer.url().origin() == login.home && login.value.is_some() {
+            answer = web.send(request.clone(), &Login { home: login.home.clone(), value: None }).await?;
+        }
         if answer.status() == 401 && answer.url().origin() == login.home {
             let challenge = web::text(&answer, "www-authenticate").unwrap_or_default();
             login.value = Some(kept.renew(login.value, self.log_in(web, challenge)).await?);

@@ -1,0 +1,115 @@
+//! What we add to `object_store`'s HTTP client: limits for a bucket's requests, and tolerance for a web server's answers.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::{
+    ClientOptions, HeaderMap, HeaderValue,
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
+};
+use reqwest::{
+    StatusCode,
+    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_RANGE, RANGE},
+};
+use tokio::time::timeout;
+
+use super::credentials::Credential;
+use crate::lookup::Lookups;
+
+/// Stands in for the length of an answer that is streamed.
+pub const UNKNOWN_LENGTH: u64 = u64::MAX;
+
+/// Far more than a bucket needs for a page of a listing.
+const SILENCE: Duration = Duration::from_secs(30);
+/// We cannot see a request's body leave, and an upload may have a hundred under way on one link.
+const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
+
+/// Marks a request whose caller decides how long to wait.
+#[derive(Clone)]
+pub struct TimedByCaller;
+
+#[derive(Clone, Debug)]
+pub enum Server {
+    Bucket,
+    Web(Option<Credential>),
+}
+
+#[derive(Debug)]
+struct Requests {
+    client: HttpClient,
+    server: Server,
+}
+
+impl HttpConnector for Server {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = Lookups.connect(options)?;
+        Ok(HttpClient::new(Requests { client, server: self.clone() }))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Requests {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        match &self.server {
+            Server::Web(credential) => self.ask_web_server(request, credential.as_ref()).await,
+            Server::Bucket if request.extensions().get::<TimedByCaller>().is_some() => {
+                self.client.execute(request).await
+            }
+            Server::Bucket => self.ask_within_limits(request).await,
+        }
+    }
+}
+
+impl Requests {
+    /// For listing, writing and logging in, whose answers are small.
+    async fn ask_within_limits(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let silent = |_| HttpError::new(HttpErrorKind::Timeout, std::io::Error::other("the store is silent"));
+        let sending = Duration::from_secs(request.body().content_length() as u64 / LEAST_BYTES_PER_SECOND);
+        let answer = timeout(SILENCE + sending, self.client.execute(request)).await.map_err(silent)??;
+        let (head, body) = answer.into_parts();
+        let (mut pieces, mut body) = (body.bytes_stream(), Vec::new());
+        while let Some(piece) = timeout(SILENCE, pieces.try_next()).await.map_err(silent)?? {
+            body.extend_from_slice(&piece);
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+
+    /// `object_store` fails on any header that it cannot parse, and we would take that for an outage. So it is shown
+    /// only the two that matter, in the form that it wants.
+    async fn ask_web_server(
+        &self,
+        mut request: HttpRequest,
+        credential: Option<&Credential>,
+    ) -> Result<HttpResponse, HttpError> {
+        if let Some(credential) = credential {
+            let header =
+                credential.header().await.map_err(|it| HttpError::new(HttpErrorKind::Unknown, it))?;
+            request.headers_mut().insert(AUTHORIZATION, header);
+        }
+        let asked = request.headers().get(RANGE).cloned();
+        let mut answer = self.client.execute(request).await?;
+        if answer.status().is_success() {
+            let given = std::mem::replace(answer.headers_mut(), HeaderMap::new());
+            let length = given.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+            answer.headers_mut().insert(CONTENT_LENGTH, length.unwrap_or(UNKNOWN_LENGTH).into());
+            match asked.zip(given.get(CONTENT_RANGE)).and_then(|(asked, given)| range(&asked, given)) {
+                Some(range) => _ = answer.headers_mut().insert(CONTENT_RANGE, range),
+                None => *answer.status_mut() = StatusCode::OK,
+            }
+        }
+        Ok(answer)
+    }
+}
+
+/// A `Content-Range` with the file's length in it. `None` unless it is what was asked for, or as much of that as the file has.
+fn range(asked: &HeaderValue, given: &HeaderValue) -> Option<HeaderValue> {
+    let ends = |text: &str| {
+        let (first, last) = text.get("bytes=".len()..)?.split_once('-')?;
+        Some((first.trim().parse::<u64>().ok()?, last.trim().parse::<u64>().ok()?))
+    };
+    let (given, length) = given.to_str().ok()?.split_once('/')?;
+    let (asked, (first, last)) = (ends(asked.to_str().ok()?)?, ends(given)?);
+    let length = length.trim().parse().ok().or(last.checked_add(1))?;
+    let is_right = first <= last && (first, last) == (asked.0, asked.1.min(length.checked_sub(1)?));
+    is_right.then(|| format!("bytes {first}-{last}/{length}").try_into().ok())?
+}

@@ -1,0 +1,13 @@
+# T12a. One empty tag file makes `versions` list nothing
+Status: fixed
+
+**How it showed.** `versions` failed at the first tag or record that it could not parse.
+
+**Cause.** Any error ended the listing.
+
+**Fix.** It warns that the listing is not whole, names the entry, and lists the rest. Errors of storage itself still fail it.
+
+**Test.** `python/tests/sources/test_odd_stores.py::test_a_damaged_tag_or_record_is_named_and_hides_no_other_version`, which fails
+without the fix.
+
+**Cost.** It exits with 0 after such a warning.

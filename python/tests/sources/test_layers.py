@@ -1,0 +1,110 @@
+"""Against a registry that lies, changes its logins, or holds layers that are not what they seem."""
+
+import base64
+import bz2
+import gzip
+import io
+import lzma
+import os
+import tarfile
+
+import pytest
+from checks import BAD_DATA, BAD_REQUEST, assert_fails, load
+from server import Server, ranged
+from test_oci import ORAS_FILE, archive, digest, log_in
+
+FILES = {name: name.encode() * 100_000 for name in "abc"}
+
+
+class Registry(Server):
+    def __init__(self):
+        super().__init__(self.answer)
+        self.layers, self.forged, self.login = [], None, None
+        self.artifact = f"oci://{self.host}/m:1"
+
+    def answer(self, exchange):
+        if self.login:
+            if "Authorization" not in exchange.headers:
+                return 401, {"WWW-Authenticate": 'Basic realm="models"'}, b""
+            if base64.b64decode(exchange.headers["Authorization"].split()[1]).decode() != self.login:
+                return 403, {}, b""
+        if "/manifests/" in exchange.path:
+            return 200, {}, {"layers": [describe(*layer) for layer in self.layers]}
+        [content] = [content for _, content in self.layers if exchange.path.endswith(digest(content))]
+        honest = ranged(exchange, content)
+        return ranged(exchange, self.forged) if self.forged and len(honest[2]) < len(content) else honest
+
+
+def describe(title, content):
+    annotations = {"org.opencontainers.image.title": title} if title else {}
+    return {
+        "mediaType": ORAS_FILE,
+        "digest": digest(content),
+        "size": len(content),
+        "annotations": annotations,
+    }
+
+
+@pytest.fixture
+def registry(tmp_path, monkeypatch):
+    monkeypatch.setenv("DOCKER_CONFIG", str(tmp_path))
+    with Registry() as registry:
+        yield registry
+
+
+@pytest.mark.parametrize("forged", [{"b": FILES["a"], "a": FILES["b"]}, {}], ids=["swapped", "emptied"])
+def test_forged_headers_do_not_choose_an_archives_files(registry, cluster, forged):
+    registry.layers = [(None, archive(FILES)), ("config.json", b"{}")]
+    assert cluster.index(registry.artifact) == cluster.publish("m", FILES | {"config.json": b"{}"})
+    registry.forged = archive(forged).ljust(len(archive(FILES)), b"\0")
+    assert_fails(cluster.try_index(registry.artifact), BAD_DATA, "checksum")
+
+
+def test_forged_first_bytes_do_not_pass_an_archive_off_as_a_file(registry, cluster):
+    registry.layers, registry.forged = [("model.bin", archive(FILES))], bytes(100_000)
+    assert_fails(cluster.try_index(registry.artifact), BAD_DATA, "checksum")
+
+
+def sparse_archive():
+    packed = io.BytesIO()
+    with tarfile.open(fileobj=packed, mode="w", format=tarfile.PAX_FORMAT) as tar:
+        entry = tarfile.TarInfo("GNUSparseFile.1/a")
+        entry.pax_headers = {"GNU.sparse.major": "1", "GNU.sparse.name": "a", "GNU.sparse.realsize": "9"}
+        tar.addfile(entry)
+    return packed.getvalue()
+
+
+SKIPPED_FRAME = b"\x50\x2a\x4d\x18\x04" + bytes(7)
+MISLEADING = {
+    "sparse": ([(None, sparse_archive())], "sparse"),
+    "whiteout": ([(None, archive(FILES)), (None, archive({".wh.a": b""}))], "deletes files"),
+    "pzstd": ([("model.zst", SKIPPED_FRAME + b"\x28\xb5\x2f\xfd")], "compressed"),
+    "bzip2 -1": ([("model", bz2.compress(archive(FILES), 1))], "compressed"),
+    "gzip": ([("model.gz", gzip.compress(archive(FILES)))], "compressed"),
+    "xz": ([("model.xz", lzma.compress(archive(FILES)))], "compressed"),
+    "unknown": ([("model.tar.br", b"no signature")], "packed"),
+}
+
+
+@pytest.mark.parametrize("form", MISLEADING)
+def test_a_layer_that_would_be_unpacked_otherwise_is_refused(registry, cluster, form):
+    registry.layers, phrase = MISLEADING[form]
+    assert_fails(cluster.try_index(registry.artifact), BAD_REQUEST, phrase)
+
+
+@pytest.mark.parametrize("size", [0, 100, 100_000])
+def test_a_gzipped_file_that_is_no_archive_stays_as_it_is(registry, cluster, size):
+    packed = io.BytesIO()
+    with gzip.GzipFile("vocab.txt", "w", fileobj=packed) as file:
+        file.write(os.urandom(size))
+    registry.layers = [("vocab.txt.gz", packed.getvalue())]
+    assert cluster.index(registry.artifact) == cluster.publish("m", dict(registry.layers))
+
+
+def test_a_login_that_is_refused_with_403_is_renewed(registry, cluster):
+    registry.layers, agent = [("w", b"weights")], cluster.add_agent()
+    for registry.login in ["me:first", "me:second"]:
+        log_in(registry.host, registry.login)
+        ref = cluster.index(registry.artifact)
+        assert load(agent, ref) == {"w": b"weights"}
+        agent.command("evict", ref, check=True)

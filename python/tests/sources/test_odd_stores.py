@@ -1,0 +1,187 @@
+"""A store that is absent, silent, unusual or hostile ends in a load, or in a clear error."""
+
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import parse_qs, unquote, urlsplit
+
+import pytest
+from checks import BAD_DATA, BAD_REQUEST, assert_fails, checkpoint, hanging, load
+from conftest import known_bug
+from server import Server, ranged, served
+
+import chainload
+
+
+class Bucket(Server):
+    def __init__(self, objects, before=lambda exchange: None):
+        super().__init__(self.answer)
+        self.objects, self.before = objects, before
+        self.store = f"s3://bucket?endpoint={self.url}&skip_signature=true"
+
+    def answer(self, exchange):
+        self.before(exchange)
+        url, headers = (
+            urlsplit(exchange.path),
+            {"ETag": '"1"', "Last-Modified": "Thu, 01 Jan 1970 00:00:00 GMT"},
+        )
+        key, prefix = unquote(url.path).removeprefix("/bucket/"), parse_qs(url.query).get("prefix")
+        if exchange.method == "PUT":
+            self.objects[key] = exchange.body
+            return 200, headers, b""
+        if prefix:
+            date = "<LastModified>2025-01-01T00:00:00Z</LastModified>"
+            entry = "<Contents><Key>{}</Key><Size>{}</Size>" + date + "</Contents>"
+            found = [
+                entry.format(key, len(it))
+                for key, it in sorted(self.objects.items())
+                if key.startswith(prefix[0])
+            ]
+            return 200, {}, f"<ListBucketResult>{''.join(found)}</ListBucketResult>".encode()
+        return ranged(exchange, self.objects[key], headers) if key in self.objects else (404, {}, b"")
+
+
+def test_a_folders_marker_is_no_file_and_an_empty_file_is_no_marker(cluster):
+    files = {"w": b"weights", "empty": b""}
+    markers = dict.fromkeys(["m/", "m/logs/", "new/"], b"")
+    with Bucket(markers | {f"m/{name}": content for name, content in files.items()}) as bucket:
+        assert cluster.index("m", store=bucket.store) == cluster.publish("m", files)
+        assert_fails(cluster.try_index("new", store=bucket.store), BAD_REQUEST, "no files")
+
+
+def test_a_silent_connection_to_a_bucket_is_given_up_and_the_command_goes_on(cluster):
+    ref, over = cluster.publish("m", {"w": b"weights"}), threading.Event()
+    files = {
+        str(it.relative_to(cluster.store)): it.read_bytes() for it in cluster.store.rglob("*") if it.is_file()
+    }
+
+    def outcome(words):
+        first = iter([True])
+
+        def ignore_first_listing_or_write(exchange):
+            if (exchange.method == "PUT" or "list-type" in exchange.path) and next(first, False):
+                over.wait()
+
+        with Bucket(dict(files), ignore_first_listing_or_write) as bucket:
+            return cluster.command(*words, "--store", bucket.store, timeout=90).returncode
+
+    commands = [["tag", ref, "prod"], ["versions"], ["resolve", ref[:14]], ["publish", "m", "--name=m"]]
+    commands.append(["publish", cluster.store / "m", "--name=m", "--upload"])
+    with ThreadPoolExecutor(len(commands)) as pool:
+        assert list(pool.map(outcome, commands)) == [0] * len(commands)
+    over.set()
+
+
+ODD_HEADERS = {
+    "streamed": lambda _: {"Transfer-Encoding": "chunked"},
+    "odd date": lambda _: {"Last-Modified": "yesterday", "Content-Disposition": "inline; filename=\xe9"},
+    "unknown size": lambda headers: {name: re.sub(r"/\d+", "/*", it) for name, it in headers.items()},
+}
+
+
+@pytest.mark.parametrize("oddity", ODD_HEADERS)
+def test_a_web_server_needs_only_the_right_bytes(cluster, oddity):
+    def answer(exchange):
+        status, headers, body = served(exchange, cluster.store)
+        return status, headers | ODD_HEADERS[oddity](headers) if status < 300 else headers, body
+
+    files = checkpoint()
+    ref = cluster.publish("m", files)
+    cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
+    with Server(answer) as server:
+        assert cluster.command("resolve", "m:prod", "--store", server.url).stdout.strip() == ref
+        assert load(cluster.add_agent(store=server.url), ref) == files
+
+
+@pytest.mark.parametrize(
+    ("status", "phrase"), [(400, "refuses"), (451, "refuses"), (301, "refuses"), (206, "Range")]
+)
+def test_an_answer_that_will_never_do_fails_the_load(cluster, status, phrase):
+    def answer(exchange):
+        return (status, {}, b"") if "Range" in exchange.headers else served(exchange, cluster.store)
+
+    ref = cluster.publish("m", {"w": b"weights"})
+    with Server(answer) as server, pytest.raises(chainload.BadSource, match=phrase):
+        chainload.open(ref, socket=cluster.add_agent(store=server.url).socket, timeout=30)
+
+
+def test_a_read_whose_first_byte_is_late_is_not_made_twice(cluster):
+    ref, asked, again = cluster.publish("m", {"w": b"weights"}), [], threading.Event()
+
+    def answer(exchange):
+        if "Range" in exchange.headers:
+            asked.append(exchange)
+            again.set() if len(asked) > 1 else again.wait(50)
+        return served(exchange, cluster.store)
+
+    with Server(answer) as server:
+        assert load(cluster.add_agent(store=server.url), ref) == {"w": b"weights"}
+    with known_bug("P14a", "read twice"):
+        assert len(asked) == 1, "the chunk was read twice"
+
+
+def test_a_short_digest_waits_for_a_store_that_is_not_mounted_yet(cluster):
+    short, late = cluster.publish("m", {"w": b"weights"})[:14], cluster.dir / "late"
+    agent = cluster.add_agent(store=late)
+    assert_fails(cluster.command("resolve", short, "--store", late), 1, "is not a directory")
+    assert agent.command("run", short, "--timeout=2", "--", "true").returncode == 124
+
+    def mount(progress):
+        if "is not a directory" in (progress.waiting_for or "") and not late.exists():
+            late.symlink_to(cluster.store)
+
+    with chainload.open(short, socket=agent.socket, timeout=60, on_progress=mount) as model:
+        assert (model.path / "w").read_bytes() == b"weights"
+
+
+def test_a_stores_token_file_that_hangs_does_not_stop_the_agent(cluster, monkeypatch):
+    ref, token = cluster.publish("m", {"w": b"weights"}), cluster.dir / "token"
+    other = cluster.publish("other", {"w": b"other"})
+    token.write_text("secret")
+    monkeypatch.setenv("CHAINLOAD_STORE_TOKEN_FILE", str(token))
+    with Server(lambda exchange: served(exchange, cluster.store)) as server:
+        agent = cluster.add_agent(store=server.url)
+        load(agent, ref)
+        with hanging(token, lambda: agent.spawn("run", other, "--", "true")):
+            assert load(agent, ref) == {"w": b"weights"}
+
+
+def test_large_manifests_share_one_allowance_of_memory(cluster):
+    sound, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    digests = [f"{number:064}" for number in range(8)]
+    for digest in digests:
+        with (cluster.store / ".chainload/manifests" / digest).open("wb") as manifest:
+            manifest.truncate(200 << 20)
+    loads = [agent.spawn("run", f"m@{digest}", "--", "true", stderr=subprocess.DEVNULL) for digest in digests]
+    assert load(agent, sound) == {"w": b"weights"}
+    assert [it.wait() for it in loads] == [BAD_DATA] * len(loads)
+    peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.process.pid}/status").read_text())[1]
+    assert int(peak_kib) < 800 << 10
+
+
+def test_a_damaged_tag_or_record_is_named_and_hides_no_other_version(cluster):
+    sound, damaged = (cluster.publish(name, {"w": b"weights"}) for name in ["sound", "damaged"])
+    cluster.command("tag", sound, "prod", "--store", cluster.store, check=True)
+    for entry in ["tags/sound@old", f"versions/{damaged}"]:
+        (cluster.store / ".chainload" / entry).write_text("")
+    listed = cluster.command("versions", "--store", cluster.store)
+    assert sound in listed.stdout and "prod" in listed.stdout
+    assert all(phrase in listed.stderr for phrase in ["not whole", "sound:old", damaged])
+
+
+@pytest.mark.parametrize(
+    ("line", "phrase"),
+    [
+        ('etcd = "http://me:hunter2@127.0.0.1:1"', "--etcd-user"),
+        ('etcd = "me:hunter2@127.0.0.1:1"', "--etcd-user"),
+        ('store = "http://me:hunter2@127.0.0.1:1', "line 2"),
+    ],
+)
+def test_a_password_in_the_settings_is_never_shown(cluster, line, phrase):
+    (config := cluster.dir / "config").write_text(f'listen = "127.0.0.1:0"\n{line}\n')
+    places = [f"--{name}={cluster.dir / name}" for name in ["socket", "ram-dir", "state-dir", "store"]]
+    flags = [*places, "--ram-size=1MB", "--secret-file", cluster.secret, "--config", config]
+    ended = cluster.command("agent", *flags, timeout=30)
+    assert phrase in ended.stdout + ended.stderr and "hunter2" not in ended.stdout + ended.stderr
