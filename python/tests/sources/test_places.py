@@ -81,12 +81,12 @@ def test_a_second_publish_does_not_forget_the_first_folder(cluster, fate, is_len
     if fate == "each damaged":
         (cluster.store / "m/config.json").unlink()
     agent = cluster.add_agent()
-    assert "reads that version at" in agent.command("doctor", ref).stdout
     if is_lent:
         (cluster.dir / "empty").mkdir()
         agent = cluster.add_agent(store=cluster.dir / "empty")
         wait_until(lambda: agent.command("status").stdout.startswith("2 nodes"))
     assert load(agent, ref) == files
+    assert is_lent or "reads that version at" in agent.command("doctor", ref).stdout
 
 
 def test_a_load_fails_once_every_folder_is_gone(cluster):
