@@ -84,7 +84,7 @@ impl Verifier {
             replicas.sort_by_cached_key(|replica| (!replica.is_leased(), std::cmp::Reverse(replica.id)));
             for replica in replicas {
                 let began = Instant::now();
-                if verifier.reverify(&replica).and_then(|()| verifier.verify_untracked(&replica)).is_ok() {
+                if verifier.verify_within_reach(&replica).is_ok() {
                     let (model, seconds) = (replica.model().short(), began.elapsed().as_secs_f64());
                     tracing::info!(%model, seconds, "verified what an earlier agent left in memory");
                 }
@@ -124,6 +124,13 @@ impl Verifier {
     pub fn verify_untracked(&self, replica: &Replica) -> io::Result<()> {
         let _turn = replica.checking.lock();
         if replica.is_on_disk() { Ok(()) } else { self.verify_files(replica) }
+    }
+
+    /// Other files are left to the next load, since nobody would fetch them again now.
+    fn verify_within_reach(&self, replica: &Replica) -> io::Result<()> {
+        self.reverify(replica)?;
+        let (_turn, files) = (replica.checking.lock(), 0..replica.layout.files.len());
+        self.settle(replica, &Vec::from_iter(files.filter(|&file| replica.model_dir.is_within_reach(file))))
     }
 
     fn verify_files(&self, replica: &Replica) -> io::Result<()> {

@@ -87,6 +87,10 @@ impl ModelDir {
         if self.folders.is_in_model(file) {
             self.withdraw(file)?;
         }
+        // Only now does a file that is no longer ours have to give up its space.
+        if stat(&self.folders.in_model(file)).map_or_else(is_unseen, |found| !kind(&found).is_symlink()) {
+            self.stand_in_for(file)?;
+        }
         let (size, place, found) = (self.size(file), self.place(file), self.reclaim(file)?);
         if found.as_ref().is_some_and(is_exposed) {
             self.tracker.abandon(file);
@@ -156,7 +160,8 @@ impl ModelDir {
         Ok(self.tracker.is_finished(file))
     }
 
-    /// Stops trusting a file, and takes it out of `model/`. It stays listed there, but does not open.
+    /// Stops trusting a file, and takes it out of `model/`. It stays listed there, but does not open. One that
+    /// is no longer ours, as after `chown`, may well be sound, so its readers keep it until it is fetched again.
     pub fn withdraw(&self, file: usize) -> io::Result<()> {
         let _moving = self.moving.lock();
         self.tracker.abandon(file);
@@ -164,6 +169,12 @@ impl ModelDir {
             return Ok(());
         }
         let (from, to) = (self.folders.in_model(file), self.folders.in_filling(file));
+        if own_file(&from).is_none() {
+            if stat(&from).is_err() && is_beneath_own_folders(&from) {
+                _ = make_link(placeholder(), &from);
+            }
+            return self.folders.relocate(file, false, || Ok(()));
+        }
         self.folders.make_filling(file)?;
         self.tree.in_own_folders(self.contents.layout.files[file], || {
             make_way(&from)?;
@@ -179,13 +190,14 @@ impl ModelDir {
 
     /// Lists the files that are not there yet, for an early reader that has followed a link into `model/`.
     pub fn list_missing(&self) -> io::Result<()> {
-        (0..self.contents.layout.files.len()).try_for_each(|file| {
-            let (_moving, tier) = (self.moving.lock(), self.contents.layout.files[file]);
-            if !self.folders.is_in_model(file) {
-                self.tree.in_own_folders(tier, || make_link(placeholder(), &self.folders.in_model(file)))?;
-            }
-            self.tree.link_from_home(file)
-        })
+        (0..self.contents.layout.files.len())
+            .try_for_each(|file| self.stand_in_for(file).and_then(|()| self.tree.link_from_home(file)))
+    }
+
+    /// Whether the file can be checked and finished without replacing anything that readers may be using.
+    pub fn is_within_reach(&self, file: usize) -> bool {
+        own_file(&self.place(file)).is_some()
+            && (!self.folders.is_in_model(file) || is_beneath_own_folders(&self.place(file)))
     }
 
     /// Whether nothing has written the file since it was finished.
@@ -208,6 +220,15 @@ impl ModelDir {
             && (0..self.contents.layout.files.len()).all(is_unchanged)
     }
 
+    /// Puts a placeholder in `model/`, unless the file is there.
+    fn stand_in_for(&self, file: usize) -> io::Result<()> {
+        let (_moving, tier) = (self.moving.lock(), self.contents.layout.files[file]);
+        if self.folders.is_in_model(file) {
+            return Ok(());
+        }
+        self.tree.in_own_folders(tier, || make_link(placeholder(), &self.folders.in_model(file)))
+    }
+
     /// Leaves in `filling/` either nothing, or a plain file of ours that has no other name, and that we can open.
     fn reclaim(&self, file: usize) -> io::Result<Option<Stat>> {
         let place = self.folders.in_filling(file);
@@ -222,6 +243,10 @@ impl ModelDir {
     fn size(&self, file: usize) -> u64 {
         self.contents.manifest.files()[file].size
     }
+}
+
+fn is_unseen(error: io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied
 }
 
 /// Whether readers may have the file open.

@@ -88,3 +88,20 @@ fn a_strict_umask_does_not_lock_readers_out_of_the_default_tier() -> Result<()> 
     assert_eq!(succeeds(shell)?, "755");
     Ok(())
 }
+
+#[test]
+fn a_reader_keeps_the_files_that_it_has_given_away_through_a_scrub_and_a_restart() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let model = host.publish("a", &[CHUNK, 5, 0])?;
+    let agent = host.agent(&["--scrub-every", "0.1"])?;
+    let (_reader, dir) = host.reader(&model)?;
+    as_root(&host, &format!("chown -R {STRANGER} {}/", dir.display()))?;
+    let compare = || as_root(&host, &format!("diff -r {}/ store/a", dir.display()));
+    wait_until("the scrub meets them", || host.log().contains("have changed"))?;
+    compare()?;
+    drop(agent);
+    let _agent = host.agent(&[])?;
+    wait_until("it has looked", || host.log().contains("verified what an earlier agent left"))?;
+    compare()?;
+    host.load(&model).map(drop)
+}
