@@ -192,18 +192,21 @@ impl ModelTree {
     fn replace_folders(&self, tier: Tier) -> io::Result<()> {
         let (model, other) =
             (self.folders.of(tier).join(MODEL), self.folders.of(tier).join(chainload_paths::unguessable()?));
-        let is_ours = |path: &&str| {
+        // Not one that is immutable.
+        let is_linked = |path: &&str| {
             let place = model.join(path);
-            make_way(&place).is_ok() && stat(&place).is_ok_and(|it| is_own(&it) && !kind(&it).is_dir())
+            make_way(&place).is_ok()
+                && stat(&place).is_ok_and(|it| is_own(&it) && !kind(&it).is_dir())
+                && fs::hard_link(place, other.join(path)).is_ok()
         };
-        let (kept, lost): (Vec<_>, Vec<_>) = self.paths_in(tier).partition(is_ours);
-        let replace = || {
+        let replace = || -> io::Result<_> {
             self.folders_in(tier).iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
-            kept.iter().try_for_each(|path| fs::hard_link(model.join(path), other.join(path)))?;
+            let (kept, lost): (Vec<_>, Vec<_>) = self.paths_in(tier).partition(is_linked);
             lost.iter().try_for_each(|path| symlink(placeholder(), other.join(path)))?;
-            Ok(rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?)
+            rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?;
+            Ok((kept, lost))
         };
-        replace().inspect_err(|_: &io::Error| _ = remove_tree(&other))?;
+        let (kept, lost) = replace().inspect_err(|_| _ = remove_tree(&other))?;
         let redirect = |path: &str| {
             let (up, draft) = ("../".repeat(path.split('/').count()), other.with_extension("link"));
             symlink(format!("{up}{MODEL}/{path}"), &draft)?;

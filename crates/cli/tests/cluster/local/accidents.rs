@@ -38,10 +38,11 @@ fn a_spoilt_file_that_cannot_be_changed_fails_only_one_load() -> Result<()> {
     for spoilt in ["short", "just right"] {
         let Some((host, _agent, model, dir)) = loaded()? else { return Ok(()) };
         fs::write(dir.join("1"), spoilt)?;
-        let file = File::open(dir.join("1"))?;
-        ioctl_setflags(&file, IFlags::IMMUTABLE)?;
+        // The file alone would be set aside with its folder.
+        let both = [File::open(dir.join("1"))?, File::open(&dir)?];
+        both.iter().try_for_each(|it| ioctl_setflags(it, IFlags::IMMUTABLE))?;
         let (first, second) = (host.load(&model), host.load(&model));
-        ioctl_setflags(&file, IFlags::empty())?;
+        both.iter().try_for_each(|it| ioctl_setflags(it, IFlags::empty()))?;
         assert!(first.is_err_and(|error| error.to_string().contains("not permitted")));
         second?;
     }

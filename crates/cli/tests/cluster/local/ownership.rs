@@ -105,3 +105,18 @@ fn a_reader_keeps_the_files_that_it_has_given_away_through_a_scrub_and_a_restart
     compare()?;
     host.load(&model).map(drop)
 }
+
+#[test]
+fn a_file_that_is_spoilt_and_then_made_immutable_is_replaced_under_a_lease() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let model = host.publish("a", &[CHUNK, CHUNK])?;
+    let _agent = host.agent(&[])?;
+    let (_reader, dir) = host.reader(&model)?;
+    let spoil = format!("cd {}; echo x | dd of=0 conv=notrunc; chattr +i 0", dir.display());
+    if as_root(&host, &spoil).is_err() {
+        return Ok(());
+    }
+    let loaded = host.load(&model);
+    as_root(&host, "find home/ram -type f -exec chattr -i {} +")?;
+    loaded.map(drop)
+}
