@@ -38,8 +38,8 @@ fn a_spoilt_file_that_cannot_be_changed_fails_only_one_load() -> Result<()> {
     for spoilt in ["short", "just right"] {
         let Some((host, _agent, model, dir)) = loaded()? else { return Ok(()) };
         fs::write(dir.join("1"), spoilt)?;
-        // The file alone would be set aside with its folder.
-        let both = [File::open(dir.join("1"))?, File::open(&dir)?];
+        // The file alone would be set aside, and fetched again.
+        let both = [File::open(dir.join("1"))?, File::open(dir.join("../filling"))?];
         both.iter().try_for_each(|it| ioctl_setflags(it, IFlags::IMMUTABLE))?;
         let (first, second) = (host.load(&model), host.load(&model));
         both.iter().try_for_each(|it| ioctl_setflags(it, IFlags::empty()))?;
