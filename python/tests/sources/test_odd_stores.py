@@ -148,6 +148,40 @@ def test_a_stores_token_file_that_hangs_does_not_stop_the_agent(cluster, monkeyp
             assert load(agent, ref) == {"w": b"weights"}
 
 
+def test_a_workloads_token_file_that_hangs_does_not_stop_the_agent(cluster, monkeypatch):
+    token = cluster.dir / "token"
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]:
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("AWS_WEB_IDENTITY_TOKEN_FILE", str(token))
+    monkeypatch.setenv("AWS_ROLE_ARN", "role")
+    monkeypatch.setenv("AWS_ENDPOINT_URL_STS", "https://127.0.0.1:1")
+    with hanging(
+        token,
+        lambda: cluster.add_agent(store="s3://bucket?endpoint=http://127.0.0.1:1").spawn(
+            "run", f"m@{0:064}", "--", "true"
+        ),
+    ):
+        assert cluster.agents[0].command("ls", timeout=60).returncode == 0
+
+
+def test_a_workload_logs_in_with_its_token_file(cluster, monkeypatch):
+    (token := cluster.dir / "token").write_text("secret")
+    keys = {
+        "AccessKeyId": "granted",
+        "SecretAccessKey": "key",
+        "Token": "t",
+        "Expiration": "2200-01-01T00:00:00Z",
+    }
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_WEB_IDENTITY_TOKEN_FILE"]:
+        monkeypatch.delenv(name, raising=False)
+    with Server(lambda _: (200, {}, keys)) as logins, Bucket({"m/w": b"weights"}) as bucket:
+        monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(token))
+        monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", logins.url)
+        store = f"s3://bucket?endpoint={bucket.url}"
+        assert load(cluster.add_agent(store=store), cluster.index("m", store=store)) == {"w": b"weights"}
+        assert all("granted" in exchange.headers["Authorization"] for exchange in bucket.log)
+
+
 def test_large_manifests_share_one_allowance_of_memory(cluster):
     sound, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
     digests = [f"{number:064}" for number in range(8)]

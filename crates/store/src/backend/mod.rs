@@ -8,6 +8,7 @@ pub mod mount;
 pub mod remote;
 mod requests;
 pub mod stall;
+mod workload;
 
 use object_store::path::Path;
 

@@ -24,6 +24,7 @@ use super::{
     parse_path,
     requests::{Server, TimedByCaller, UNKNOWN_LENGTH},
     stall::StallTimeout,
+    workload::WorkloadLogin,
 };
 use crate::{ManifestBuffer, StoreError};
 
@@ -276,7 +277,11 @@ fn open_bucket(url: &Url) -> Opened {
             for (key, value) in url.query_pairs() {
                 builder = builder.with_config(key.parse()?, value);
             }
-            Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+            let mut store = builder.clone().build()?;
+            if let Some(login) = WorkloadLogin::around(store.credentials()) {
+                store = builder.with_credentials(login).build()?;
+            }
+            Ok(Arc::new(PrefixStore::new(store, prefix)))
         }};
     }
     match url.scheme() {
