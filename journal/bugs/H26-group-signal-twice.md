@@ -6,12 +6,12 @@ Status: fixed
 **Cause.** The kernel does not say whether a signal was for the group. `run` cannot leave the group, since it is often a session's leader.
 
 **Fix.** An idle `signal-witness` in the group reports what it gets. `run` passes a signal on only if the witness has not had it from the
-same sender within 50 ms. That also covers systemd, which signals each process in turn. The witness has another name and command line, so
-`pkill chainload` and `killall chainload` miss it.
+same sender within 50 ms. That also covers systemd, which signals each process in turn. A signal that hit `run` and the witness but not the
+command would be lost. So the witness has another name and command line, and glibc's loader as its executable: `pkill`, `pidof` and
+`killall` miss it. In a static build, those that go by the executable would not.
 
 **Test.** `crates/cli/tests/cluster/local/signals.rs::a_signal_arrives_once_whether_it_is_sent_to_run_to_its_group_or_by_name`, which fails
 without the fix.
 
-**Cost.** One idle process, and a signal to `run` alone arrives 50 ms later. A signal that is sent to `run` and the witness, but not to the
-command, is taken for the group's: root does that by choosing processes by their executable, as `killall /usr/local/bin/chainload` does. One
-that is sent to both `run` and the command, as by `pkill -f vllm`, is two signals.
+**Cost.** One idle process of under 1 MB, and a signal to `run` alone arrives 50 ms later. One that is sent to `run` and also to the
+command, as by `pkill -f vllm`, is still two signals.

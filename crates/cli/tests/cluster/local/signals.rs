@@ -15,6 +15,10 @@ print(os.getpid(), flush=True)
 while signal.sigwait([first, first + 1]) == first:
     print('got', flush=True)";
 
+/// As `killall` does with a path, but only within the group.
+const BY_PROGRAM: &str =
+    "kill -RTMIN $(for p in $(pgrep -g $0); do [ /proc/$p/exe -ef /proc/$0/exe ] && echo $p; done)";
+
 /// An agent that would take a minute and more for this model.
 fn slow(host: &Host) -> Result<(String, Background)> {
     let model = host.publish_as("a", &[("weights.bin", 40 * CHUNK)])?;
@@ -38,7 +42,9 @@ fn a_signal_arrives_once_whether_it_is_sent_to_run_to_its_group_or_by_name() -> 
     let (model, _agent) = slow(&host)?;
     // The second leaves the group, as `timeout` does.
     for prelude in ["", "import os; os.setpgid(0, 0)"] {
-        for send in ["kill -RTMIN $0", "kill -RTMIN -- -$0", "pkill -RTMIN -g $0 -x $(cat /proc/$0/comm)"] {
+        for send in
+            ["kill -RTMIN $0", "kill -RTMIN -- -$0", "pkill -RTMIN -g $0 -x $(cat /proc/$0/comm)", BY_PROGRAM]
+        {
             let script = format!("{prelude}{COUNTER}");
             let mut run = Background::start(&mut early(&host, &model, &["python3", "-c", &script]))?;
             let mut lines = run.lines();

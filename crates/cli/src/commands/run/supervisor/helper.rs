@@ -1,4 +1,4 @@
-//! The supervisor's two idle processes: this program again, under other names, so that `pkill chainload` misses them.
+//! The supervisor's two idle processes: this program again, in disguise, so that `pkill chainload` and its like miss them.
 //!
 //! A helper's standard input is a socket. It is sent numbers, of which the first is the command's pid, and echoes
 //! each once it has told all that it knew before. The command does without a helper that cannot start.
@@ -6,11 +6,13 @@
 use std::{
     env,
     ffi::CString,
+    fs::{self, File},
     io::{self, Read},
     os::{
         fd::{AsFd, OwnedFd},
         unix::{net::UnixStream, process::CommandExt},
     },
+    path::Path,
     process::{Child, Command, Stdio},
     time::Duration,
 };
@@ -18,12 +20,15 @@ use std::{
 use nix::sys::signal::SigSet;
 use rustix::{
     net::{SendFlags, send},
-    process::{DumpableBehavior, Pid, Signal, kill_process, set_dumpable_behavior},
+    process::{Pid, Signal, kill_process},
 };
 
 use super::{keeper, witness};
 
 pub const NAMES: [&str; 2] = [keeper::NAME, witness::NAME];
+/// The variable that has a helper's name.
+const ROLE: &str = "_CHAINLOAD_HELPER";
+const OUR_PROGRAM: &str = "/proc/self/exe";
 /// A helper answers at once, unless the machine is starved.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -40,11 +45,12 @@ pub const ECHO: u32 = 0;
 
 /// If this process is a helper, does its work and returns true.
 pub fn serve_if_started_as_one() -> bool {
-    let Some(name) = NAMES.into_iter().find(|&name| env::args_os().eq([name])) else { return false };
+    let Some(name) = NAMES.into_iter().find(|&name| env::var_os(ROLE).is_some_and(|role| role == name))
+    else {
+        return false;
+    };
     _ = SigSet::all().thread_block();
     _ = CString::new(name).map(|name| rustix::thread::set_name(&name));
-    // This hides which program it is from `pidof`.
-    _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);
     let serve = if name == keeper::NAME { keeper::serve } else { witness::serve };
     _ = io::stdin().as_fd().try_clone_to_owned().and_then(|line| serve(Line(line.into())));
     true
@@ -56,8 +62,10 @@ impl Helper {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(PATIENCE))?;
         ours.set_write_timeout(Some(PATIENCE))?;
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0(name).stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
+        let mut command = through_the_loader().unwrap_or_else(|| Command::new(OUR_PROGRAM));
+        command.arg0(name).env(ROLE, name).stdin(OwnedFd::from(theirs));
+        // The loader reads the program from standard output.
+        command.stdout(File::open(OUR_PROGRAM)?).stderr(Stdio::null());
         Ok(Self { process: prepare(&mut command).spawn()?, line: Line(ours) })
     }
 
@@ -71,6 +79,16 @@ impl Helper {
     fn is_unreaped(&mut self) -> bool {
         matches!(self.process.try_wait(), Ok(None))
     }
+}
+
+/// So the dynamic loader is the helper's executable, by which `pidof` and `killall` also choose processes.
+fn through_the_loader() -> Option<Command> {
+    let maps = fs::read_to_string("/proc/self/maps").ok()?;
+    let is_loader = |file: &&str| file.contains("/ld-linux") && Path::new(file).is_file();
+    let mut command =
+        Command::new(maps.lines().filter_map(|line| Some(&line[line.find('/')?..])).find(is_loader)?);
+    command.arg("/proc/self/fd/1");
+    Some(command)
 }
 
 impl Drop for Helper {
