@@ -4,6 +4,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -28,6 +29,9 @@ use crate::{
     resolve::Resolver,
     rollout::Rollouts,
 };
+
+/// The state is kept on a disk, which may hang.
+const STATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For the socket and the metrics, which hand each request to one of these.
 pub struct Agent {
@@ -74,7 +78,9 @@ impl Agent {
         if let Backend::Directory(dir) = &config.registry {
             make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;
         }
-        let state_dir = make_own_dir(&config.state_dir).inspect_err(|error| {
+        let state_dir = config.state_dir.clone();
+        let state_dir = chainload_watchdog::within(STATE_TIMEOUT, move || make_own_dir(&state_dir));
+        let state_dir = state_dir.context("it hangs").and_then(|made| made).inspect_err(|error| {
             warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
         });
         let registry = Registry::start(RegistryConfig {

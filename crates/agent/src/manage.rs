@@ -2,9 +2,11 @@
 
 use std::{sync::Arc, time::Instant};
 
-use chainload_cache::{Cache, ManageError, VersionStatus};
+use chainload_cache::{Cache, ManageError, PinLasts, VersionStatus};
 use chainload_client::{
-    CachedVersion, Holder, ModelRef, Refusal, RefusalKind, command::Action, status::Member,
+    CachedVersion, Holder, ModelRef, Refusal, RefusalKind,
+    command::{Action, Outcome},
+    status::Member,
 };
 use chainload_model::Digest;
 use tokio::sync::{Mutex, Semaphore};
@@ -47,7 +49,7 @@ impl Manager {
         blocking(move || last.insert(list()).1.clone()).await
     }
 
-    pub async fn manage(&self, action: Action, model: &ModelRef) -> Result<(), Refusal> {
+    pub async fn manage(&self, action: Action, model: &ModelRef) -> Result<Outcome, Refusal> {
         self.act(action, model).await.map_err(|error| {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
@@ -61,25 +63,27 @@ impl Manager {
         })
     }
 
-    pub async fn act(&self, action: Action, model: &ModelRef) -> Result<(), ManageError> {
+    pub async fn act(&self, action: Action, model: &ModelRef) -> Result<Outcome, ManageError> {
+        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
         let is_wanted = self.loads.states().iter().any(|load| load.model.digest == digest);
-        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
+        let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {
-            Action::Pin => cache.manage().pin(digest).map(|_| "pinned"),
-            Action::Unpin => cache.manage().unpin(digest).map(|()| "unpinned"),
-            Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(|()| "found evictable"),
-            Action::Evict => {
-                match check_evictable(&cache, digest, is_wanted) {
-                    // The disk may have kept it at an earlier try.
-                    Ok(()) | Err(ManageError::NotCached) => cache.manage().evict(digest).map(|()| "evicted"),
-                    Err(refusal) => Err(refusal),
-                }
-            }
+            Action::Pin => cache.manage().pin(digest).map(|lasts| match lasts {
+                PinLasts::ForEver => ("pinned", Outcome::Done),
+                PinLasts::UntilReboot => ("pinned until a reboot", Outcome::DoneUntilReboot),
+            }),
+            Action::Unpin => cache.manage().unpin(digest).map(done("unpinned")),
+            Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(done("found evictable")),
+            Action::Evict => match check_evictable(&cache, digest, is_wanted) {
+                // The disk may have kept it at an earlier try.
+                Ok(()) | Err(ManageError::NotCached) => cache.manage().evict(digest).map(done("evicted")),
+                Err(refusal) => Err(refusal),
+            },
         };
-        let outcome = chainload_cache::apart(move || (act(), turn).0).await??;
-        tracing::info!(model = %model.short(), "{outcome} on request");
-        Ok(())
+        let (what, outcome) = chainload_cache::apart(move || (act(), turn).0).await??;
+        tracing::info!(model = %model.short(), "{what} on request");
+        Ok(outcome)
     }
 }
 

@@ -55,8 +55,20 @@ impl Reporter {
                 .storage_trouble()
                 .map(|it| StorageTrouble { fault: it.fault.name().into(), cause: it.cause }),
             refusals: self.relay.refusals(),
-            advice: self.loader.slow_disk.advice(),
+            advice: self.disk_advice().or_else(|| self.loader.slow_disk.advice()),
         }
+    }
+
+    fn disk_advice(&self) -> Option<String> {
+        if let Some(cause) = self.cache.manage().disk_trouble() {
+            return Some(format!("its disk tier is off ({cause}); mend the disk, and restart the agent"));
+        }
+        let missing = self.cache.manage().not_on_disk();
+        let (first, more) = (missing.first()?.short(), missing.len() - 1);
+        let more = if more > 0 { format!(" and {more} more") } else { String::new() };
+        Some(format!(
+            "a reboot would lose {first}{more}, since its disk tier is full or failing; see its log"
+        ))
     }
 
     /// Without its loads, which are most of a busy node's status.

@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use chainload_cache::TierLocks;
 use chainload_client::status::Member;
 use rustix::{
     io::fcntl_dupfd_cloexec,
@@ -22,7 +23,7 @@ const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 /// A bulk stream takes about 6 at each end, and a relay may have 60 of them. The table costs 8 bytes each.
 const READY_DESCRIPTORS: i32 = 1024;
 
-/// Serves until SIGTERM or SIGINT. The umask must be 022.
+/// Serves until SIGTERM or SIGINT, and the process must then exit. The umask must be 022.
 pub fn run(config: Config) -> anyhow::Result<()> {
     // Every file of a version that is being filled or served takes a descriptor.
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -37,13 +38,15 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .thread_keep_alive(IDLE_THREAD_LIFE)
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(serve(config));
+    let mut tier_locks = None;
+    let outcome = runtime.block_on(serve(config, &mut tier_locks));
     // A read that hangs on a dead mount must not keep a successor waiting.
     runtime.shutdown_background();
+    tier_locks.into_iter().for_each(TierLocks::release);
     outcome
 }
 
-async fn serve(config: Config) -> anyhow::Result<()> {
+async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     reload::start(config.security.clone(), config.reload_period)?;
     ensure!(
@@ -53,6 +56,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     );
     let socket = Socket::claim(&config.socket)?;
     let agent = Arc::new(Agent::assemble(&config)?);
+    *tier_locks = Some(agent.cache.tier_locks());
     agent.relay.refresh_view_with(agent.registry.refresher());
     if let Some(addr) = config.metrics_listen {
         match http::bind(addr) {

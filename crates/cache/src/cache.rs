@@ -13,7 +13,7 @@ use tokio::sync::broadcast;
 
 use crate::{
     AdmitError, Config, Device, Extent, Fill, Manager, OpenError, Placement, Readers, Request, Scrubber,
-    SharedMemory, Tier, WaitingFor,
+    SharedMemory, Tier, TierLocks, WaitingFor,
     admission::ticket::POLL_INTERVAL,
     disk::Disk,
     ledger::{backend::PendingRemoval, version::held_by},
@@ -89,6 +89,10 @@ impl Cache {
         on_wait: impl FnMut(&WaitingFor),
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
         self.admitter.admit(requests, on_wait).await
+    }
+
+    pub fn tier_locks(&self) -> TierLocks {
+        TierLocks(Arc::downgrade(&self.ledger))
     }
 
     /// What an operator can see and do.

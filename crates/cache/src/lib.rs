@@ -64,6 +64,7 @@ pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;
 pub use recovery::scrub::Scrubber;
 pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
+pub use shared::TierLocks;
 pub use status::{Counters, Holder, ManageError, PinLasts, TierUsage, VersionStatus};
 pub use tiers::device::{Device, Region, SharedMemory, Window};
 pub use tiers::early::Arrivals;

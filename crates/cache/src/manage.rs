@@ -84,6 +84,11 @@ impl Manager {
             .collect()
     }
 
+    /// Why the disk tier is off, though it was asked for.
+    pub fn disk_trouble(&self) -> Option<String> {
+        self.ledger.lock().tiers.disk_trouble.clone()
+    }
+
     /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
     pub fn pin(&self, digest: Digest) -> Result<PinLasts, ManageError> {
         self.ledger.lock().set_pinned(digest, true).ok_or(ManageError::NotCached)?;

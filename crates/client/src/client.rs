@@ -8,7 +8,7 @@ use std::{
 
 use crate::{
     CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, ShortRef, Stage, Tier,
-    command::{Action, Report},
+    command::{Action, Outcome, Report},
     connection::Connection,
     doctor::Diagnosis,
     protocol::{Offer, Reply, Request},
@@ -181,7 +181,7 @@ impl Client {
     }
 
     /// Pins, unpins or evicts a version on this node. One that is in use is not evicted.
-    pub fn manage(&self, action: Action, model: &ModelRef) -> Result<(), Error> {
+    pub fn manage(&self, action: Action, model: &ModelRef) -> Result<Outcome, Error> {
         let model = model.clone();
         self.command(match action {
             Action::Pin => Request::Pin { model },
@@ -232,7 +232,7 @@ impl Client {
 
     /// Ends every rollout of this version. What has been staged stays, as evictable cache.
     pub fn cancel_prefetch(&self, model: &ModelRef) -> Result<(), Error> {
-        self.command(Request::CancelPrefetch { model: model.clone() })
+        self.command(Request::CancelPrefetch { model: model.clone() }).map(drop)
     }
 
     /// `None` at the deadline.
@@ -265,15 +265,16 @@ impl Client {
         // An answer proves that the same agent kept the version in place until we had our lock.
         connection.send(Request::Leased { whole_process: options.whole_process })?;
         match connection.receive(deadline)? {
-            Some(Reply::Done) => leases.map(Some),
+            Some(Reply::Done { .. }) => leases.map(Some),
             Some(other) => Err(unexpected(&other)),
             None => Ok(None),
         }
     }
 
-    fn command(&self, request: Request) -> Result<(), Error> {
+    fn command(&self, request: Request) -> Result<Outcome, Error> {
         match self.ask(request)? {
-            Reply::Done => Ok(()),
+            Reply::Done { until_reboot: false } => Ok(Outcome::Done),
+            Reply::Done { until_reboot: true } => Ok(Outcome::DoneUntilReboot),
             other => Err(unexpected(&other)),
         }
     }

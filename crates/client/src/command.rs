@@ -19,6 +19,8 @@ pub enum Action {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Done,
+    /// Pinned on a node that has no disk tier to keep the pin in.
+    DoneUntilReboot,
     NotCached,
     Leased,
     Pinned,

@@ -144,7 +144,11 @@ pub enum Reply {
     Status(FleetStatus),
     Report(Report),
     Rollout(Rollout),
-    Done,
+    Done {
+        /// Of a pin, on a node that has no disk tier to keep it in.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        until_reboot: bool,
+    },
     Error(Refusal),
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use chainload_model::Digest;
+use chainload_watchdog::{Errand, within};
 use tokio::sync::watch;
 
 use crate::{Peer, View};
@@ -15,9 +16,12 @@ use crate::{Peer, View};
 const FILE: &str = "peers";
 /// A rack that starts together changes the view once for each member.
 const DEBOUNCE: Duration = Duration::from_millis(500);
+/// The disk may hang.
+const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn recall(dir: &Path, me: &Peer) -> Option<View> {
-    let view = View::decode(&fs::read(dir.join(FILE)).ok()?)?;
+    let path = dir.join(FILE);
+    let view = View::decode(&within(RECALL_TIMEOUT, move || fs::read(path))?.ok()?)?;
     // A view of ourselves alone may be a guess, and is no reason to stop waiting for etcd sooner.
     let knows_others = view.members.iter().chain(&view.seats).any(|peer| peer.node != me.node);
     (knows_others && view.members.iter().all(|peer| peer.domain == me.domain)).then_some(view)
@@ -28,7 +32,8 @@ pub async fn keep(dir: PathBuf, mut views: watch::Receiver<Option<View>>) {
         tokio::time::sleep(DEBOUNCE).await;
         let Some(bytes) = views.borrow_and_update().as_ref().map(View::encode) else { continue };
         let place = dir.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || save(&place, &bytes)).await {
+        let save = move || save(&place, &bytes).map_err(|error| error.to_string());
+        if let Some(Err(error)) = Errand::default().run(save).await {
             tracing::warn!(dir = %dir.display(), %error, "cannot remember peers for a restart");
         }
     }

@@ -153,6 +153,11 @@ impl Watchdog {
     }
 }
 
+/// For a single call to a device that nothing else is asked of. `None` if it was given up on.
+pub fn within<T: Send + 'static>(limit: Duration, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    Watchdog::default().attempt(&mut Helper::with_patience(limit), call).ok()
+}
+
 /// A time limit as short steps, each of which counts for no more than was planned. So time in which this process
 /// was stopped, or the machine frozen, is not held against the device.
 pub struct Patience {

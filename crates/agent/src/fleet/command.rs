@@ -88,7 +88,7 @@ impl Commander {
 
     async fn obey(&self, action: Action, model: &ModelRef) -> Outcome {
         match self.manager.act(action, model).await {
-            Ok(()) => Outcome::Done,
+            Ok(outcome) => outcome,
             Err(ManageError::NotCached) => Outcome::NotCached,
             Err(ManageError::Leased(_)) => Outcome::Leased,
             Err(ManageError::Pinned) => Outcome::Pinned,

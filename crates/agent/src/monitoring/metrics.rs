@@ -46,6 +46,12 @@ pub fn render(agent: &Agent) -> String {
         "What a tier holds or has reserved",
         tiers().map(|(labels, it)| (labels, it.used_bytes)),
     );
+    let unsaved = [(Vec::new(), agent.cache.manage().not_on_disk().len() as u64)];
+    scrape.gauge(
+        "versions_not_on_disk",
+        "In memory, while the disk tier has no room for them or fails",
+        unsaved,
+    );
     let loads = || status.loads.iter().map(|it| (vec![("model", it.model.short())], it));
     scrape.gauge(
         "load_readers",

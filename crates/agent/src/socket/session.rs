@@ -9,7 +9,7 @@ use anyhow::Context;
 use chainload_cache::Placement;
 use chainload_client::{
     ModelRef, Progress, Refusal, RefusalKind, Tier,
-    command::Action,
+    command::{Action, Outcome},
     protocol::{Envelope, Offer, PROTOCOL, Reply, Request},
 };
 use futures::{SinkExt, StreamExt};
@@ -125,11 +125,14 @@ impl Session<'_> {
             Request::Doctor { model, link_speed } => {
                 return Ok(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await));
             }
-            Request::Pin { model } => agent.manager.manage(Action::Pin, &model).await?,
-            Request::Unpin { model } => agent.manager.manage(Action::Unpin, &model).await?,
-            Request::Evict { model, dry_run: false } => agent.manager.manage(Action::Evict, &model).await?,
-            Request::Evict { model, dry_run: true } => {
-                agent.manager.manage(Action::EvictDryRun, &model).await?
+            Request::Pin { model } => {
+                let outcome = agent.manager.manage(Action::Pin, &model).await?;
+                return Ok(Reply::Done { until_reboot: outcome == Outcome::DoneUntilReboot });
+            }
+            Request::Unpin { model } => _ = agent.manager.manage(Action::Unpin, &model).await?,
+            Request::Evict { model, dry_run } => {
+                let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
+                agent.manager.manage(action, &model).await?;
             }
             Request::CommandFleet { action, model, targets } => {
                 return Ok(Reply::Report(agent.commander.command(action, &model, &targets).await));
@@ -144,7 +147,7 @@ impl Session<'_> {
             }
             Request::CancelPrefetch { model } => agent.rollouts.cancel(&model).await?,
         }
-        Ok(Reply::Done)
+        Ok(Reply::Done { until_reboot: false })
     }
 
     /// Reports on `work` until it ends. `None` if the client goes first.

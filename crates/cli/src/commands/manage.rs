@@ -38,7 +38,9 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let client = args.version.socket.client();
     let model = client.resolve(&args.version.model)?;
     let Some(targets) = args.scope.targets() else {
-        client.manage(action, &model)?;
+        if client.manage(action, &model)? == Outcome::DoneUntilReboot {
+            output::note("this node has no disk tier, so the pin lasts only until it reboots");
+        }
         if action == Action::EvictDryRun {
             output::line(format_args!("{}: would be evicted", model.short()))?;
         }
@@ -46,6 +48,12 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     };
     let report = client.command_fleet(action, &model, &targets)?;
     output::line(render(&report, action))?;
+    let fleeting = report.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::DoneUntilReboot).count();
+    if fleeting > 0 {
+        output::note(format_args!(
+            "on {fleeting} of them the pin lasts only until a reboot, for want of a disk tier"
+        ));
+    }
     judge(&report, action, &targets)
 }
 
@@ -53,6 +61,7 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
 fn render(report: &Report, action: Action) -> String {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (member, outcome) in &report.outcomes {
+        let outcome = if *outcome == Outcome::DoneUntilReboot { &Outcome::Done } else { outcome };
         groups.entry(outcome).or_default().push(&*member.node);
     }
     let rows = groups.into_iter().map(|(outcome, mut nodes)| {
@@ -71,7 +80,7 @@ fn render(report: &Report, action: Action) -> String {
 
 fn describe(outcome: &Outcome, action: Action) -> &str {
     match (outcome, action) {
-        (Outcome::Done, Action::Pin) => "pinned",
+        (Outcome::Done, Action::Pin) | (Outcome::DoneUntilReboot, _) => "pinned",
         (Outcome::Done, Action::Unpin) => "unpinned",
         (Outcome::Done, Action::Evict) => "evicted",
         (Outcome::Done, Action::EvictDryRun) => "would be evicted",
@@ -85,7 +94,8 @@ fn describe(outcome: &Outcome, action: Action) -> &str {
 }
 
 fn is_obeyed(outcome: &Outcome, action: Action) -> bool {
-    *outcome == Outcome::Done || (*outcome == Outcome::NotCached && action != Action::Pin)
+    matches!(outcome, Outcome::Done | Outcome::DoneUntilReboot)
+        || (*outcome == Outcome::NotCached && action != Action::Pin)
 }
 
 /// Succeeds only if every node that was meant is known to have obeyed.

@@ -49,7 +49,9 @@ pub enum Command {
     Doctor(doctor::Args),
     /// List the versions that this node holds, or the fleet
     Ls(ls::Args),
-    /// Keep a cached version in memory, even while nobody reads it
+    /// Keep a cached version where it is, even while nobody reads it
+    ///
+    /// After a reboot it waits on disk for its next load. A node with no disk tier forgets the pin then.
     Pin(manage::Args),
     /// Let a pinned version be evicted again
     Unpin(manage::Args),

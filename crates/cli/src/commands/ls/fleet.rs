@@ -80,7 +80,11 @@ impl<'a> Holding<'a> {
     }
 
     fn add(&mut self, node: &'a str, copy: &CachedVersion) {
-        if copy.is_whole() { &mut self.whole } else { &mut self.partial }.push(node);
+        // A pin may outlast every copy, and then knows no size.
+        self.total_bytes = self.total_bytes.max(copy.total_bytes);
+        if copy.is_whole() || !copy.tiers.is_empty() {
+            if copy.is_whole() { &mut self.whole } else { &mut self.partial }.push(node);
+        }
         for (&tier, _) in copy.tiers.iter().filter(|&(_, &bytes)| bytes > 0) {
             self.tiers.entry(tier).or_default().push(node);
         }

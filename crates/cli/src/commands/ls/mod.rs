@@ -53,6 +53,7 @@ fn row(version: &CachedVersion) -> String {
     let state = match version.ready {
         true => "ready",
         false if version.is_whole() => "on disk",
+        false if version.tiers.is_empty() && version.total_bytes == 0 => "absent",
         false => "partial",
     };
     let pinned = if version.pinned { ", pinned" } else { "" };
