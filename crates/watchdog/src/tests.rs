@@ -84,3 +84,15 @@ fn headway_extends_the_patience_without_limit() {
     let slowly = || thread::sleep(PATIENCE / 8 * MAX_SLACK * 2);
     assert_eq!(watchdog.attempt(&mut Helper::with_patience(PATIENCE / 8), slowly), Ok(()));
 }
+
+#[test]
+fn time_in_which_the_process_was_stopped_is_not_held_against_the_device() {
+    let call = || {
+        let pause = "sleep 0.1; kill -STOP $PPID; sleep 6; kill -CONT $PPID; sleep 0.1";
+        std::process::Command::new("sh").args(["-c", pause]).status().is_ok()
+    };
+    assert_eq!(
+        Watchdog::default().attempt(&mut Helper::with_patience(Duration::from_secs(5)), call),
+        Ok(true)
+    );
+}

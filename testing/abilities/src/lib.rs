@@ -30,6 +30,12 @@ pub fn can_mount() -> bool {
     )
 }
 
+/// The same, for images on loop devices.
+#[must_use]
+pub fn can_mount_images() -> bool {
+    can_mount() && has("mount", File::options().read(true).write(true).open("/dev/loop-control").is_ok())
+}
+
 /// Whether the test may serve a file system through FUSE.
 #[must_use]
 pub fn has_fuse() -> bool {

@@ -6,6 +6,7 @@ pub(crate) mod crashes;
 mod credit;
 mod descriptors;
 mod disk;
+mod disk_prefetch;
 mod early;
 mod last_look;
 mod leases;

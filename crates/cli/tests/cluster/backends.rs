@@ -52,13 +52,13 @@ fn a_model_is_loaded_from_a_shared_directory() -> Result<()> {
 const READ_PATIENCE: Duration = Duration::from_secs(12);
 
 /// A mount whose server never answers. Calls into it block in the kernel until this is dropped.
-struct DeadMount {
+pub struct DeadMount {
     place: PathBuf,
     _server: File,
 }
 
 impl DeadMount {
-    fn over(place: PathBuf) -> Result<Self> {
+    pub fn over(place: PathBuf) -> Result<Self> {
         let server = File::options().read(true).write(true).open("/dev/fuse")?;
         let options = CString::new(format!("fd={},rootmode=40000,user_id=0,group_id=0", server.as_raw_fd()))?;
         fs::create_dir_all(&place)?;

@@ -10,6 +10,7 @@ mod cli;
 mod coding;
 mod companions;
 mod dashboard;
+mod disk_copies;
 mod doctor;
 mod early;
 mod fleet;

@@ -3,6 +3,7 @@
 mod accidents;
 mod crowds;
 mod disguises;
+mod disks;
 mod exhaustion;
 mod hand_over;
 mod leases;

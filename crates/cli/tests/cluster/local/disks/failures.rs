@@ -1,0 +1,156 @@
+//! A disk that loses writes, files or sectors, or turns read-only.
+
+use std::fs::{self, File};
+
+use anyhow::Result;
+use chainload_lab::wait_until;
+
+use super::{Host, volume::Volume};
+use crate::local::CHUNK;
+
+const MODEL: [usize; 2] = [20 * CHUNK, 20 * CHUNK];
+
+#[test]
+fn marks_that_outran_their_data_in_a_power_cut_do_not_count_as_staged() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (model, agent) = (host.publish("m", &MODEL)?, host.boot(&["--max-storage-rate", "200kB"])?);
+    host.must(&["prefetch", &model, "--tier", "disk", "--detach"])?;
+    let marks = || Ok::<_, anyhow::Error>(fs::read(host.disk_folder(&model)?.join("marks"))?);
+    wait_until("some are marked", || {
+        marks().is_ok_and(|marks| marks.iter().filter(|&&it| it > 0).count() > 2)
+    })?;
+    // The kernel writes files back in any order.
+    for name in ["record", "marks"] {
+        File::open(host.disk_folder(&model)?.join(name))?.sync_all()?;
+    }
+    // As long as it would be had its last chunk gone first.
+    let data = host.disk_folder(&model)?.join("data");
+    volume.cut_power()?;
+    host.power_off(agent)?;
+    volume.restore_power()?;
+    File::options().append(true).create(true).open(data)?.set_len(40 * CHUNK as u64)?;
+
+    let agent = host.boot(&[])?;
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let _agent = host.boot_without_storage(&[])?;
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn a_prefetch_that_is_repeated_after_a_failed_sync_writes_again() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (model, agent) = (host.publish("m", &MODEL)?, host.boot(&[])?);
+    volume.leave_room_for(10 * CHUNK as u64)?;
+    host.fails(&["prefetch", &model, "--tier", "disk"])?;
+    volume.leave_room_for(64 << 20)?;
+    host.stage(&model)?;
+
+    volume.cut_power()?;
+    host.power_off(agent)?;
+    volume.restore_power()?;
+    let _agent = host.boot_without_storage(&[])?;
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn a_copy_whose_data_was_deleted_is_staged_anew_with_or_without_a_restart() -> Result<()> {
+    for restarts in [false, true] {
+        let host = Host::new()?;
+        let (model, mut agent) = (host.publish("m", &MODEL)?, host.boot(&[])?);
+        host.stage(&model)?;
+        fs::remove_file(host.disk_folder(&model)?.join("data"))?;
+        if restarts {
+            drop(agent);
+            agent = host.boot(&[])?;
+            assert!(!host.listed(&model).is_some_and(|version| version.is_whole()));
+        }
+        host.stage(&model)?;
+        host.power_off(agent)?;
+        let _agent = host.boot_without_storage(&[])?;
+        host.load(&model)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bad_sector_in_the_record_and_in_the_marks_costs_nothing() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &MODEL)?, host.boot(&[])?);
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let _agent = host.boot_with_fault("sector")?;
+    assert!(host.listed(&model).is_some(), "{}", host.log());
+    wait_until("it is on disk", || host.listed(&model).is_some_and(|version| version.is_whole()))
+}
+
+#[test]
+fn a_copy_that_cannot_be_read_is_kept_until_its_room_is_needed() -> Result<()> {
+    let host = Host::new()?;
+    let (model, other, flags) =
+        (host.publish("m", &MODEL)?, host.publish("other", &MODEL)?, ["--disk-size", "4MB"]);
+    let agent = host.boot(&flags)?;
+    host.stage(&model)?;
+    let (folder, sound) = (host.disk_folder(&model)?, host.path("record"));
+    // Each read of a folder fails.
+    let spoil =
+        || fs::rename(folder.join("record"), &sound).and_then(|()| fs::create_dir(folder.join("record")));
+
+    drop(agent);
+    spoil()?;
+    let agent = host.boot(&flags)?;
+    assert!(host.log().contains("cannot read a copy's record"), "{}", host.log());
+    drop(agent);
+    fs::remove_dir(folder.join("record")).and_then(|()| fs::rename(&sound, folder.join("record")))?;
+    let agent = host.boot(&flags)?;
+    assert!(host.listed(&model).is_some_and(|version| version.is_whole()));
+
+    drop(agent);
+    spoil()?;
+    let _agent = host.boot(&flags)?;
+    host.stage(&other)?;
+    assert!(!folder.join("data").exists());
+    Ok(())
+}
+
+#[test]
+fn an_agent_starts_on_a_read_only_disk_and_serves_from_it() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let model = host.publish("m", &MODEL)?;
+    volume.remount("ro")?;
+    let agent = host.boot(&[])?;
+    host.load(&model)?;
+    assert!(host.must(&["status"])?.contains("its disk tier is off"));
+    // It may have versions and pins that this agent cannot see.
+    for command in ["pin", "unpin", "evict", "evict"] {
+        assert!(host.fails(&[command, &model])?.contains("a restart may undo it"));
+    }
+    drop(agent);
+
+    volume.remount("rw")?;
+    let agent = host.boot(&[])?;
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    volume.remount("ro")?;
+    let _agent = host.boot_without_storage(&[])?;
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn evict_fails_for_as_long_as_the_disk_keeps_the_version() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (model, agent) = (host.publish("m", &MODEL)?, host.boot(&["--state-dir", "home/state"])?);
+    host.stage(&model)?;
+    volume.remount("ro")?;
+    for _ in 0..2 {
+        assert!(host.fails(&["evict", &model])?.contains("Read-only"));
+    }
+    drop(agent);
+    volume.remount("rw")?;
+    let _agent = host.boot(&[])?;
+    host.must(&["evict", &model]).map(drop)
+}

@@ -1,0 +1,129 @@
+//! A disk that hangs or is slow costs only the disk tier.
+
+use std::{
+    fs::{self, File},
+    os::unix::net::UnixStream,
+};
+
+use anyhow::Result;
+use chainload_lab::wait_until;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{
+    Host,
+    volume::{Volume, keep_mounts_private},
+};
+use crate::{backends::DeadMount, cli::Background, local::CHUNK};
+
+/// Whether any thread of it with this name waits in the kernel, deaf to signals.
+fn is_stuck(agent: &Background, thread: &str) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", agent.0.id())).into_iter().flatten().flatten();
+    threads
+        .flat_map(|it| fs::read_to_string(it.path().join("stat")))
+        .any(|it| it.contains(&format!("({thread}) D")))
+}
+
+fn replace_agent_on_a_frozen_disk(signal: Signal) -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (model, flags) = (host.publish("m", &[CHUNK])?, ["--state-dir", "home/state"]);
+    // Dropped after the thaw, since neither can end before it.
+    let (first, mut second);
+    first = host.boot(&flags)?;
+    let _frozen = volume.freeze()?;
+    host.load(&model)?;
+    wait_until("its backup is stuck", || is_stuck(&first, "cache-backup"))?;
+    kill_process(Pid::from_child(&first.0), signal)?;
+    let has_exited =
+        || fs::read_to_string(format!("/proc/{}/stat", first.0.id())).is_ok_and(|it| it.contains(") Z"));
+    wait_until("all else of it has ended", has_exited)?;
+
+    let log = File::options().append(true).open(host.path("log"))?;
+    second = Background(host.disk_agent(&flags).stderr(log).spawn()?);
+    let mut has_ended = || second.0.try_wait().is_ok_and(|status| status.is_some());
+    wait_until("it serves or ends", || host.log().matches(" serving ").count() == 2 || has_ended())?;
+    assert!(!has_ended() && UnixStream::connect(host.path("home/socket")).is_ok(), "{}", host.log());
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn an_agent_that_is_stuck_on_its_disk_lets_its_successor_in() -> Result<()> {
+    replace_agent_on_a_frozen_disk(Signal::TERM)
+}
+
+#[test]
+fn an_agent_that_is_stuck_on_its_disk_lets_its_successor_in_even_if_it_is_killed() {
+    if chainload_abilities::can_mount_images() {
+        let test = || replace_agent_on_a_frozen_disk(Signal::KILL).unwrap();
+        chainload_abilities::known_bug("H7a", "another agent is serving", test);
+    }
+}
+
+#[test]
+fn an_agent_serves_though_its_state_is_on_a_disk_that_hangs() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    keep_mounts_private()?;
+    let host = Host::new()?;
+    let model = host.publish("m", &[CHUNK])?;
+    // Dropped after the mount, until when it may not be able to end.
+    let _agent;
+    let _mount = DeadMount::over(host.path("disk"))?;
+    _agent = Background::start(&mut host.disk_agent(&[]))?;
+    wait_until("it serves", || UnixStream::connect(host.path("home/socket")).is_ok())?;
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn a_prefetch_that_lets_go_of_a_copy_that_hangs_does_not_stop_the_agent() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    keep_mounts_private()?;
+    let host = Host::new()?;
+    let (staged, other, agent) =
+        (host.publish("m", &[CHUNK])?, host.publish("other", &[CHUNK])?, host.boot(&[])?);
+    host.stage(&staged)?;
+    let _mount = DeadMount::over(host.disk_folder(&staged)?)?;
+    host.must(&["prefetch", &staged, "--tier", "disk", "--detach"])?;
+    wait_until("it is stuck", || is_stuck(&agent, "watched"))?;
+    host.must(&["prefetch", &staged, "--cancel"])?;
+    host.load(&other).map(drop)
+}
+
+#[test]
+fn the_agent_answers_while_a_prefetch_waits_for_a_write() -> Result<()> {
+    let host = Host::new()?;
+    // So large a chunk is given 40 s.
+    File::create(host.folder("store/m", 0o755)?.join("zeros"))?.set_len(32 << 20)?;
+    let model = host.must(&["publish", "m", "--name", "m", "--chunk-size", "32MiB"])?;
+    let _agent = host.boot_with_fault("write")?;
+    let _prefetch = Background::start(&mut host.command(&["prefetch", &model, "--tier", "disk"]))?;
+    wait_until("it is stuck", || host.log().contains("a call is stuck"))?;
+    host.must(&["ls"])?;
+    assert!(!host.log().contains("the disk tier hangs"), "it answered only once it had given up");
+    Ok(())
+}
+
+#[test]
+fn a_prefetch_that_is_queued_behind_a_backup_that_hangs_fails() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (model, next) = (host.publish("m", &[10 * CHUNK])?, host.publish("next", &[10 * CHUNK])?);
+    let agent = host.boot(&["--disk-size", "1MB", "--state-dir", "home/state"])?;
+    let _frozen = volume.freeze()?;
+    host.load(&model)?;
+    wait_until("its backup is stuck", || is_stuck(&agent, "cache-backup"))?;
+    assert!(
+        host.fails(&["prefetch", &next, "--tier", "disk", "--timeout", "100s"])?.contains("the disk hangs")
+    );
+    Ok(())
+}
+
+#[test]
+fn a_file_system_that_syncs_only_whole_files_is_not_taken_to_hang() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("m", &[10 * CHUNK])?, host.boot_with_fault("btrfs")?);
+    host.stage(&model)
+}
