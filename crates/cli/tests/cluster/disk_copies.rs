@@ -24,7 +24,7 @@ fn a_version_with_no_room_on_disk_is_reported_and_gets_there_once_there_is() -> 
     reader.served()?;
     let is_missing = || {
         get(cluster.nodes[0].metrics_addr, "/metrics")
-            .is_ok_and(|it| it.1.contains("chainload_versions_not_on_disk{} 1"))
+            .is_ok_and(|it| it.1.contains("chainload_versions_not_on_disk 1"))
     };
     wait_until("a metric shows it", is_missing)?;
     assert!(cluster.nodes[0].log().contains("no room on the disk tier"));

@@ -15,12 +15,14 @@ use super::{
 };
 use crate::{backends::DeadMount, cli::Background, local::CHUNK};
 
-/// Whether any thread of it with this name waits in the kernel, deaf to signals.
+/// Whether a thread of it with this name waits in the kernel, deaf to signals, and not just for a moment.
 fn is_stuck(agent: &Background, thread: &str) -> bool {
-    let threads = fs::read_dir(format!("/proc/{}/task", agent.0.id())).into_iter().flatten().flatten();
-    threads
-        .flat_map(|it| fs::read_to_string(it.path().join("stat")))
-        .any(|it| it.contains(&format!("({thread}) D")))
+    (0..10).all(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(30));
+        let threads = fs::read_dir(format!("/proc/{}/task", agent.0.id())).into_iter().flatten().flatten();
+        let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("stat")));
+        states.any(|state| state.contains(&format!("({thread}) D")))
+    })
 }
 
 fn replace_agent_on_a_frozen_disk(signal: Signal) -> Result<()> {

@@ -99,7 +99,7 @@ impl Operator<'_> {
             2 => self.versions[at].is_pinned = self.command(&["unpin", &model], &[0, 66])?.map(|_| false),
             3 => {
                 self.versions[at].has_rollout =
-                    self.command(&["prefetch", &model, "--cancel"], &[0, 64])?.map(|_| false)
+                    self.command(&["prefetch", &model, "--cancel"], &[0, 2])?.map(|_| false)
             }
             // A rollout would bring it back.
             4 | 5 if rollout == Some(false) => {
