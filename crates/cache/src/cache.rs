@@ -118,6 +118,7 @@ impl Cache {
     pub fn tidy(&self) {
         self.ledger().refresh();
         self.admitter.backups.catch_up();
+        self.manage().restore_pins();
         self.untie_dead_readers();
     }
 

@@ -112,7 +112,7 @@ impl Manager {
             patience.next().map(|step| MutexGuard::unlocked(ledger, || thread::sleep(step))).is_some()
         };
         let was_cached =
-            ledger.versions.contains_key(&digest) || ledger.set_aside.iter().any(|it| it.0 == digest);
+            ledger.versions.contains_key(&digest) || ledger.unread.iter().any(|it| it.0 == digest);
         loop {
             match ledger.evict_version(digest) {
                 Ok(true) => break,
@@ -127,7 +127,7 @@ impl Manager {
                 }
             }
         }
-        ledger.give_up_set_aside(|it, _| it == digest);
+        ledger.give_up_unread(|it, _| it == digest);
         let later_ids = ledger.next_id;
         // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
         let withdrawn =
@@ -140,6 +140,22 @@ impl Manager {
             ledger.refresh();
         }
         if withdrawn? || was_cached { Ok(()) } else { Err(ManageError::NotCached) }
+    }
+
+    /// Whoever cleans out a memory tier takes its pins too, and the next agent may have no others.
+    pub(crate) fn restore_pins(&self) {
+        for tier in Tier::MEMORY {
+            let Some(_turn) = self.pinning[tier as usize].try_lock() else { continue };
+            let ledger = self.ledger.lock();
+            let (root, wanted) =
+                (ledger.tiers.root(tier).cloned(), Vec::from_iter(ledger.pins.values().cloned()));
+            drop(ledger);
+            let Some(root) = root else { continue };
+            wanted
+                .iter()
+                .filter(|pin| pins::is_missing(&root, pin))
+                .for_each(|pin| _ = pins::write(&root, pin));
+        }
     }
 
     /// Makes every tier say what the ledger says by then, so that a late write cannot undo a later one.

@@ -104,9 +104,18 @@ impl Disk {
         answer.ok()
     }
 
-    /// A chunk of `source` could not be read, or failed its checksum.
+    /// A chunk of `source` has failed its checksum, or has gone.
     pub fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
-        let forget = |source: Arc<Replica>| self.ask(move || source.forget(id)) == Some(true);
+        self.drop_chunk(source, id, move |source| source.forget(id));
+    }
+
+    fn drop_chunk(
+        &self,
+        source: &Arc<Replica>,
+        id: ChunkId,
+        drop: impl FnOnce(&Replica) -> bool + Send + 'static,
+    ) {
+        let forget = |source: Arc<Replica>| self.ask(move || drop(&source)) == Some(true);
         // Unless it was only evicted under our feet.
         if self.ledger.lock().find(source.id).is_none() || !forget(source.clone()) {
             return;
@@ -139,7 +148,13 @@ impl Disk {
             };
             match self.ask_through(helper, read) {
                 Some(Ok(piece)) => helper.buffer = piece,
-                Some(Err(error)) if !is_shortage(&error) => break,
+                Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => break,
+                Some(Err(error)) if !is_shortage(&error) => {
+                    self.drop_chunk(replica, id, move |it| {
+                        it.on_disk.as_ref().is_some_and(|it| it.put_off(id))
+                    });
+                    return Ok(false);
+                }
                 Some(Err(_)) | None => return Ok(false),
             }
             match unpacker.feed(&helper.buffer, &mut take)? {

@@ -39,6 +39,11 @@ pub trait StoredReplica: Deref<Target = Contents> {
     /// Someone has removed it behind the ledger's back, or it cannot be written.
     fn is_deleted(&self) -> bool;
 
+    /// It may have chunks that it does not hold, since reading them has failed.
+    fn is_in_doubt(&self) -> bool {
+        false
+    }
+
     /// What it really occupies. `None` if that cannot be told just now.
     fn measure(&self) -> Option<Space>;
 

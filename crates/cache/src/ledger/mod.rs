@@ -38,7 +38,7 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) versions: BTreeMap<Digest, Version<M::Replica>>,
     pub(crate) removals: Vec<<M::Replica as StoredReplica>::Removal>,
     /// Copies on disk that could not be read at start. They are charged, and their removal has not begun.
-    pub(crate) set_aside: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
+    pub(crate) unread: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
     /// Whether or not their versions have a replica.
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
     pub(crate) queue: Queue,
@@ -63,7 +63,7 @@ impl<M: TierBackend> Ledger<M> {
             tiers,
             versions: BTreeMap::new(),
             removals: Vec::new(),
-            set_aside: Vec::new(),
+            unread: Vec::new(),
             pins: BTreeMap::new(),
             queue: Queue::default(),
             policy,
@@ -114,11 +114,10 @@ impl<M: TierBackend> Ledger<M> {
         self.pins.values().filter(|model| !self.versions.contains_key(&model.digest))
     }
 
-    /// Begins to remove the copies that were set aside, of the versions that `is_unwanted` picks.
-    pub(crate) fn give_up_set_aside(&mut self, is_unwanted: impl Fn(Digest, bool) -> bool) {
+    /// Begins to remove the copies that could not be read, of the versions that `is_unwanted` picks.
+    pub(crate) fn give_up_unread(&mut self, is_unwanted: impl Fn(Digest, bool) -> bool) {
         let pins = &self.pins;
-        for (digest, removal) in
-            self.set_aside.extract_if(.., |(it, _)| is_unwanted(*it, pins.contains_key(it)))
+        for (digest, removal) in self.unread.extract_if(.., |(it, _)| is_unwanted(*it, pins.contains_key(it)))
         {
             tracing::warn!(version = digest.short(), "removing the copy on disk that could not be read");
             self.removals.push(removal);
@@ -130,8 +129,8 @@ impl<M: TierBackend> Ledger<M> {
         let digest = manifest.digest();
         let growth = self.versions.get(&digest).and_then(Version::on_disk).map(Entry::growth);
         let whole = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Disk);
-        if !self.set_aside.is_empty() && !growth.unwrap_or_else(whole).fits_in(self.free()) {
-            self.give_up_set_aside(|it, is_pinned| it == digest || !is_pinned);
+        if !self.unread.is_empty() && !growth.unwrap_or_else(whole).fits_in(self.free()) {
+            self.give_up_unread(|it, is_pinned| it == digest || !is_pinned);
             self.collect_freed();
         }
     }
@@ -182,7 +181,7 @@ impl<M: TierBackend> Ledger<M> {
         self.entries()
             .map(|(_, entry)| entry.charge + entry.set_aside)
             .chain(self.removals.iter().map(PendingRemoval::space))
-            .chain(self.set_aside.iter().map(|(_, removal)| removal.space()))
+            .chain(self.unread.iter().map(|(_, removal)| removal.space()))
             .sum()
     }
 

@@ -180,7 +180,7 @@ impl<R: StoredReplica> Version<R> {
             held.is_subset(&theirs) && (other.replica.id > replica.id || held.len() < theirs.len())
         };
         !entry.is_claimed()
-            && (held.is_empty() && !replica.is_complete()
+            && (held.is_empty() && !replica.is_complete() && !replica.is_in_doubt()
                 || replica.is_deleted()
                 || !replica.is_on_disk() && self.in_memory().any(covers_it))
     }

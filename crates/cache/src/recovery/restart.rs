@@ -124,7 +124,7 @@ impl Found {
                 let plan = "keeping it for the next start, unless its room is needed and it is not pinned";
                 tracing::warn!(?dir, %cause, "cannot read a copy's record; {plan}");
                 ledger.counters.disk_errors += 1;
-                ledger.set_aside.push((digest, removal()));
+                ledger.unread.push((digest, removal()));
             }
         }
     }
@@ -199,7 +199,7 @@ impl Found {
         ensure(is_on_disk || record.boot == *BOOT, "it is from before the last boot")?;
         let layout = Sizes::new(&manifest, tiers.granules).layout(home, record.files);
         let replica = Replica::new(Contents::new(id, &record.name, manifest, layout), tiers);
-        ensure(**replica.home() == **dir, "it is of another version").map(|()| replica)
+        ensure(replica.home().shown() == dir.shown(), "it is of another version").map(|()| replica)
     }
 
     /// Gives each pin to the tiers that lack it, before any folder that has an earlier build's can be removed.

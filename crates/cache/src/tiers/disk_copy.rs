@@ -51,6 +51,8 @@ struct State {
     batch: ChunkSet,
     /// Their write may have been lost, with the error told to someone else.
     in_doubt: ChunkSet,
+    /// Not held, since reading them failed. The error may pass, so the next agent tries them again.
+    unreadable: ChunkSet,
     /// The last sync failed, so the same may have happened to the record or the marks.
     has_failed: bool,
     /// Goes up with each write, and with each step of a sync.
@@ -124,24 +126,39 @@ impl DiskCopy {
         let _marking = self.marking.lock();
         self.open_marks()?.write_all_at(&[WRITTEN], id.into())?;
         crash::point("chunk marked");
+        self.state.lock().unreadable.remove(id);
         self.contents.set_held(id, true);
         Ok(())
     }
 
     /// Blocks. Returns whether any was held. A mark that cannot be cleared only costs another failed check.
     pub fn forget(&self, ids: &ChunkSet) -> bool {
+        self.cease_to_hold(ids, 0)
+    }
+
+    /// Blocks. The same for a chunk that gave an error, and so may yet be there.
+    pub fn put_off(&self, id: ChunkId) -> bool {
+        self.state.lock().unreadable.insert(id);
+        self.cease_to_hold(&ChunkSet::from_iter([id]), WRITTEN)
+    }
+
+    pub fn has_unreadable_chunks(&self) -> bool {
+        !self.state.lock().unreadable.is_empty()
+    }
+
+    fn cease_to_hold(&self, ids: &ChunkSet, mark: u8) -> bool {
         let _marking = self.marking.lock();
-        let forgotten = Vec::from_iter(ids.iter().filter(|&id| self.contents.set_held(id, false)));
+        let were_held = Vec::from_iter(ids.iter().filter(|&id| self.contents.set_held(id, false)));
         let mut state = self.state.lock();
         let State { synced, batch, in_doubt, .. } = &mut *state;
         [synced, batch, in_doubt].into_iter().for_each(|set| set.remove_all(ids));
         drop(state);
-        if !forgotten.is_empty()
+        if !were_held.is_empty()
             && let Ok(marks) = open_existing(&self.path(MARKS))
         {
-            _ = forgotten.iter().try_for_each(|&id| marks.write_all_at(&[0], id.into()));
+            _ = were_held.iter().try_for_each(|&id| marks.write_all_at(&[mark], id.into()));
         }
-        !forgotten.is_empty()
+        !were_held.is_empty()
     }
 
     /// Blocks. Forgets what has been deleted from under us, or cut off.
@@ -195,13 +212,13 @@ impl DiskCopy {
         home.sync_root()?;
         let marking = self.marking.lock();
         let (held, mut state) = (self.contents.held(), self.state.lock());
-        let State { batch, in_doubt, synced, .. } = &mut *state;
+        let State { batch, in_doubt, synced, unreadable, .. } = &mut *state;
         batch.remove_all(in_doubt);
         let mark = |id| {
             if batch.contains(id) || synced.contains(id) {
                 SYNCED
             } else {
-                WRITTEN * u8::from(held.contains(id))
+                WRITTEN * u8::from(held.contains(id) || unreadable.contains(id))
             }
         };
         let marks = Vec::from_iter((0..self.contents.manifest.chunk_count()).map(mark));

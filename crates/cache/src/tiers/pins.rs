@@ -8,7 +8,10 @@ use std::{
 
 use chainload_model::{Digest, ModelRef};
 
-use crate::tiers::{files::open_for_writing, root::TierPath};
+use crate::tiers::{
+    files::{open_for_writing, stat},
+    root::TierPath,
+};
 
 const PREFIX: &str = "pin.";
 /// Earlier builds kept a pin under this name in each replica's folder.
@@ -22,9 +25,12 @@ pub(crate) fn parse(name: &str) -> Option<ModelRef> {
 
 pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
     root.renew_root()?;
-    let name = format!("{PREFIX}{}.{}", model.digest, model.name.replace('/', "+"));
-    open_for_writing(&root.join(name))?.sync_all()?;
+    open_for_writing(&path(root, model))?.sync_all()?;
     root.sync_root()
+}
+
+pub(crate) fn is_missing(root: &TierPath, model: &ModelRef) -> bool {
+    stat(&path(root, model)).is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }
 
 /// Returns whether there was one.
@@ -49,4 +55,8 @@ pub(crate) fn remove_for_good(folder: &TierPath, name: &str) -> io::Result<bool>
     let path = folder.join(name);
     let was_there = unless_gone(fs::symlink_metadata(&path).and_then(|_| fs::remove_file(&path)))?;
     unless_gone(File::open(folder).and_then(|folder| folder.sync_all())).map(|_| was_there)
+}
+
+fn path(root: &TierPath, model: &ModelRef) -> TierPath {
+    root.join(format!("{PREFIX}{}.{}", model.digest, model.name.replace('/', "+")))
 }

@@ -174,10 +174,8 @@ impl Replica {
         for (id, _) in (0..self.manifest.chunk_count()).zip(marks).filter(|&(_, &mark)| mark != 0) {
             self.set_held(id, true);
         }
-        if !self.is_on_disk() {
-            for file in self.model_dir.adopt() {
-                self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
-            }
+        for file in self.model_dir.adopt() {
+            self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
         }
         if self.home().join(REVERIFYING).exists() {
             *self.suspects.lock() = self.held();
@@ -351,6 +349,10 @@ impl StoredReplica for Replica {
         self.is_given_up() || self.leases().is_some_and(Leases::have_ended)
     }
 
+    fn is_in_doubt(&self) -> bool {
+        self.on_disk.as_ref().is_some_and(|copy| copy.has_unreadable_chunks())
+    }
+
     fn measure(&self) -> Option<Space> {
         if let Some(copy) = &self.on_disk {
             let occupied = if self.watchdog.is_hanging() { None } else { copy.occupied() };
@@ -374,6 +376,7 @@ impl StoredReplica for Replica {
 
     fn remove(&self, charge: Space) -> Removal {
         let dirs = self.layout.tiers().map(|tier| (tier, self.folders.of(tier).clone())).collect();
-        Removal::new(dirs, self.links.clone(), charge + self.set_aside(), self.open_files.clone())
+        let links = self.links.clone().filter(|_| !self.is_on_disk());
+        Removal::new(dirs, links, charge + self.set_aside(), self.open_files.clone())
     }
 }

@@ -168,6 +168,10 @@ impl Deref for TierPath {
     type Target = Path;
 
     fn deref(&self) -> &Path {
+        debug_assert!(
+            self.root.tier != Tier::Disk || may_hang(),
+            "{self:?} is used on a thread that must not hang"
+        );
         &self.through_handle
     }
 }
@@ -188,6 +192,15 @@ impl fmt::Debug for TierPath {
 pub(crate) fn parse_replica_name(name: &str) -> Option<(u64, Digest)> {
     let (digest, id) = name.split_once('.')?;
     Some((id.parse().ok()?, digest.parse().ok()?))
+}
+
+/// Whether nothing waits for this thread without a time limit. Every use of a path on disk asks, in a debug build, so
+/// that the tests find one that strays onto the agent's thread or under the ledger's lock.
+fn may_hang() -> bool {
+    matches!(
+        std::thread::current().name(),
+        Some("watched" | "cache-backup" | "cache-measure" | "cache-unlink")
+    )
 }
 
 fn open_locked(path: &Path) -> Result<(OwnedFd, File), TryLockError> {

@@ -116,6 +116,25 @@ fn a_copy_that_cannot_be_read_is_kept_until_its_room_is_needed() -> Result<()> {
 }
 
 #[test]
+fn a_spell_in_which_no_data_can_be_read_does_not_cost_the_copy() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[3 * CHUNK])?, host.boot(&[])?);
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let (data, sound) = (host.disk_folder(&model)?.join("data"), host.path("data"));
+    // Each read of a folder fails.
+    fs::rename(&data, &sound).and_then(|()| fs::create_dir(&data))?;
+    let agent = host.boot(&["--scrub-every", "1s"])?;
+    wait_until("it has tried all", || host.log().matches("dropping a rotten chunk").count() == 3)?;
+    assert!(host.listed(&model).is_some_and(|version| !version.is_whole()));
+    host.power_off(agent)?;
+
+    fs::remove_dir(&data).and_then(|()| fs::rename(&sound, &data))?;
+    let _agent = host.boot_without_storage(&[])?;
+    host.load(&model).map(drop)
+}
+
+#[test]
 fn an_agent_starts_on_a_read_only_disk_and_serves_from_it() -> Result<()> {
     let host = Host::new()?;
     let Some(volume) = Volume::on(&host)? else { return Ok(()) };

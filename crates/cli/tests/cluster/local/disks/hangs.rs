@@ -97,13 +97,11 @@ fn a_prefetch_that_lets_go_of_a_copy_that_hangs_does_not_stop_the_agent() -> Res
 #[test]
 fn the_agent_answers_while_a_prefetch_waits_for_a_write() -> Result<()> {
     let host = Host::new()?;
-    // So large a chunk is given 40 s.
-    File::create(host.folder("store/m", 0o755)?.join("zeros"))?.set_len(32 << 20)?;
-    let model = host.must(&["publish", "m", "--name", "m", "--chunk-size", "32MiB"])?;
+    let model = host.publish("m", &[CHUNK])?;
     let _agent = host.boot_with_fault("write")?;
     let _prefetch = Background::start(&mut host.command(&["prefetch", &model, "--tier", "disk"]))?;
     wait_until("it is stuck", || host.log().contains("a call is stuck"))?;
-    host.must(&["ls"])?;
+    assert!(host.listed(&model).is_some());
     assert!(!host.log().contains("the disk tier hangs"), "it answered only once it had given up");
     Ok(())
 }

@@ -73,6 +73,27 @@ fn with_no_disk_tier_a_pin_outlasts_its_copy_and_says_that_a_reboot_ends_it() ->
     Ok(())
 }
 
+#[test]
+fn a_pin_outlasts_a_cleaner_of_memory_and_then_a_restart() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
+    host.load(&model)?;
+    host.must(&["pin", &model])?;
+    let root = host.path("home/ram/chainload-ram");
+    let pins = || {
+        let paths = fs::read_dir(&root).into_iter().flatten().flatten();
+        Vec::from_iter(
+            paths.filter(|it| it.file_name().to_string_lossy().starts_with("pin.")).map(|it| it.path()),
+        )
+    };
+    pins().iter().try_for_each(fs::remove_file)?;
+    chainload_lab::wait_until("it is back", || !pins().is_empty())?;
+    drop(agent);
+    let _agent = host.agent(&[])?;
+    assert!(is_pinned(&host, &model));
+    Ok(())
+}
+
 /// Such a build marked every chunk with 1, synced or not, and kept a pin in the copy's folder.
 #[test]
 fn the_pins_and_copies_of_an_earlier_build_are_taken_up() -> Result<()> {
