@@ -149,5 +149,4 @@ kind of charge, and was not built. A new version still needs its raw size while 
 
 ## Known gaps
 - With memory for one version and no disk, a fine-tune's base is evicted before its chunks can be reused.
-- The ledger measures an unfinished disk replica's folder under its lock, with no time limit, unless the disk is already known to hang.
-- A prefetch that is queued behind an unlink or a backup on a hanging disk waits until its rollout expires.
+- Two more have been closed since: [H9](bugs/H9-hung-disk-measured-under-the-lock.md) and [H9b](bugs/H9b-prefetch-queued-on-a-hung-disk.md).

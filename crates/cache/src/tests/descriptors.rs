@@ -34,8 +34,8 @@ fn a_failed_removal_keeps_its_charge() {
     let node = Node::new([0, 0, ONE]);
     let cache = node.open();
     let dir = cache.ledger().tiers.root(Tier::Disk).unwrap().join("victim");
-    fs::create_dir(&dir).unwrap();
-    fs::write(dir.join("weights"), [1; 4 * CHUNK]).unwrap();
+    fs::create_dir(dir.shown()).unwrap();
+    fs::write(dir.shown().join("weights"), [1; 4 * CHUNK]).unwrap();
     let removal = Removal::new(vec![(Tier::Disk, dir)], None, Space::only(Tier::Disk, ONE), Arc::default());
     cache.ledger().removals.push(removal);
     with_descriptors(0, || {

@@ -19,7 +19,8 @@ use crate::{cli::Background, local::CHUNK};
 
 const CUTS: usize = 16;
 const MOST_VERSIONS: usize = 12;
-const FLAGS: [&str; 2] = ["--registry-dir", "disk/registry"];
+/// Memory has room for all, since any may be pinned.
+const FLAGS: [&str; 4] = ["--registry-dir", "disk/registry", "--ram-size", "16MB"];
 
 /// What has been confirmed of a version. `None` is whatever a command that was cut short may have left.
 struct Version {
@@ -52,10 +53,11 @@ fn whatever_was_confirmed_outlasts_a_power_cut_at_any_moment() -> Result<()> {
         let agent = host.boot(&FLAGS)?;
         is_cut.store(false, SeqCst);
         // However slow the machine is, some commands get through.
-        (0..4).try_for_each(|_| operator.act()).map_err(|error| operator.explain(error))?;
+        (0..5).try_for_each(|_| operator.act()).map_err(|error| operator.explain(error))?;
         thread::scope(|scope| {
             let cut = scope.spawn(|| {
-                thread::sleep(Duration::from_millis(fastrand::u64(..500)));
+                // Most commands take milliseconds, and a prefetch hundreds.
+                thread::sleep(Duration::from_micros(fastrand::u64(..4000 << fastrand::u8(..8))));
                 is_cut.store(true, SeqCst);
                 volume.cut_power()?;
                 anyhow::Ok(kill_process(Pid::from_child(&agent.0), Signal::KILL)?)

@@ -1,0 +1,12 @@
+# L4. A power cut undoes `pin`, `unpin` and `evict`
+Status: fixed
+
+**How it showed.** All three exited with 0. After a cut the pin was gone, the unpinned version was pinned, and the evicted one was back.
+
+**Cause.** Nothing was synced.
+
+**Fix.** Each syncs the disk's folder before it answers. `evict` unlinks the record itself, and syncs, whether or not the ledger still knows the version.
+
+**Test.** `crates/cli/tests/cluster/local/disks/pins.rs::pin_unpin_and_evict_outlast_a_power_cut_that_comes_straight_after`, and `power_cuts.rs`. Both fail without the fix.
+
+**Cost.** A few syncs for each command. It fails if they take over 20 s.
