@@ -7,7 +7,8 @@ its bytes.
 **Cause.** Such a write changes none of a file's times, and the next agent trusted a saved fingerprint of those.
 
 **Fix.** A gap in the watch ends all trust. Nothing is saved, and an agent hashes all that it finds in memory. It begins at once, on all
-cores, with the leased versions. A reader waits only for its own version.
+cores, with the leased versions. A reader waits only for its own version, and a load that resumes
+fetches meanwhile.
 
 **Test.** `crates/cache/src/tests/last_look.rs::a_write_through_a_mapping_while_no_agent_runs_is_found_before_any_reader_asks`, which fails
 without the fix.

@@ -5,6 +5,8 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
+    convert::Infallible,
+    future::pending,
     sync::Arc,
     time::Duration,
 };
@@ -43,12 +45,6 @@ pub struct EarlyLoad {
 
 impl EarlyLoad {
     pub async fn begin(load: Arc<Load>, fill: Arc<Fill>) -> Result<Self, Refusal> {
-        let files = match fill.is_complete() {
-            true => None,
-            false if load.is_follower => Some(fill.follow_early().await),
-            false => Some(fill.open_early().await),
-        };
-        let files = files.transpose().map_err(|error| load.tier_failed(&error))?;
         let whole = {
             let (load, fill) = (load.clone(), fill.clone());
             async move {
@@ -56,7 +52,21 @@ impl EarlyLoad {
                 load.show_whole(&fill).await
             }
         };
-        Ok(Self { load, fill, files, whole: whole.boxed().shared() })
+        let whole = whole.boxed().shared();
+        let open = async {
+            match fill.is_complete() {
+                true => None,
+                false if load.is_follower => Some(fill.follow_early().await),
+                false => Some(fill.open_early().await),
+            }
+        };
+        // After a restart, opening waits until what is there has been hashed. The rest is fetched meanwhile.
+        let files = tokio::select! {
+            biased;
+            files = open => files.transpose().map_err(|error| load.tier_failed(&error))?,
+            never = whole.clone().then(|_| pending::<Infallible>()) => match never {},
+        };
+        Ok(Self { load, fill, files, whole })
     }
 
     /// Ends once enough files open through the version's stable path.

@@ -78,6 +78,7 @@ impl Verifier {
         if replicas.is_empty() {
             return;
         }
+        replicas.iter().for_each(|replica| replica.is_newly_adopted.store(true, Relaxed));
         let verifier = self.clone();
         // If this fails, each is verified for its next reader.
         _ = thread::Builder::new().name("cache-check".into()).spawn(move || {
@@ -88,6 +89,7 @@ impl Verifier {
                     let (model, seconds) = (replica.model().short(), began.elapsed().as_secs_f64());
                     tracing::info!(%model, seconds, "verified what an earlier agent left in memory");
                 }
+                replica.is_newly_adopted.store(false, Relaxed);
             }
         });
     }
@@ -115,15 +117,20 @@ impl Verifier {
     pub fn open_early(&self, replica: &Replica) -> io::Result<()> {
         self.reverify(replica)?;
         let _turn = replica.checking.lock();
+        let _visit = replica.open_files.visit()?;
         replica.folders.renew_roots()?;
         self.verify_files(replica)?;
         replica.open_early()
     }
 
-    /// Blocks. Due before a load builds on chunks that an earlier one left.
+    /// Blocks. Due before a load builds on chunks that an earlier one left. After a restart it fetches while
+    /// those are hashed, and its seal finds what else it needs.
     pub fn verify_untracked(&self, replica: &Replica) -> io::Result<()> {
+        if replica.is_on_disk() || replica.is_newly_adopted.load(Relaxed) {
+            return Ok(());
+        }
         let _turn = replica.checking.lock();
-        if replica.is_on_disk() { Ok(()) } else { self.verify_files(replica) }
+        self.verify_files(replica)
     }
 
     /// Other files are left to the next load, since nobody would fetch them again now.

@@ -124,3 +124,16 @@ async fn a_victims_space_is_not_free_while_the_scrub_has_its_file_open() {
         scrub.join().unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_file_that_peers_read_before_and_after_it_is_finished_counts_once() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::sized("a", &[16 * CHUNK]));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    model.write(&fill, [0]);
+    let _before = cache.chunk_in_memory(model.digest(), 0).unwrap();
+    model.finish(fill).await;
+    let _after = cache.chunk_in_memory(model.digest(), 0).unwrap();
+    cache.manage().evict(model.digest()).unwrap();
+    node.check_ledger(&cache);
+}

@@ -73,3 +73,19 @@ async fn a_half_filled_file_that_an_older_agent_left_in_sight_is_taken_out_of_it
     assert_eq!(opening(&model, &reader.dir), [1, 2, 3]);
     assert_eq!(model.load(&cache).await.fetched_chunks, 1);
 }
+
+#[tokio::test]
+async fn a_file_that_was_cut_short_is_not_regrown_with_zeros_under_a_reader() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let _reader = model.load(&cache).await;
+    let mut opened = fs::File::open(first_file(&node)).unwrap();
+    writable(&first_file(&node)).set_len(5).unwrap();
+    let fill = model.admit(&cache).await;
+    assert!(fill.seal().await.is_err());
+    model.write(&fill, [3]);
+    let mut bytes = Vec::new();
+    std::io::Read::read_to_end(&mut opened, &mut bytes).unwrap();
+    assert!(model.files[0].starts_with(&bytes));
+    complete(&model, fill).await;
+}

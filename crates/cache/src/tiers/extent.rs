@@ -5,6 +5,7 @@ use std::{
     collections::HashMap,
     fs::File,
     io,
+    os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
@@ -44,6 +45,8 @@ pub(crate) struct OpenFiles {
 
 struct OpenFile {
     file: Weak<File>,
+    /// It may be open under the name that it was filled by, too.
+    identity: (u64, u64),
     space: Space,
 }
 
@@ -85,7 +88,8 @@ impl OpenFiles {
     /// `None` while a file is being opened, which on a hanging disk may be for ever.
     pub fn space(&self) -> Option<Space> {
         let files = self.files.try_lock()?;
-        Some(files.values().filter(|open| open.file.strong_count() > 0).map(|open| open.space).sum())
+        let open = files.values().filter(|open| open.file.strong_count() > 0);
+        Some(open.map(|it| (it.identity, it.space)).collect::<HashMap<_, _>>().into_values().sum())
     }
 
     fn open(&self, path: &TierPath, tier: Tier) -> io::Result<Arc<File>> {
@@ -101,7 +105,11 @@ impl OpenFiles {
         let bytes = metadata.len().next_multiple_of(4096).max(occupied(&metadata));
         files.insert(
             path.to_path_buf(),
-            OpenFile { file: Arc::downgrade(&file), space: Space::only(tier, bytes) },
+            OpenFile {
+                file: Arc::downgrade(&file),
+                identity: (metadata.dev(), metadata.ino()),
+                space: Space::only(tier, bytes),
+            },
         );
         Ok(file)
     }

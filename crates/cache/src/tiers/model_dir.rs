@@ -233,7 +233,9 @@ impl ModelDir {
     fn reclaim(&self, file: usize) -> io::Result<Option<Stat>> {
         let place = self.folders.in_filling(file);
         self.folders.make_filling(file)?;
-        match own_file(&place).filter(|found| found.st_nlink == 1) {
+        // Regrowing it would show zeros to whoever has it open.
+        let is_cut_short = |found: &Stat| is_exposed(found) && (found.st_size as u64) < self.size(file);
+        match own_file(&place).filter(|found| found.st_nlink == 1 && !is_cut_short(found)) {
             None => remove(&place).map(|()| None),
             Some(found) if is_exposed(&found) || found.st_mode & 0o600 == 0o600 => Ok(Some(found)),
             found => set_mode(&place, 0o600).map(|()| found),

@@ -71,7 +71,9 @@ pub struct Replica {
     pub(crate) suspects: Mutex<ChunkSet>,
     /// Files that were not ready for readers when their last chunk landed. A thread runs while there are any.
     pub(crate) unready: Mutex<VecDeque<usize>>,
-    /// Held while checking either, or sealing.
+    /// An earlier agent left it in memory, and a thread has yet to hash it.
+    pub(crate) is_newly_adopted: AtomicBool,
+    /// Held while checking any of those, or sealing.
     pub(crate) checking: Mutex<()>,
     /// Awaited before taking a thread to ready it for readers, so that they take one between them. Says when
     /// the last sealing began.
@@ -110,6 +112,7 @@ impl Replica {
             rot_met: AtomicU32::new(0),
             suspects: Mutex::default(),
             unready: Mutex::default(),
+            is_newly_adopted: AtomicBool::new(false),
             checking: Mutex::default(),
             turn: Arc::default(),
             offers_until_sweep: Mutex::default(),
