@@ -19,7 +19,8 @@ use crate::{
 
 /// A thousand agents on one test machine share 32,768 process ids.
 const MAX_BLOCKING_THREADS: usize = 8;
-const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
+/// Tokio panics if its pool is empty and it cannot start a thread, as at a limit on tasks. With one left, work queues for it.
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(100 * 365 * 86_400);
 /// A bulk stream takes about 6 at each end, and a relay may have 60 of them. The table costs 8 bytes each.
 const READY_DESCRIPTORS: i32 = 1024;
 
@@ -38,6 +39,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .thread_keep_alive(IDLE_THREAD_LIFE)
         .enable_all()
         .build()?;
+    runtime.spawn_blocking(|| {});
     let mut tier_locks = None;
     let outcome = runtime.block_on(serve(config, &mut tier_locks));
     // A read that hangs on a dead mount must not keep a successor waiting.

@@ -20,6 +20,7 @@ mod record;
 mod retry;
 mod selection;
 mod source;
+mod threads;
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
@@ -36,6 +37,7 @@ pub use source::is_source;
 use crate::{
     backend::{Backend, credentials::Credential, directory::Directory, parse_path, remote::Remote},
     source::Sources,
+    threads::blocking,
 };
 
 #[derive(Clone)]
@@ -159,14 +161,5 @@ impl fmt::Display for Store {
             Backend::Directory(directory) => directory.root().display().fmt(f),
             Backend::Remote(remote) => remote.name().fmt(f),
         }
-    }
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and will drop this task too.
-        Err(_) => std::future::pending().await,
     }
 }

@@ -32,6 +32,7 @@ const NODES: usize = 6;
 const TICKS: u8 = 120;
 /// It comes before every node, so a planner takes its word first.
 const FORGER: Addr = Addr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::UNSPECIFIED), 0);
+const LONGEST_LOAD: Time = Time::from_secs(600);
 const MAX_FORGERIES: usize = 16;
 const MAX_ACTIONS_AT_ONCE: usize = 10_000;
 
@@ -99,12 +100,24 @@ impl Fleet {
         Self { scene, now: Time::ZERO, manifest: sample::manifest(), nodes, ends, underway, overdue, heard }
     }
 
+    fn tick(&mut self) -> VecDeque<(usize, Event)> {
+        self.now += Node::TICK;
+        self.underway.extend((0..NODES).map(|node| (node, Event::Tick)));
+        std::mem::take(&mut self.underway)
+    }
+
+    /// Runs on with no more forgeries. A lender that answers probes is waited for long, but not for ever.
+    fn finishes(&mut self) -> bool {
+        while !self.is_loaded() && self.now < LONGEST_LOAD {
+            self.tick().into_iter().for_each(|(node, event)| self.deliver(node, event));
+        }
+        self.is_loaded()
+    }
+
     fn run(scene: Scene, forgeries: &[Forgery]) -> Self {
         let mut fleet = Self::new(scene);
         for tick in 0..TICKS {
-            fleet.now += Node::TICK;
-            fleet.underway.extend((0..NODES).map(|node| (node, Event::Tick)));
-            for (node, event) in std::mem::take(&mut fleet.underway) {
+            for (node, event) in fleet.tick() {
                 if forgeries.is_empty() || cfg!(test) {
                     fleet.peaks(tick, node, &event);
                 }
@@ -240,8 +253,8 @@ impl Scene {
 
     /// Two of each sort of message in an honest load. The first bytes of a message tell its sort, as do link stats.
     fn honest_forgeries(self) -> Vec<Forgery> {
-        let (fleet, mut counts) = (Fleet::run(self, &[]), BTreeMap::new());
-        assert!(fleet.is_loaded() || !self.lenders_deliver, "an honest fleet finishes");
+        let (mut fleet, mut counts) = (Fleet::run(self, &[]), BTreeMap::new());
+        assert!(fleet.finishes(), "an honest fleet finishes");
         let is_wanted = |forgery: &Forgery| {
             let bytes = postcard::to_stdvec(&forgery.message).expect("a Vec takes any length");
             let has_stats =

@@ -13,20 +13,15 @@ use std::{
 };
 
 use chainload_watchdog::{Helper, Watchdog};
-use tokio::{
-    runtime::{Builder, Runtime},
-    sync::Semaphore,
-};
+use tokio::sync::Semaphore;
+
+use crate::blocking;
 
 /// A call that has been given up on no longer counts.
 const MAX_CALLS: usize = 24;
 /// As long as a remote store gets when it answers nothing at all.
 pub const STALL_TIMEOUT: Duration =
     if cfg!(test) { Duration::from_millis(100) } else { Duration::from_secs(12) };
-
-/// Only for its pool of blocking threads, so that waiting for a mount takes none that the cache needs.
-static POOL: LazyLock<Runtime> =
-    LazyLock::new(|| Builder::new_current_thread().thread_name("mount").build().expect("it opens nothing"));
 
 /// For logins in a home directory, which may be on a mount too.
 pub static HOME: LazyLock<Mount> = LazyLock::new(Mount::new);
@@ -61,7 +56,7 @@ impl Mount {
         let permit = self.calls.clone().acquire_owned().await;
         let [watchdog, for_open, for_read] = [(); 3].map(|()| self.watchdog.clone());
         let hangs = |_| io::Error::new(io::ErrorKind::TimedOut, "the store's directory hangs");
-        let call = POOL.spawn_blocking(move || {
+        blocking(move || {
             let _permit = permit;
             HELPER.with_borrow_mut(|helper| {
                 let opened = watchdog
@@ -69,8 +64,8 @@ impl Mount {
                     .map_err(hangs)??;
                 watchdog.attempt(helper, move || read(opened, &for_read)).map_err(hangs)?
             })
-        });
-        call.await.map_err(io::Error::other)?
+        })
+        .await
     }
 }
 

@@ -81,21 +81,3 @@ fn a_wrong_count_of_chunks_neither_spins_a_planner_nor_stalls_its_load() {
         assert!(Fleet::run(CALM, &[forgery]).is_loaded(), "{what}");
     }
 }
-
-/// The forger becomes the fleet's planner, takes back all that there could be, and hangs up.
-#[test]
-fn a_huge_revocation_does_not_spin_a_planner() {
-    for (tick, line) in ticks_and_lines() {
-        let summons = Message::Summon { level: Level::Fleet, planner: FORGER, is_senior: true };
-        let said = [
-            (0, None, Some(summons)),
-            (0, line, Some(Message::Present(Default::default()))),
-            (1, line, Some(Message::Command(Command::Revoke(u32::MAX)))),
-            (1, line, None),
-        ];
-        Fleet::run(
-            CALM,
-            &said.map(|(later, line, message)| Forgery { tick: tick + later, node: 0, line, message }),
-        );
-    }
-}

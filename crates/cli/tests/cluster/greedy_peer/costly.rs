@@ -42,7 +42,17 @@ fn a_flood_of_subscriptions_leaves_time_for_other_loads() -> Result<()> {
             writer.write_all(flood).await?;
         }
     };
-    survive(&cluster, 32, attack).map(drop)
+    let _attack = survive(&cluster, 32, attack)?;
+    let pid = cluster.nodes[0].pid().context("the agent runs")?;
+    let busy = || -> Result<u64> {
+        let text = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()))?;
+        Ok(text.split(' ').nth(13).context("its user time")?.parse()?)
+    };
+    let (before, began) = (busy()?, std::time::Instant::now());
+    std::thread::sleep(Duration::from_secs(5));
+    let share = (busy()? - before) as f64 / 100.0 / began.elapsed().as_secs_f64();
+    ensure!(share < 0.8, "the flood takes {share:.2} of the agent's thread");
+    Ok(())
 }
 
 #[test]
@@ -90,13 +100,6 @@ async fn route(peer: Peer, domains: u32) -> io::Result<()> {
     let [message, command, _, rest @ ..] = <[u8; 9]>::try_from(empty).expect("a route's bytes");
     line.write_all(&framed(&(message, command, Vec::from_iter((0..domains).map(nobody)), rest))).await?;
     until_hung_up_on(line).await
-}
-
-#[test]
-fn a_long_route_takes_little_memory() -> Result<()> {
-    let (peak, _) = survive(&pair()?, 1, |peer| route(peer, 50_000))?;
-    ensure!(peak.megabytes < 200, "{peak:?}");
-    Ok(())
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod ownership;
 mod rot;
 mod setup;
 mod signals;
+mod threads;
 mod users;
 
 use std::{

@@ -1,0 +1,29 @@
+//! A moment in which the agent can start no thread, as at `TasksMax` or a pod's limit on processes.
+
+use std::{thread::sleep, time::Duration};
+
+use super::*;
+
+#[test]
+fn an_agent_that_can_start_no_thread_for_a_while_carries_on() -> Result<()> {
+    // The limit does not bind root.
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let host = host.unprivileged()?;
+    let (a, b, agent) = (host.publish("a", &[10])?, host.publish("b", &[10])?, host.agent(&[])?);
+    let pid = agent.0.id().to_string();
+    // Only its own user may lower the limit, where root lacks `CAP_SYS_RESOURCE`.
+    let limit = |tasks: &str| {
+        let mut prlimit = host.program(host.user, "prlimit");
+        prlimit.args(["--pid", &pid, &format!("--nproc={tasks}:")]);
+        succeeds(prlimit)
+    };
+    let most = rustix::process::getrlimit(rustix::process::Resource::Nproc).current;
+    // Longer than an idle thread used to last. The store has had none yet.
+    sleep(Duration::from_secs(2));
+    limit("1")?;
+    for args in [&["ls"][..], &["run", &a, "--timeout", "2", "--", "true"]] {
+        host.command(args).output()?;
+    }
+    limit(&most.map_or("unlimited".into(), |most| most.to_string()))?;
+    host.load(&a).and(host.load(&b)).map(drop)
+}
