@@ -45,7 +45,7 @@ fn a_flood_of_subscriptions_leaves_time_for_other_loads() -> Result<()> {
     let _attack = survive(&cluster, 32, attack)?;
     let pid = cluster.nodes[0].pid().context("the agent runs")?;
     let busy = || -> Result<u64> {
-        let text = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()))?;
+        let text = fs::read_to_string(format!("/proc/{0}/task/{0}/stat", pid.as_raw_nonzero()))?;
         Ok(text.split(' ').nth(13).context("its user time")?.parse()?)
     };
     let (before, began) = (busy()?, std::time::Instant::now());
