@@ -67,38 +67,49 @@ impl Stopwatch {
 /// Allowances bound it: each message holds a share.
 #[derive(Default)]
 pub struct Hearing {
-    waiting: VecDeque<Heard>,
+    fresh: VecDeque<Heard>,
+    /// From addresses that have had to wait. No queue is empty.
+    put_off: HashMap<IpAddr, VecDeque<Heard>>,
     /// The last turn ran out of time.
     pub is_behind: bool,
 }
 
 impl Hearing {
     pub fn push(&mut self, heard: Heard) {
-        self.waiting.push_back(heard);
+        self.fresh.push_back(heard);
     }
 
     /// Hears all that may be heard, for up to a slice. Returns who said each.
     pub fn take_turn(&mut self, debts: &Debts, mut hear: impl FnMut(Heard)) -> Vec<IpAddr> {
-        let (mut speakers, mut resting, mut worked) = (Vec::new(), Vec::new(), Duration::ZERO);
-        // One time for the whole turn, so that a message never overtakes one that had to wait.
-        let (now, mut watch) = (Instant::now(), Stopwatch::start());
+        let (mut speakers, mut worked, mut watch) = (Vec::new(), Duration::ZERO, Stopwatch::start());
         while worked < SLICE
-            && let Some(heard) = self.waiting.pop_front()
+            && let Some(heard) = self.next(debts)
         {
             let from = heard.from;
-            if debts.must_wait(from, now) {
-                resting.push(heard);
-                continue;
-            }
             hear(heard);
             let work = watch.lap();
             debts.charge([from].into_iter(), work);
             worked += work;
             speakers.push(from);
         }
-        self.is_behind = !self.waiting.is_empty();
-        resting.into_iter().rev().for_each(|heard| self.waiting.push_front(heard));
+        self.is_behind = worked >= SLICE;
         speakers
+    }
+
+    fn next(&mut self, debts: &Debts) -> Option<Heard> {
+        let now = Instant::now();
+        while let Some(heard) = self.fresh.pop_front() {
+            if !self.put_off.contains_key(&heard.from) && !debts.must_wait(heard.from, now) {
+                return Some(heard);
+            }
+            self.put_off.entry(heard.from).or_default().push_back(heard);
+        }
+        let (&from, queue) = self.put_off.iter_mut().find(|(from, _)| !debts.must_wait(**from, now))?;
+        let heard = queue.pop_front();
+        if queue.is_empty() {
+            self.put_off.remove(&from);
+        }
+        heard
     }
 }
 
