@@ -18,12 +18,16 @@ fn an_agent_that_can_start_no_thread_for_a_while_carries_on() -> Result<()> {
         succeeds(prlimit)
     };
     let most = rustix::process::getrlimit(rustix::process::Resource::Nproc).current;
-    // Longer than an idle thread used to last. The store has had none yet.
-    sleep(Duration::from_secs(2));
-    limit("1")?;
-    for args in [&["ls"][..], &["run", &a, "--timeout", "2", "--", "true"]] {
-        host.command(args).output()?;
+    // The store has yet to start a thread in the first round, and the cache has something to list in the second.
+    for model in [a, b] {
+        // Longer than a thread used to stay idle.
+        sleep(Duration::from_secs(3));
+        limit("1")?;
+        for args in [&["ls"][..], &["run", &model, "--timeout", "1", "--", "true"]] {
+            host.command(args).output()?;
+        }
+        limit(&most.map_or("unlimited".into(), |most| most.to_string()))?;
+        host.load(&model)?;
     }
-    limit(&most.map_or("unlimited".into(), |most| most.to_string()))?;
-    host.load(&a).and(host.load(&b)).map(drop)
+    Ok(())
 }
