@@ -9,7 +9,8 @@ fn an_agent_that_can_start_no_thread_for_a_while_carries_on() -> Result<()> {
     // The limit does not bind root.
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let host = host.unprivileged()?;
-    let (a, b, agent) = (host.publish("a", &[10])?, host.publish("b", &[10])?, host.agent(&[])?);
+    let (a, b, agent) =
+        (host.publish("a", &[10])?, host.publish("b", &[10])?, host.agent(&["--scrub-every", "0"])?);
     let pid = agent.0.id().to_string();
     // Only its own user may lower the limit, where root lacks `CAP_SYS_RESOURCE`.
     let limit = |tasks: &str| {
