@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import sys
 import venv
 
@@ -157,3 +158,18 @@ def test_a_native_engine_sees_a_late_file(start):
     engine = start("sh", "-c", f'test -f "$0/{SHARD}" && echo whole || echo guessed')
     with known_bug("W2a", "guessed"):
         assert engine.stdout.read() == "whole\n"
+
+
+def test_with_nowhere_to_write_run_waits_for_the_weights_itself(cluster, agent, held):
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    script = (
+        'for it in /tmp /dev/shm; do mount --rbind $it $it && mount -o remount,ro,bind $it; done; exec "$@"'
+    )
+    launcher = ["env", "-u", "TMPDIR", "unshare", "--mount", "sh", "-ec", script, "sh"]
+    command = ["--early", "--", "test", "-f", f"{{}}/{SHARD}"]
+    engine = agent.spawn(
+        "run", cluster.publish("m", FILES), *command, launcher=launcher, stderr=subprocess.PIPE
+    )
+    assert any("waiting for all the weights" in line for line in engine.stderr)
+    held.release_all()
+    assert engine.wait() == 0

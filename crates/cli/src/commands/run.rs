@@ -79,12 +79,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         client.resolve_retrying(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
+    let python_folder = args.early.then(early::python_folder).flatten();
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
         timeout: time_left(),
         whole_process: true,
-        early: args.early,
+        early: python_folder.is_some(),
     };
     let mut cache = CompileCache::new(args.compile_cache, client.clone());
     let leases = client.load_with(&models[0], &models[1..], &options, |progress| {
@@ -114,8 +115,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let arriving: Vec<_> =
             models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
         early::announce(&mut command, &arriving)?;
-        if !arriving.iter().all(Arriving::is_whole) {
-            early::make_python_wait(&mut command);
+        if let Some(folder) = python_folder.filter(|_| !arriving.iter().all(Arriving::is_whole)) {
+            early::make_python_wait(&mut command, folder);
             return Err(supervisor::supervise(command, arriving, time_left()));
         }
     }

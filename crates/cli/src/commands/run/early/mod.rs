@@ -47,15 +47,20 @@ pub fn announce(command: &mut Command, ours: &[Arriving]) -> io::Result<()> {
     Ok(())
 }
 
-/// Reaches the Python processes that lack our package.
-pub fn make_python_wait(command: &mut Command) {
+/// Writes the code that reaches a Python without our package. If it cannot, starting early is not safe.
+pub fn python_folder() -> Option<PathBuf> {
     let places = [PathBuf::from("/tmp"), PathBuf::from("/dev/shm"), env::temp_dir()];
-    let Some(folder) = places.iter().find_map(|place| write_python_files(place).ok()) else {
-        return output::note(format_args!(
-            "warning: cannot write to /tmp, /dev/shm or $TMPDIR, so Python waits for the weights only if it has \
-             the chainload package"
+    let mut usable = places.iter().filter(|place| env::join_paths([place]).is_ok());
+    let folder = usable.find_map(|place| write_python_files(place).ok());
+    if folder.is_none() {
+        output::note(format_args!(
+            "warning: waiting for all the weights, since --early needs to write to /tmp, /dev/shm or $TMPDIR"
         ));
-    };
+    }
+    folder
+}
+
+pub fn make_python_wait(command: &mut Command, folder: PathBuf) {
     // An empty PYTHONPATH is none, but an empty entry would be the working directory.
     let given = env::var_os("PYTHONPATH").filter(|it| !it.is_empty());
     let others = given.iter().flat_map(env::split_paths).filter(|it| *it != folder);
