@@ -5,7 +5,7 @@ Status: fixed
 
 **Cause.** Only a path's folder was resolved, and only `stat` and `open` were replaced.
 
-**Fix.** A path is followed to where its links end. `access`, `lstat`, `scandir`, `listdir` and `link` have stand-ins too, and
+**Fix.** A path is followed one link at a time. `access`, `lstat`, `scandir`, `listdir` and `link` have stand-ins too, and
 `dir_fd` counts. So does the folder in which a resolved `config.json` lies. `io.FileIO`, used directly, still raises, as native
 code does.
 

@@ -38,7 +38,7 @@ QUESTIONS = [
     "entry(folder, shard.name).is_file() and entry(fd, shard.name).stat().st_size == size",
     "entry(mine, 'link').is_file() and not entry(mine, 'link').is_file(follow_symlinks=False)",
     "shard.resolve().is_file() and shard.resolve(strict=True).is_file()",
-    "(beside / shard.name).is_file()",
+    "(beside / shard.name).is_file() and (beside / shard.name).resolve().is_file()",
     "list(folder.glob(shard.name)) == [shard] and glob.glob(f'{folder}/*/*')",
     "not (folder / 'other.safetensors').exists() and not os.access(beside / 'other', os.F_OK)",
     "not (mine / 'dangling').exists() and not entry(mine, 'dangling').is_file()",
@@ -51,9 +51,10 @@ READS = [
     "os.fstat(os.open(shard.name, os.O_RDONLY, dir_fd=fd)).st_size == size",
     "len(shard.resolve().read_bytes()) == size",
     "len((beside / shard.name).read_bytes()) == size",
+    "len((beside / shard.name).resolve().read_bytes()) == size",
     "shard.name in os.listdir(beside)",
     f"list(beside.glob('dense/*')) == [beside / '{DEEP}']",
-    "os.path.getsize(Path(shutil.copytree(folder.resolve(), mine / 'copy'), shard.name)) == size",
+    "os.path.getsize(Path(shutil.copytree(folder, mine / 'copy'), shard.name)) == size",
 ]
 
 
@@ -104,6 +105,20 @@ assert isinstance(file, safe_open) and file.keys() == ["w"]
 """
     engine = start(sys.executable, "-c", PRELUDE + script)
     assert engine.stdout.readline() == "\n"
+    held.release_all()
+    assert engine.wait() == 0
+
+
+def test_what_was_listed_as_a_link_can_still_be_followed_once_the_version_is_whole(start, bare, held):
+    script = """
+import time
+print(shard.is_symlink(), flush=True)
+while shard.is_symlink():
+    time.sleep(0.01)
+assert os.path.samefile(os.readlink(shard), shard)
+"""
+    engine = start(bare, "-c", PRELUDE + script)
+    assert engine.stdout.readline() == "True\n"
     held.release_all()
     assert engine.wait() == 0
 

@@ -1,12 +1,14 @@
 """Which paths lead to files that are still arriving. `cache/src/tiers/early.rs` has the layout."""
 
 import os
+import posix
 import threading
 import time
 from contextlib import suppress
 from typing import NamedTuple
 
 from .._errors import Denied, Error, TimedOut
+from .._paths import MAX_LINKS
 from .._version import Version
 
 # The directory is looked at this often too, in case the agent's socket is out of reach.
@@ -72,7 +74,20 @@ class Awaited:
         return bool(self._files)
 
     def locate(self, path: object, dir_fd: int | None = None) -> Found | None:
-        return self._files.get(_resolve(path, dir_fd))
+        """It follows one link at a time, since the last may be a placeholder that many files share."""
+        if not isinstance(path, str | bytes | os.PathLike):
+            return None
+        step = os.fsdecode(path)
+        with suppress(OSError, ValueError):
+            for _ in range(MAX_LINKS):
+                folder, name = os.path.split(step)
+                folder = _resolve(folder, dir_fd)
+                if not folder:
+                    break
+                if found := self._files.get(os.path.join(folder, name)):
+                    return found
+                step = os.path.join(folder, posix.readlink(os.path.join(folder, name)))
+        return None
 
     def wait_for_folder(self, path: object, dir_fd: int | None = None) -> None:
         """Only a folder that was reached by resolving a file's link can lack names. Others pass at once."""
@@ -88,7 +103,7 @@ _thread = _Thread()
 
 
 def _resolve(path: object, dir_fd: int | None) -> str:
-    """Where the links end. The stand-in for `lstat` calls this, and is called by it."""
+    """Where the links end, or "". The stand-in for `lstat` calls this, and is called by it."""
     if isinstance(path, int):
         return _resolve(".", path)
     if _thread.is_resolving or not isinstance(path, str | bytes | os.PathLike):

@@ -14,6 +14,9 @@ from typing import Any
 
 from .awaited import Awaited, Found
 
+# See `cache/src/tiers/model_tree.rs`.
+PLACEHOLDER = ".chainload/not-verified-yet"
+
 
 def is_patient() -> bool:
     """Two copies of this code may be in one process, so the mark is on what they share."""
@@ -27,6 +30,7 @@ def make_files_wait(awaited: Awaited) -> None:
         *(_Stat(it, awaited) for it in (os.stat, os.lstat)),
         *(_Open(it, awaited) for it in (os.open, os.link)),
         _Access(os.access, awaited),
+        _ReadLink(os.readlink, awaited),
         _List(os.listdir, awaited),
         _Scan(os.scandir, awaited),
     ):
@@ -42,7 +46,7 @@ def make_files_wait(awaited: Awaited) -> None:
     builtins.open = io.open = _Open(io.open, awaited)
     if accessor := getattr(pathlib, "_NormalAccessor", None):  # Python 3.10 keeps its own.
         accessor.open, accessor.stat = io.open, os.stat
-        accessor.listdir, accessor.scandir = os.listdir, os.scandir
+        accessor.listdir, accessor.scandir, accessor.readlink = os.listdir, os.scandir, os.readlink
     if sys.version_info[:2] == (3, 13):  # And so does its globbing.
         globber = getattr(glob, "_StringGlobber", None)
         for name in {"lstat", "scandir"} & set(dir(globber)):
@@ -128,6 +132,23 @@ class _Access(_StandIn):
         if self.locate(args, kwargs):
             return not (args[1] if len(args) > 1 else kwargs["mode"]) & (os.W_OK | os.X_OK)
         return self.__wrapped__(*args, **kwargs)
+
+
+class _ReadLink(_StandIn):
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        try:
+            target = self.__wrapped__(*args, **kwargs)
+        except OSError:
+            # Once whole, a version's path leads to plain files. `shutil.copytree` has seen links there.
+            found = self.locate(args, kwargs)
+            if found and args and os.fspath(args[0]) == str(found.version.path / found.name):
+                return os.path.realpath(args[0])
+            raise
+        # A path that was resolved to the placeholder would never lead to its file.
+        if os.fsdecode(target) != PLACEHOLDER or not (found := self.locate(args, kwargs)):
+            return target
+        path = str(found.version.path / found.name)
+        return path if isinstance(target, str) else os.fsencode(path)
 
 
 class _List(_StandIn):

@@ -1,0 +1,15 @@
+# W3a. Under `--early`, `shutil.copytree` failed if the version became whole meanwhile
+Status: fixed
+
+**How it showed.** A test of W3 failed with EINVAL. It is an error, and never a wrong answer.
+
+**Cause.** The version's path moves from a folder of links to the plain files once it is whole. `copytree` had listed links, and
+then read one.
+
+**Fix.** In a Python process that was started early, `os.readlink` of such a file gives its real path. Native code that does the
+same can still get EINVAL, as part of W2a.
+
+**Test.** `python/tests/test_patience.py::test_what_was_listed_as_a_link_can_still_be_followed_once_the_version_is_whole`, which
+fails without the fix.
+
+**Cost.** None.
