@@ -411,7 +411,9 @@ impl Session {
         let (Some(fill), Some(origin)) = (self.waiters.fill(), &mut self.origin) else {
             return answer(Outcome::Failed);
         };
-        let slot = match fill.slot(id) {
+        let is_left_to_disk = !matches!(source, Source::Peer(_))
+            && self.restorer.as_mut().is_some_and(|it| it.has_head_start(id));
+        let slot = match if is_left_to_disk { Err(SlotError::NoRoomYet) } else { fill.slot(id) } {
             Ok(slot) => slot,
             Err(SlotError::Present) => return answer(Outcome::Landed),
             Err(SlotError::Busy)
@@ -419,7 +421,7 @@ impl Session {
             {
                 return answer(Outcome::Failed);
             }
-            // Our own disk has just won it or is still taking it, or a victim has yet to be unlinked. None is the source's fault.
+            // Our own disk is at work on it, or a victim has yet to be unlinked. Neither is the source's fault.
             Err(SlotError::Busy | SlotError::NoRoomYet) => {
                 let inbox = self.inbox.clone();
                 return drop(tokio::spawn(async move {
