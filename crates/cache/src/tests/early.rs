@@ -176,7 +176,7 @@ async fn the_stable_path_keeps_its_files_for_every_reader_while_the_version_move
 #[tokio::test]
 async fn long_names_stay_within_the_cap() {
     let files =
-        (0..8).map(|n| chainload_model::FileEntry { path: format!("{n}{}", "/a".repeat(70)), size: 0 });
+        (0..8).map(|n| chainload_model::FileEntry { path: format!("{n}{}", "/aa".repeat(60)), size: 0 });
     let manifest = chainload_model::Manifest::new(1, files.collect(), Vec::new()).unwrap();
     let model = Model { name: "long".into(), manifest: manifest.into(), files: vec![Vec::new(); 8] };
     let node = Node::new([8 * ONE, 0, 0]);
