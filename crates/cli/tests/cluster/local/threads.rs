@@ -30,5 +30,7 @@ fn an_agent_that_can_start_no_thread_for_a_while_carries_on() -> Result<()> {
         limit(&most.map_or("unlimited".into(), |most| most.to_string()))?;
         host.load(&model)?;
     }
+    // A build for tests unwinds, where a release aborts.
+    ensure!(!host.log().contains("panicked"), "{}", host.log());
     Ok(())
 }
