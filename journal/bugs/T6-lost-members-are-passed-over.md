@@ -12,3 +12,4 @@ called. If it is silent, it fails the command while its mark lasts, and is struc
 which fail without the fix.
 **Cost.** For each agent, two more keys, one more lease, and one more renewal a minute. A listing reads three keys for each agent, not one.
 A machine that dies fails fleet commands for 10 minutes. An agent that cannot reach etcd takes up to 3 s to stop, not 1.
+When 2,400 agents joined at once, the slowest had its first view after 1.7 s, up from 1.4 (one run each, on a busy machine).

@@ -137,7 +137,7 @@ impl Registry {
 
     /// Whether the view is being kept up to date.
     pub fn is_connected(&self) -> bool {
-        self.0.reporter.is_current()
+        self.0.reporter.is_current() && !self.0.reporter.is_stalled()
     }
 
     /// Whether this agent has had to register anew, so lately that others may still be about to.

@@ -32,6 +32,8 @@ pub struct Reporter {
     reports: mpsc::UnboundedSender<Report>,
     rollouts: watch::Sender<Option<Rollouts>>,
     current: Arc<AtomicBool>,
+    /// We are registered, but hear no news.
+    stalled: Arc<AtomicBool>,
     /// When we last found that the registry had dropped us.
     forgotten: watch::Sender<Option<Instant>>,
     /// The peers of our last life, and until when they may be slower to register than we were.
@@ -65,8 +67,8 @@ pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver
     }
     tokio::spawn(run(Publisher::new(me, remembered.clone(), Instant::now()), inbox, views));
     let remembered = Arc::new((remembered.unwrap_or_default(), Instant::now() + LINGER));
-    let (rollouts, current, forgotten) = Default::default();
-    (Reporter { reports, rollouts, current, forgotten, remembered }, view)
+    let (rollouts, current, stalled, forgotten) = Default::default();
+    (Reporter { reports, rollouts, current, stalled, forgotten, remembered }, view)
 }
 
 async fn run(
@@ -101,7 +103,17 @@ impl Reporter {
 
     pub fn failed(&self) {
         self.current.store(false, Relaxed);
+        self.set_stalled(false);
         _ = self.reports.send(Report::Failed);
+    }
+
+    /// Returns what it was before.
+    pub fn set_stalled(&self, is_stalled: bool) -> bool {
+        self.stalled.swap(is_stalled, Relaxed)
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled.load(Relaxed)
     }
 
     pub fn forgotten(&self) {

@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 
+from rig import etcd
 from rig.models import MIB, Models
 from rig.network import ETCD, Network
 from rig.record import wait_until
@@ -54,6 +55,7 @@ class Cluster:
         yield node
         node.kill_readers()
         node.stop(signal.SIGTERM)
+        etcd.dismiss(ETCD_URL, node)  # It may have been killed, or unable to tell etcd.
 
     def wait_until_whole(self, nodes=None):
         """Waits until the fleet's status names every node."""

@@ -23,6 +23,15 @@ def members(url, domain):
     return [base64.b64decode(entry["key"]).decode().split("/")[-1] for entry in entries(url, f"members/{domain}")]
 
 
+def dismiss(url, node):
+    """What an operator does about a machine that has died for good. It needs etcd to be up."""
+    key = f"/chainload/recent/{node.rack}/{node.name}"
+    keys = {"key": key + "\t", "range_end": key + "\n"}
+    query = json.dumps({name: base64.b64encode(key.encode()).decode() for name, key in keys.items()})
+    with contextlib.suppress(OSError):
+        urllib.request.urlopen(f"{url}/v3/kv/deleterange", query.encode(), timeout=5).close()
+
+
 def holders(url, kind, nodes):
     """Who holds the `seats` or the `council`, oldest key first. None stands for one that is not among `nodes`."""
     by_name = {node.name: node for node in nodes}

@@ -2,15 +2,16 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use futures::channel::mpsc::unbounded;
+use futures::{StreamExt, channel::mpsc::unbounded, future::ready, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 use tonic::{Status, Streaming};
 
 use super::{
-    PATIENCE,
+    Etcd, PATIENCE,
     client::{Client, GRANT, RENEW, ask, is_silence, within},
     messages::{Grant, Lease, LeaseId},
 };
+use crate::publisher::Reporter;
 
 /// Nothing urgent waits for this: agents bypass a dead peer long before etcd forgets it.
 const MEMBER_SECONDS: i64 = 10;
@@ -66,14 +67,39 @@ impl Leases {
     }
 }
 
-/// A member whose disk hangs still passes renewals on to the leader, but its watches stand still. So do its
-/// reads. A refusal is an answer too, so a token that has expired costs no login.
-pub async fn await_stall(client: &Client) -> Result<Infallible, Status> {
-    let client = client.with_patience(PATIENCE * 2);
-    loop {
-        sleep(PROBE_EVERY).await;
-        if client.probe().await.is_err_and(|status| is_silence(&status)) {
-            return Err(Status::deadline_exceeded("its member renews leases but answers no reads"));
+impl Etcd {
+    /// Returns a member that works, once the one that `client` is connected to, at `at`, does not.
+    ///
+    /// A member whose disk hangs still passes renewals on to the leader, but its watches stand still. So do its
+    /// reads. If no other does better, we stay and keep our lease: registering again would only add to their load.
+    pub(super) async fn await_better_member(&self, client: &Client, at: usize, reporter: &Reporter) -> usize {
+        let client = client.with_patience(PATIENCE * 2);
+        // A fleet that has connected together does not probe together.
+        sleep(PROBE_EVERY.mul_f64(fastrand::f64())).await;
+        loop {
+            let is_stalled = !answers(&client).await;
+            if reporter.set_stalled(is_stalled) != is_stalled && is_stalled {
+                tracing::warn!("our etcd member answers no reads; keeping the peers and rollouts last known");
+            }
+            if is_stalled && let Some(other) = self.find_member_besides(at).await {
+                return other;
+            }
+            sleep(PROBE_EVERY).await;
         }
     }
+
+    async fn find_member_besides(&self, at: usize) -> Option<usize> {
+        let endpoints = self.endpoints().await;
+        let tries =
+            endpoints.chunks(1).enumerate().filter(|&(other, _)| other != at).map(async |(other, one)| {
+                let (client, _) = Client::connect(one, 0, PATIENCE).await.ok()?;
+                answers(&client).await.then_some(other)
+            });
+        FuturesUnordered::from_iter(tries).filter_map(ready).next().await
+    }
+}
+
+/// A refusal is an answer too, so a token that has expired costs no login.
+async fn answers(client: &Client) -> bool {
+    !client.probe().await.is_err_and(|status| is_silence(&status))
 }

@@ -152,11 +152,17 @@ impl Etcd {
         let (mut client, at) = self.connect(patience).await?;
         self.favourite.store(at, Relaxed);
         reporter.connected();
-        let session = async {
-            self.admit(&mut client).await?;
-            Session::run(&client, me, &self.leases, reporter).await
+        let (failure, next) = match self.admit(&mut client).await {
+            Err(refusal) => (refusal, at + 1),
+            Ok(()) => tokio::select! {
+                Err(failure) = Session::run(&client, me, &self.leases, reporter) => (failure, at + 1),
+                better = self.await_better_member(&client, at, reporter) => {
+                    (Status::deadline_exceeded("our member answers no reads, and another does"), better)
+                }
+            },
         };
-        session.await.inspect_err(|_| self.favourite.store(at + 1, Relaxed))
+        self.favourite.store(next, Relaxed);
+        Err(failure)
     }
 }
 

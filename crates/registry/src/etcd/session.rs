@@ -11,7 +11,7 @@ use tonic::{Code, Status, Streaming};
 use super::{
     client::{Client, RANGE, TXN, WATCH, ask},
     keys::{self, RECENT, ROLLOUTS, ROSTER},
-    liveness::{Leases, PROBE_EVERY, await_stall},
+    liveness::{Leases, PROBE_EVERY},
     messages::*,
 };
 use crate::{
@@ -71,7 +71,6 @@ impl<'a> Session<'a> {
         };
         tokio::select! {
             failure = held.renew(client) => failure,
-            failure = await_stall(client) => failure,
             failure = following => failure,
         }
     }

@@ -31,7 +31,11 @@ pub struct State {
 
 impl Gate {
     pub fn open(etcd: SocketAddr) -> io::Result<Self> {
-        let (listener, state) = (TcpListener::bind("127.0.0.1:0")?, Arc::<Mutex<State>>::default());
+        Self::open_at(([127, 0, 0, 1], 0).into(), etcd)
+    }
+
+    pub fn open_at(addr: SocketAddr, etcd: SocketAddr) -> io::Result<Self> {
+        let (listener, state) = (TcpListener::bind(addr)?, Arc::<Mutex<State>>::default());
         let gate = Self { url: format!("http://{}", listener.local_addr()?), state: state.clone() };
         thread::spawn(move || {
             for (near, state) in listener.incoming().flatten().map(|near| (near, state.clone())) {

@@ -133,15 +133,19 @@ fn a_full_etcd_drops_nobody_and_is_reported() -> Result<()> {
 }
 
 #[test]
-fn an_etcd_member_that_renews_leases_but_answers_nothing_else_is_left() -> Result<()> {
+fn an_etcd_member_that_renews_leases_but_answers_nothing_else_is_left_for_a_better_one() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[1]))?;
     let gate = Gate::open(etcd_addr(&cluster))?;
-    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    // Its port is closed for now.
+    let other = SocketAddr::from(([127, 0, 0, 9], etcd_addr(&cluster).port()));
+    let _agent = start_with(&cluster, 0, &[("--etcd", &format!("{},http://{other}", gate.url))])?;
     wait_until("it has joined", || is_connected(&cluster, 0))?;
     // Long enough, as a rule, for its streams to begin. If not, they stall too.
     std::thread::sleep(std::time::Duration::from_secs(1));
     gate.state().is_stalled = true;
-    wait_until("it notices", || !is_connected(&cluster, 0))
+    wait_until("it notices", || !is_connected(&cluster, 0))?;
+    let _sound = Gate::open_at(other, etcd_addr(&cluster))?;
+    wait_until("it moves", || is_connected(&cluster, 0))
 }
 
 #[test]
