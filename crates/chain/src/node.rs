@@ -120,6 +120,13 @@ impl Node {
                 now,
             );
         }
+        let queue = if self.member.traffic().may_be_sending { Time::ZERO } else { self.lines.own_queue() };
+        let peak = self.member.traffic().peaks.link;
+        if self.member.crawl(&self.lines).is_some_and(|it| {
+            it.shows_fall(it.inflow.or(it.rate.filter(|_| it.through == self.config.me)), peak, queue)
+        }) {
+            meter.note_jam(true, now);
+        }
         meter.read(version, now)
     }
 

@@ -119,6 +119,11 @@ impl Network {
         turns.map(|(link, turn)| self.links[*link].due(turn)).fold(passage.start, Time::max) + passage.lag
     }
 
+    /// The bytes that have yet to get through its tightest link.
+    pub fn unsent(&self, passage: &Passage, now: Time) -> usize {
+        passage.turns.iter().map(|(link, turn)| self.links[*link].unsent_bytes(turn, now)).max().unwrap_or(0)
+    }
+
     /// Takes back the bytes that will never be sent, because their connection was closed, and counts them.
     /// A payload that has begun to arrive has a buffer's worth more on its way.
     pub fn refund(&mut self, passage: Passage, now: Time) -> usize {
@@ -127,8 +132,7 @@ impl Network {
         }
         let (Payload::Chunk(bytes) | Payload::Message(bytes)) = passage.payload;
         let turns = passage.turns.iter();
-        let unsent = turns.clone().map(|(link, turn)| self.links[*link].unsent_bytes(turn, now)).max();
-        let unsent = unsent.unwrap_or(0);
+        let unsent = self.unsent(&passage, now);
         let saved = if unsent < bytes { unsent.saturating_sub(BUFFER_BYTES) } else { bytes };
         turns.for_each(|(link, turn)| self.links[*link].refund(turn, saved, now));
         saved

@@ -26,6 +26,8 @@ pub struct Liveness {
     least: Option<Time>,
     /// When the last ping to be answered was sent, and how long that took.
     last_ping: Option<(Time, Time)>,
+    /// How long the one before took.
+    ping_before: Time,
 }
 
 impl Liveness {
@@ -51,7 +53,8 @@ impl Liveness {
             Message::Pong if std::mem::take(&mut self.is_pong_due) => {
                 let took = now - self.pinged;
                 self.round_trip = Some(took.min(FARTHEST).max(self.round_trip.unwrap_or_default() / 2));
-                self.last_ping = Some((self.pinged, took));
+                self.ping_before =
+                    self.last_ping.replace((self.pinged, took)).map_or(Time::ZERO, |(_, took)| took);
             }
             _ => {}
         }
@@ -61,6 +64,12 @@ impl Liveness {
     pub fn note_distance(&mut self) {
         let last = self.last_ping.map(|(_, took)| took).or(self.round_trip);
         self.least = self.least.into_iter().chain(last).min();
+    }
+
+    /// Pools what we know of the distance with what other lines to the same peer do.
+    pub fn share_distance(&mut self, known: &mut Time) {
+        *known = self.least.unwrap_or(Time::MAX).min(*known);
+        self.least = Some(*known).filter(|&least| least != Time::MAX);
     }
 
     pub fn handle_spoke(&mut self, now: Time) {
@@ -98,6 +107,17 @@ impl Liveness {
         let last = self.last_ping.map_or(Time::ZERO, |(_, took)| took.min(FARTHEST));
         last.max(if self.is_pong_due || self.round_trip.is_none() && !self.has_heard {
             now - self.pinged
+        } else {
+            Time::ZERO
+        })
+    }
+
+    /// A delay that two pings in a row have met, or one for longer than a lost packet explains.
+    pub fn standing_delay(&self, now: Time) -> Time {
+        let last = self.last_ping.map_or(Time::ZERO, |(_, took)| took);
+        let next = if self.is_pong_due { now - self.pinged } else { Time::ZERO };
+        last.min(self.ping_before.max(next)).max(if last.max(next) > FARTHEST {
+            FARTHEST
         } else {
             Time::ZERO
         })

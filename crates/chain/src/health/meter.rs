@@ -5,15 +5,18 @@ use std::collections::BTreeMap;
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{FALLEN, Rate, SLOW, Speed};
+use super::{Rate, SLOW, Speed, TRICKLE, inflow::Inflow};
 use crate::{
-    Addr, Time,
-    timing::{BEAT, PENALTY, STALL},
+    Addr, Time, WINDOW_SLACK as SLACK,
+    timing::{BEAT, IDLE_BEAT, PENALTY, STALL},
 };
 
 /// Chunks count as sent when they are asked for, which can be in bursts.
 /// A peak rate spans this many times longer than a rate.
 const PEAK_SPANS: u32 = 16;
+/// Peers ask for another chunk as each lands, so a slow link is seldom asked for many more than this at once,
+/// or for more than a few seconds' work.
+const UNSENT_CHUNKS: f64 = 3.0;
 
 #[derive(Default)]
 pub struct Meter {
@@ -26,11 +29,20 @@ pub struct Meter {
     /// The part that crosses the domain's uplink.
     from_afar: Speed,
     received: Rate,
-    received_bytes: u64,
+    /// On the wire, whether or not their chunks are whole yet.
+    arrived_bytes: u64,
+    inflow: Inflow,
+    /// When nothing was last on its way, if that is so now.
+    idle_since: Option<Time>,
     /// A chunk is taken to be on its way until the next is asked for.
     outward: Speed,
     last_served: Option<(u32, Time)>,
     sent: Rate,
+    /// We cannot see a chunk leave. But a link that does more than trickle has sent all that it was asked for by then.
+    sent_by: Time,
+    last_taker: Option<Addr>,
+    /// Until then, another may still be receiving too.
+    shared_until: Time,
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
     read_disk_at: Option<Time>,
     /// When it was last jammed, and whether it has fallen.
@@ -66,12 +78,20 @@ pub struct Traffic {
     pub capacity: f64,
     pub receiving: f64,
     pub sending: f64,
+    /// It may still be busy with chunks that peers have asked for, unless it trickles.
+    pub may_be_sending: bool,
+    /// The peer that has lately asked for chunks, if only one has.
+    pub sole_taker: Option<Addr>,
     /// The part of `sending` that each peer takes of the reader's own version.
     pub served: Vec<(Addr, f64)>,
     /// Bytes asked for and not yet received.
     pub in_flight: u64,
-    /// Bytes that have ever landed.
-    pub received: u64,
+    /// Bytes that have ever arrived.
+    pub arrived: u64,
+    /// What has arrived in the last second or so, if something was on its way all that time.
+    pub inflow: Option<f64>,
+    /// The same, if it came evenly. Only that can show that a link has fallen.
+    pub steady_inflow: Option<f64>,
     /// How far back those rates look.
     pub memory: Time,
     pub peaks: PeakRates,
@@ -98,6 +118,10 @@ impl Meter {
 
     /// `is_far` for storage, a lender, or a peer in another domain.
     pub fn begin_fetch(&mut self, bytes: u32, is_far: bool, now: Time) {
+        // The next fetch follows the last after a moment.
+        if self.idle_since.take().is_some_and(|since| since + SLACK < now) {
+            self.inflow.clear();
+        }
         self.inward.begin(bytes, now);
         if is_far {
             self.from_afar.begin(bytes, now);
@@ -106,11 +130,11 @@ impl Meter {
 
     pub fn end_fetch(&mut self, bytes: u32, is_far: bool, has_landed: bool, now: Time) {
         self.inward.end(bytes, has_landed, now);
+        self.idle_since = (self.inward.in_flight() == 0).then_some(now);
         if is_far {
             self.from_afar.end(bytes, has_landed, now);
         }
         if has_landed {
-            self.received_bytes += u64::from(bytes);
             self.received.add(bytes, self.memory(now), now);
             // A shaper passes a lone chunk in a flash, and a bunch flatters a rate. The lesser is safe from both.
             let sustained = self.inward.get(now).min(self.received.get(self.memory(now), now));
@@ -129,6 +153,16 @@ impl Meter {
         let (rate, at) = self.served.entry((version, to)).or_default();
         rate.add(bytes, memory, now);
         *at = now;
+        if self.last_taker.replace(to) != Some(to) {
+            self.shared_until = self.sent_by;
+        }
+        let takes = |bytes: f64| {
+            Time::try_from_secs_f64(bytes / (self.coded_peaks().link as f64 * TRICKLE))
+                .unwrap_or(PENALTY)
+                .min(PENALTY)
+        };
+        let most = takes(self.chunk_bytes().max(bytes.into()) * UNSENT_CHUNKS).max(STALL);
+        self.sent_by = (self.sent_by.max(now) + takes(bytes.into())).min(now + most);
         self.sent.add(bytes, memory * PEAK_SPANS, now);
         let sustained = self.sent.get(memory * PEAK_SPANS, now).min(self.outward.get(now));
         self.raise_peaks(sustained, 0.0);
@@ -140,6 +174,14 @@ impl Meter {
         if (raw - raw_before) as f64 > self.chunk_bytes() * f64::from(PEAK_SPANS) {
             let value = (raw - raw_before) as f64 / (wire - wire_before).max(1) as f64;
             self.gain = Gain { value: Some(value.max(1.0)), totals: Some((raw, wire)) };
+        }
+    }
+
+    /// All the bytes that fetches have ever brought in on the wire, even of chunks that are not whole. Due before each reading.
+    pub fn note_arrived(&mut self, total: u64, now: Time) {
+        self.arrived_bytes = total;
+        if self.inward.in_flight() > 0 {
+            self.inflow.note(total, now);
         }
     }
 
@@ -165,19 +207,28 @@ impl Meter {
         let (receiving, peak) = (self.received.get(memory, now), self.coded_peaks().link as f64);
 
         // Links are as fast one way as the other, and while we receive, that is the fresher evidence.
-        let is_receiving = self.inward.in_flight() > 0 || receiving > self.inward.get(now) * FALLEN;
-        let inward = if is_receiving { self.inward.get(now) } else { 0.0 };
-        let capacity = if inward > 0.0 { inward } else { peak.max(sending) };
-        let speed = inward.max(self.outward.get(now));
+        let is_receiving = self.inward.in_flight() > 0 || receiving > self.inward.get(now) * TRICKLE;
+        let gain = self.gain.value.unwrap_or(1.0);
+        let inflow = self.inflow.get().filter(|_| self.inward.in_flight() > 0).map(|wire| wire * gain);
+        let (sliver, by_chunk) = (peak * TRICKLE, if is_receiving { self.inward.get(now) } else { 0.0 });
+        // Where bytes and chunks disagree on whether the link trickles, the bytes are right.
+        let inward = inflow.filter(|&by_byte| (by_byte < sliver) != (by_chunk < sliver)).unwrap_or(by_chunk);
+        let capacity = if by_chunk > 0.0 { by_chunk } else { peak.max(sending) };
+        let may_be_sending = now < self.sent_by;
+        let is_neglected = !may_be_sending && self.last_served.is_some_and(|(_, at)| at + IDLE_BEAT < now);
+        let speed = inward.max(self.outward.get(now).min(if is_neglected { sending } else { f64::MAX }));
 
         let is_excused = self.read_disk_at.is_some_and(|at| now < at + STALL)
-            || self.send_cap.is_some_and(|cap| sending > cap * FALLEN);
-        let is_trickling = speed < peak * FALLEN && !is_excused;
+            || self.send_cap.is_some_and(|cap| sending > cap * TRICKLE);
+        let is_trickling = speed < sliver && !is_excused;
         // A lone chunk can look quick, and each return to planning costs an election. It takes a full rate.
         self.jammed.take_if(|(at, _)| {
             receiving > peak * SLOW || (!is_receiving && sending > peak * SLOW) || *at + PENALTY < now
         });
-        if self.inward.in_flight() == 0 || receiving > peak * FALLEN * 2.0 {
+        if inflow.is_some_and(|rate| rate > sliver) {
+            self.jammed.iter_mut().for_each(|(_, has_fallen)| *has_fallen = false);
+        }
+        if self.inward.in_flight() == 0 || receiving > peak * TRICKLE * 2.0 {
             self.flowed = now;
         }
         let is_starved = self.flowed + BEAT.max(memory) * 2 < now;
@@ -186,9 +237,13 @@ impl Meter {
             capacity: self.send_cap.map_or(capacity, |cap| cap.min(capacity)),
             receiving,
             sending,
+            may_be_sending,
+            sole_taker: self.last_taker.filter(|_| self.shared_until <= now),
             served: rates.filter(|((of, _), _)| *of == version).map(|((_, to), rate)| (to, rate)).collect(),
             in_flight: self.inward.in_flight(),
-            received: self.received_bytes,
+            arrived: (self.arrived_bytes as f64 * gain) as u64,
+            inflow,
+            steady_inflow: inflow.filter(|_| self.inflow.is_steady()),
             memory,
             peaks: self.coded_peaks(),
             is_trickling,

@@ -1,6 +1,8 @@
 //! Telling a slow link from a failed one, and a late peer from a dead one.
 
 mod backoff;
+mod crawl;
+mod inflow;
 mod liveness;
 mod meter;
 mod shortfall;
@@ -9,9 +11,10 @@ mod stall_detector;
 mod verdict;
 
 pub use backoff::Backoff;
+pub use crawl::{Complaints, Crawl};
 pub use liveness::Liveness;
 pub use meter::{Meter, PeakRates, Traffic};
 pub use shortfall::Shortfall;
 pub use speed::{Rate, Speed};
 pub use stall_detector::StallDetector;
-pub use verdict::{FALLEN, Grade, Health, OutlierDetector, SLOW};
+pub use verdict::{FALLEN, Grade, Health, OutlierDetector, SLOW, TRICKLE};

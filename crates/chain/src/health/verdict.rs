@@ -14,8 +14,10 @@ use crate::{
 
 /// Under this share of the yardstick a link is slow, and under half of that it cannot pull its weight.
 pub const SLOW: f64 = 0.7;
-/// Promise 5 calls a twentieth a failure, and a tenth is just an older link. This lies between them.
-pub const FALLEN: f64 = 1.0 / 14.0;
+/// Under this share of its peak rate a link is gone around and relieved of its duties. That proves nothing.
+pub const TRICKLE: f64 = 1.0 / 14.0;
+/// Promise 5 calls a twentieth a failure, and 6% none. This leaves room for a peak rate that is measured an eighth too high.
+pub const FALLEN: f64 = 1.0 / 19.0;
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

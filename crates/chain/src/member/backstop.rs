@@ -45,6 +45,16 @@ impl Backstop {
         self.hunger += length.min(STUCK);
     }
 
+    /// A failure is proven, so promise 5 gives no reason to wait.
+    pub fn handle_proof(&mut self, now: Time) {
+        self.read = Some(now);
+    }
+
+    /// Storage is no quicker than our peers were, so only the clock counts again.
+    pub fn stand_down(&mut self) {
+        self.read = None;
+    }
+
     /// Returns whether it is the first of a spell.
     pub fn handle_read(&mut self, chunk: ChunkId, now: Time) -> bool {
         self.reads.insert(chunk);

@@ -7,7 +7,7 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use super::probe::Probe;
 use crate::{
-    Action, Failure, Outcome, Source, Time, Traffic,
+    Action, Addr, Failure, Outcome, Source, Time, Traffic,
     health::Backoff,
     ms,
     talk::{ConnId, Lines, Permit},
@@ -37,6 +37,9 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
+    /// Our link has fallen, so we borrow nothing that we can read ourselves.
+    has_fallen: bool,
+    has_let_go: bool,
     /// Since when we have always had more to read than room to.
     backlogged: Option<Time>,
 }
@@ -63,6 +66,8 @@ impl Default for Head {
             channels,
             doubted,
             only_borrows: false,
+            has_fallen: false,
+            has_let_go: false,
             checked: None,
             backlogged: None,
         }
@@ -116,11 +121,16 @@ impl Head {
     pub fn stop(&mut self) {
         self.give_back(usize::MAX);
         self.doubted.clear();
+        self.has_let_go = false;
     }
 
     /// All that a planner must not grant to another.
     pub fn outstanding(&self) -> ChunkSet {
         self.granted.iter().chain(self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk)).collect()
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = (Source, &Window)> {
+        self.channels.iter().map(|(&source, channel)| (source, &channel.window))
     }
 
     pub fn windows(&self) -> impl Iterator<Item = &Window> {
@@ -165,7 +175,7 @@ impl Head {
         traffic: &Traffic,
         lines: &mut Lines,
     ) -> u32 {
-        let now = lines.now;
+        let (now, use_lenders) = (lines.now, use_lenders && (self.only_borrows || !self.has_fallen));
         let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
         self.returned.add_all(&self.granted.common(&needs.have));
@@ -215,10 +225,12 @@ impl Head {
         }
     }
 
-    pub fn abort_borrowing(&self, lines: &mut Lines) {
-        let busy =
-            self.channels.iter().filter(|(source, it)| **source != Source::Storage && !it.window.is_empty());
-        busy.for_each(|(&source, _)| lines.act(Action::Abort(source)));
+    pub fn abort_borrowing(&self, from: impl Fn(Addr) -> bool, lines: &mut Lines) {
+        for (source, window) in self.sources() {
+            if matches!(source, Source::Lender(lender) if from(lender)) && !window.is_empty() {
+                lines.act(Action::Abort(source));
+            }
+        }
     }
 
     /// Takes reads back from lenders that are far behind our own link, and do not answer.
@@ -232,6 +244,17 @@ impl Head {
             if channel.probe.has_failed(lender, is_late, lines) {
                 lines.act(Action::Abort(source));
             }
+        }
+    }
+
+    /// What we are reading when our link falls is better read by others, and its queue keeps us from saying so.
+    pub fn set_fallen(&mut self, has_fallen: bool, lines: &mut Lines) {
+        self.has_fallen = has_fallen;
+        // Only once, or no read might ever end.
+        if has_fallen && !self.only_borrows && !std::mem::replace(&mut self.has_let_go, true) {
+            self.abandon_reads(lines);
+            self.abandoned = self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk).collect();
+            self.abort_borrowing(|_| true, lines);
         }
     }
 

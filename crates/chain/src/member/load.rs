@@ -7,7 +7,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use super::{backstop::Backstop, head::Head};
 use crate::{
     Failure, Note, Outcome, Source, Time, Traffic,
-    health::{FALLEN, SLOW, StallDetector},
+    health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
     timing::{DEAD, IDLE_BEAT, PROOF, STUCK},
@@ -24,6 +24,8 @@ pub struct Load {
     pub downloader: Downloader,
     pub head: Head,
     pub is_running: bool,
+    /// The planner has found that our link has fallen, and no other.
+    is_condemned: bool,
     pub stall_detector: StallDetector,
     pub backstop: Backstop,
     /// Bytes a second that we received while two sources both had more for us. That is our own link's limit.
@@ -38,6 +40,7 @@ impl Load {
             downloader: Downloader::default(),
             head: Head::default(),
             is_running: false,
+            is_condemned: false,
             stall_detector,
             backstop: Backstop::new(now),
             ceiling: None,
@@ -63,6 +66,11 @@ impl Load {
         if self.is_running {
             self.downloader.set_feeds(&plan.feeds, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
+            // If our own link has fallen too, nothing would come any sooner.
+            let fallen = if plan.fallen.contains(&lines.me) { &[] } else { &plan.fallen[..] };
+            self.is_condemned = plan.fallen == [lines.me];
+            self.downloader.set_fallen(fallen);
+            self.head.abort_borrowing(|lender| fallen.contains(&lender), lines);
         }
     }
 
@@ -174,7 +182,7 @@ impl Load {
             && self.head.can_read(&self.needs, lines.now)
         {
             self.downloader.abort_all(lines);
-            self.head.abort_borrowing(lines);
+            self.head.abort_borrowing(|_| true, lines);
         }
         self.head.probe_lenders(self.is_running, lines);
         self.downloader.tick(
@@ -184,6 +192,15 @@ impl Load {
             traffic,
             lines,
         );
+        let is_own_link =
+            traffic.is_trickling && traffic.inflow.is_some() && !self.head.own_reads().0.is_empty();
+        if is_own_link || self.head.only_borrows || self.head.own_failures() > 0 {
+            self.downloader.stop_shunning();
+            self.backstop.stand_down();
+        } else if !traffic.is_jammed && self.downloader.shun_collapsed(lines) {
+            self.backstop.handle_proof(lines.now);
+        }
+        self.head.set_fallen(traffic.has_fallen || self.is_condemned, lines);
         if self.downloader.can_replace(self.head.own_reads().0, &self.needs, lines) {
             self.head.abandon_reads(lines);
         }
@@ -191,7 +208,7 @@ impl Load {
         // Peers in other domains count as one, since they may all be behind one narrow uplink.
         let near = self.downloader.backlogged(lines).filter(|upstream| upstream.feed.distance == 0).count();
         let sources = self.downloader.backlogged(lines).count().min(near + 1)
-            + usize::from(self.head.is_backlogged(lines));
+            + usize::from(self.head.is_backlogged(lines) && !self.head.own_reads().0.is_empty());
         self.ceiling = self.ceiling.filter(|ceiling| traffic.speed * SLOW < *ceiling);
         if sources > 1 {
             self.ceiling = Some(traffic.speed);
@@ -203,6 +220,7 @@ impl Load {
         let shown = self.downloader.best_speed(lines.now);
         let potential = self.ceiling.unwrap_or(shown.max(traffic.peaks.link as f64)).max(traffic.speed);
         let fallen = || self.downloader.backlogged(lines).filter(|upstream| upstream.has_fallen());
+        let potential = fallen().fold(potential, |most, up| most.max(up.allowance.capacity as f64));
         let awaited = fallen().last().or(self.downloader.backlogged(lines).next());
         // Far below our ceiling, the limit is no longer known to be ours.
         let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
@@ -219,11 +237,14 @@ impl Load {
                 .filter(|_| !is_at_ceiling && !is_sending_flat_out)
                 // A mate that is only far away must not be taken for slow, or all that it holds is imported again.
                 .filter(|upstream| {
-                    upstream.feed.distance > 0 || upstream.conn.is_none_or(|conn| !lines.is_far(conn))
+                    upstream.feed.distance > 0
+                        || upstream.has_fallen()
+                        || upstream.conn.is_none_or(|conn| !lines.is_far(conn))
                 })
                 .map(|upstream| upstream.feed.from),
             is_trickling: self.is_trickling(traffic, lines.now),
-            has_fallen: own.has_fallen || (traffic.is_jammed && fallen().next().is_some()),
+            has_fallen: own.has_fallen
+                || (traffic.is_jammed && !traffic.may_be_sending && fallen().any(|up| up.feed.distance == 0)),
             is_stalled: fallen().any(|upstream| upstream.feed.distance == 0),
             is_import_stalled: fallen().any(|upstream| upstream.feed.distance > 0),
             ..own
@@ -244,6 +265,23 @@ impl Load {
 
     pub fn rate(&self, traffic: &Traffic, now: Time) -> f64 {
         self.windows().map(|window| window.rate(traffic.memory, now)).sum()
+    }
+
+    pub fn crawl(&self, traffic: &Traffic, lines: &Lines) -> Option<Crawl> {
+        let inflow = traffic.inflow.filter(|_| !lines.is_lagging())?;
+        let sources = self.downloader.sources().chain(self.head.sources());
+        let fetches =
+            sources.filter_map(|(source, window)| Some((window.oldest()?.1, source, window.bytes())));
+        let (asked, source, bytes) = fetches.min_by_key(|&(asked, ..)| asked)?;
+        let waited = Some(lines.waited(asked)).filter(|&waited| waited >= DEAD)?;
+        let (through, rate) = match source {
+            Source::Peer(peer) => (peer, traffic.steady_inflow),
+            Source::Storage => (lines.me, None),
+            // We cannot see a chunk reach its lender.
+            Source::Lender(lender) => (lender, Some(inflow + bytes / waited.as_secs_f64())),
+        };
+        let [rate, inflow] = [rate, traffic.steady_inflow].map(|rate| rate.map(|rate| rate as u64));
+        Some(Crawl { through, seconds: waited.as_secs().min(u8::MAX.into()) as u8, rate, inflow })
     }
 
     /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong.
@@ -272,7 +310,7 @@ impl Load {
     /// A node with no peak rate may still have seen one upstream do far better than all of them together.
     fn is_trickling(&self, traffic: &Traffic, now: Time) -> bool {
         let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
-        traffic.is_trickling || (is_alone && traffic.speed < self.downloader.best_speed(now) * FALLEN)
+        traffic.is_trickling || (is_alone && traffic.speed < self.downloader.best_speed(now) * TRICKLE)
     }
 
     fn windows(&self) -> impl Iterator<Item = &Window> {

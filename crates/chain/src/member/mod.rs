@@ -14,7 +14,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use self::{blame::OwnBlame, load::Load, manifest_fetcher::ManifestFetcher};
 use crate::{
     Action, Directory, Failure, Inventory, Note, Outcome, Source, Status, Time, Traffic, Want,
-    health::FALLEN,
+    health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
     timing::PENALTY,
     transfer::Uploader,
@@ -50,6 +50,7 @@ pub struct Member {
     gained_at: Option<Time>,
     /// We stay off duty as an importer for a while, after failing as one.
     cut_off_until: Option<Time>,
+    complaints: Complaints,
 }
 
 impl Member {
@@ -67,9 +68,15 @@ impl Member {
 
     /// Whether what we have asked for comes late, and at a sliver of our peak rate.
     pub fn is_crawling(&self, now: Time) -> bool {
-        let Traffic { is_trickling, capacity, peaks, .. } = self.traffic;
+        let Traffic { steady_inflow, may_be_sending, peaks, .. } = self.traffic;
         self.load.as_ref().is_some_and(|load| load.is_held_up(now))
-            && (is_trickling || capacity < peaks.link as f64 * FALLEN)
+            && !may_be_sending
+            && steady_inflow.is_some_and(|rate| rate < peaks.link as f64 * FALLEN)
+    }
+
+    /// A fetch that is slow to leave us, or else one that is slow to come.
+    pub fn crawl(&self, lines: &Lines) -> Option<Crawl> {
+        self.complaints.heard(lines.now).or_else(|| self.load.as_ref()?.crawl(&self.traffic, lines))
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.
@@ -242,6 +249,9 @@ impl Member {
                     load.downloader.handle_hurry(conn, lacks, &load.needs, lines.now);
                 }
             }
+            Some(Message::Crawl(crawl)) => {
+                self.complaints.hear(Crawl { through: lines.me, inflow: None, ..crawl }, lines.now)
+            }
             Some(_) => {}
         }
     }
@@ -255,17 +265,22 @@ impl Member {
             self.handle_lapse(lines);
         }
         self.cut_off_until.take_if(|until| *until < lines.now);
-        let Traffic { speed, receiving, peaks, is_trickling, has_fallen, .. } = self.traffic;
+        let Traffic { speed, receiving, peaks, is_trickling, may_be_sending, has_fallen, .. } = self.traffic;
         let stats = LinkStats {
             speed: speed as u64,
             receiving: receiving as u64,
             peaks,
             is_trickling,
+            may_be_sending,
             has_fallen,
+            crawl: self.crawl(lines),
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
         load.tick(&self.traffic, lines);
+        if let Some(crawl) = self.complaints.poll(load.crawl(&self.traffic, lines)) {
+            load.downloader.complain(crawl, lines);
+        }
         let stats = if load.is_running { load.stats(stats, &self.traffic, lines) } else { stats };
         // A link that waits for our CPU shows nothing of itself.
         self.follower

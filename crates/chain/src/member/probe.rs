@@ -6,7 +6,7 @@
 
 use crate::{
     Addr, Time,
-    health::FALLEN,
+    health::TRICKLE,
     talk::{ConnId, Lines, Message, Role},
     timing::{ANSWER, DEAD, PROOF},
 };
@@ -42,7 +42,7 @@ impl Probe {
             return is_late;
         }
         if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
-            let bytes = (self.peak * FALLEN * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
+            let bytes = (self.peak * TRICKLE * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
             let knock =
                 lines.open(Role::Probe, lender, Message::Probe((bytes / ANSWER.as_secs_f64()) as u64));
             lines.send(knock, Message::Ballast(vec![0; bytes as usize]));

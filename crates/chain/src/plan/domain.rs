@@ -140,6 +140,10 @@ impl DomainPlanner {
         } else if is_tick {
             self.announce_covered(lines);
         }
+        if is_dirty {
+            let plans = &self.layout.plans;
+            self.roster.cancel_fallen(|addr| plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0));
+        }
         self.poll_census(lines);
         if !self.roster.is_dirty {
             self.grant(lines);

@@ -194,10 +194,8 @@ impl FleetPlanner {
         let is_meshed = ring.is_meshed;
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget.readers);
-        // A domain that has read under another planner may have read what we have granted since.
-        let is_blank = |entry: &Entry| entry.have.is_empty() && !self.roster.grants.is_reading(entry.addr);
         let may_lend = |entry: &&Entry| match self.can_anyone_read() {
-            true => entry.health == Health::Good && (entry.is_loading() || is_blank(entry)),
+            true => entry.health == Health::Good && entry.is_loading(),
             false => entry.health < Health::Quarantined,
         };
         let mut lending: Vec<_> = self.roster.present().filter(may_lend).collect();

@@ -5,7 +5,7 @@ use chainload_model::ChunkSet;
 use super::domain::DomainPlanner;
 use crate::{
     Addr, Directory, PeakRates, Want,
-    health::FALLEN,
+    health::{FALLEN, TRICKLE},
     talk::{Blame, FollowerState, Lines, LinkStats},
 };
 
@@ -35,7 +35,7 @@ impl DomainPlanner {
         // A bystander with low peak rates never trickles, so it counts only towards the total.
         let mut involved = self.roster.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
         let is_excused = involved.any(|entry| entry.stats.speed > 0 && !entry.stats.is_trickling);
-        let is_trickling = (total as f64) < peaks.uplink as f64 * FALLEN && !is_excused;
+        let is_trickling = (total as f64) < peaks.uplink as f64 * TRICKLE && !is_excused;
         LinkStats {
             speed: importers().map(|stats| stats.speed).max().unwrap_or(total),
             potential: most(|stats| stats.potential),
@@ -43,12 +43,16 @@ impl DomainPlanner {
             peaks,
             is_trickling,
             has_fallen: all().all(|stats| stats.has_fallen),
-            is_stalled: is_trickling && importers().any(|stats| stats.is_import_stalled),
+            is_stalled: is_trickling
+                && (total as f64) < peaks.uplink as f64 * FALLEN
+                && importers().any(|stats| stats.is_import_stalled),
             is_import_stalled: false,
             receiving: most(|stats| stats.receiving),
             has_backlog,
             has_any_backlog: has_backlog,
             waiting_on,
+            crawl: None,
+            may_be_sending: false,
         }
     }
 
@@ -60,6 +64,13 @@ impl DomainPlanner {
     /// A lender says what it has read when it next speaks, and a census makes it speak.
     pub(super) fn is_unsure(&self) -> bool {
         !self.roster.awaits_census() && self.roster.unanswered().any(|entry| !entry.state.lenders.is_empty())
+    }
+
+    /// Loaders that can read storage. One whose link has fallen is left out, unless it may be another's that has.
+    fn readers(&self) -> u32 {
+        let all = || self.roster.present().filter(|entry| entry.state.loaders > 0);
+        let fallen = all().filter(|entry| entry.health == crate::Health::Failed).count();
+        (all().count() - usize::from(fallen == 1)) as u32
     }
 
     fn blame(&self) -> Blame {
@@ -88,6 +99,7 @@ impl DomainPlanner {
         let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
         accused.sort();
         accused.dedup();
+        let blame = self.blame();
         let seniors = directory.members.iter().take_while(|&&addr| addr != lines.me);
         FollowerState {
             want: self.want(),
@@ -99,12 +111,14 @@ impl DomainPlanner {
             // These reach the fleet planner as chunks that we hold.
             restoring: ChunkSet::default(),
             first: self.roster.grants.first.clone(),
-            loaders: loaders().filter(|state| state.loaders > 0).count() as u32,
+            loaders: self.readers(),
             lenders: self
                 .roster
                 .present()
                 .filter(|_| self.roster.roll_call.is_complete())
                 .filter(|entry| entry.state.since.is_none() || !entry.is_complete())
+                // What a slow lender has begun to read keeps its borrower waiting.
+                .filter(|entry| entry.is_able() || blame.by_any)
                 .flat_map(|entry| entry.state.lenders.clone())
                 .take(MAX_LENDERS)
                 .collect(),
@@ -115,7 +129,7 @@ impl DomainPlanner {
                 .collect(),
             is_lending: self.roster.entries.values().any(|entry| entry.state.is_lending),
             storage_failures: self.storage_failures(),
-            blame: self.blame(),
+            blame,
             accused,
             cut_off: false,
             slow: self

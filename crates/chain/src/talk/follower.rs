@@ -129,12 +129,16 @@ impl Follower {
         let flags = |stats: LinkStats| {
             (
                 stats.is_trickling,
+                stats.is_trickling && stats.may_be_sending,
                 stats.is_stalled,
                 stats.is_import_stalled,
                 stats.has_fallen,
                 stats.has_backlog,
                 stats.has_any_backlog,
                 stats.waiting_on,
+                stats.crawl.map(|crawl| {
+                    (crawl.through, crawl.seconds, crawl.rate.is_some(), crawl.inflow.is_some())
+                }),
             )
         };
         let has_moved = speeds(self.reported_stats)

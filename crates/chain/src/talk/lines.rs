@@ -9,7 +9,7 @@ use super::{Level, Message, Standing};
 use crate::{
     Action, Addr, Event, Node, Note, Time,
     health::Liveness,
-    timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
+    timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,6 +51,8 @@ pub struct Lines {
     heard: BTreeMap<Addr, (Time, Time)>,
     /// When each last spoke on any line. Only silence on all of them is a failure.
     spoke: BTreeMap<Addr, Time>,
+    /// The best round trip to each, on any line.
+    distances: BTreeMap<Addr, Time>,
     next_id: u64,
     conns: BTreeMap<ConnId, Conn>,
     pub actions: VecDeque<Action>,
@@ -89,6 +91,7 @@ impl Lines {
             failed,
             heard,
             spoke: BTreeMap::new(),
+            distances: BTreeMap::new(),
             next_id,
             conns,
             actions,
@@ -198,6 +201,22 @@ impl Lines {
         self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.queueing(self.now))
     }
 
+    /// The same, as far as it has lasted, on a line that was once near.
+    pub fn standing_queue(&self, id: ConnId) -> Time {
+        let near = self.conns.get(&id).filter(|conn| conn.liveness.is_near() == Some(true));
+        near.map_or(Time::ZERO, |conn| self.waited(self.now - conn.liveness.standing_delay(self.now)))
+    }
+
+    /// The standing queue that all our near peers are behind, if there are several.
+    pub fn own_queue(&self) -> Time {
+        let near = self
+            .conns
+            .iter()
+            .filter(|(_, conn)| conn.twin.is_none() && conn.liveness.is_near() == Some(true));
+        let least = || near.map(|(&id, _)| self.standing_queue(id)).filter(|queue| !queue.is_zero()).min();
+        self.are_peers_late(QUEUE).then(least).flatten().unwrap_or_default()
+    }
+
     pub fn delay(&self, id: ConnId) -> Time {
         self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.delay(self.now))
     }
@@ -217,6 +236,12 @@ impl Lines {
         let is_prompt =
             |conn: &Conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 2;
         !near().any(is_prompt) && peers(by) > (peers(Time::ZERO) / 2).max(1)
+    }
+
+    /// Whether anyone else answers at once, so that no queue is at our own end.
+    pub fn has_prompt_peer_besides(&self, peer: Addr) -> bool {
+        let mut others = self.conns.values().filter(|conn| conn.twin.is_none() && conn.peer != Some(peer));
+        others.any(|conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 8)
     }
 
     /// Whether we have lately been short of CPU.
@@ -301,6 +326,10 @@ impl Lines {
         {
             conn.peer.get_or_insert(peer);
         }
+        // A line that is opened through a full queue would look far.
+        if let Some(peer) = conn.peer {
+            conn.liveness.share_distance(self.distances.entry(peer).or_insert(Time::MAX));
+        }
         self.spoke.extend(conn.peer.map(|peer| (peer, self.now)));
         if let Some(peer) = conn.peer.filter(|_| conn.is_for_planning() || conn.twin.is_some()) {
             let (heard, round_trip) = self.heard.entry(peer).or_default();
@@ -311,7 +340,7 @@ impl Lines {
             }
         }
         // Distance is best measured before any chunks flow.
-        if matches!(message, Message::Join { .. }) {
+        if matches!(message, Message::Join { .. } | Message::Summon { .. }) {
             self.ping(id);
         }
     }
@@ -345,6 +374,7 @@ impl Lines {
         }
         self.heard.retain(|_, (at, _)| self.now < *at + PENALTY * 2);
         self.spoke.retain(|_, at| self.now < *at + PENALTY * 2);
+        self.distances.retain(|addr, _| self.spoke.contains_key(addr));
         self.failed.retain(|_, at| self.now < *at + PENALTY * 2);
         let dead: Vec<_> = self
             .conns

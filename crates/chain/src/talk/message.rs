@@ -7,7 +7,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
 use super::bounds;
-use crate::{Addr, PeakRates, Source, Want, lanes::Lane, transfer::Allowance};
+use crate::{Addr, PeakRates, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +83,8 @@ pub enum Message {
     /// From downstream, to an upstream that is behind: what those ahead of it lack, most urgent first.
     Hurry(#[serde(with = "bounds::few")] Vec<Lack>),
     Offer(Offer),
+    /// From downstream in another domain, every second for as long as it lasts.
+    Crawl(Crawl),
 }
 
 impl Message {
@@ -213,6 +215,8 @@ pub struct LinkStats {
     pub peaks: PeakRates,
     /// It is far below what it has carried.
     pub is_trickling: bool,
+    /// See [`Traffic::may_be_sending`](crate::Traffic::may_be_sending).
+    pub may_be_sending: bool,
     /// See [`Traffic::has_fallen`](crate::Traffic::has_fallen).
     pub has_fallen: bool,
     /// It trickles while an upstream in its domain has more for it, and distance does not explain that.
@@ -225,6 +229,7 @@ pub struct LinkStats {
     pub has_any_backlog: bool,
     /// Such an upstream, unless the loader knows that its own link is the limit.
     pub waiting_on: Option<Addr>,
+    pub crawl: Option<Crawl>,
 }
 
 /// From a planner.
@@ -266,6 +271,9 @@ pub enum Command {
 pub struct Plan {
     #[serde(with = "bounds::addrs")]
     pub feeds: Vec<Feed>,
+    /// Members whose links have fallen. What is being fetched from them is not waited for.
+    #[serde(with = "bounds::addrs")]
+    pub fallen: Vec<Addr>,
     pub permit: Permit,
 }
 

@@ -12,10 +12,10 @@ use super::{
     window::Window,
 };
 use crate::{
-    Addr, Outcome, Time, Traffic, UpstreamStatus,
-    health::SLOW,
+    Addr, Outcome, Source, Time, Traffic, UpstreamStatus,
+    health::{Crawl, SLOW},
     talk::{ConnId, Feed, Lack, Lines, Message},
-    timing::{ANSWER, BEAT, DEAD, STALL},
+    timing::{ANSWER, BEAT, DEAD, PENALTY, STALL},
 };
 
 /// An early reader's last so many small chunks are too few to be worth sparing anyone.
@@ -31,6 +31,8 @@ pub struct Downloader {
     /// Chunks whose last fetch failed. Any upstream is asked for these, whatever it can spare.
     failed: ChunkSet,
     bypass: Bypass,
+    /// How many chunks were left when fetches were last given up for a test, and when. One must land before the next.
+    made_way: Option<(u32, Time)>,
 }
 
 impl Downloader {
@@ -44,6 +46,10 @@ impl Downloader {
             upstream.follow(feeds.iter().copied().find(|feed| feed.from == upstream.feed.from), needs, lines);
         }
         self.upstreams.sort_by_key(|upstream| (upstream.feed.rank, upstream.feed.distance == 0));
+    }
+
+    pub fn set_fallen(&mut self, fallen: &[Addr]) {
+        self.upstreams.iter_mut().for_each(|up| up.is_condemned = fallen.contains(&up.feed.from));
     }
 
     /// `None` is the end of the connection.
@@ -118,7 +124,9 @@ impl Downloader {
         let small = needs.first.as_ref().map(|first| first.common(&needs.wanted));
         let small = small.filter(|small| small.len() <= SMALL_CHUNKS).unwrap_or_default();
         for chunk in small.iter().chain(self.failed.common(&needs.wanted).iter()) {
-            let able = |(_, up): &(usize, &Upstream)| up.ready.contains(chunk) && up.is_usable(lines);
+            let able = |(_, up): &(usize, &Upstream)| {
+                up.ready.contains(chunk) && up.is_usable(lines) && !up.is_draining()
+            };
             let quickest =
                 self.upstreams.iter().enumerate().filter(able).min_by_key(|(_, up)| up.window.latest());
             if let Some((place, _)) = quickest.filter(|(_, up)| up.has_room(now) || small.contains(chunk)) {
@@ -150,12 +158,17 @@ impl Downloader {
         traffic: &Traffic,
         lines: &mut Lines,
     ) {
-        self.upstreams.retain(|upstream| !upstream.is_retired || !upstream.window.is_empty());
+        self.upstreams.retain(|upstream| !upstream.is_done_with(lines.now));
         for place in 0..self.upstreams.len() {
             let is_late = self.is_late(&self.upstreams[place], storage, needs, traffic, lines);
             let upstream = &mut self.upstreams[place];
             upstream.tick(is_trickling, traffic, needs, lines);
-            if is_late {
+            let may_test =
+                self.made_way.is_none_or(|(left, at)| needs.left() < left && at + PENALTY < lines.now);
+            if may_test && upstream.should_make_way() {
+                self.made_way = Some((needs.left(), lines.now));
+                upstream.abort(lines);
+            } else if is_late {
                 upstream.abort(lines);
             }
         }
@@ -164,7 +177,13 @@ impl Downloader {
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
     pub fn backlog(&self, lines: &Lines) -> u64 {
-        let is_flowing = |up: &&Upstream| up.is_primary() && up.is_usable(lines) && up.fault.is_none();
+        let is_flowing = |up: &&Upstream| {
+            up.is_primary()
+                && up.is_usable(lines)
+                && up.fault.is_none()
+                && !up.is_condemned
+                && !up.has_lately_fallen(lines.now)
+        };
         let relays = self.upstreams.iter().filter(is_flowing).filter(|upstream| upstream.left.is_some());
         relays.map(|upstream| self.urgency.count(&upstream.ready)).sum()
     }
@@ -185,6 +204,10 @@ impl Downloader {
         self.upstreams.iter().map(|upstream| upstream.window.speed(now)).fold(0.0, f64::max)
     }
 
+    pub fn sources(&self) -> impl Iterator<Item = (Source, &Window)> {
+        self.upstreams.iter().map(|upstream| (Source::Peer(upstream.feed.from), &upstream.window))
+    }
+
     pub fn windows(&self) -> impl Iterator<Item = &Window> {
         self.upstreams.iter().map(|upstream| &upstream.window)
     }
@@ -200,6 +223,24 @@ impl Downloader {
     pub fn is_sound(&self) -> bool {
         let primaries = self.upstreams.iter().filter(|upstream| upstream.is_primary());
         primaries.map(|upstream| upstream.has_answered && upstream.fault.is_none()).min() == Some(true)
+    }
+
+    /// Stops asking upstreams whose links have collapsed, for a while. Returns whether there was a new one.
+    pub fn shun_collapsed(&mut self, lines: &mut Lines) -> bool {
+        let collapsed =
+            self.upstreams.iter_mut().filter(|up| up.has_collapsed() && !up.is_shunned(lines.now));
+        collapsed.map(|upstream| upstream.shunned_until = lines.now + PENALTY).count() > 0
+    }
+
+    pub fn stop_shunning(&mut self) {
+        self.upstreams.iter_mut().for_each(Upstream::pardon);
+    }
+
+    /// Tells an upstream in another domain how slowly it delivers. Its planner does not hear from us.
+    pub fn complain(&self, crawl: Crawl, lines: &mut Lines) {
+        let upstream =
+            self.upstreams.iter().filter(|up| up.feed.from == crawl.through && up.feed.distance > 0);
+        upstream.for_each(|upstream| upstream.send(Message::Crawl(crawl), lines));
     }
 
     pub fn abort_all(&mut self, lines: &mut Lines) {
@@ -296,6 +337,9 @@ impl Downloader {
             other.feed.from != from.feed.from && other.is_usable(lines) && other.can_serve(chunk, needs)
         };
         let storage = storage.1.contains(chunk).then_some(storage.0);
+        if from.is_condemned && storage.is_some() {
+            return true;
+        }
         let left = needs.time_left(traffic);
         let mut others = self.upstreams.iter().filter(able).map(|upstream| &upstream.window).chain(storage);
         others.any(|other| is_overdue(lines.waited(asked), &from.window, other, left, lines.now))
@@ -336,7 +380,7 @@ impl Downloader {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Action, Source, lanes::Lane, talk::Offer, transfer::spare::Allowance};
+    use crate::{Action, lanes::Lane, talk::Offer, transfer::spare::Allowance};
 
     fn addr(host: u8) -> Addr {
         ([10, 0, 0, host], 1).into()
@@ -351,8 +395,10 @@ mod tests {
     fn is_standby_asked(distance: u8, spare: u64, receiving: f64, has_ring_failed: bool) -> bool {
         let feeds = [Feed::in_ring(addr(1), 0), Feed { distance, ..Feed::in_ring(addr(2), 1) }];
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
-        let (mut downloader, allowance) =
-            (Downloader::default(), Allowance { limit: Some(spare), capacity: 1000, spare });
+        let (mut downloader, allowance) = (
+            Downloader::default(),
+            Allowance { limit: Some(spare), capacity: 1000, spare, peak: 1000, is_shared: false },
+        );
         downloader.set_feeds(&feeds, &needs, &mut lines);
         if has_ring_failed {
             downloader.upstreams[0].handle_closed(&mut lines);

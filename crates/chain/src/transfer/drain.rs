@@ -1,67 +1,90 @@
 //! Telling a link that has fallen from one that is far, behind someone else's queue, or asked for too little.
 //!
 //! All give a trickle. But on a fallen link the queue is our own, and goes when we stop asking. So we stop, and watch
-//! the round trip. If it becomes short, we ask for more than enough to fill a working link, and count what comes.
+//! the round trip. If a long one becomes short, our trickle had filled the link. If it was short all along, we ask for
+//! more than enough to fill a working link, and count what comes.
 
 use super::window::SLACK;
 use crate::{
     Time, Traffic,
     health::FALLEN,
     talk::{ConnId, Lines},
-    timing::{BEAT, IDLE_BEAT, PENALTY, PROOF, STALL},
+    timing::{IDLE_BEAT, PENALTY, PROOF, QUEUE, STALL},
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Drain {
     #[default]
     Idle,
-    /// Since then.
-    Draining(Time),
+    Draining {
+        since: Time,
+        /// When our last fetch was still in flight. The queue cannot go before that.
+        emptied: Time,
+        /// The longest round trip meanwhile, which is how long the queue may take to go.
+        longest: Time,
+        /// The bytes a second that came while there was a queue.
+        filled_by: Option<f64>,
+    },
     /// Since then, when the node had received so many bytes.
     Filling(Time, u64),
-    Fallen,
+    /// With the bytes a second that filled the link, if a queue showed that.
+    Fallen(Option<f64>),
     /// It is not tried again until then.
     Far(Time),
 }
 
 impl Drain {
-    /// `is_trickling` if work is waiting at the other end of `conn`, and next to none gets through.
+    /// `is_trickling` if work is waiting at the other end of `conn`, and less than `sliver` gets through.
     pub fn tick(
         &mut self,
-        is_trickling: bool,
-        is_holder: bool,
+        (is_trickling, sliver): (bool, f64),
+        is_fetching: bool,
         traffic: &Traffic,
         conn: ConnId,
         lines: &mut Lines,
     ) {
-        let is_silent = lines.waited(lines.now - lines.delay(conn)) > PROOF;
+        let now = lines.now;
+        let late = lines.waited(now - lines.delay(conn));
         *self = match *self {
-            Self::Far(until) if lines.now < until => *self,
+            Self::Far(until) if now < until => *self,
             _ if !is_trickling => Self::Idle,
-            Self::Idle | Self::Far(_) => Self::Draining(lines.now),
-            _ if is_silent => Self::Fallen,
-            Self::Draining(since) => match lines.ping(conn) {
-                // A queue that held up all our peers, or one who was only sending, was on a link that was full already.
-                Some((sent, took)) if sent >= since && took < SLACK => {
-                    let was_full = traffic.is_jammed || (is_holder && lines.round_trip_of(conn) > BEAT);
-                    if was_full { Self::Fallen } else { Self::Filling(lines.now, traffic.received) }
-                }
-                Some((sent, _)) if sent >= since + STALL => Self::Far(lines.now + PENALTY),
-                _ => *self,
+            Self::Idle | Self::Far(_) => {
+                Self::Draining { since: now, emptied: now, longest: IDLE_BEAT, filled_by: None }
+            }
+            Self::Fallen(_) => *self,
+            _ if late > PROOF && traffic.steady_inflow.is_some_and(|rate| rate < sliver) => {
+                Self::Fallen(None)
+            }
+            Self::Draining { since, emptied, longest, filled_by } => match lines.ping(conn) {
+                Some((sent, took)) if sent >= since && took < SLACK => match filled_by {
+                    Some(rate) if !is_fetching && rate < sliver => Self::Fallen(filled_by),
+                    _ => Self::Filling(now, traffic.arrived),
+                },
+                Some((sent, _)) if sent >= (since + STALL).max(emptied + longest) => Self::Far(now + PENALTY),
+                _ => Self::Draining {
+                    since,
+                    longest: if filled_by.is_some() { longest.max(late) } else { longest },
+                    emptied: if is_fetching { now } else { emptied },
+                    filled_by: filled_by.or(traffic.steady_inflow.filter(|_| is_fetching && late > QUEUE)),
+                },
             },
             Self::Filling(since, before) => {
-                // All that is on its way may be about to land.
-                let most = (traffic.received - before + traffic.in_flight) as f64;
-                let waited = lines.waited(since);
-                let has_fallen = waited >= IDLE_BEAT && most < sliver(traffic) * waited.as_secs_f64();
-                if has_fallen { Self::Fallen } else { *self }
+                let (came, waited) = (traffic.arrived.saturating_sub(before) as f64, lines.waited(since));
+                let has_fallen = waited >= IDLE_BEAT
+                    && traffic.steady_inflow.is_some()
+                    && came < sliver * waited.as_secs_f64();
+                if has_fallen { Self::Fallen(None) } else { *self }
             }
-            Self::Fallen => Self::Fallen,
         }
     }
 
+    /// Whether it would take too long for so many bytes in flight to land, so that they had better be given up.
+    pub fn cannot_wait_for(self, bytes: f64) -> bool {
+        matches!(self, Self::Draining { filled_by: Some(rate), .. } if bytes > rate * STALL.as_secs_f64())
+    }
+
     pub fn is_on(self) -> bool {
-        matches!(self, Self::Draining(_))
+        matches!(self, Self::Draining { .. })
     }
 }
 

@@ -13,7 +13,7 @@ const QUICKER: u32 = 4;
 /// load will take: until its end is near, a late chunk keeps nobody waiting.
 pub fn is_overdue(waited: Time, window: &Window, other: &Window, left: Time, now: Time) -> bool {
     // One that we have never tried may be as quick as this one has been.
-    let Some(usual) = other.latest().or(window.latest()) else { return false };
+    let usual = other.latest().or(window.latest()).unwrap_or(ANSWER);
     let queued = other.oldest().map_or(Time::ZERO, |(_, asked)| now - asked);
     waited > left.clamp(ANSWER / 2, ANSWER * 2).max(usual.max(queued) * QUICKER)
 }

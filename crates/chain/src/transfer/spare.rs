@@ -20,6 +20,10 @@ pub struct Allowance {
     pub capacity: u64,
     /// The part of that which others leave.
     pub spare: u64,
+    /// The most that our link has ever carried.
+    pub peak: u64,
+    /// Others may be taking chunks from us too.
+    pub is_shared: bool,
 }
 
 /// One downstream's use of our upload.
@@ -31,8 +35,8 @@ pub struct Claim {
 }
 
 impl Allowance {
-    pub const NONE: Self = Self { limit: Some(0), capacity: 0, spare: 0 };
-    pub const ALL: Self = Self { limit: None, capacity: 0, spare: 0 };
+    pub const NONE: Self = Self { limit: Some(0), capacity: 0, spare: 0, peak: 0, is_shared: false };
+    pub const ALL: Self = Self { limit: None, capacity: 0, spare: 0, peak: 0, is_shared: false };
 
     /// What one claim is allowed, while the upload is used like this.
     pub fn of(claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
@@ -60,7 +64,13 @@ impl Allowance {
             // Many importers may stand by at once, and each needs only its lane.
             _ => Some(spare.min(due(claim)).max(0.0)),
         };
-        Self { limit: limit.map(|limit| limit as u64), capacity: capacity as u64, spare: spare as u64 }
+        Self {
+            limit: limit.map(|limit| limit as u64),
+            capacity: capacity as u64,
+            spare: spare as u64,
+            peak: traffic.peaks.link,
+            is_shared: traffic.may_be_sending && traffic.sole_taker != Some(claim.by),
+        }
     }
 
     pub fn is_zero(self) -> bool {
@@ -72,6 +82,7 @@ impl Allowance {
         let has_moved = |new: u64, old: u64| new.abs_diff(old) as f64 > new.max(old) as f64 * NOISE * 2.0;
         match (self.limit, old.limit) {
             (Some(0), Some(0)) => false,
+            _ if self.is_shared != old.is_shared => true,
             (Some(new), Some(old)) if has_moved(new, old) => true,
             (new, before) => new.is_some() != before.is_some() || has_moved(self.capacity, old.capacity),
         }

@@ -12,9 +12,9 @@ use super::{
 };
 use crate::{
     Action, Node, Outcome, Source, Time, Traffic,
-    health::Backoff,
+    health::{Backoff, FALLEN},
     talk::{ConnId, Feed, Lines, Message, Offer, Role},
-    timing::{BEAT, DEAD, IDLE_BEAT, RETRY},
+    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY},
 };
 
 /// Why an upstream is not giving us all that we need.
@@ -45,6 +45,10 @@ pub struct Upstream {
     pub is_retired: bool,
     pub conn: Option<ConnId>,
     pub has_answered: bool,
+    /// The planner has found that its link has fallen.
+    pub is_condemned: bool,
+    /// We have found that for ourselves, and ask it for nothing until then.
+    pub shunned_until: Time,
 
     offered: ChunkSet,
     /// Offered, wanted, and ours to take from here.
@@ -61,7 +65,13 @@ pub struct Upstream {
     /// Since when it has always had more for us than we had room to ask for.
     backlogged: Option<Time>,
     drain: Drain,
-    /// While the link is being tested, half a second of the least that it should carry is kept in flight.
+    /// Others have taken chunks from it since the test began.
+    was_shared: bool,
+    /// When a test last found the link fallen.
+    fell: Option<Time>,
+    /// It gives a sliver of its own peak rate, and has had a queue at its end meanwhile.
+    is_queued: bool,
+    /// While the link is being tested, most of a second of the least that it should carry is kept in flight.
     ballast: Option<f64>,
 
     backoff: Backoff,
@@ -78,6 +88,8 @@ impl Upstream {
             is_retired: false,
             conn: None,
             has_answered: false,
+            is_condemned: false,
+            shunned_until: Time::ZERO,
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),
             batches: VecDeque::new(),
@@ -87,6 +99,9 @@ impl Upstream {
             paid_until: Time::ZERO,
             backlogged: None,
             drain: Drain::Idle,
+            was_shared: false,
+            fell: None,
+            is_queued: false,
             ballast: None,
             backoff: Backoff::default(),
             aborted: ChunkSet::default(),
@@ -98,6 +113,8 @@ impl Upstream {
     pub fn follow(&mut self, feed: Option<Feed>, needs: &Needs, lines: &mut Lines) {
         self.is_retired = feed.is_none();
         match feed {
+            // A link that has fallen is soon out of the plan and soon back, and its test must not begin again each time.
+            None if self.is_under_test(lines.now) => {}
             None => self.disconnect(lines),
             Some(feed) if mem::replace(&mut self.feed, feed) == feed && self.conn.is_some() => {}
             Some(_) => self.subscribe(needs, lines),
@@ -143,26 +160,81 @@ impl Upstream {
             self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
         self.window.set_conditions(round_trip, traffic.peaks.link as f64, self.feed.is_meshed);
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
-        let is_busy = !self.window.is_empty() || self.drain.is_on();
-        let is_backlogged = !self.ready.is_empty() && is_busy && self.paid_until <= lines.now;
+        let is_busy = !self.window.is_empty() || self.drain.is_on() || self.has_fallen();
+        // The last chunks count too, once they are late.
+        let is_late = self.window.oldest().is_some_and(|(_, asked)| asked + IDLE_BEAT < lines.now)
+            && (is_trickling || self.is_queued);
+        let is_backlogged = (!self.ready.is_empty() || is_late) && is_busy && self.paid_until <= lines.now;
         self.backlogged = is_backlogged.then(|| self.backlogged.unwrap_or(lines.now));
         if let Some(conn) = self.conn {
-            // If its link works and others are using it up, our trickle says nothing of either link.
-            let (sliver, Allowance { capacity, spare, .. }) = (drain::sliver(traffic) as u64, self.allowance);
-            let is_held_up = is_trickling
-                && !lines.is_lagging()
-                && self.is_backlogged(lines)
-                && (capacity < sliver || spare > sliver * 2);
-            self.drain.tick(is_held_up, self.left.is_none(), traffic, conn, lines);
+            self.test_link(is_trickling, conn, traffic, lines);
         }
-        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::sliver(traffic) / 2.0);
+        self.ballast = matches!(self.drain, Drain::Filling(..)).then(|| drain::sliver(traffic) * 0.7);
         match self.conn {
+            Some(_) if self.is_retired && !self.is_under_test(lines.now) => self.disconnect(lines),
             None if !self.is_retired => self.subscribe(needs, lines),
             Some(conn) if lines.overdue(conn) >= IDLE_BEAT => {
                 _ = self.fault.get_or_insert((lines.now, Trouble::Silent))
             }
             _ => {}
         }
+    }
+
+    fn test_link(&mut self, is_trickling: bool, conn: ConnId, traffic: &Traffic, lines: &mut Lines) {
+        let (ours, Allowance { capacity, spare, peak, .. }) = (drain::sliver(traffic), self.allowance);
+        // We may have no peak rate of our own yet. But if only this line is late, the queue is at the other end.
+        let (theirs, rate) = (peak as f64 * FALLEN, traffic.inflow.or(self.is_queued.then_some(0.0)));
+        self.is_queued = self.feed.distance == 0
+            && rate.is_some_and(|rate| rate < theirs / 2.0)
+            && (self.is_queued
+                || (lines.standing_queue(conn) > QUEUE && lines.has_prompt_peer_besides(self.feed.from)));
+        let sliver = if self.is_queued { ours.max(theirs) } else { ours };
+        // If its link works and others are using it up, our trickle says nothing of either link.
+        let is_free = (capacity as f64) < sliver || spare as f64 > sliver * 2.0;
+        let is_held_up =
+            (is_trickling || self.is_queued) && is_free && !lines.is_lagging() && self.is_backlogged(lines);
+        self.was_shared = self.allowance.is_shared || (self.was_shared && self.drain != Drain::Idle);
+        self.drain.tick((is_held_up, sliver), !self.window.is_empty(), traffic, conn, lines);
+        self.fell = self.has_fallen().then_some(lines.now).or(self.fell);
+    }
+
+    /// Whether its test would wait too long for our fetches. Across domains, the other's planner needs their queue as evidence.
+    pub fn should_make_way(&self) -> bool {
+        self.feed.distance == 0 && self.drain.cannot_wait_for(self.window.bytes())
+    }
+
+    /// Whether a link between us has fallen so far that we need no planner's word for it. Only our two lie on the path.
+    pub fn has_collapsed(&self) -> bool {
+        let is_deep = |rate| !self.was_shared && rate < self.allowance.peak as f64 * FALLEN / 2.0;
+        self.feed.distance == 0 && matches!(self.drain, Drain::Fallen(Some(rate)) if is_deep(rate))
+    }
+
+    fn is_under_test(&self, now: Time) -> bool {
+        self.drain.is_on() || self.window.oldest().is_some_and(|(_, asked)| asked + BEAT * 2 < now)
+    }
+
+    /// Whether nothing is left to wait for or to remember.
+    pub fn is_done_with(&self, now: Time) -> bool {
+        self.is_retired && self.window.is_empty() && self.conn.is_none() && !self.has_lately_fallen(now)
+    }
+
+    pub fn has_lately_fallen(&self, now: Time) -> bool {
+        self.fell.is_some_and(|at| now < at + PENALTY)
+    }
+
+    pub fn is_shunned(&self, now: Time) -> bool {
+        now < self.shunned_until
+    }
+
+    /// It is asked again, and not tested for as long as it would have been shunned.
+    pub fn pardon(&mut self) {
+        if !self.shunned_until.is_zero() {
+            self.drain = Drain::Far(mem::take(&mut self.shunned_until));
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drain.is_on()
     }
 
     pub fn fetch(&mut self, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) {
@@ -208,7 +280,7 @@ impl Upstream {
 
     /// Whether the link between us is known to have fallen.
     pub fn has_fallen(&self) -> bool {
-        self.drain == Drain::Fallen
+        matches!(self.drain, Drain::Fallen(_))
     }
 
     /// What we want from here, and it has yet to offer.
@@ -221,7 +293,10 @@ impl Upstream {
     }
 
     pub fn is_usable(&self, lines: &Lines) -> bool {
-        !self.backoff.is_resting(lines.now) && self.conn.is_some_and(|conn| lines.overdue(conn) < IDLE_BEAT)
+        !self.is_retired
+            && !self.backoff.is_resting(lines.now)
+            && !self.is_shunned(lines.now)
+            && self.conn.is_some_and(|conn| lines.overdue(conn) < IDLE_BEAT)
     }
 
     /// Whether its allowance covers another fetch, and we are not letting its queue drain.

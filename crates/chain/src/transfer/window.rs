@@ -6,7 +6,7 @@ use chainload_model::ChunkId;
 
 use crate::{
     Time,
-    health::{FALLEN, Rate, Speed},
+    health::{Rate, Speed, TRICKLE},
     ms,
     plan::MESH_WIDTH,
     timing::FARTHEST,
@@ -61,7 +61,7 @@ impl Window {
 
     pub fn set_conditions(&mut self, queueing: Time, peak: f64, is_one_of_many: bool) {
         self.least_bytes =
-            if queueing < FARTHEST { peak * FALLEN * 1.5 * queueing.as_secs_f64() } else { 0.0 };
+            if queueing < FARTHEST { peak * TRICKLE * 1.5 * queueing.as_secs_f64() } else { 0.0 };
         (self.queueing, self.is_one_of_many) = (queueing, is_one_of_many);
     }
 

@@ -1,6 +1,12 @@
 //! Reading a stream of chunks, coded or bare, as raw bytes. It holds one piece at a time.
 
-use std::io;
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use chainload_codec::{Malformed, max_coded_len};
 use futures::FutureExt;
@@ -12,6 +18,8 @@ use crate::peers::alarm::Alarm;
 /// One connection's. A read that stalls can be tried again; any other error ends the stream.
 pub struct Decoder {
     pub alarm: Alarm,
+    /// Is told of bytes as they come off the wire.
+    pub arrived: Option<Arc<AtomicU64>>,
     next: Next,
     /// Raw bytes of the chunk that have yet to be handed out.
     left: usize,
@@ -34,7 +42,7 @@ enum Next {
 impl Decoder {
     pub fn new(alarm: Alarm) -> Self {
         let (coded, spilled) = Default::default();
-        Self { alarm, next: Next::Bare, left: 0, coded, filled: 0, spilled, wire_bytes: 0 }
+        Self { alarm, arrived: None, next: Next::Bare, left: 0, coded, filled: 0, spilled, wire_bytes: 0 }
     }
 
     /// Begins the next chunk.
@@ -131,6 +139,7 @@ impl Decoder {
 
     fn count(&mut self, bytes: usize) -> io::Result<usize> {
         self.wire_bytes += bytes as u64;
+        self.arrived.iter().for_each(|arrived| _ = arrived.fetch_add(bytes as u64, Relaxed));
         if bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(bytes) }
     }
 }

@@ -1,6 +1,13 @@
 //! One fetch of one chunk. However it ends, its slot is released and then its session is told.
 
-use std::{fmt::Display, io};
+use std::{
+    fmt::Display,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use chainload_cache::{CommitError, Slot};
 use chainload_chain::{Event, Outcome, Source};
@@ -21,12 +28,14 @@ pub struct Job {
     source: Source,
     slot: Option<Slot>,
     pub outcome: Outcome,
+    /// Counts bytes as they come off the wire.
+    pub arrived: Arc<AtomicU64>,
     inbox: Inbox,
 }
 
 impl Job {
     pub fn new(source: Source, id: ChunkId, chunk: Chunk, slot: Slot, inbox: Inbox) -> Self {
-        Self { id, chunk, source, slot: Some(slot), outcome: Outcome::Failed, inbox }
+        Self { id, chunk, source, slot: Some(slot), outcome: Outcome::Failed, arrived: Arc::default(), inbox }
     }
 
     /// Reads the chunk straight into its place in the cache, and verifies it there.
@@ -37,6 +46,7 @@ impl Job {
         decoder: &mut Decoder,
     ) -> io::Result<()> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
+        decoder.arrived = Some(self.arrived.clone());
         while let spare @ [_, ..] = slot.spare().inspect_err(|error| self.fail_cache(error))? {
             match decoder.read(from, spare).await {
                 Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Malformed>()) => {
@@ -60,6 +70,7 @@ impl Job {
         let (mut failure, mut is_untouched) = (None, true);
         let take = |piece: &[u8]| {
             is_untouched = false;
+            self.arrived.fetch_add(piece.len() as u64, Relaxed);
             failure = failure.take().or_else(|| slot.write(piece).err());
         };
         if let Err(error) = store.read_pieces(path, self.chunk.offset, self.chunk.len, take).await {

@@ -435,7 +435,8 @@ impl Session {
         let is_far = !matches!(source, Source::Peer(peer) if self.directory.members.contains(&peer));
         self.shared.link.begin_fetch(chunk.len, is_far);
         self.metered.insert(id, (chunk.len, is_far));
-        let job = Job::new(source, id, chunk, slot, self.inbox.clone());
+        let mut job = Job::new(source, id, chunk, slot, self.inbox.clone());
+        job.arrived = self.shared.link.arrived.clone();
         if let Source::Peer(peer) = source {
             self.pipes
                 .entry(peer)

@@ -1,6 +1,14 @@
 //! The agent's one [`Meter`], which every session and stream reports to, and what it has read from storage.
 
-use std::{collections::VecDeque, net::SocketAddr, time::Instant};
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use chainload_chain::{Meter, Node, Traffic};
 use chainload_model::{ChunkSet, Digest};
@@ -14,13 +22,20 @@ const MAX_REMEMBERED: usize = 4096;
 pub struct Link {
     meter: Mutex<Meter>,
     epoch: Instant,
+    /// Bytes that fetches have brought in, whether or not their chunks are whole yet.
+    pub arrived: Arc<AtomicU64>,
     /// Oldest first.
     spent: Mutex<VecDeque<(Digest, ChunkSet)>>,
 }
 
 impl Link {
     pub fn new(send_cap: Option<u64>) -> Self {
-        Self { meter: Meter::new(send_cap).into(), epoch: Instant::now(), spent: Mutex::default() }
+        Self {
+            meter: Meter::new(send_cap).into(),
+            epoch: Instant::now(),
+            arrived: Arc::default(),
+            spent: Mutex::default(),
+        }
     }
 
     pub fn begin_fetch(&self, bytes: u32, is_far: bool) {
@@ -61,6 +76,7 @@ impl Link {
         let raw = counters.received_bytes() + counters.get(Count::SentBytes);
         let wire = counters.get(Count::WireReceivedBytes) + counters.get(Count::WireSentBytes);
         meter.note_totals(raw, wire);
+        meter.note_arrived(self.arrived.load(Relaxed), self.epoch.elapsed());
         node.consult(&mut meter, version, self.epoch.elapsed())
     }
 }

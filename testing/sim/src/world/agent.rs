@@ -37,6 +37,8 @@ pub struct Host {
     pub cache: Option<Cache>,
     pub sent_bytes: u64,
     pub landed_bytes: u64,
+    /// The same, with the parts of chunks that are on their way or were given up.
+    pub arrived_bytes: u64,
     pub meter: Meter,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
@@ -243,7 +245,9 @@ impl World<'_> {
     }
 
     fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
+        self.count_arrivals(host);
         let agent = &mut self.hosts[host];
+        agent.meter.note_arrived(agent.arrived_bytes, self.agenda.now);
         let node = &agent.copies[model].transfer.as_ref().expect("the node is awake").node;
         node.consult(&mut agent.meter, self.manifests[model].digest(), self.agenda.now)
     }

@@ -48,6 +48,8 @@ struct Flight {
     /// From a peer or a lender.
     hop: Option<Passage>,
     bytes: usize,
+    /// Those that its host has been told of.
+    arrived: usize,
     earliest: Time,
     /// To the peer or lender.
     round_trip: Time,
@@ -61,6 +63,7 @@ impl Flight {
             read: None,
             hop: None,
             bytes: 0,
+            arrived: 0,
             earliest: at,
             round_trip: Time::ZERO,
         }
@@ -113,6 +116,7 @@ impl<'a> World<'a> {
             return self.break_stream(number);
         }
         self.launch(number);
+        self.hosts[to].arrived_bytes += arrived.as_ref().map_or(0, |it| it.bytes - it.arrived) as u64;
         if let Some(Outcome::BadSource(failure)) = arrived.as_ref().map(|flight| &flight.outcome) {
             self.hosts[to].copies[model].failures_seen.push((failure.clone(), now));
         }
@@ -141,6 +145,27 @@ impl<'a> World<'a> {
             Some((Cargo::Manifest, _)) => self.tell(to, model, Event::ManifestFailed(source, None)),
             None => {}
         }
+    }
+
+    /// Counts what has come of the first chunk on each of the host's streams.
+    pub(super) fn count_arrivals(&mut self, host: HostId) {
+        let transfers = self.hosts[host].copies.iter().filter_map(|copy| copy.transfer.as_ref());
+        let mut bytes = 0;
+        for number in transfers.flat_map(|transfer| transfer.streams.values()) {
+            let stream = &self.streams[number];
+            let Some(flight) = stream.flying.front().filter(|_| self.is_path_open(stream)) else { continue };
+            let unsent =
+                |it: &Option<Passage>| it.as_ref().map_or(0, |it| self.network.unsent(it, self.agenda.now));
+            // A lender sends nothing until it has read it all.
+            let is_reading = stream.from.is_some() && unsent(&flight.read) > 0;
+            let through =
+                if is_reading { 0 } else { flight.bytes - unsent(&flight.read).max(unsent(&flight.hop)) };
+            if let Some(flight) = self.streams.get_mut(number).and_then(|stream| stream.flying.front_mut()) {
+                bytes += through.saturating_sub(flight.arrived);
+                flight.arrived = flight.arrived.max(through);
+            }
+        }
+        self.hosts[host].arrived_bytes += bytes as u64;
     }
 
     fn add_stream(&mut self, to: HostId, model: ModelId, source: Source) -> u64 {
@@ -325,7 +350,7 @@ impl<'a> World<'a> {
             self.site_bytes[site] += bytes as u64;
         }
         let round_trip = self.network.latency(reader, to) * 2;
-        Flight { cargo, outcome, read, hop, bytes, earliest: now, round_trip }
+        Flight { cargo, outcome, read, hop, bytes, arrived: 0, earliest: now, round_trip }
     }
 
     /// What a lender reads for another site is not counted against its own.

@@ -2,6 +2,7 @@
 //! something. What the tests assert is what they expect beyond that.
 
 mod arrivals;
+mod collapses;
 mod found;
 mod leases;
 mod line_rate;

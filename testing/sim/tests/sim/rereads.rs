@@ -15,10 +15,11 @@ fn a_holder_that_registers_in_an_idle_rack_is_asked_before_a_chunk_is_read_again
 }
 
 #[test]
-#[ignore = "the promise says a twentieth, and the code a fourteenth"]
-fn a_link_at_a_sixteenth_is_no_failure() {
-    let mut scenario = racks(&[2]).at(0.0, LOAD_ALL).at(1.0, for_good(Who::Host(1), Fault::Slow(0.06)));
-    scenario.fleet.storage_per_node = scenario.fleet.link;
-    scenario.fleet.storage = scenario.fleet.link * 3.0;
-    play(scenario);
+fn a_link_at_six_or_seven_percent_is_no_failure() {
+    for (share, sizes) in [(0.06, &[2][..]), (0.07, &[2]), (0.06, &[4]), (0.06, &[2, 2])] {
+        let mut scenario = racks(sizes).at(0.0, LOAD_ALL).at(1.0, for_good(Who::Host(1), Fault::Slow(share)));
+        scenario.fleet.storage_per_node = scenario.fleet.link;
+        scenario.fleet.storage = scenario.fleet.link * 3.0;
+        play(scenario);
+    }
 }

@@ -34,7 +34,8 @@ impl Lending {
         domain.state.is_lending && !self.told.contains(&domain.addr)
     }
 
-    /// Takes out lenders whose domain does not know yet. One whose grant another may share borrows only if it `must`.
+    /// Takes out lenders of other domains, unless storage has failed so that we `must` borrow, and their domain knows.
+    /// So while nothing fails, a domain reads only what its own planner has granted.
     pub fn withhold(
         &mut self,
         permits: &mut BTreeMap<Addr, Permit>,
@@ -42,17 +43,14 @@ impl Lending {
         roster: &Roster,
         lines: &mut Lines,
     ) {
-        let mut elsewhere = roster.trapped();
-        elsewhere.add_all(&roster.held);
         for (&addr, permit) in permits.iter_mut().filter(|(_, permit)| !permit.lenders.is_empty()) {
-            let may_borrow = must || roster.grants.granted_to(addr).is_disjoint(&elsewhere);
             permit.lenders.retain(|lender| {
                 let home = roster.present().find(|home| home.state.lenders.contains(lender));
                 let Some(home) = home.filter(|home| home.addr != addr) else { return true };
-                if may_borrow && !home.state.is_lending && self.told.insert(home.addr) {
+                if must && !home.state.is_lending && self.told.insert(home.addr) {
                     roster.command(home.addr, Command::Lend(true), lines);
                 }
-                may_borrow && home.state.is_lending
+                must && home.state.is_lending
             });
         }
     }

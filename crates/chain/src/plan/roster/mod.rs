@@ -1,5 +1,6 @@
 //! The upper end of the conversation with followers: what each holds, and how far it is counted on.
 
+mod collapse;
 pub mod entry;
 mod manifest_scheduler;
 mod roll_call;

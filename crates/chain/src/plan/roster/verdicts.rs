@@ -26,14 +26,16 @@ impl Roster {
             &mut self.peak,
         );
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
-        let mut changed = Vec::new();
+        let (collapsed, mut changed) = (self.collapsed(lines), Vec::new());
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
             // A link that nobody waits for shows what is asked of it, and not what it can do.
             if entry.is_loading() || detector.is_awaited(entry.addr) {
                 entry.tested_speed = entry.stats.speed;
             }
-            let stats = LinkStats { speed: entry.stats.speed.max(entry.tested_speed), ..entry.stats };
+            let has_fallen = entry.stats.has_fallen || collapsed.contains(&entry.addr);
+            let stats =
+                LinkStats { speed: entry.stats.speed.max(entry.tested_speed), has_fallen, ..entry.stats };
             let finding = detector.grade(entry.addr, &stats, entry.is_loading(), entry.grade.health());
             entry.grade.update(finding, lines);
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
@@ -71,6 +73,15 @@ impl Roster {
             );
         }
         changed.into_iter().for_each(|addr| self.pass_sentence(addr, lines));
+    }
+
+    /// One whose link has fallen is granted chunks only while nobody else can read them. They are not waited for after that.
+    pub fn cancel_fallen(&mut self, is_head: impl Fn(Addr) -> bool) {
+        for entry in
+            self.entries.values().filter(|entry| entry.health == Health::Failed && !is_head(entry.addr))
+        {
+            self.lost.add_all(&self.grants.cancel(entry.addr));
+        }
     }
 
     /// Stops counting on what a follower cannot deliver, or counts on it again.

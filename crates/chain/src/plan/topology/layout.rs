@@ -48,6 +48,8 @@ impl Layout {
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
         // Lanes change hands, and each new importer would have to find a bad exit out for itself.
         let accused: Vec<_> = roster.present().flat_map(|entry| &entry.state.accused).copied().collect();
+        let has_fallen = |entry: &&Entry| entry.health == Health::Failed;
+        let fallen: Vec<_> = roster.entries.values().filter(has_fallen).map(|entry| entry.addr).collect();
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
@@ -62,7 +64,10 @@ impl Layout {
                 feed.is_meshed =
                     if feed.distance == 0 { ring.is_meshed } else { route.is_meshed && feed.distance == 1 };
             }
-            plans.insert(addr, Plan { feeds, permit: permits.remove(&addr).unwrap_or_default() });
+            plans.insert(
+                addr,
+                Plan { feeds, fallen: fallen.clone(), permit: permits.remove(&addr).unwrap_or_default() },
+            );
         }
         Self { plans, imports, exits }
     }

@@ -1,0 +1,58 @@
+//! Finding a link that has all but stopped, before a single chunk has crossed it.
+//!
+//! A fetch that takes seconds proves nothing by itself, since storage or a disk may be that slow. But a standing queue
+//! shows that a link is full. If it is full while carrying next to nothing, and the fetch has had several round trips to
+//! get going, then the link has no more room than that.
+
+use serde::{Deserialize, Serialize};
+
+use super::FALLEN;
+use crate::{
+    Addr, Time,
+    timing::{DEAD, IDLE_BEAT, PROOF, QUEUE},
+};
+
+/// A loader's oldest fetch, once that has taken seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Crawl {
+    /// Whose link it must cross: a peer's, a lender's, or the loader's own if it is a read of storage.
+    pub through: Addr,
+    pub seconds: u8,
+    /// The most bytes a second that can have crossed that link for the loader.
+    pub rate: Option<u64>,
+    /// The same for the loader's own link.
+    pub inflow: Option<u64>,
+}
+
+impl Crawl {
+    /// For a link that is carrying `rate`, has carried `peak` bytes a second, and has this standing queue.
+    pub fn shows_fall(self, rate: Option<u64>, peak: u64, queue: Time) -> bool {
+        // Half, since the link may be shared by fetches that we do not hear of.
+        rate.is_some_and(|rate| (rate as f64) < peak as f64 * FALLEN / 2.0)
+            && queue > QUEUE
+            && IDLE_BEAT * self.seconds.into() >= (IDLE_BEAT + queue * 3).min(PROOF)
+    }
+}
+
+/// What nodes in different domains tell each other of such fetches.
+#[derive(Default)]
+pub struct Complaints {
+    heard: Option<(Crawl, Time)>,
+    told: Option<(Addr, u8)>,
+}
+
+impl Complaints {
+    pub fn hear(&mut self, crawl: Crawl, now: Time) {
+        self.heard = Some((crawl, now));
+    }
+
+    pub fn heard(&self, now: Time) -> Option<Crawl> {
+        self.heard.filter(|&(_, at)| now < at + DEAD).map(|(crawl, _)| crawl)
+    }
+
+    /// Returns our own, once for each second.
+    pub fn poll(&mut self, own: Option<Crawl>) -> Option<Crawl> {
+        let news = own.map(|crawl| (crawl.through, crawl.seconds));
+        own.filter(|_| news != self.told).inspect(|_| self.told = news)
+    }
+}

@@ -1,0 +1,46 @@
+//! What a link brings in, counted by the byte. Speeds go by whole chunks, and so say little while one takes seconds.
+
+use std::collections::VecDeque;
+
+use crate::{Node, Time, timing::IDLE_BEAT};
+
+/// Promise 5 judges a link by a second, and pieces of a chunk come in bursts.
+const SPAN: Time = IDLE_BEAT.saturating_add(Node::TICK.saturating_mul(5));
+
+#[derive(Default)]
+pub struct Inflow {
+    /// The total at each tick of the last span, for as long as something has always been on its way.
+    totals: VecDeque<(Time, u64)>,
+}
+
+impl Inflow {
+    pub fn note(&mut self, total: u64, now: Time) {
+        if self.totals.back().is_none_or(|&(at, _)| at + Node::TICK / 2 <= now) {
+            self.totals.push_back((now, total));
+        }
+        while self.totals.get(1).is_some_and(|&(at, _)| at + SPAN <= now) {
+            self.totals.pop_front();
+        }
+    }
+
+    /// Nothing is on its way, so the link shows nothing of itself.
+    pub fn clear(&mut self) {
+        self.totals.clear();
+    }
+
+    /// Whether both halves of the span brought about as much. If not, our fetches were waiting for something else
+    /// than the link for some of it, as for their turn at a busy source.
+    pub fn is_steady(&self) -> bool {
+        let at = |place: usize| self.totals.get(place).map_or(0, |&(_, total)| total);
+        let last = self.totals.len().saturating_sub(1);
+        let [early, late] =
+            [(0, last / 2), (last / 2, last)].map(|(from, to)| at(to).saturating_sub(at(from)));
+        early.min(late) * 3 > early.max(late)
+    }
+
+    /// Bytes a second, once the link has had work for a whole span.
+    pub fn get(&self) -> Option<f64> {
+        let (&(from, before), &(to, after)) = self.totals.front().zip(self.totals.back())?;
+        (from + SPAN <= to).then(|| after.saturating_sub(before) as f64 / (to - from).as_secs_f64())
+    }
+}

@@ -1,0 +1,32 @@
+//! Whose link has collapsed, by the fetches that [crawl](Crawl) through it.
+
+use super::{Roster, entry::Entry};
+use crate::{Addr, Time, health::Crawl, talk::Lines, timing::QUEUE};
+
+impl Roster {
+    pub(super) fn collapsed(&self, lines: &Lines) -> Vec<Addr> {
+        let crawls = self.entries.values().filter_map(|entry| Some((entry.addr, entry.stats.crawl?)));
+        let links = crawls.flat_map(|(by, it)| [(by, it.inflow, it), (it.through, it.rate, it)]);
+        let is_proof = |&(addr, rate, crawl): &(Addr, _, Crawl)| {
+            let entry = self
+                .entries
+                .get(&addr)
+                .filter(|entry| entry.stats.is_trickling && !entry.stats.may_be_sending);
+            entry.is_some_and(|it| crawl.shows_fall(rate, it.stats.peaks.link, self.queue_at(it, lines)))
+        };
+        links.filter(is_proof).map(|(addr, ..)| addr).collect()
+    }
+
+    /// How long messages wait on a follower's link, if they do not wait at the other end of its line.
+    fn queue_at(&self, entry: &Entry, lines: &Lines) -> Time {
+        if entry.addr != lines.me {
+            let is_idle = self.entries.get(&lines.me).is_some_and(|own| own.stats.is_trickling);
+            let is_theirs = is_idle || lines.has_prompt_peer_besides(entry.addr);
+            return if is_theirs { lines.standing_queue(entry.conn) } else { Time::ZERO };
+        }
+        let others = || self.entries.values().filter(|other| other.addr != lines.me && !other.is_closed);
+        let is_ours = lines.are_peers_late(QUEUE)
+            || (others().all(|other| other.stats.is_trickling) && !lines.has_prompt_peer_besides(lines.me));
+        others().map(|other| lines.standing_queue(other.conn)).min().filter(|_| is_ours).unwrap_or_default()
+    }
+}

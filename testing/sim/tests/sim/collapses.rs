@@ -1,0 +1,92 @@
+//! A link that all but stops holds up a healthy node for at most 10 s, whatever its role.
+
+use chainload_abilities::known_bug;
+use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who};
+
+use crate::{for_good, load, play};
+
+/// A load takes under a second, and two minutes on the collapsed link.
+fn fleet(racks: &[usize], chunk_kib: u32, small_first: bool) -> Scenario {
+    let mut fleet = Fleet { small_first, ..Fleet::larkspur(racks.into(), 625.0) };
+    fleet.storage_per_node = fleet.link;
+    let model = |chunk_bytes| Model { bytes: 16 << 20, files: 1, chunk_bytes };
+    let mut scenario = Scenario::new(fleet, model(chunk_kib << 10));
+    scenario.models.push(model(128 << 10));
+    scenario
+}
+
+/// Chunks of so many KiB, and whether small messages pass the link's queue. If they do not, they wait for 4 s.
+type Case = (u32, bool);
+const ALL: [Case; 6] = [(128, true), (128, false), (1024, true), (1024, false), (4096, true), (4096, false)];
+
+/// Host 0 collapses at 10 s, and `role` says what happens around that. Those who are `warm` have loaded before.
+#[track_caller]
+fn assert_prompt(cases: &[Case], warm: Who, role: impl Fn(Scenario) -> Scenario) {
+    for (racks, &(chunk_kib, small_first)) in
+        [[2, 2], [4, 2]].iter().flat_map(|it| cases.iter().map(move |case| (it, case)))
+    {
+        let scenario = fleet(racks, chunk_kib, small_first).at(0.0, Step::Load(warm.clone(), 1));
+        let mut scenario = role(scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0))));
+        // One chunk takes 34 s on the collapsed link, and several may share it.
+        scenario.starved *= 5;
+        let slowest = play(scenario).iter().map(|report| report.slowest(false)).fold(0.0, f64::max);
+        assert!(
+            slowest <= 10.0,
+            "held up for {slowest:.1} s in {racks:?}, {chunk_kib} KiB, small first {small_first}"
+        );
+    }
+}
+
+fn other_rack(scenario: &Scenario) -> usize {
+    scenario.fleet.racks[0]
+}
+
+fn holder(scenario: Scenario) -> Scenario {
+    scenario.at(5.0, load(0)).at(10.5, load(1))
+}
+
+fn earlier_loader(scenario: Scenario) -> Scenario {
+    scenario.at(9.7, load(0)).at(10.5, load(1))
+}
+
+fn fellow_loader(scenario: Scenario) -> Scenario {
+    scenario.at(9.8, load(0)).at(9.8, load(1))
+}
+
+#[test]
+fn a_collapsed_holder_is_not_waited_for_by_its_mate() {
+    assert_prompt(&ALL, Who::All, holder);
+}
+
+#[test]
+fn a_collapsed_holder_is_not_waited_for_on_an_agents_first_load() {
+    assert_prompt(&[(128, false), (1024, false)], Who::Host(0), holder);
+}
+
+#[test]
+fn a_collapsed_holder_is_not_waited_for_in_another_rack() {
+    assert_prompt(&ALL, Who::All, |it| it.clone().at(5.0, load(0)).at(10.5, load(other_rack(&it))));
+}
+
+#[test]
+fn a_collapsed_loader_is_not_waited_for_by_its_mate() {
+    assert_prompt(&[(1024, true), (4096, false)], Who::All, fellow_loader);
+    assert_prompt(&ALL[..4], Who::All, earlier_loader);
+}
+
+#[test]
+fn a_collapsed_loader_is_not_waited_for_in_another_rack() {
+    assert_prompt(&ALL[..4], Who::All, |it| it.clone().at(9.7, load(0)).at(10.5, load(other_rack(&it))));
+}
+
+#[test]
+fn a_collapsed_holder_that_shows_no_queue_is_not_waited_for_on_an_agents_first_load() {
+    known_bug("P5", "held up for", || assert_prompt(&[(1024, true)], Who::Host(0), holder));
+}
+
+#[test]
+fn a_collapsed_loader_or_lender_is_never_waited_for() {
+    known_bug("P6", "held up for", || assert_prompt(&[(4096, true)], Who::All, earlier_loader));
+    known_bug("P6", "held up for", || assert_prompt(&[(1024, false)], Who::All, fellow_loader));
+    known_bug("P6", "held up for", || assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1))));
+}
