@@ -135,6 +135,7 @@ impl Agent {
             registry: registry.clone(),
             relay: relay.clone(),
             reporter: reporter.clone(),
+            ration: Default::default(),
         };
         let commander = Commander {
             me: me.clone(),

@@ -27,7 +27,7 @@ pub use chainload_chain::UpstreamStatus;
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Refresher, View};
 use chainload_store::Store;
-use chainload_wire::{Dialer, Listener, frame};
+use chainload_wire::{Dialer, Listener};
 use futures::future::BoxFuture;
 pub use origin::lending::Reply as LenderReply;
 use parking_lot::Mutex;
@@ -45,7 +45,7 @@ use crate::{
         lending,
         precheck::{self, Precheck},
     },
-    peers::{allowance::Allowances, protocol::MAX_MESSAGE_BYTES, server},
+    peers::{allowance::Allowances, server},
     session::{Handle, departure::Departure, hearing::Debts, input::Input},
     stats::{counters::Counters, traffic::Link, trouble::Troubles},
 };
@@ -220,6 +220,7 @@ impl Relay {
         question: Vec<u8>,
     ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
         let mut connection = self.0.call(peer, &Hello::Ask(question)).await?;
-        Ok(async move { frame::read(&mut connection, MAX_MESSAGE_BYTES).await })
+        let heard = self.0.allowances.messages(&connection)?;
+        Ok(async move { heard.read(&mut connection).await.map(|(answer, _room)| answer) })
     }
 }

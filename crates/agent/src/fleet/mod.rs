@@ -2,6 +2,7 @@
 
 mod command;
 mod members;
+mod packing;
 mod question;
 mod status;
 

@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     io,
     net::SocketAddr,
+    sync::Arc,
     time::Duration,
 };
 
@@ -12,18 +13,15 @@ use chainload_client::status::{FleetStatus, Member, NodeStatus, Targets};
 use chainload_registry::Registry;
 use chainload_relay::Relay;
 use futures::{
-    FutureExt, StreamExt, TryFutureExt,
+    StreamExt, TryFutureExt,
     future::{join_all, select_ok},
     stream,
-};
-use miniz_oxide::{
-    deflate::{CompressionLevel, compress_to_vec},
-    inflate::decompress_to_vec_with_limit,
 };
 use tokio::time::{sleep, timeout};
 
 use super::{
     members::Fleet,
+    packing::{Ration, pack, unpack},
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
 use crate::report::Reporter;
@@ -38,8 +36,6 @@ const HEAD_START: Duration = Duration::from_millis(500);
 const MAX_DELEGATES: usize = 3;
 /// Larger domains are asked in parts, which bounds an answer and the connections behind it.
 const MAX_NODES_PER_DELEGATE: usize = 64;
-/// Unpacked. A node with one load takes about a kilobyte.
-const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub struct Surveyor {
@@ -47,6 +43,7 @@ pub struct Surveyor {
     pub registry: Registry,
     pub relay: Relay,
     pub reporter: Reporter,
+    pub ration: Arc<Ration>,
 }
 
 impl Surveyor {
@@ -74,13 +71,13 @@ impl Surveyor {
     }
 
     pub(super) async fn answer_peer(&self, others: Vec<SocketAddr>, with_versions: bool) -> Vec<u8> {
-        pack(&self.speak_for(others, with_versions).await)
+        pack(&self.speak_for(others, with_versions, |answer| self.ration.unpack(answer)).await)
     }
 
     async fn ask_group(&self, group: &[SocketAddr], with_versions: bool) -> Vec<NodeStatus> {
         let others = |delegate| group.iter().copied().filter(|&it| it != delegate).collect();
         if group.contains(&self.me.addr) {
-            return self.speak_for(others(self.me.addr), with_versions).await;
+            return self.speak_for(others(self.me.addr), with_versions, unpack).await;
         }
         let mut delegates = &group[..group.len().min(MAX_DELEGATES)];
         while !delegates.is_empty() {
@@ -92,7 +89,9 @@ impl Surveyor {
             });
             let first = select_ok(calls).map_ok(|(first, _others)| first);
             let Ok(Ok((turn, answer))) = timeout(DOMAIN_TIMEOUT, first).await else { break };
-            if let Ok(Some(nodes)) = timeout(DOMAIN_TIMEOUT, answer).await {
+            if let Ok(Ok(answer)) = timeout(DOMAIN_TIMEOUT, answer).await
+                && let Some(nodes) = unpack(&answer)
+            {
                 return nodes;
             }
             delegates = &delegates[turn + 1..];
@@ -100,8 +99,15 @@ impl Surveyor {
         Vec::new()
     }
 
-    async fn speak_for(&self, others: Vec<SocketAddr>, with_versions: bool) -> Vec<NodeStatus> {
-        let ask = async |addr| self.ask(addr, Vec::new(), with_versions).await.ok()?.await;
+    async fn speak_for(
+        &self,
+        others: Vec<SocketAddr>,
+        with_versions: bool,
+        unpack: impl Fn(&[u8]) -> Option<Vec<NodeStatus>>,
+    ) -> Vec<NodeStatus> {
+        let unpack = &unpack;
+        let ask =
+            |addr| async move { unpack(&self.ask(addr, Vec::new(), with_versions).await.ok()?.await.ok()?) };
         let others = others.into_iter().take(MAX_NODES_PER_DELEGATE);
         let answers = join_all(others.map(|addr| timeout(NODE_TIMEOUT, ask(addr)))).await;
         let own = if with_versions { self.reporter.status_with_versions() } else { self.reporter.status() };
@@ -114,19 +120,8 @@ impl Surveyor {
         addr: SocketAddr,
         others: Vec<SocketAddr>,
         with_versions: bool,
-    ) -> io::Result<impl Future<Output = Option<Vec<NodeStatus>>> + use<>> {
+    ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
         let question = Question::Status { others, with_versions }.encode();
-        Ok(self.relay.ask(addr, question).await?.map(|answer| unpack(&answer.ok()?)))
+        self.relay.ask(addr, question).await
     }
-}
-
-/// Every answer crosses the asker's one link, which a load may be filling, and a domain's nodes are much alike.
-/// It is JSON so that a status can grow without a new protocol version.
-fn pack(nodes: &[NodeStatus]) -> Vec<u8> {
-    let plain = serde_json::to_vec(nodes).expect("a status is plain data");
-    compress_to_vec(&plain, CompressionLevel::DefaultLevel as u8)
-}
-
-fn unpack(answer: &[u8]) -> Option<Vec<NodeStatus>> {
-    serde_json::from_slice(&decompress_to_vec_with_limit(answer, MAX_ANSWER_BYTES).ok()?).ok()
 }

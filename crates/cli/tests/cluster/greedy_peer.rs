@@ -56,12 +56,8 @@ impl Peak {
 impl Peer {
     /// It calls the first node, from this address on loopback.
     fn at(host: u8, cluster: &Cluster) -> Result<Self> {
-        let command = cluster.agent_command(0);
-        let secret =
-            command.get_args().skip_while(|&arg| arg != "--secret-file").nth(1).context("a secret")?;
-        let security = Security::new(Some(Secret::read(Path::new(secret))?), None)?;
         Ok(Self {
-            dialer: Dialer::new(security, Some([127, 0, 0, host].into())),
+            dialer: Dialer::new(security(cluster)?, Some([127, 0, 0, host].into())),
             victim: cluster.nodes[0].addr,
         })
     }
@@ -73,6 +69,12 @@ impl Peer {
         }
         Ok(connection)
     }
+}
+
+fn security(cluster: &Cluster) -> Result<Security> {
+    let command = cluster.agent_command(0);
+    let secret = command.get_args().skip_while(|&arg| arg != "--secret-file").nth(1).context("a secret")?;
+    Ok(Security::new(Some(Secret::read(Path::new(secret))?), None)?)
 }
 
 fn made_up() -> Digest {

@@ -108,3 +108,31 @@ fn routes_for_many_versions_take_little_memory() -> Result<()> {
     ensure!(peak.megabytes < 200, "{peak:?}");
     Ok(())
 }
+
+/// It asks for the status of 64 nodes that are all itself.
+#[test]
+fn answers_that_unpack_to_a_thousand_times_their_size_take_little_memory() -> Result<()> {
+    let (cluster, runtime) = (pair()?, Builder::new_multi_thread().worker_threads(1).enable_all().build()?);
+    let fleet: serde_json::Value = serde_json::from_slice(&cluster.cli(0, &["status", "--json"])?.stdout)?;
+    let mut status = fleet["nodes"][0].clone();
+    status["refusals"] = serde_json::json!([["127.0.0.1:1", "x".repeat(15 << 20)]]);
+    let plain = serde_json::to_vec(&[status])?;
+    let bomb: &[u8] = framed(&miniz_oxide::deflate::compress_to_vec(&plain, 1)).leak();
+    let bind = async {
+        chainload_wire::Listener::bind(([127, 0, 0, 66], 0).into(), security(&cluster)?).context("a port")
+    };
+    let mut listener = runtime.block_on(bind)?;
+    let question = postcard::to_stdvec(&(0u8, vec![listener.local_addr(); 64], false))?;
+    runtime.spawn(async move {
+        loop {
+            let mut line = listener.accept().await;
+            tokio::spawn(async move { line.write_all(bomb).await.and(until_hung_up_on(line).await) });
+        }
+    });
+    let peer = Peer::at(66, &cluster)?;
+    runtime.block_on(async { until_hung_up_on(peer.call(Some(Hello::Ask(question))).await?).await })?;
+    let (mut peak, pid) = (Peak::default(), cluster.nodes[0].pid().context("the agent runs")?);
+    peak.note(Path::new(&format!("/proc/{}", pid.as_raw_nonzero())))?;
+    ensure!(peak.megabytes < 300, "{peak:?}");
+    Ok(())
+}
