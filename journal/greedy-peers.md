@@ -46,7 +46,7 @@ Nor did we rest a session for as long as it worked, since a single step over 900
 
 ## What is left
 
-None of these has been tried.
+All three worked when they were tried, and have been fixed: [S7](bugs/S7-subscribe-flood.md), [S8](bugs/S8-ragged-census.md) and [S9](bugs/S9-passed-on-claims.md).
 
 - Chunks that exist cost nothing, and a short `Subscribe` makes an agent visit all that it holds. Only charging a session's time to the peer would bound a flood of those.
 - A ragged set is long however it is encoded, and a planner copies a census for each follower.

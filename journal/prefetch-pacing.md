@@ -52,7 +52,7 @@ servers' p99 is what it was before.
   In a run of 21 s at two thirds, that left the p99 at 47 ms. If its upstream is holding back already, it measures too
   little, and ends up at a quarter of its link.
 - A rate that was measured behind a slow peer stays low until the node's next `run`. We thought of lifting the limit now
-  and then to look again, but even half a second in each minute is nearly all of a p99.
+  and then to look again, but even half a second in each minute is nearly all of a p99. It now [expires](bugs/P4-pacing-starves-prefetch.md) all the same.
 - Urgency goes round a ring and sustains itself. So if a `run` joins a prefetch and is then cancelled, that prefetch
   ends at full speed.
 - With 4 MiB chunks on these slow links, an overlap lasts a third of a second or more. The p99 fell only from 98 to 44 ms,
