@@ -43,7 +43,7 @@ fn replace_agent_on_a_frozen_disk(signal: Signal) -> Result<()> {
     let log = File::options().append(true).open(host.path("log"))?;
     second = Background(host.disk_agent(&flags).stderr(log).spawn()?);
     let mut has_ended = || second.0.try_wait().is_ok_and(|status| status.is_some());
-    wait_until("it serves or ends", || host.log().matches(" serving ").count() == 2 || has_ended())?;
+    wait_until("it serves or ends", || host.log().matches("INFO serving ").count() == 2 || has_ended())?;
     assert!(!has_ended() && UnixStream::connect(host.path("home/socket")).is_ok(), "{}", host.log());
     host.load(&model).map(drop)
 }
