@@ -237,7 +237,7 @@ impl Registry {
         }
         self.0.reporter.failed();
         if let Service::Etcd(etcd) = &self.0.service {
-            etcd.leave(&self.0.me).await;
+            etcd.leave().await;
         }
     }
 }

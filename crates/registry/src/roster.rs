@@ -1,7 +1,7 @@
 //! Who is in the fleet, as far as the registry can tell.
 //!
 //! Membership lapses within seconds, so that nobody plans around a dead agent. But a live agent's lapses too,
-//! whenever it or etcd is in trouble. So an agent also stays on a roster, until it leaves or is found gone.
+//! whenever it or etcd is in trouble. So an agent also stays on a roster, until it is found gone.
 
 use crate::{Peer, Rollouts};
 
@@ -12,7 +12,7 @@ pub struct Roster {
     pub registered: Vec<Peer>,
     /// Registered within the last ten minutes, and never left: dead, paused or cut off.
     pub lapsed: Vec<Peer>,
-    /// Lapsed for longer, or succeeded by an agent with the same name or address. Gone, unless they answer.
+    /// Stopped, lapsed for longer, or succeeded by an agent with the same name or address. Gone, unless they answer.
     pub former: Vec<Peer>,
     pub rollouts: Rollouts,
     /// Why agents cannot register.

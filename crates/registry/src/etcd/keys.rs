@@ -7,7 +7,7 @@
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
 //! /chainload/rollouts/ID            JSON                   under a lease of its lifetime
 //! /chainload/turn                                          written by each start or cancellation of a rollout
-//! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent leaves, or is found gone
+//! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
 //! /chainload/recent/DOMAIN/NODE     ADDRESS                under the agent's long lease
 //! ```
 //!

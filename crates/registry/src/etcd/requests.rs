@@ -26,7 +26,7 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
 /// Each lost race is another's start or cancellation that went through.
 const MOST_RACES: u32 = 200;
-/// Well under etcd's limit on the steps of a transaction. The rest are struck next time.
+/// Well under etcd's limit on the steps of a transaction.
 const MAX_STRUCK_AT_ONCE: usize = 100;
 
 impl Etcd {
@@ -65,18 +65,17 @@ impl Etcd {
             let delete = Delete { key: keys::put_on(keys::ROSTER, peer, 0).key };
             Step::from(Txn::only_if(is_not_recent, vec![delete.into()]))
         };
-        self.send(TXN, Txn::always(gone.iter().take(MAX_STRUCK_AT_ONCE).map(strike).collect())).await
+        for batch in gone.chunks(MAX_STRUCK_AT_ONCE) {
+            self.send::<_, ()>(TXN, Txn::always(batch.iter().map(strike).collect())).await?;
+        }
+        Ok(())
     }
 
-    /// If this fails, we look as if we had crashed.
-    pub async fn leave(&self, me: &Peer) {
+    /// We stay on the roster, in case our successor cannot register. If this fails, we look as if we had crashed.
+    pub async fn leave(&self) {
         let Some(leases) = self.leases.lock().take() else { return };
         let revoke = |id| self.send::<_, ()>(REVOKE, LeaseId { id });
-        let leave = async {
-            _ = tokio::join!(revoke(leases.long), revoke(leases.short));
-            self.strike(std::slice::from_ref(me)).await
-        };
-        _ = timeout(LEAVE_TIMEOUT, leave).await;
+        _ = timeout(LEAVE_TIMEOUT, futures::future::join(revoke(leases.long), revoke(leases.short))).await;
     }
 
     pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {

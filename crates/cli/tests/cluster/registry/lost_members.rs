@@ -62,8 +62,20 @@ fn a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does
     pause.heal()?;
     wait_until("it is back", || cluster.nodes[1].log().matches("registered in etcd").count() > 1)?;
     cluster.nodes[1].signal(Signal::TERM)?;
-    await_keys(&cluster, "roster", 1)?;
+    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    await_keys(&cluster, "roster", 1)
+}
+
+#[test]
+fn an_agent_that_is_restarted_and_cannot_register_is_still_commanded() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let model = held_by(&cluster, &[1])?;
+    cluster.nodes[1].signal(Signal::TERM)?;
+    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
+    let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    assert!(cached(&cluster, 1, &model).is_null());
     Ok(())
 }
 
