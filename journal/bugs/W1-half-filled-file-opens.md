@@ -10,6 +10,7 @@ So did a running reader whose file was being fetched again.
 or its size is wrong. Meanwhile a link that leads nowhere has its name, so that a listing is complete and opening fails. A file that root
 has given away stays until a load fetches it again, or the scrub would take a sound model from its reader. Half-filled files that an older
 agent left are moved out at start.
+One that root has cut short is fetched into a new file, since regrowing it would show zeros to whoever has it open.
 
 **Test.** `crates/cache/src/tests/unfinished.rs::*`,
 `crates/cli/tests/cluster/local/ownership.rs::a_reader_keeps_the_files_that_it_has_given_away_through_a_scrub_and_a_restart`, which fail
@@ -17,3 +18,4 @@ without the fix.
 
 **Cost.** The layout of a memory tier has changed: an older agent fetches half-filled files again. A running reader cannot open a file in
 which rot was found until the next load has mended it. Each file takes a rename and two more watches.
+That is about 0.1 ms: a cold load of 5,000 tiny files took 0.9 to 1.3 s, against 0.55 to 0.65, on a busy machine.
