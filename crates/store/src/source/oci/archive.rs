@@ -25,9 +25,10 @@ pub async fn list(
     selection: &Selection,
 ) -> Result<(Vec<BlobFile>, Vec<Glimpse>), StoreError> {
     let (sources, path, selection) = (sources.clone(), path.to_owned(), selection.clone());
+    let runtime = Handle::current();
     blocking(move || {
         let (ahead, glimpses) = Default::default();
-        let mut blob = RemoteFile { sources, path: &path, size, position: 0, ahead, glimpses };
+        let mut blob = RemoteFile { runtime, sources, path: &path, size, position: 0, ahead, glimpses };
         let members = members(&mut blob, &selection).map_err(|error| match error.downcast() {
             Ok(error) => error,
             Err(cause) => StoreError::Invalid(format!("cannot index the archive {path}: {cause}")),
@@ -76,6 +77,7 @@ fn check_is_plain(entry: &mut tar::Entry<impl Read>) -> Result<(), &'static str>
 
 /// For a blocking thread only.
 struct RemoteFile<'a> {
+    runtime: Handle,
     sources: Sources,
     path: &'a str,
     size: u64,
@@ -90,7 +92,7 @@ impl Read for RemoteFile<'_> {
         if self.ahead.position() >= self.ahead.get_ref().len() as u64 {
             let len = self.size.saturating_sub(self.position).min(READ_AHEAD_BYTES) as u32;
             let read = retrying(|| self.sources.read_to_vec(self.path, self.position, len));
-            self.ahead = io::Cursor::new(Handle::current().block_on(read).map_err(io::Error::other)?);
+            self.ahead = io::Cursor::new(self.runtime.block_on(read).map_err(io::Error::other)?);
             self.glimpses.push(Glimpse::of(self.position, self.ahead.get_ref()));
         }
         self.ahead.read(buffer).inspect(|&count| self.position += count as u64)
