@@ -8,12 +8,12 @@ whole.
 
 **Fix.** A publish adds a place to the record. The newest is read first, but any in the store before a hub or a registry. An agent
 that finds a chunk missing or changed, for itself or as a lender, tries the others. Publishers of a directory take turns under a
-lock on `.chainload`, and those of a bucket write with a condition.
+lock on `.chainload`, and those of a bucket write with a condition. Since NFS and some buckets honour neither, each place also has
+a note of its own, written first. A publisher ends only once no note has appeared since before its last write of the record, and an
+agent that can list the store tries the notes too. L7a is what that leaves.
 
-**Test.** `python/tests/sources/test_places.py::test_a_second_publish_does_not_forget_the_first_folder` and
-`test_publishers_of_one_version_at_once_keep_each_others_folders`, which fail without the fix. The condition has not been raced
-against a real bucket.
+**Test.** `python/tests/sources/test_places.py::test_a_second_publish_does_not_forget_the_first_folder`, and the races in
+`test_racing_publishers.py`, which fail without the fix. NFS has not been run.
 
-**Cost.** The record gains `fallbacks`, which older agents ignore. It keeps 32 places, and warns when it drops one. A bad chunk is
-read once from each place. Publishing in a bucket now reads the record too. Two publishes of one version in the same few
-milliseconds can still lose a place on different NFS clients, or in a bucket without conditional writes.
+**Cost.** The record gains `fallbacks`, and `versions/` gains notes; older builds ignore both. A version keeps 32 places, and `publish`
+warns when it drops one. A bad chunk is read once from each place, and then costs a listing. `publish` lists `versions/` twice.

@@ -63,6 +63,8 @@ pub enum ManifestError {
     Malformed(&'static str),
     #[error("the manifest's path {0:?} is not a plain, distinct path inside the model's directory")]
     Path(String),
+    #[error("its folders are more than 64 deep, or too many; publish the files in fewer folders")]
+    Folders,
 }
 
 impl Manifest {
@@ -249,7 +251,7 @@ fn check_folders(files: &[FileEntry]) -> Result<(), ManifestError> {
         for (depth, (end, _)) in (1..).zip(path.match_indices('/')) {
             levels += if previous.starts_with(&path[..=end]) { 0 } else { depth };
             if depth > MAX_DEPTH || levels > MAX_FOLDER_LEVELS {
-                return Err(ManifestError::Malformed("its folders are more than 64 deep, or too many"));
+                return Err(ManifestError::Folders);
             }
         }
         previous = path;

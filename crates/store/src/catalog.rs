@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use chainload_model::{Digest, Manifest, ModelRef, ShortRef, check_name};
+use chainload_model::{Digest, Manifest, ManifestError, ModelRef, ShortRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use serde::Serialize;
@@ -37,17 +37,17 @@ impl Store {
     pub async fn manifest(&self, model: &ModelRef) -> Result<Manifest, StoreError> {
         let path = manifest_path(model.digest);
         let bytes = self.read_whole(&path, Manifest::MAX_ENCODED_BYTES).await.map_err(unknown(model))?;
-        Manifest::decode(&bytes, model.digest).map_err(|cause| StoreError::damaged(path, cause))
+        Manifest::decode(&bytes, model.digest).map_err(|cause| match cause {
+            // An earlier build may have published it, and the same files would be refused again.
+            ManifestError::Folders => StoreError::Invalid(format!("the version cannot be loaded: {cause}")),
+            _ => StoreError::damaged(path, cause),
+        })
     }
 
     /// The published versions that `short` could mean. One attempt, and it takes a store that can be listed.
     pub async fn candidates(&self, short: &ShortRef) -> Result<Vec<ModelRef>, StoreError> {
         let parent = short.name().rfind('/').map_or("", |at| &short.name()[..=at]);
-        let folder = parse_path(&format!("{OWN_FOLDER}/versions/{parent}"))?;
-        let names = match &*self.backend {
-            Backend::Directory(directory) => directory.names_in(&folder).await?,
-            Backend::Remote(remote) => remote.names_in(&folder).await?,
-        };
+        let names = self.names_in(&format!("{OWN_FOLDER}/versions/{parent}")).await?;
         let models = names.into_iter().filter_map(|name| format!("{parent}{name}").parse().ok());
         Ok(models.filter(|model| short.matches(model)).collect())
     }
@@ -121,6 +121,13 @@ impl Store {
         match &*self.backend {
             Backend::Directory(directory) => directory.sync(&[path]).await,
             Backend::Remote(_) => Ok(()),
+        }
+    }
+
+    pub(crate) async fn names_in(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        match &*self.backend {
+            Backend::Directory(directory) => directory.names_in(&parse_path(folder)?).await,
+            Backend::Remote(remote) => remote.names_in(&parse_path(folder)?).await,
         }
     }
 

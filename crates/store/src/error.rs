@@ -71,7 +71,8 @@ impl StoreError {
         let path = path.to_string();
         let causes = || causes(&error);
         // The outer layers repeat the path and the URL; the innermost says what happened.
-        let cause: String = causes().last().unwrap_or(&error).to_string().chars().take(300).collect();
+        let said = causes().last().unwrap_or(&error).to_string();
+        let cause: String = said.chars().take(300).collect();
         let io_kind = causes().find_map(|cause| Some(cause.downcast_ref::<io::Error>()?.kind()));
         let read_only = matches!(io_kind, Some(io::ErrorKind::ReadOnlyFilesystem));
         match (&error, status(&error)) {
@@ -80,9 +81,7 @@ impl StoreError {
                 Self::Denied { path, cause }
             }
             (_, Some(416)) => Self::Shrunk(path),
-            // These few say that the same request may work later. S3 has two such under 400.
-            (_, Some(408 | 409 | 412 | 421 | 423 | 425 | 429 | 499)) => Self::Unavailable { path, cause },
-            (_, Some(400..500)) if !cause.contains("RequestTimeout") && !cause.contains("ExpiredToken") => {
+            (_, Some(status)) if is_final(status, &said) => {
                 Self::Invalid(format!("the store refuses the request for {path}: {cause}"))
             }
             _ if cause.starts_with("Received redirect without LOCATION") => {
@@ -99,6 +98,25 @@ impl StoreError {
             }
             _ => Self::Unavailable { path, cause },
         }
+    }
+}
+
+/// Whether an answer says that the same request will never do.
+pub fn is_final(status: u16, body: &str) -> bool {
+    // S3, and the services that it logs in and decrypts with, report passing troubles under 400.
+    const PASSING: [&str; 7] = [
+        "Throttl",
+        "LimitExceeded",
+        "RequestTimeout",
+        "ExpiredToken",
+        "TokenRefresh",
+        "CommunicationError",
+        "IncompleteBody",
+    ];
+    match status {
+        408 | 409 | 412 | 421 | 423 | 425 | 429 | 499 => false,
+        400..500 => !PASSING.iter().any(|word| body.contains(word)),
+        _ => false,
     }
 }
 

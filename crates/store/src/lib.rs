@@ -3,9 +3,10 @@
 //! A model's files stay where they lie. All that Chainload adds to a store is:
 //!
 //! ```text
-//! .chainload/manifests/DIGEST        the manifest
-//! .chainload/versions/NAME@DIGEST    which folders hold the files
-//! .chainload/tags/NAME@TAG           the digest that a tag points to
+//! .chainload/manifests/DIGEST           the manifest
+//! .chainload/versions/NAME@DIGEST       the record: which folders hold the files
+//! .chainload/versions/NAME@DIGEST.HASH  a note of one such folder
+//! .chainload/tags/NAME@TAG              the digest that a tag points to
 //! ```
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.

@@ -1,17 +1,18 @@
 //! A version's record: the places where its files lie. Publishing adds a place, and forgets none.
+//!
+//! Beside the record, each place has a note of its own, which no publisher overwrites with another. The record is all
+//! that an agent needs, and the only thing that it can find over HTTP. The notes mend a record that has lost a place.
 
-use std::{collections::BTreeMap, time::SystemTime};
+use std::collections::{BTreeMap, BTreeSet};
 
-use chainload_model::{Digest, Manifest, ModelRef};
-use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
+use chainload_model::{Digest, ModelRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Store, StoreError,
-    backend::{Backend, OWN_FOLDER, parse_path},
-    catalog::{manifest_path, unknown},
+    backend::{OWN_FOLDER, parse_path},
+    catalog::unknown,
     is_source,
-    retry::retrying,
 };
 
 /// About 200 bytes for each link, and for each file of an OCI artifact.
@@ -19,6 +20,9 @@ const MAX_RECORD_BYTES: usize = 4 << 20;
 const MAX_FOLDER_BYTES: usize = 4096;
 /// A chunk that is bad everywhere is read from each.
 const MAX_FALLBACKS: usize = 31;
+/// Of those that the record lacks.
+const MAX_NOTES: usize = 32;
+const NOTE_DIGITS: usize = 16;
 
 /// Writing this is what publishes a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,16 +65,33 @@ impl Store {
         file: &str,
         (offset, len, hash): (u64, u32, Digest),
     ) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
-        let places = match self.record(model).await {
+        let record = match self.record(model).await {
             Err(error) if error.is_permanent() => return Ok(None),
-            record => record?.places(),
+            record => record?,
         };
         let (failed, mut outcome) = (failed.path_of(file), Ok(None));
-        for place in places.filter(|place| place.path_of(file) != failed) {
-            match self.read(&place.path_of(file), offset, len).await {
-                Ok(bytes) if Digest::of(&bytes) == hash => return Ok(Some((place, bytes))),
+        let mut try_at = async |place: Location| {
+            let path = Some(place.path_of(file)).filter(|path| *path != failed)?;
+            match self.read(&path, offset, len).await {
+                Ok(bytes) if Digest::of(&bytes) == hash => return Some((place, bytes)),
                 Err(error) if !error.is_permanent() => outcome = Err(error),
                 _ => {}
+            }
+            None
+        };
+        for place in record.places() {
+            if let found @ Some(_) = try_at(place.clone()).await {
+                return Ok(found);
+            }
+        }
+        let notes = match self.notes(model).await {
+            Err(error) if error.is_permanent() => BTreeSet::new(),
+            notes => notes?,
+        };
+        for note in record.lacks(model, &notes) {
+            let Some(place) = self.read_note(note).await? else { continue };
+            if let found @ Some(_) = try_at(place).await {
+                return Ok(found);
             }
         }
         outcome
@@ -82,60 +103,22 @@ impl Store {
         VersionRecord::decode(&bytes).map_err(|cause| StoreError::damaged(path, cause))
     }
 
-    /// The manifest goes first, so an interruption leaves at most a manifest that no record names.
-    pub(crate) async fn enter(
-        &self,
-        name: &str,
-        manifest: &Manifest,
-        location: Location,
-    ) -> Result<ModelRef, StoreError> {
-        let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
-        // The links serve as a fallback, in case it is their targets that move.
-        let by_links = Location { targets: BTreeMap::new(), ..location.clone() };
-        let record = VersionRecord {
-            fallbacks: Vec::from_iter((by_links != location).then_some(by_links)),
-            location,
-            files: manifest.files().len(),
-            bytes: manifest.total_bytes(),
-            published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-        };
-        record.encode()?;
-        self.write(&manifest_path(model.digest), manifest.encode()).await?;
-        retrying(|| self.add_to_record(&model, record.clone())).await?;
-        self.sync(&record_path(&model)).await?;
-        Ok(model)
+    /// The paths of the version's notes.
+    pub(crate) async fn notes(&self, model: &ModelRef) -> Result<BTreeSet<String>, StoreError> {
+        let record = record_path(model);
+        let (folder, name) = record.rsplit_once('/').expect("it is in our folder");
+        let names = self.names_in(folder).await?.into_iter();
+        let is_note = |it: &String| it.strip_prefix(name).is_some_and(|end| end.len() == 1 + NOTE_DIGITS);
+        Ok(names.filter(is_note).map(|name| format!("{folder}/{name}")).collect())
     }
 
-    /// Publishers of a directory take turns. In a bucket, the write fails if another came between, and is tried again.
-    async fn add_to_record(&self, model: &ModelRef, new: VersionRecord) -> Result<(), StoreError> {
-        use object_store::Error::{AlreadyExists, NotFound, Precondition};
-        let (objects, path) = (self.objects()?, parse_path(&record_path(model))?);
-        let failed = |error| StoreError::from_objects(&path, error);
-        let (_turn, mode) = match &*self.backend {
-            Backend::Directory(directory) => (directory.lock().await, PutMode::Overwrite),
-            Backend::Remote(_) => match objects.head(&path).await {
-                Ok(it) => (None, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
-                Err(NotFound { .. }) => (None, PutMode::Create),
-                Err(error) => return Err(failed(error)),
-            },
+    /// `None` if the note is gone or damaged.
+    pub(crate) async fn read_note(&self, path: &str) -> Result<Option<Location>, StoreError> {
+        let bytes = match self.read_whole(path, MAX_RECORD_BYTES).await {
+            Err(error) if error.is_permanent() => return Ok(None),
+            bytes => bytes?,
         };
-        let record = match self.record(model).await {
-            Ok(old) => new.with_places_of(old),
-            Err(StoreError::UnknownVersion(_)) => new,
-            Err(StoreError::Damaged { cause, .. }) => {
-                tracing::warn!("replacing {path}, which is damaged: {cause}");
-                new
-            }
-            Err(error) => return Err(error),
-        };
-        let payload = object_store::PutPayload::from(record.encode()?);
-        match objects.put_opts(&path, payload.clone(), mode.into()).await {
-            Err(error @ (AlreadyExists { .. } | Precondition { .. })) => Err(failed(error)),
-            Err(error) if StoreError::is_unsupported(&error) => {
-                objects.put(&path, payload).await.map(drop).map_err(failed)
-            }
-            outcome => outcome.map(drop).map_err(failed),
-        }
+        Ok(serde_json::from_slice(&bytes).ok().filter(|place: &Location| place.check().is_ok()))
     }
 }
 
@@ -149,34 +132,42 @@ impl VersionRecord {
         Ok(record)
     }
 
-    fn encode(&self) -> Result<Vec<u8>, StoreError> {
+    pub(crate) fn encode(&self) -> Result<Vec<u8>, StoreError> {
         let bytes = serde_json::to_vec(self).expect("a record is plain data");
         let advice = "there are too many links, or files in an artifact; publish a part with --include";
         if bytes.len() > MAX_RECORD_BYTES { Err(StoreError::Invalid(advice.into())) } else { Ok(bytes) }
     }
 
-    fn places(self) -> impl Iterator<Item = Location> {
-        [self.location].into_iter().chain(self.fallbacks)
+    pub(crate) fn places(&self) -> impl Iterator<Item = &Location> {
+        [&self.location].into_iter().chain(&self.fallbacks)
     }
 
-    /// The newest place comes first, but any in the store before any at a source.
-    fn with_places_of(mut self, old: Self) -> Self {
-        let mut places = Vec::from_iter(self.clone().places());
-        for place in old.places() {
+    pub(crate) fn is_full(&self) -> bool {
+        self.fallbacks.len() == MAX_FALLBACKS
+    }
+
+    /// Those of `notes` whose places it does not name.
+    pub(crate) fn lacks<'a>(&self, model: &ModelRef, notes: &'a BTreeSet<String>) -> Vec<&'a String> {
+        let named: BTreeSet<_> = self.places().map(|place| place.note(model).0).collect();
+        notes.iter().filter(|&note| !named.contains(note)).take(MAX_NOTES).collect()
+    }
+
+    /// Its own places stay in front, but any in the store come before any at a source. Returns those that found no room.
+    pub(crate) fn add(&mut self, others: impl IntoIterator<Item = Location>) -> Vec<Location> {
+        let mut places = Vec::from_iter(self.places().cloned());
+        for place in others {
             if !places.contains(&place) {
                 places.push(place);
             }
         }
         places.sort_by_key(|place| is_source(&place.folder));
         (self.location, self.fallbacks) = (places.remove(0), places);
-        // The first places are the likeliest to last, so one from the middle makes room.
+        let mut forgotten = Vec::new();
+        // The newest and the oldest are the likeliest to last, so one from the middle makes room.
         while self.fallbacks.len() > MAX_FALLBACKS || (self.encode().is_err() && !self.fallbacks.is_empty()) {
-            let forgotten = self.fallbacks.remove((self.fallbacks.len() - 1) / 2).folder;
-            tracing::warn!(
-                "the version lies in too many places, so loads will no longer look in {forgotten}"
-            );
+            forgotten.push(self.fallbacks.remove((self.fallbacks.len() - 1) / 2));
         }
-        self
+        forgotten
     }
 }
 
@@ -188,6 +179,12 @@ impl Location {
             None if self.folder.is_empty() => file.to_owned(),
             None => format!("{}/{file}", self.folder),
         }
+    }
+
+    /// The path and the bytes of its note. The one follows from the other.
+    pub(crate) fn note(&self, model: &ModelRef) -> (String, Vec<u8>) {
+        let bytes = serde_json::to_vec(self).expect("a place is plain data");
+        (format!("{}.{}", record_path(model), &Digest::of(&bytes).to_string()[..NOTE_DIGITS]), bytes)
     }
 
     fn check(&self) -> Result<(), String> {

@@ -175,6 +175,14 @@ def test_a_revision_that_has_moved_fails_the_load_and_says_so(hub, cluster):
         load(cluster.add_agent(registry_dir=cluster.dir / "apart"), ref)
 
 
+def test_a_file_that_the_hub_will_never_give_fails_the_load(hub, cluster):
+    hub.push("org/llama", checkpoint())
+    ref = cluster.index("hf://org/llama")
+    hub.withheld = 451
+    with pytest.raises(chainload.BadSource, match="451"):
+        chainload.open(ref, socket=cluster.add_agent().socket, timeout=30)
+
+
 def test_bytes_that_the_hub_does_not_vouch_for_are_not_published(hub, cluster):
     files = checkpoint()
     hub.push("org/llama", files)

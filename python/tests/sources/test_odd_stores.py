@@ -5,42 +5,14 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
+from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, assert_fails, checkpoint, hanging, load
 from conftest import known_bug
-from server import Server, ranged, served
+from server import Server, served
 
 import chainload
-
-
-class Bucket(Server):
-    def __init__(self, objects, before=lambda exchange: None):
-        super().__init__(self.answer)
-        self.objects, self.before = objects, before
-        self.store = f"s3://bucket?endpoint={self.url}&skip_signature=true"
-
-    def answer(self, exchange):
-        self.before(exchange)
-        url, headers = (
-            urlsplit(exchange.path),
-            {"ETag": '"1"', "Last-Modified": "Thu, 01 Jan 1970 00:00:00 GMT"},
-        )
-        key, prefix = unquote(url.path).removeprefix("/bucket/"), parse_qs(url.query).get("prefix")
-        if exchange.method == "PUT":
-            self.objects[key] = exchange.body
-            return 200, headers, b""
-        if prefix:
-            date = "<LastModified>2025-01-01T00:00:00Z</LastModified>"
-            entry = "<Contents><Key>{}</Key><Size>{}</Size>" + date + "</Contents>"
-            found = [
-                entry.format(key, len(it))
-                for key, it in sorted(self.objects.items())
-                if key.startswith(prefix[0])
-            ]
-            return 200, {}, f"<ListBucketResult>{''.join(found)}</ListBucketResult>".encode()
-        return ranged(exchange, self.objects[key], headers) if key in self.objects else (404, {}, b"")
 
 
 def test_a_folders_marker_is_no_file_and_an_empty_file_is_no_marker(cluster):
@@ -105,6 +77,30 @@ def test_an_answer_that_will_never_do_fails_the_load(cluster, status, phrase):
     ref = cluster.publish("m", {"w": b"weights"})
     with Server(answer) as server, pytest.raises(chainload.BadSource, match=phrase):
         chainload.open(ref, socket=cluster.add_agent(store=server.url).socket, timeout=30)
+
+
+@pytest.mark.parametrize(
+    ("who", "code"),
+    [("login", "Throttling"), ("login", "IDPCommunicationError"), ("bucket", "KMS.ThrottlingException")],
+)
+def test_a_passing_trouble_that_aws_reports_with_400_fails_no_load(cluster, monkeypatch, who, code):
+    keys = {"AccessKeyId": "a", "SecretAccessKey": "b", "Token": "c", "Expiration": "2200-01-01T00:00:00Z"}
+    (token := cluster.dir / "token").write_text("secret")
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_WEB_IDENTITY_TOKEN_FILE"]:
+        monkeypatch.delenv(name, raising=False)
+    with Bucket({"m/w": b"weights"}) as bucket:
+        ref, refusals = cluster.index("m", store=bucket.store), iter(range(4))
+
+        def answer(exchange):
+            is_login = exchange.path == "/login"
+            if is_login == (who == "login") and next(refusals, None) is not None:
+                return 400, {}, f"<Error><Code>{code}</Code></Error>".encode()
+            return (200, {}, keys) if is_login else bucket.answer(exchange)
+
+        with Server(answer) as aws:
+            monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(token))
+            monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", f"{aws.url}/login")
+            assert load(cluster.add_agent(store=f"s3://bucket?endpoint={aws.url}"), ref) == {"w": b"weights"}
 
 
 def test_a_read_whose_first_byte_is_late_is_not_made_twice(cluster):

@@ -67,6 +67,17 @@ def test_a_version_follows_a_link_whose_target_has_been_moved(cluster):
     assert load(cluster.add_agent(), ref) == {"w": b"weights"}
 
 
+@pytest.mark.parametrize("path", ["llama", "llama/", "llama/w", "{}/llama"])
+def test_a_version_follows_the_link_that_it_was_published_through_to_a_new_volume(cluster, path):
+    cluster.publish("old", {"w": b"weights"})
+    (link := cluster.store / "llama").symlink_to("old")
+    ref = cluster.index(path.format(cluster.store))
+    (cluster.store / "old").rename(cluster.store / "new")
+    link.unlink()
+    link.symlink_to("new")
+    assert load(cluster.add_agent(), ref) == {"w": b"weights"}
+
+
 @pytest.mark.parametrize("is_lent", [False, True], ids=["read", "lent"])
 @pytest.mark.parametrize("fate", ["deleted", "overwritten", "each damaged"])
 def test_a_second_publish_does_not_forget_the_first_folder(cluster, fate, is_lent):

@@ -60,6 +60,20 @@ impl Directory {
         }
     }
 
+    /// The path by which `given` leads to `folder`, with its links left in. `given` is that folder, or a file in it.
+    pub fn as_given(&self, given: &str, folder: &str) -> Option<String> {
+        let (root, real_root) = (path::absolute(self.root()).ok()?, self.real_root().ok()?);
+        let from_here = path::absolute(given).ok()?;
+        let spellings =
+            [Ok(given.as_ref()), from_here.strip_prefix(&root), from_here.strip_prefix(&real_root)];
+        let spellings = spellings.into_iter().flatten().flat_map(|it| it.ancestors().take(2));
+        let is_plain = |it: &&path::Path| it.components().all(|part| matches!(part, Component::Normal(_)));
+        let leads_there =
+            |it: &&path::Path| root.join(it).canonicalize().is_ok_and(|it| it == real_root.join(folder));
+        let found = PathBuf::from_iter(spellings.filter(is_plain).find(leads_there)?.components());
+        parse_path(found.to_str()?).ok().map(String::from)
+    }
+
     /// Every file under `start`, or `start` itself if it is a file. Follows symlinks, and does not look
     /// at what `selection` rules out.
     pub async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<ListedFile>, StoreError> {

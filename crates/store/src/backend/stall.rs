@@ -40,6 +40,8 @@ pub struct StallTimeout {
     limit_ms: AtomicU64,
     /// No read is dropped sooner. Zero unless the store has lately proved to need it.
     proven_ms: AtomicU64,
+    /// How many reads have succeeded.
+    finished: AtomicU64,
     /// How long to follow a dropped read. It is locked meanwhile, so only one is.
     following: Arc<Mutex<Duration>>,
 }
@@ -56,6 +58,7 @@ impl StallTimeout {
         Self {
             limit_ms: AtomicU64::new(LEAST_MS),
             proven_ms: AtomicU64::new(0),
+            finished: AtomicU64::new(0),
             following: Mutex::new(LEAST_FOLLOWING).into(),
         }
     }
@@ -65,15 +68,17 @@ impl StallTimeout {
     }
 
     /// Takes over a read that was dropped after `waited`, only to learn whether the store answers it, and when.
+    /// If another read overtakes it, it was held up by an outage or by its own connection, and proves nothing.
     pub fn follow(
         self: &Arc<Self>,
         waited: Duration,
         is_answered: impl Future<Output = bool> + Send + 'static,
     ) {
         let Ok(mut following) = self.following.clone().try_lock_owned() else { return };
-        let (this, dropped) = (self.clone(), Instant::now());
+        let (this, dropped, finished) = (self.clone(), Instant::now(), self.finished.load(Relaxed));
         tokio::spawn(async move {
             match timeout(*following, is_answered).await {
+                _ if this.finished.load(Relaxed) != finished => {}
                 Ok(true) => {
                     _ = this.proven_ms.fetch_max(2 * (waited + dropped.elapsed()).as_millis() as u64, Relaxed)
                 }
@@ -126,6 +131,7 @@ impl StallTimer<'_> {
 
     /// A read that succeeded eases the limit back, to no less than twice what it needed.
     pub fn finish(self) {
+        self.stall_timeout.finished.fetch_add(1, Relaxed);
         let eased = self.stall_timeout.limit_ms.load(Relaxed) * 3 / 4;
         let needed = 2 * self.longest.as_millis() as u64;
         self.stall_timeout.limit_ms.store(eased.max(needed).clamp(LEAST_MS, MOST_MS), Relaxed);
@@ -178,6 +184,15 @@ mod tests {
             }
             assert!(read(delay).await.unwrap_err() < MOST_ALONE);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_outlasts_an_outage_does_not_make_the_store_pass_for_a_slow_one() {
+        let stall_timeout = Arc::new(StallTimeout::new());
+        stall_timeout.follow(MOST_ALONE, sleep(LEAST_FOLLOWING / 2).map(|()| true));
+        stall_timeout.start().finish();
+        sleep(LEAST_FOLLOWING).await;
+        assert!(stall_timeout.start().wait(pending::<()>(), pending).await.unwrap_err() < MOST_ALONE);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! Indexes a checkpoint where it lies. Nothing is written until every byte has been hashed.
 
+mod enter;
 mod headers;
 mod upload;
 
@@ -105,7 +106,13 @@ impl Store {
 
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
-        self.enter(name, &self.add_headers(manifest, &location).await?, location).await
+        // The links serve as fallbacks, in case it is their targets that move.
+        let mut by_links = vec![folder.to_owned()];
+        if let Backend::Directory(directory) = &*self.backend {
+            by_links.extend(directory.as_given(path, folder));
+        }
+        let by_links = by_links.into_iter().map(|folder| Location { folder, ..Location::default() });
+        self.enter(name, &self.add_headers(manifest, &location).await?, location, by_links.collect()).await
     }
 
     async fn publish_from_source(
@@ -127,7 +134,7 @@ impl Store {
         let hashes = self.sources.hash(&listing, chunk_bytes, progress).await?;
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
-        self.enter(name, &self.add_headers(manifest, &location).await?, location).await
+        self.enter(name, &self.add_headers(manifest, &location).await?, location, Vec::new()).await
     }
 
     async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<ListedFile>, StoreError> {

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
 use url::{Origin, Url};
 
-use crate::{StoreError, backend::stall::StallTimeout, blocking};
+use crate::{StoreError, backend::stall::StallTimeout, blocking, error::is_final};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Once an answer has begun.
@@ -213,6 +213,7 @@ pub fn unless_refused(what: impl Display, answer: Response) -> Result<Response, 
         401 | 403 => Err(StoreError::Denied { path, cause }),
         404 | 410 => Err(StoreError::NotAtSource(format!("{path} is not there: {cause}"))),
         416 => Err(StoreError::Shrunk(path)),
+        status if is_final(status, "") => Err(StoreError::Invalid(format!("{path} is refused: {cause}"))),
         _ => Err(unavailable(path, cause)),
     }
 }

@@ -51,6 +51,21 @@ async fn tampering_is_refused_and_publishing_again_mends_it() {
     assert_holds(&store, &model, &files).await;
 }
 
+#[tokio::test]
+async fn an_earlier_version_that_is_too_deep_is_not_called_damaged() {
+    let (root, name) = (tempfile::tempdir().unwrap(), "a".repeat(141));
+    write(&root.path().join("m"), &[(&name, vec![])]);
+    let store = open(root.path());
+    let model = publish(&store, "m", "m").await;
+    let mut bytes = store.manifest(&model).await.unwrap().encode();
+    let at = bytes.windows(name.len()).position(|it| it == name.as_bytes()).unwrap();
+    bytes[at..][..140].copy_from_slice("a/".repeat(70).as_bytes());
+    let deep = ModelRef { digest: Digest::of(&bytes), ..model };
+    fs::write(root.path().join(format!(".chainload/manifests/{}", deep.digest)), bytes).unwrap();
+    let refusal = store.manifest(&deep).await.unwrap_err().to_string();
+    assert!(refusal.contains("64 deep") && !refusal.contains("damaged"), "{refusal}");
+}
+
 #[test]
 fn a_location_is_checked_at_once_and_shown_without_secrets() {
     for bad in ["", "ftp://host/models", "http://", "s3://bucket?no_such_setting=1"] {

@@ -1,0 +1,117 @@
+//! The last step of publishing: entering a version, or one more place of it, in the store.
+//!
+//! Publishers of a directory take turns, and those of a bucket write with a condition. NFS and some buckets honour
+//! neither, so one may overwrite the record that another has just written. Each therefore writes its notes first, and
+//! ends only once no note has appeared since before its last write. Whoever writes last has then seen every place.
+
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::SystemTime,
+};
+
+use chainload_model::{Manifest, ModelRef};
+use object_store::{ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+
+use crate::{
+    Location, Store, StoreError, VersionRecord,
+    backend::{Backend, parse_path},
+    catalog::manifest_path,
+    record::record_path,
+    retry::retrying,
+};
+
+impl Store {
+    /// The record goes last, so an interruption leaves only files that nothing names.
+    pub(super) async fn enter(
+        &self,
+        name: &str,
+        manifest: &Manifest,
+        location: Location,
+        fallbacks: Vec<Location>,
+    ) -> Result<ModelRef, StoreError> {
+        let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
+        let mut own = VersionRecord {
+            location,
+            fallbacks: Vec::new(),
+            files: manifest.files().len(),
+            bytes: manifest.total_bytes(),
+            published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        };
+        own.add(fallbacks);
+        own.encode()?;
+        self.write(&manifest_path(model.digest), manifest.encode()).await?;
+        for (path, bytes) in own.places().map(|place| place.note(&model)) {
+            self.write(&path, bytes).await?;
+        }
+        let (mut notes, has_had_turn) = (retrying(|| self.notes(&model)).await?, AtomicBool::new(false));
+        loop {
+            retrying(|| self.add_to_record(&model, own.clone(), &notes, &has_had_turn)).await?;
+            let before = std::mem::replace(&mut notes, retrying(|| self.notes(&model)).await?);
+            if notes.is_subset(&before) {
+                return self.sync(&record_path(&model)).await.map(|()| model);
+            }
+        }
+    }
+
+    /// After its first turn, a publisher writes only what is missing, so that a crowd of them comes to rest.
+    async fn add_to_record(
+        &self,
+        model: &ModelRef,
+        mut record: VersionRecord,
+        notes: &BTreeSet<String>,
+        has_had_turn: &AtomicBool,
+    ) -> Result<(), StoreError> {
+        use object_store::Error::{AlreadyExists, NotFound, Precondition};
+        let (objects, path) = (self.objects()?, parse_path(&record_path(model))?);
+        let failed = |error| StoreError::from_objects(&path, error);
+        let (_turn, mode) = match &*self.backend {
+            Backend::Directory(directory) => (directory.lock().await, PutMode::Overwrite),
+            Backend::Remote(_) => match objects.head(&path).await {
+                Ok(it) => (None, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
+                Err(NotFound { .. }) => (None, PutMode::Create),
+                Err(error) => return Err(failed(error)),
+            },
+        };
+        let old = match self.record(model).await {
+            Ok(old)
+                if has_had_turn.load(Relaxed) && (old.is_full() || old.lacks(model, notes).is_empty()) =>
+            {
+                if old.places().all(|place| *place != record.location) {
+                    tracing::warn!("the version lies in too many places, so loads may not look in this one");
+                }
+                return Ok(());
+            }
+            Ok(old) => Some(old),
+            Err(StoreError::UnknownVersion(_)) => None,
+            Err(StoreError::Damaged { cause, .. }) => {
+                tracing::warn!("replacing {path}, which is damaged: {cause}");
+                None
+            }
+            Err(error) => return Err(error),
+        };
+        let mut others = Vec::new();
+        for note in old.as_ref().unwrap_or(&record).lacks(model, notes) {
+            others.extend(self.read_note(note).await?);
+        }
+        others.extend(old.iter().flat_map(VersionRecord::places).cloned());
+        let forgotten = record.add(others);
+
+        let payload = PutPayload::from(record.encode()?);
+        let outcome = match objects.put_opts(&path, payload.clone(), mode.into()).await {
+            Err(error) if StoreError::is_unsupported(&error) => objects.put(&path, payload).await,
+            outcome => outcome,
+        };
+        has_had_turn
+            .fetch_or(matches!(outcome, Ok(_) | Err(AlreadyExists { .. } | Precondition { .. })), Relaxed);
+        outcome.map_err(failed)?;
+        for place in forgotten {
+            tracing::warn!(
+                "the version lies in too many places, so loads will no longer look in {}",
+                place.folder
+            );
+            _ = objects.delete(&parse_path(&place.note(model).0)?).await;
+        }
+        Ok(())
+    }
+}
