@@ -24,8 +24,11 @@ QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens"
 
 class Server:
     def __init__(self, agent, ref, run_flags=(), is_compiled=False, launcher=()):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.port = probe.getsockname()[1]
+        # vLLM binds its port much later. Holding it, without listening, keeps it from others.
+        self._reserved = socket.socket()
+        self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._reserved.bind(("127.0.0.1", 0))
+        self.port = self._reserved.getsockname()[1]
         # Compilers keep caches of their own there, which a new node would not have.
         self._scratch = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         self._log = tempfile.NamedTemporaryFile("a")
@@ -78,4 +81,5 @@ class Server:
         with suppress(ProcessLookupError):
             os.killpg(self.process.pid, signal.SIGKILL)
         self.process.wait()
+        self._reserved.close()
         self._scratch.cleanup()
