@@ -224,6 +224,10 @@ impl PendingRemoval for Unlinking {
         true
     }
 
+    fn is_stuck(&self) -> bool {
+        false
+    }
+
     /// A folder here goes all at once.
     fn is_under_way(&self) -> bool {
         false

@@ -214,9 +214,11 @@ impl Ticket {
         }
         let replicas = ledger.entries().map(|(_, entry)| &entry.replica);
         let leases = replicas.flat_map(|it| it.lease_ids().into_iter().map(|lease| (it.id, lease))).collect();
+        // A drain ends no load, no pin, and no lease on what has been replaced.
+        let drainable = ledger.entries().filter(|(version, it)| !version.pinned && it.replica.is_complete());
+        let drainable = Vec::from_iter(drainable.map(|(_, entry)| entry.replica.id));
         ledger.queue.drains(self.place).expect("just seen").review(now, leases, |lasting| {
-            plan.pinning(|id| lasting.contains(&id)).wait_for(needs, self.placement)
-                != Some(Step::Wait { on_pins: true })
+            plan.would_fit(needs, self.placement, |id| drainable.contains(&id) && !lasting.contains(&id))
         });
     }
 

@@ -66,6 +66,9 @@ pub trait PendingRemoval {
     /// Is its space worth waiting for?
     fn is_imminent(&self) -> bool;
 
+    /// Does it wait for an operator, and not for a lease to end?
+    fn is_stuck(&self) -> bool;
+
     /// Is its space coming free, file by file, just now?
     fn is_under_way(&self) -> bool;
 

@@ -379,6 +379,7 @@ impl<M: TierBackend> Ledger<M> {
         RoomPlan {
             caps: self.tiers.caps(),
             used: self.charged() - self.imminent(),
+            stuck: self.removals.iter().filter(|it| it.is_stuck()).map(PendingRemoval::space).sum(),
             candidates,
             may_preempt,
             copy_budget_bytes: u64::MAX,

@@ -22,6 +22,8 @@ pub(crate) struct RoomPlan {
     pub caps: Space,
     /// Without what is about to be freed anyway. Above the caps only if they were lowered.
     pub used: Space,
+    /// Of that, what has been evicted but cannot be removed. It is as good as pinned.
+    pub stuck: Space,
     /// The first is the best one to lose.
     pub candidates: Vec<Candidate>,
     pub may_preempt: bool,
@@ -89,6 +91,14 @@ impl RoomPlan {
         let free: Space = self.candidates.iter().filter(|it| is_free(it)).map(|it| it.space).sum();
         let bare = Self { used: self.used - free, ..self.among(|it| !is_free(it)) };
         Some(bare.search(&only_held(needs), placement)).filter(|step| matches!(step, Step::Wait { .. }))
+    }
+
+    /// Whether they would fit if these replicas too were free to go.
+    pub fn would_fit(&self, needs: &[Need], placement: Placement, goes: impl Fn(ReplicaId) -> bool) -> bool {
+        let mut plan = self.clone();
+        plan.candidates.iter_mut().filter(|it| goes(it.id)).for_each(|it| it.hold = Hold::Free);
+        let needs = needs.iter().map(|need| Need { held: need.held.filter(|&(id, _)| !goes(id)), ..*need });
+        plan.wait_for(&Vec::from_iter(needs), placement).is_none()
     }
 
     /// What is cached stays where it is if the rest can be fitted around it, and is otherwise loaded anew.
@@ -170,7 +180,7 @@ impl RoomPlan {
             return Some(Step::Preempt(victims));
         }
         let pinned: Space = held(Hold::Kept(Obstacle::Pinned)).map(|candidate| candidate.space).sum();
-        Some(Step::Wait { on_pins: !fits(self.used - pinned) })
+        Some(Step::Wait { on_pins: !fits(self.used - pinned - self.stuck) })
     }
 
     pub fn may_evict(&self, id: ReplicaId) -> bool {
@@ -183,12 +193,8 @@ impl RoomPlan {
 
     /// With the cached replicas of `needs` as good as pinned.
     pub fn keeping(&self, needs: &[Need]) -> Self {
-        self.pinning(|id| is_needed(needs, id))
-    }
-
-    pub fn pinning(&self, stays: impl Fn(ReplicaId) -> bool) -> Self {
         let mut plan = self.clone();
-        for candidate in plan.candidates.iter_mut().filter(|candidate| stays(candidate.id)) {
+        for candidate in plan.candidates.iter_mut().filter(|candidate| is_needed(needs, candidate.id)) {
             candidate.hold = Hold::Kept(Obstacle::Pinned);
         }
         plan

@@ -41,14 +41,19 @@ impl Drains {
         self.next_review <= now
     }
 
-    /// `fits_beside` says whether the load would get in if only those replicas stayed leased.
+    /// `fits_beside` says whether the load would get in if a drain freed all that it can, but for those replicas.
     pub fn review(
         &mut self,
         now: Duration,
         leases: BTreeSet<(ReplicaId, LeaseId)>,
-        fits_beside: impl FnOnce(&[ReplicaId]) -> bool,
+        fits_beside: impl Fn(&[ReplicaId]) -> bool,
     ) {
         self.next_review = now + BETWEEN_REVIEWS;
+        if !fits_beside(&[]) {
+            // No drain would help yet, and which leases will last cannot be told before one would.
+            *self = Self { next_review: self.next_review, ..Self::new(now) };
+            return;
+        }
         let noted = self.noted.get_or_insert_with(|| leases.clone());
         noted.retain(|lease| leases.contains(lease));
         self.lasting = noted.iter().map(|&(replica, _)| replica).collect();

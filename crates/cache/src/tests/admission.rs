@@ -128,6 +128,7 @@ fn a_load_takes_ram_rather_than_wait_for_a_demotion_beyond_its_budget() {
     let mut plan = RoomPlan {
         caps: Space([ONE, ONE, 0]),
         used: space,
+        stuck: Space::default(),
         candidates,
         may_preempt: true,
         copy_budget_bytes: ONE,

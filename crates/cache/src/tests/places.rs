@@ -53,6 +53,7 @@ fn a_reader_that_resumes_and_cannot_wait_for_a_demotion_takes_ram_and_evicts_not
     let plan = RoomPlan {
         caps: Space([ONE * 5 / 4, ONE, 0]),
         used: in_accel(ONE * 5 / 4),
+        stuck: Space::default(),
         candidates: vec![candidate(1, ONE / 4, None), candidate(2, ONE, Some(ONE))],
         may_preempt: true,
         copy_budget_bytes: 0,
@@ -76,6 +77,25 @@ async fn a_victim_that_cannot_be_removed_is_passed_over() {
         loaded.expect("the other version makes room");
         node.check_nothing_leaked(&cache);
     }
+}
+
+#[tokio::test]
+async fn a_load_that_needs_the_room_of_such_a_victim_lets_others_pass() {
+    if !chainload_abilities::has_root() {
+        return;
+    }
+    let (node, [stuck, small]) = (Node::new([2 * ONE, 0, 0]), ["a", "b"].map(Model::new));
+    let (cache, large) = (node.open(), Model::sized("large", &[ONE as usize * 3 / 2]));
+    let dir = stuck.load(&cache).await.dir.canonicalize().unwrap();
+    let folder = File::open(dir.parent().unwrap()).unwrap();
+    ioctl_setflags(&folder, IFlags::IMMUTABLE).unwrap();
+    let has_passed = tokio::select! {
+        biased;
+        _ = cache.admit(large.request(Memory), |_| {}) => false,
+        loaded = tokio::time::timeout(Duration::from_secs(60), small.load(&cache)) => loaded.is_ok(),
+    };
+    ioctl_setflags(&folder, IFlags::empty()).unwrap();
+    assert!(has_passed);
 }
 
 /// Fits only with the small files in the accelerator and the large ones in RAM, which the search tries last.

@@ -46,7 +46,7 @@ proptest! {
         let sizes = Sizes::new(&model.manifest, Space([PAGE; 3]));
         let used: Space = candidates.iter().map(|candidate| candidate.space).sum();
         let caps = used + Space([spare.0 * PAGE, spare.1 * PAGE, 0]);
-        let mut plan = RoomPlan { caps, used, candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
+        let mut plan = RoomPlan { caps, used, stuck: Space::default(), candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
         let kept = plan.candidates.iter().filter(|candidate| matches!(candidate.hold, Hold::Kept(_)));
         let could_fit = pack(&[&sizes], placement, caps - kept.map(|candidate| candidate.space).sum()).is_some();
         for steps in 0.. {

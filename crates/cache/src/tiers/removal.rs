@@ -65,11 +65,14 @@ impl Removal {
         Self { dirs, links, space, open_files, stage: Stage::Waiting, has_warned: false }
     }
 
+    fn in_memory(&self) -> impl Iterator<Item = Leases<'_>> {
+        self.dirs.iter().filter(|(tier, _)| *tier != Tier::Disk).map(|(_, it)| Leases(it))
+    }
+
     fn end_leases(&self) -> bool {
-        let in_memory = || self.dirs.iter().filter(|(tier, _)| *tier != Tier::Disk).map(|(_, it)| Leases(it));
         // With both parts in hand, the one that has the leases answers for itself, even if it has been deleted.
-        let has_home = in_memory().count() > 1;
-        in_memory().all(|leases| (has_home || !leases.are_held_elsewhere()) && leases.end())
+        let has_home = self.in_memory().count() > 1;
+        self.in_memory().all(|leases| (has_home || !leases.are_held_elsewhere()) && leases.end())
     }
 
     /// On a thread, since freeing hundreds of gigabytes takes seconds.
@@ -97,6 +100,14 @@ impl PendingRemoval for Removal {
             Stage::Unlinking { .. } => true,
             Stage::Lingering { since } => since.elapsed() < LINGER_TIMEOUT,
             Stage::Waiting | Stage::Failed { .. } => false,
+        }
+    }
+
+    fn is_stuck(&self) -> bool {
+        match self.stage {
+            Stage::Failed { .. } => true,
+            Stage::Waiting => !self.in_memory().any(|it| it.are_held() || it.are_held_elsewhere()),
+            Stage::Unlinking { .. } | Stage::Lingering { .. } => false,
         }
     }
 

@@ -110,3 +110,16 @@ fn a_queued_prefetch_holds_back_no_reader_and_starts_when_the_leases_end() {
         assert_eq!(waits(&report, 1), [FETCH + 300 - 30 + FETCH]);
     }
 }
+
+/// The load needs the room of two models. Leases on one come and go, and the other takes minutes to fetch.
+#[test]
+fn readers_do_not_wait_for_a_load_that_waits_for_another_load() {
+    let mut scenario = tight().at(0.0, read(2, 1)).at(29.0, for_seconds(300.0, Who::All, Fault::Slow(0.01)));
+    scenario = scenario.at(30.0, read(0, 1)).at(60.0, read(1, 1));
+    scenario.models.push(scenario.models[0]);
+    scenario.models[1].bytes *= 2;
+    scenario.memory = Some(Memory { accel_bytes: 0, ram_bytes: 110_000_000 });
+    for report in play((7..30).fold(scenario, |it, at| it.at(10.0 * f64::from(at), read(2, 1)))) {
+        assert_eq!(waits(&report, 2)[1..], [0; 23]);
+    }
+}
