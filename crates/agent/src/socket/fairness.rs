@@ -12,6 +12,7 @@ use rustix::{
 };
 use tokio::{
     sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit},
+    task::JoinSet,
     time::{Instant, sleep_until},
 };
 
@@ -115,8 +116,13 @@ impl Share {
         // One at a time, so that a load of one version does not wait for all of each larger one.
         let mut taken = 0;
         while taken < count() {
-            let mut paid = rest(&commons.searches_paid, SEARCH_GAP * SEARCH_BURST).await;
-            *paid = Instant::now().max(*paid) + SEARCH_GAP / SEARCHERS;
+            // A task of its own, or all would wait behind a session whose user has to rest.
+            let (commons, mut turn) = (commons.clone(), JoinSet::new());
+            turn.spawn(async move {
+                let mut paid = rest(&commons.searches_paid, SEARCH_GAP * SEARCH_BURST).await;
+                *paid = Instant::now().max(*paid) + SEARCH_GAP / SEARCHERS;
+            });
+            turn.join_next().await;
             taken += 1;
         }
     }
@@ -175,7 +181,7 @@ fn cpu_time() -> Duration {
 
 #[tokio::test]
 async fn a_users_requests_leave_turns_for_everything_else() {
-    let (share, mut sessions) = (Users::default().share_of(0), tokio::task::JoinSet::new());
+    let (share, mut sessions) = (Users::default().share_of(0), JoinSet::new());
     for share in std::iter::repeat_n(share, 40) {
         let work = async {
             let end = cpu_time() + BURST / 10;
@@ -201,6 +207,16 @@ async fn many_uids_get_only_a_few_users_searches_and_leave_roots_alone() {
     let began = Instant::now();
     users.share_of(0).start_searches(|| MAX_VERSIONS).await;
     assert_eq!(began.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_who_has_to_rest_does_not_keep_others_from_their_turn_to_search() {
+    let mut users = Users::with_sub_uids("");
+    let [resting, other] = [1_000_000, 1_000_001].map(|uid| users.share_of(uid));
+    *users.commons.searches_paid.lock().await += 2 * SEARCH_GAP * SEARCH_BURST;
+    let mut left_lying = pin!(resting.start_searches(|| 1));
+    assert!(poll!(&mut left_lying).is_pending());
+    tokio::time::timeout(2 * SEARCH_GAP * SEARCH_BURST, other.start_searches(|| 1)).await.unwrap();
 }
 
 #[test]
