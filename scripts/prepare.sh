@@ -1,6 +1,7 @@
 # Sourced by the test scripts, from the repository's root.
 
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+mkdir -p "$target"
 export CHAINLOAD_TEST_BINARY=$target/debug/chainload
 # Spares `pip install ./python` a release build.
 export CHAINLOAD_WHEEL_BINARY=$CHAINLOAD_TEST_BINARY
