@@ -12,3 +12,5 @@ the number. A signal that the caller ignores stays ignored. The exec removes the
 **Test.** `crates/cli/tests/cluster/local/oddities.rs::as_process_1_a_waiting_run_ends_when_it_is_told_to`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Ran as process 1, with and without a `/proc` of its own: signals, a timeout and a crash all gave the right code. The first reproduction says fixed.

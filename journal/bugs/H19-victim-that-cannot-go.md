@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/places.rs::a_victim_that_cannot_be_removed_is_passed_over`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** A load that needed the stuck victim's room still blocked the queue: [H19a](H19a-stuck-victim-blocks-the-queue.md).

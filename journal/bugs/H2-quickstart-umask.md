@@ -11,3 +11,5 @@ Status: fixed
 fails without the fix.
 
 **Cost.** None.
+
+**Review.** Ran `scripts/test-quickstart` in a fresh copy. The page worked, but the script failed for want of `target/`. It makes that now, and passes.

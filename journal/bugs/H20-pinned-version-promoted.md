@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/places.rs::a_pinned_version_is_not_promoted`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Read, and reran the first reproduction, which says fixed.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/companions.rs::a_queued_set_does_not_hold_up_a_prefetch_to_disk`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Read, and reran the first reproduction, which says fixed.

@@ -15,3 +15,5 @@ their agent's container.
 without the fix. `a_lease_ends_with_a_reader_that_outlives_the_agents_move_into_a_container` is expected to fail.
 
 **Cost.** Each second, the agent lists each version's folder in memory, and reads one file in `/proc` for each reader.
+
+**Review.** Read, and reran the first reproduction, which says fixed. Taking another container's tie for dead is now listed as [W12a](W12a-agent-moves-between-containers.md).

@@ -12,3 +12,5 @@ so the witness of H26 passes that on.
 `a_job_stops_and_goes_on_with_a_command_that_has_a_group_of_its_own`, which fail without the fix.
 
 **Cost.** None.
+
+**Review.** Under tmux: Ctrl-C, Ctrl-Z, `fg`, Ctrl-\, a background job that reads, an inner shell and a hang-up, the first four also behind `timeout`. All behaved.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/signals.rs::a_late_compile_cache_takes_no_signal_from_the_command`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Read, and reran the first reproduction, which says fixed.

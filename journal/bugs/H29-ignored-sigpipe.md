@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/oddities.rs::a_sigpipe_that_the_caller_ignores_stays_ignored`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Read, and reran the first reproduction, which says fixed.

@@ -12,3 +12,5 @@ Status: fixed
 tests in `python/tests/test_sockets.py`, which fail without the fix.
 
 **Cost.** None.
+
+**Review.** Only reran the first reproduction, which says fixed.

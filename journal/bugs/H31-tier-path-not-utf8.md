@@ -11,3 +11,5 @@ Status: fixed
 fix.
 
 **Cost.** None.
+
+**Review.** Only reran the first reproduction, which says fixed.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/oddities.rs::braces_are_replaced_in_a_word_that_is_not_utf8`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only reran the first reproduction, which says fixed.

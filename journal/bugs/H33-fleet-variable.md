@@ -13,3 +13,5 @@ refused.
 `a_config_file_that_names_another_is_refused`, which fail without the fix.
 
 **Cost.** None.
+
+**Review.** Only reran the first reproduction, which says fixed.

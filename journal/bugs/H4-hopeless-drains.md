@@ -12,3 +12,5 @@ and never holds back readers of a version that has one. It lasts as long as the 
 `nor_do_readers_of_another_version_in_its_way` and `a_lasting_lease_that_a_load_can_fit_beside_…`. All three fail without the fix.
 
 **Cost.** A blocked load lists the node's leases once a second. Where leases do overlap for ever, the first drain may last 16 s, where it lasted 1 s.
+
+**Review.** A slow load in the way still caused growing drains: [H4a](H4a-drains-behind-a-slow-load.md). The changed test is stricter, and a new one keeps the case of a pin from passing idly.

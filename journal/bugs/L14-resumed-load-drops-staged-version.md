@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/places.rs::a_load_that_resumes_demotes_what_has_taken_its_place` and `a_reader_that_resumes_and_cannot_wait_…`. Both fail without the fix.
 
 **Cost.** A prefetch that resumes waits for the demotion, as a new one does.
+
+**Review.** Only read.

@@ -12,3 +12,5 @@ whichever way it comes. The error says to use quotes.
 the fix.
 
 **Cost.** Modes under 600 are refused.
+
+**Review.** Only reran the first reproduction, which says fixed.

@@ -12,3 +12,5 @@ does not wait for the reader's memory either.
 **Test.** `crates/cli/tests/cluster/local/disguises.rs::nobody_learns_a_readers_arguments`, which fails without the fix.
 
 **Cost.** `command` in `ls --json` is only that name.
+
+**Review.** Read, and reran both reproductions, which say fixed. The changed test in `cache` still demands the exact message.

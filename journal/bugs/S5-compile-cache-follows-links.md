@@ -14,3 +14,5 @@ all as a pod's volume is, still gets its cache.
 without the fix. Only the first reproduction races for the draft.
 
 **Cost.** Behind a link that another user could have made, the command starts without its cache, and with a warning.
+
+**Review.** Read for renames and `..`: the owner of a folder can still choose among the folders in it, but can lead root to no other. The first reproduction says fixed.

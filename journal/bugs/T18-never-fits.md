@@ -12,3 +12,5 @@ A search that gave up says so, names the room that would do, and exits with 1. [
 The property test of large sets in `together.rs` demanded the old refusal. It now demands admission when all is in memory, and the bare node's answer otherwise.
 
 **Cost.** A new cause for exit code 1.
+
+**Review.** Only read. The changed property test is as strict: it also tells a search that gave up from a proof.

@@ -10,3 +10,5 @@ Status: open
 **Test.** `crates/cache/src/tests/places.rs::what_would_only_just_fit_is_admitted`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Only read.

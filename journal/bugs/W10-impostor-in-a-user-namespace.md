@@ -17,3 +17,5 @@ the fix.
 
 **Cost.** Such a client needs `CHAINLOAD_AGENT_UID` for a real agent whose socket is anywhere below `/tmp`. An agent in such a namespace
 refuses a tier below a shared folder unless it owns the folders there under a number other than 65534.
+
+**Review.** Only read, and reran the first reproduction, which says fixed.

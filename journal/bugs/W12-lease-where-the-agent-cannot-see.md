@@ -14,3 +14,5 @@ now names its pid namespace, and an agent in another looks for the process by it
 
 **Cost.** With such an agent, a plain `run` is its command's parent, as an early one is, with the same two idle processes. `ready` has a new
 field, which old clients ignore. Agents of earlier builds cannot read the new name of a tie made in a container.
+
+**Review.** Moved the agent between two containers, which loses the lease: [W12a](W12a-agent-moves-between-containers.md). The first reproduction says fixed.

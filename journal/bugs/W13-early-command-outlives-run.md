@@ -13,3 +13,5 @@ dies, it kills the command. It lets go only once that has gone, so a command tha
 `a_command_that_run_may_not_kill_keeps_its_lease`, which fail without the fix.
 
 **Cost.** One idle process for each supervised command, and a few milliseconds at its start.
+
+**Review.** Killed the keeper, ran without `/proc`, and started and ended 400 early commands at once, which left no process and no lease. `run` needs two more processes under `ulimit -u` than before.

@@ -105,6 +105,17 @@ fn a_lease_ends_with_a_reader_that_outlives_the_agents_move_into_a_container() -
     Ok(())
 }
 
+/// A container whose agent has tied a lease to a command that has closed its lock, and has then been killed.
+fn reader_in_a_container(host: &Host, model: &str) -> Result<Background> {
+    let script = r#""$0" agent &
+        exec "$0" run $1 -- bash -c "exec 100<&-; while kill -9 $! ; do sleep 0.01; done; echo started; read _""#;
+    let mut container = host.program(None, "unshare");
+    container.args(["--pid", "--kill-child", "--mount-proc", "bash", "-c", script, BINARY, model]);
+    let mut container = Background::start(&mut container)?;
+    container.lines().next();
+    Ok(container)
+}
+
 #[test]
 fn a_lease_outlasts_the_agents_move_out_of_its_readers_container() -> Result<()> {
     if !chainload_abilities::can_mount() {
@@ -112,15 +123,24 @@ fn a_lease_outlasts_the_agents_move_out_of_its_readers_container() -> Result<()>
     }
     let host = Host::new()?;
     let model = host.publish("a", &[10])?;
-    let script = r#""$0" agent &
-        exec "$0" run $1 -- bash -c "exec 100<&-; while kill -9 $! ; do sleep 0.01; done; echo started; read _""#;
-    let mut container = host.program(None, "unshare");
-    container.args(["--pid", "--kill-child", "--mount-proc", "bash", "-c", script, BINARY, &model]);
-    let mut container = Background::start(&mut container)?;
-    container.lines().next();
-    let _agent = host.agent(&[])?;
+    let (container, _agent) = (reader_in_a_container(&host, &model)?, host.agent(&[])?);
     let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
     assert_eq!(evict()["kind"], "in_use");
     drop(container);
     wait_until("the lease ends", || evict()["event"] == "done")
+}
+
+#[test]
+fn a_lease_outlasts_the_agents_move_from_its_readers_container_to_another() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let model = host.publish("a", &[10])?;
+    let _both = (reader_in_a_container(&host, &model)?, agent_in_a_container(&host)?);
+    let answer = host.connect()?.ask("evict", &model)?;
+    chainload_abilities::known_bug("W12a", "evicted under its reader", || {
+        assert!(answer["event"] != "done", "evicted under its reader");
+    });
+    Ok(())
 }

@@ -59,6 +59,22 @@ fn a_signal_arrives_once_whether_it_is_sent_to_run_to_its_group_or_by_name() -> 
 }
 
 #[test]
+fn a_signal_that_is_sent_to_run_and_to_its_command_arrives_once() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = slow(&host)?;
+    let mut run = Background::start(&mut early(&host, &model, &["python3", "-c", COUNTER]))?;
+    let mut lines = run.lines();
+    let (command, mut sender) = (lines.next().unwrap(), host.program(None, "bash"));
+    sender.args(["-c", "kill -RTMIN $0 $1 && kill -RTMIN+1 $0", &run.0.id().to_string(), &command]);
+    succeeds(sender)?;
+    chainload_abilities::known_bug("H26a", "it arrived 2 times", || {
+        let count = lines.count();
+        assert_eq!(count, 1, "it arrived {count} times");
+    });
+    Ok(())
+}
+
+#[test]
 fn ctrl_c_reaches_a_command_that_has_a_group_of_its_own() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = slow(&host)?;

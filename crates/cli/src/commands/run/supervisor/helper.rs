@@ -81,6 +81,11 @@ impl Helper {
     }
 }
 
+/// A static build has no loader to hide behind.
+pub fn can_be_disguised() -> bool {
+    through_the_loader().is_some()
+}
+
 /// So the dynamic loader is the helper's executable, by which `pidof` and `killall` also choose processes.
 fn through_the_loader() -> Option<Command> {
     let maps = fs::read_to_string("/proc/self/maps").ok()?;

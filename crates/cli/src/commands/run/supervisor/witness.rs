@@ -20,7 +20,7 @@ use rustix::{
     io::retry_on_intr,
 };
 
-use super::helper::{ECHO, Helper, Line};
+use super::helper::{ECHO, Helper, Line, can_be_disguised};
 
 pub const NAME: &str = "signal-witness";
 /// systemd and its like signal each process in turn. Whichever of us hears first waits this long for the other.
@@ -50,7 +50,8 @@ pub struct Witness {
 
 impl Witness {
     pub fn start() -> Self {
-        let helper = Helper::start(NAME, |command| command).ok();
+        // One that `killall` finds along with `run` would swallow that signal, which is worse than passing one twice.
+        let helper = can_be_disguised().then(|| Helper::start(NAME, |command| command).ok()).flatten();
         Self { helper, ours: Vec::new(), theirs: Vec::new(), question: u32::MAX }
     }
 
