@@ -84,17 +84,18 @@ impl Store {
                 return Ok(found);
             }
         }
-        let notes = match self.notes(model).await {
-            Err(error) if error.is_permanent() => BTreeSet::new(),
-            notes => notes?,
-        };
+        // An agent's store need not offer listings, and may refuse them in any way.
+        let notes = self.notes(model).await.unwrap_or_default();
         for note in record.lacks(model, &notes) {
             let Some(place) = self.read_note(note).await? else { continue };
             if let found @ Some(_) = try_at(place).await {
                 return Ok(found);
             }
         }
-        outcome
+        outcome.map_err(|error| StoreError::Unavailable {
+            path: failed,
+            cause: format!("it is gone or has changed, and another place of the version fails too: {error}"),
+        })
     }
 
     pub(crate) async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {

@@ -5,10 +5,12 @@ import os
 import shutil
 import subprocess
 import tempfile
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from checks import checkpoint, load
+from bucket import Bucket
+from checks import checkpoint, load, load_on_a_fleet
 from conftest import BINARY, require, wait_until
 from server import Server, served
 
@@ -107,6 +109,51 @@ def test_a_load_fails_once_every_folder_is_gone(cluster):
     shutil.rmtree(cluster.store / "moved")
     with pytest.raises(chainload.Error, match="moved/w is missing"):
         load(cluster.add_agent(), ref)
+
+
+def test_a_changed_file_fails_the_load_in_a_bucket_that_cannot_be_listed(cluster):
+    with Bucket({"m/w": b"weights"}) as bucket:
+        ref = cluster.index("m", store=bucket.store)
+        bucket.objects["m/w"] = b"changed"
+        bucket.listing = lambda prefix: b"Welcome"
+        with pytest.raises(chainload.BadSource, match="has changed"):
+            chainload.open(ref, socket=cluster.add_agent(store=bucket.store).socket, timeout=30)
+
+
+def test_a_load_that_waits_for_another_place_says_what_ails_the_first(cluster):
+    ref, is_down = cluster.publish("m", {"w": b"weights"}), threading.Event()
+    shutil.copytree(cluster.store / "m", cluster.store / "scratch")
+    cluster.index("scratch")
+    shutil.rmtree(cluster.store / "scratch")
+    is_down.set()
+
+    def answer(exchange):
+        return (
+            (503, {}, b"")
+            if is_down.is_set() and exchange.path == "/m/w"
+            else served(exchange, cluster.store)
+        )
+
+    def mend(progress):
+        if "scratch/w: it is gone" in (progress.waiting_for or ""):
+            is_down.clear()
+
+    with Server(answer) as server:
+        chainload.open(
+            ref, socket=cluster.add_agent(store=server.url).socket, timeout=30, on_progress=mend
+        ).close()
+
+
+def test_a_fleet_pieces_a_version_together_from_places_that_are_each_damaged(cluster):
+    files, chunk = {"w": os.urandom(6 << 20)}, 256 << 10
+    ref = cluster.publish("m", files)
+    shutil.copytree(cluster.store / "m", cluster.store / "other")
+    cluster.index("other")
+    for number in range(len(files["w"]) // chunk):
+        with (cluster.store / ["m/w", "other/w"][number % 2]).open("r+b") as file:
+            file.seek(number * chunk)
+            file.write(bytes(100))
+    assert load_on_a_fleet(cluster, ref) == [files] * 4
 
 
 def test_publishers_of_one_version_at_once_keep_each_others_folders(cluster):
