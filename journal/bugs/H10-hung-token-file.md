@@ -14,3 +14,5 @@ bounded too. `object_store` reads a workload's token itself, so those logins get
 `test_a_workloads_token_file_that_hangs_does_not_stop_the_agent`, which fail without the fix.
 
 **Cost.** A hop to another thread for each request that needs such a token.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

@@ -12,3 +12,5 @@ then tried again, now also for `--upload` and for a short digest.
 which fails without the fix.
 
 **Cost.** A bucket that always needs over 30 s to list or write now gives an error.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. `scripts/test-clouds` passes.

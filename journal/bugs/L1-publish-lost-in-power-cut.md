@@ -13,3 +13,5 @@ unsynced. A failed sync fails the command.
 which fails without the fix.
 
 **Cost.** `publish` waits for files that are still being written back.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

@@ -13,3 +13,5 @@ without the fix.
 
 **Cost.** The record gains `targets`, which older agents ignore. A record holds 4 MiB, so a folder with over about 20,000 links is
 refused. A version that was published earlier depends on its link until it is published again.
+
+**Review.** A hub cache's snapshot, published and loaded by this build and the old one in all four ways, works. A folder that moves under its link did not (L2a).

@@ -16,3 +16,5 @@ which fails without the fix.
 **Cost.** One more open connection, and perhaps one more chunk read after an outage. A slow store that then dies holds a chunk for
 twice its old pace. A silent hub is first given up after 12 s, not 20. A store that answers probes at once, and reads only after
 256 s, is learnt in the same way.
+
+**Review.** The first reproduction was rerun. Reading found that an outage could pass for slowness (P14b).

@@ -13,3 +13,5 @@ read and is learnt from a late answer (P14), so only an agent's first few reads 
 fail.
 
 **Cost.** None.
+
+**Review.** Only read. No fix is possible: a server that will answer late and one that never will, such as a proxy with a stuck worker, send the same packets until then. Promise 4 needs the second asked again after some time, and the first may be later than that.

@@ -12,3 +12,5 @@ as for L7). The transfer then stays with the place that worked.
 fix.
 
 **Cost.** One more small read for each chunk that fails.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. See also L7 and L2a.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_layers.py::test_a_login_that_is_refused_with_403_is_renewed`, which fails without the fix.
 
 **Cost.** A few more requests before a real refusal is reported.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

@@ -13,3 +13,5 @@ to nowhere, and any 4xx that does not ask for another try now fail the load, wit
 `test_an_answer_that_will_never_do_fails_the_load`, which fail without the fix.
 
 **Cost.** A proxy that answers 400 for a while now counts as one that answers 403 does.
+
+**Review.** Timeouts, 429 and 5xx are still tried again, and a refusal fails a load only if no other node can help. AWS's throttling was taken for a refusal, and a hub's refusal for an outage (P17a).

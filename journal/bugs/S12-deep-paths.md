@@ -13,3 +13,5 @@ The worst that is left, 500 files at depth 64, took a debug build 5 s on a busy 
 the fix.
 
 **Cost.** An earlier version beyond these limits no longer loads.
+
+**Review.** A version 70 deep from the old build was called damaged, with the advice to publish it again, which cannot work. The refusal now says why, and `an_earlier_version_that_is_too_deep_is_not_called_damaged` fails without that.

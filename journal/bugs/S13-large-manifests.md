@@ -13,3 +13,5 @@ fails, and is tried again.
 fix. It reads from a directory; the same buffer serves HTTP and peers.
 
 **Cost.** A manifest over 1 MiB may be delayed, and read again, while many others are being read.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. A read that fails frees its share, so some read always ends. Two of the largest can delay any other over 16 MiB for as long as they last.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_odd_stores.py::test_a_password_in_the_settings_is_never_shown`, which fails without the fix.
 
 **Cost.** An agent with such a URL no longer starts. The login in it was never used.
+
+**Review.** etcd passwords with a comma or a slash, and six mistyped stores, were tried. Only stores that are no URL with a password, such as `me:pw@host`, are repeated, as the directory or address that they spell.

@@ -13,3 +13,5 @@ without the fix.
 
 **Cost.** A new kind of refusal on the socket, which older clients take for `failed`. Python's `resolve` of a short digest now
 waits too.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

@@ -11,3 +11,5 @@ Status: fixed
 without the fix.
 
 **Cost.** It exits with 0 after such a warning.
+
+**Review.** Only read, and its test run. Nothing was found.

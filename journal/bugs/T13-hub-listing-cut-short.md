@@ -12,3 +12,5 @@ every file that the revision names. An entry of an unknown kind, or pages that g
 without the fix.
 
 **Cost.** None.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

@@ -12,3 +12,5 @@ seems to hold nothing that was chosen.
 `test_forged_first_bytes_do_not_pass_an_archive_off_as_a_file`, which fail without the fix.
 
 **Cost.** An archive from which nothing is chosen is read whole, unless `--exclude` names its layer.
+
+**Review.** After a merge, every tar made `publish` panic (T14a). With that mended, the first reproduction was rerun; the rest was only read.

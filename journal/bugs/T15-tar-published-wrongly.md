@@ -15,3 +15,5 @@ fix.
 
 **Cost.** A single `.zst`, `.xz`, `.lz4` or `.bz2` file now needs a media type that ends in `.raw`. Versions that are already
 published still load.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. The test in `descriptor.rs` now uses a whole gzip, and is as strict.

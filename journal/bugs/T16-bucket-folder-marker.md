@@ -12,3 +12,5 @@ without the fix.
 
 **Cost.** Two more requests for each empty file. A folder with such a marker now gives the version that its files give anywhere
 else.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

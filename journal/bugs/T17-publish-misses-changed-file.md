@@ -13,3 +13,5 @@ the fix.
 
 **Cost.** A pause of 20 ms, for the clock to tick. Twice the hashing in tmpfs. A `chmod` or a new hard link during the hashing now
 fails the publish too.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

@@ -13,3 +13,5 @@ URL must be under the store's own, at a slash. `publish` says which folder it ta
 `test_a_path_outside_a_bucket_is_not_taken_for_one_inside`, which fail without the fix.
 
 **Cost.** `.` and `./x` no longer start at the store's root.
+
+**Review.** Bare, `.`, absolute, one-file and `file://` paths took the right folder. The tests in `publish.rs` and `s3.rs` only spell their paths anew, and are as strict.

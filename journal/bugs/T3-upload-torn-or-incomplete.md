@@ -13,3 +13,5 @@ deleted and nothing is published. A link or a special file is refused unless it 
 `test_an_upload_refuses_a_link_unless_it_is_excluded`, which fail without the fix.
 
 **Cost.** The local folder is read twice. A folder with links needs `--exclude`.
+
+**Review.** The first reproduction was rerun, and the fix was otherwise only read. The changed upload test also demands the refusal, so it is stricter.

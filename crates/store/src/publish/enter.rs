@@ -44,11 +44,14 @@ impl Store {
         for (path, bytes) in own.places().map(|place| place.note(&model)) {
             self.write(&path, bytes).await?;
         }
-        let (mut notes, has_had_turn) = (retrying(|| self.notes(&model)).await?, AtomicBool::new(false));
+        let has_had_turn = AtomicBool::new(false);
         loop {
-            retrying(|| self.add_to_record(&model, own.clone(), &notes, &has_had_turn)).await?;
-            let before = std::mem::replace(&mut notes, retrying(|| self.notes(&model)).await?);
-            if notes.is_subset(&before) {
+            let seen = retrying(|| async {
+                let notes = self.notes(&model).await?;
+                self.add_to_record(&model, own.clone(), &notes, &has_had_turn).await.map(|()| notes)
+            });
+            let seen = seen.await?;
+            if retrying(|| self.notes(&model)).await?.is_subset(&seen) {
                 return self.sync(&record_path(&model)).await.map(|()| model);
             }
         }
