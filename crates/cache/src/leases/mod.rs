@@ -114,6 +114,10 @@ impl Leases<'_> {
         if link.is_symlink() { Ok(()) } else { symlink(home_root, link) }
     }
 
+    pub fn lie_elsewhere(self) -> bool {
+        self.0.join(HOME_LINK).is_symlink()
+    }
+
     /// The tier that has them may no longer be this agent's, or may be out of its sight.
     pub fn are_held_elsewhere(self) -> bool {
         self.unlock_folder();

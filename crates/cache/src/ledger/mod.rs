@@ -16,7 +16,7 @@ use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use tokio::sync::{broadcast, watch};
 
 use crate::{
-    Counters, Obstacle, Tier,
+    Counters, Obstacle, Placement, Tier,
     ledger::{
         backend::{PendingRemoval, StoredReplica, TierBackend},
         contents::{Contents, ReplicaId},
@@ -37,7 +37,8 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) tiers: M,
     pub(crate) versions: BTreeMap<Digest, Version<M::Replica>>,
     pub(crate) removals: Vec<<M::Replica as StoredReplica>::Removal>,
-    /// Copies on disk that could not be read at start. They are charged, and their removal has not begun.
+    /// Copies that a later agent may be able to use: those on disk that could not be read at start, and those in
+    /// memory that have a part in a tier that is off. They are charged, and their removal has not begun.
     pub(crate) unread: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
     /// Whether or not their versions have a replica.
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
@@ -88,6 +89,7 @@ impl<M: TierBackend> Ledger<M> {
         }
         self.removals.extend(removals);
         self.refresh();
+        self.give_up_unread_in(self.charged() - self.imminent() - self.tiers.caps(), &[]);
         self.shrink_to_caps();
     }
 
@@ -114,25 +116,43 @@ impl<M: TierBackend> Ledger<M> {
         self.pins.values().filter(|model| !self.versions.contains_key(&model.digest))
     }
 
-    /// Begins to remove the copies that could not be read, of the versions that `is_unwanted` picks.
-    pub(crate) fn give_up_unread(&mut self, is_unwanted: impl Fn(Digest, bool) -> bool) {
-        let pins = &self.pins;
-        for (digest, removal) in self.unread.extract_if(.., |(it, _)| is_unwanted(*it, pins.contains_key(it)))
+    /// Begins to remove the [`Self::unread`] copies that `is_unwanted` picks, by version and space.
+    pub(crate) fn give_up_unread(&mut self, is_unwanted: impl Fn(Digest, Space) -> bool) {
+        for (digest, removal) in self.unread.extract_if(.., |(it, removal)| is_unwanted(*it, removal.space()))
         {
-            tracing::warn!(version = digest.short(), "removing the copy on disk that could not be read");
+            tracing::warn!(version = digest.short(), "removing a copy that could not be taken up at start");
             self.removals.push(removal);
         }
     }
 
-    /// A version is about to be written to disk. What could not be read there goes before anything that can.
-    pub(crate) fn make_way_on_disk(&mut self, manifest: &Arc<Manifest>) {
-        let digest = manifest.digest();
-        let growth = self.versions.get(&digest).and_then(Version::on_disk).map(Entry::growth);
-        let whole = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Disk);
-        if !self.unread.is_empty() && !growth.unwrap_or_else(whole).fits_in(self.free()) {
-            self.give_up_unread(|it, is_pinned| it == digest || !is_pinned);
-            self.collect_freed();
+    /// These versions are about to be placed. What cannot be used there goes before anything that can.
+    pub(crate) fn make_way<'a>(
+        &mut self,
+        manifests: impl IntoIterator<Item = &'a Arc<Manifest>>,
+        placement: Placement,
+    ) {
+        if self.unread.is_empty() {
+            return;
         }
+        let (mut needed, mut wanted) = (Space::default(), Vec::new());
+        for manifest in manifests {
+            let entries = self.versions.get(&manifest.digest()).into_iter().flat_map(|it| &it.entries);
+            let cached =
+                entries.filter(|it| it.replica.layout.satisfies(placement)).map(Entry::growth).next();
+            let sizes = Sizes::new(manifest, self.tiers.granules());
+            let whole = || placement.tiers().into_iter().map(|tier| sizes.whole(tier)).sum();
+            needed = needed + cached.unwrap_or_else(whole);
+            wanted.push(manifest.digest());
+        }
+        self.give_up_unread_in(needed - self.free(), &wanted);
+    }
+
+    /// In the tiers that are `short` of room. On disk, a pinned one goes only if it is `wanted` there anew.
+    fn give_up_unread_in(&mut self, short: Space, wanted: &[Digest]) {
+        let kept = Vec::from_iter(self.pins.keys().copied().filter(|it| !wanted.contains(it)));
+        let is_short = |space: Space| Tier::ALL.iter().any(|&tier| short[tier] > 0 && space[tier] > 0);
+        self.give_up_unread(|it, space| is_short(space) && !(space[Tier::Disk] > 0 && kept.contains(&it)));
+        self.collect_freed();
     }
 
     /// Evicts a version from every tier. Returns false if it is still being copied down: ask again.

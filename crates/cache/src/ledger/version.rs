@@ -49,6 +49,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     reserved: bool,
     /// What it would take in RAM. `None` if it has no part in the accelerator, or a demotion has failed.
     pub demoted_bytes: Option<u64>,
+    /// A prefetch has asked for it, in this agent's time.
+    pub was_prefetched: bool,
     claims: [Weak<Claim<R>>; 4],
 }
 
@@ -79,12 +81,14 @@ impl<R: StoredReplica> Entry<R> {
             credit: None,
             reserved: true,
             demoted_bytes,
+            was_prefetched: false,
             claims: Default::default(),
         }
     }
 
     pub fn claim(&mut self, purpose: Purpose) -> Arc<Claim<R>> {
         self.reserved = true;
+        self.was_prefetched |= purpose == Purpose::Prefetch;
         let claim = self.claims[purpose as usize].upgrade();
         let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.replica.clone())));
         self.claims[purpose as usize] = Arc::downgrade(&claim);

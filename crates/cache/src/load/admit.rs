@@ -32,12 +32,12 @@ impl Admitter {
         requests: Vec<Request>,
         mut on_wait: impl FnMut(&WaitingFor),
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
-        let for_disk = requests.iter().filter(|request| request.placement.is_disk());
-        let (for_disk, mut probed) = (Vec::from_iter(for_disk.map(|it| it.manifest.clone())), Instant::now());
+        let manifests = Vec::from_iter(requests.iter().map(|it| it.manifest.clone()));
+        let (placement, mut probed) = (requests[0].placement, Instant::now());
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         let admitted = loop {
-            for_disk.iter().for_each(|manifest| self.ledger.lock().make_way_on_disk(manifest));
+            self.ledger.lock().make_way(&manifests, placement);
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let decision = queued.1.poll(&mut self.ledger.lock(), EPOCH.elapsed(), is_unsaved);
             let reason = match decision {
@@ -53,7 +53,7 @@ impl Admitter {
                 on_wait(told.insert(reason));
             }
             // The space that it waits for may be held by a removal or a backup that hangs.
-            if !for_disk.is_empty() && probed.elapsed() > STALL_TIMEOUT {
+            if placement.is_disk() && probed.elapsed() > STALL_TIMEOUT {
                 let disk = self.copier.disk.clone();
                 apart(move || disk.probe()).await??;
                 probed = Instant::now();

@@ -31,6 +31,9 @@ use crate::{
 /// A minute, so that a disk that goes on failing is not written without pause.
 const FAILED: Backup = Backup::Failed { ticks_left: 60 };
 
+/// Whether a backup may evict this copy on disk, given that nothing holds it.
+type MayDisplace = fn(&Ledger, &Version, &Entry) -> bool;
+
 /// Starts and runs the threads that copy versions down.
 #[derive(Clone)]
 pub(crate) struct Backups {
@@ -65,7 +68,9 @@ impl Backups {
     pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
         let Some(version) = ledger.versions.get(&digest) else { return };
         if is_behind(version) || version.in_memory().any(Entry::is_loading) {
-            self.start(ledger, digest, move |backups| backups.run_backup(digest));
+            // A version that is waiting for memory is about to be read from its disk replica.
+            let unless_queued: MayDisplace = |ledger, version, _| !ledger.queue.wants(version.model.digest);
+            self.start(ledger, digest, move |backups| backups.run_backup(digest, unless_queued));
         }
     }
 
@@ -98,7 +103,7 @@ impl Backups {
             } else if !has_room(&ledger, version, &spare) {
                 handle_no_room(&mut ledger, digest);
             } else if !std::mem::replace(&mut has_started, true) {
-                self.back_up(&mut ledger, digest);
+                self.start(&mut ledger, digest, move |backups| backups.run_backup(digest, is_spare));
             }
         }
     }
@@ -149,15 +154,15 @@ impl Backups {
         ledger.versions[&digest].backup == Backup::Running && is_behind(&ledger.versions[&digest])
     }
 
-    fn run_backup(&self, digest: Digest) -> io::Result<()> {
-        let Some(claim) = self.reserve_disk(digest) else { return Ok(()) };
+    fn run_backup(&self, digest: Digest, may_displace: MayDisplace) -> io::Result<()> {
+        let Some(claim) = self.reserve_disk(digest, may_displace) else { return Ok(()) };
         let disk = &self.copier.disk;
         disk.announcing_losses(&claim.0, || claim.0.create())?;
         let mut synced = false;
         loop {
             if self.ledger.lock().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
                 synced &= self.copier.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
-            } else if !claim.0.is_complete() && self.reserve_disk(digest).is_none() {
+            } else if !claim.0.is_complete() && self.reserve_disk(digest, may_displace).is_none() {
                 // It was whole, has rotted, and there is no room to mend it.
                 return Ok(());
             }
@@ -179,20 +184,18 @@ impl Backups {
     }
 
     /// `None` if the version is gone, or the disk has no room that can be had.
-    fn reserve_disk(&self, digest: Digest) -> Option<Arc<Claim>> {
+    fn reserve_disk(&self, digest: Digest, may_displace: MayDisplace) -> Option<Arc<Claim>> {
         loop {
             let mut ledger = self.ledger.lock();
             ledger.refresh();
             let manifest = ledger.versions.get(&digest)?.manifest.clone();
-            ledger.make_way_on_disk(&manifest);
+            ledger.make_way([&manifest], Placement::Only(Tier::Disk));
             let version = &ledger.versions[&digest];
             let name = version.model.name.clone();
             let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth()));
             let sizes = Sizes::new(&manifest, ledger.tiers.granules);
-            // A version that is waiting for memory is about to be read from its disk replica.
-            let is_queued =
-                |id| ledger.find(id).is_some_and(|(version, _)| ledger.queue.wants(version.model.digest));
-            let plan = ledger.plan(true, false).among(|candidate| !is_queued(candidate.id));
+            let may_go = |id| ledger.find(id).is_some_and(|(of, entry)| may_displace(&ledger, of, entry));
+            let plan = ledger.plan(true, false).among(|candidate| may_go(candidate.id));
             let free = ledger.free();
             let need =
                 Need { sizes: &sizes, cached: partial, held: partial.filter(|&(id, _)| !plan.may_evict(id)) };
@@ -229,21 +232,30 @@ pub(crate) fn lacks_disk_copy(version: &Version) -> bool {
         && !version.on_disk().is_some_and(|it| it.replica.is_safely_whole())
 }
 
+fn is_in_use(ledger: &Ledger, version: &Version) -> bool {
+    version.pinned
+        || version.in_memory().any(|it| it.is_leased() || it.is_claimed())
+        || ledger.queue.wants(version.model.digest)
+}
+
+/// What a version that catches up may displace. A prefetch may just have displaced that version, and said "staged".
+fn is_spare(ledger: &Ledger, version: &Version, on_disk: &Entry) -> bool {
+    !on_disk.is_claimed() && !on_disk.was_prefetched && !is_in_use(ledger, version)
+}
+
 /// Only a version that is in use displaces others, and only those that are not, so no two take turns.
 fn has_room(ledger: &Ledger, version: &Version, spare_space: &OnceCell<Space>) -> bool {
-    let is_in_use = |it: &Version| {
-        it.pinned
-            || it.in_memory().any(|it| it.is_leased() || it.is_claimed())
-            || ledger.queue.wants(it.model.digest)
-    };
     let whole = || Sizes::new(&version.manifest, ledger.tiers.granules).whole(Tier::Disk);
     let needed = version.on_disk().map_or_else(whole, Entry::growth);
     let spare = || {
-        let on_disk = ledger.entries().filter(|(_, entry)| entry.replica.is_on_disk() && !entry.is_claimed());
-        on_disk.filter(|(version, _)| !is_in_use(version)).map(|(_, entry)| entry.charge).sum()
+        let on_disk = ledger.entries().filter(|(_, entry)| entry.replica.is_on_disk());
+        on_disk
+            .filter(|(version, entry)| is_spare(ledger, version, entry))
+            .map(|(_, entry)| entry.charge)
+            .sum()
     };
     needed.fits_in(ledger.free())
-        || is_in_use(version) && needed.fits_in(ledger.free() + *spare_space.get_or_init(spare))
+        || is_in_use(ledger, version) && needed.fits_in(ledger.free() + *spare_space.get_or_init(spare))
 }
 
 fn handle_no_room(ledger: &mut Ledger, digest: Digest) {

@@ -34,6 +34,7 @@ use crate::{
 
 /// For an earlier build's pin whose record cannot be read.
 const NO_NAME: &str = "unknown";
+const PART_IS_OFF: &str = "a part is in a tier that is off";
 
 /// What has been taken up so far.
 #[derive(Default)]
@@ -78,7 +79,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<()> {
         }
     }
     for ((id, digest), dirs) in in_memory {
-        found.take_from_memory(&ledger.tiers, id, digest, dirs)?;
+        found.take_from_memory(ledger, id, digest, dirs)?;
     }
     // An unfinished replica that cannot be looked into would be taken for an early reader's, and given room.
     for replica in found.replicas.iter().filter(|replica| !replica.is_complete() && !replica.is_on_disk()) {
@@ -131,11 +132,12 @@ impl Found {
 
     fn take_from_memory(
         &mut self,
-        tiers: &Tiers,
+        ledger: &mut Ledger,
         id: ReplicaId,
         digest: Digest,
         dirs: Vec<(Tier, TierPath)>,
     ) -> io::Result<()> {
+        let tiers = &ledger.tiers;
         if dirs.iter().any(|(_, dir)| dir.join(OLD_PIN).exists()) {
             self.pins.entry(digest).or_default();
         }
@@ -163,8 +165,24 @@ impl Found {
                 "kept while readers may hold it through the tier that `home` in it links to"
             );
         }
-        tracing::warn!(?dirs, ?causes, "removing a copy that has no usable record, once it has no readers");
-        self.removals.push(Removal::new(dirs, tiers.links().cloned(), space, Arc::default()));
+        let is_a_part = causes.iter().any(|cause| cause == PART_IS_OFF)
+            || Tier::MEMORY.into_iter().any(|tier| tiers.root(tier).is_none())
+                && dirs.iter().any(|(_, dir)| Leases(dir).lie_elsewhere());
+        let removal = Removal::new(dirs.clone(), tiers.links().cloned(), space, Arc::default());
+        if is_a_part {
+            tracing::warn!(
+                ?dirs,
+                "the rest of a copy is in a tier that is off; keeping it unless its room is needed"
+            );
+            ledger.unread.push((digest, removal));
+        } else {
+            tracing::warn!(
+                ?dirs,
+                ?causes,
+                "removing a copy that has no usable record, once it has no readers"
+            );
+            self.removals.push(removal);
+        }
         Ok(())
     }
 
@@ -189,14 +207,11 @@ impl Found {
         let fits_manifest = record.files.len() == manifest.files().len()
             && record.files.iter().all(|&tier| (tier == Tier::Disk) == is_on_disk);
         ensure(fits_manifest, "it does not fit its manifest")?;
-        ensure(
-            record.files.iter().all(|&tier| tiers.root(tier).is_some()),
-            "a part is in a tier that is off",
-        )?;
         let is_twin = self.replicas.iter().any(|other| other.id == id)
             || is_on_disk && siblings().any(|sibling| sibling.is_on_disk());
         ensure(!is_twin, "it repeats another")?;
         ensure(is_on_disk || record.boot == *BOOT, "it is from before the last boot")?;
+        ensure(record.files.iter().all(|&tier| tiers.root(tier).is_some()), PART_IS_OFF)?;
         let layout = Sizes::new(&manifest, tiers.granules).layout(home, record.files);
         let replica = Replica::new(Contents::new(id, &record.name, manifest, layout), tiers);
         ensure(replica.home().shown() == dir.shown(), "it is of another version").map(|()| replica)

@@ -1,4 +1,4 @@
-//! A prefetch to disk, and a reader of the same version.
+//! A prefetch to disk, and those who want its version or its room.
 
 use super::rig::*;
 use crate::*;
@@ -42,4 +42,36 @@ async fn a_reader_that_waits_for_a_lease_does_not_stop_a_prefetch_to_disk() {
         () = prefetch.preempted() => drop(prefetch),
     }
     model.finish(reader.await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_version_that_catches_up_displaces_what_is_idle_but_not_what_was_staged() {
+    let (node, [served, staged, idle]) =
+        (Node::new([3 * ONE, 0, 5 * ONE / 2]), ["served", "staged", "idle"].map(Model::new));
+    let cache = node.open();
+    let on_disk = || {
+        for _ in 0..2 {
+            cache.tidy();
+            settle(&cache);
+        }
+        let ledger = cache.ledger();
+        [&served, &staged, &idle]
+            .map(|it| ledger.versions.get(&it.digest()).is_some_and(|it| it.on_disk().is_some()))
+    };
+    let _reader = served.load(&cache).await;
+    idle.load(&cache).await;
+    cache.manage().pin(idle.digest()).unwrap();
+    assert_eq!(on_disk(), [true, false, true]);
+
+    let prefetch = cache.admit(to_disk(&staged), |_| {}).await.unwrap();
+    staged.write(&prefetch, prefetch.missing().iter());
+    prefetch.seal().await.unwrap();
+    drop(prefetch);
+    assert_eq!(on_disk(), [false, true, true]);
+
+    // The policy would now rather lose the staged one.
+    let model = idle.status(&cache).unwrap().model;
+    (0..3).for_each(|_| cache.ledger().policy.handle_use(&model));
+    cache.manage().unpin(idle.digest()).unwrap();
+    assert_eq!(on_disk(), [true, true, false]);
 }

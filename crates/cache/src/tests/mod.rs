@@ -8,6 +8,7 @@ mod descriptors;
 mod disk;
 mod disk_prefetch;
 mod early;
+mod flags;
 mod last_look;
 mod leases;
 mod mishaps;

@@ -10,11 +10,11 @@ use chainload_model::{Digest, ModelRef};
 
 use crate::tiers::{
     files::{open_for_writing, stat},
-    root::TierPath,
+    root::{TierPath, parse_replica_name},
 };
 
 const PREFIX: &str = "pin.";
-/// Earlier builds kept a pin under this name in each replica's folder.
+/// Earlier builds keep a pin under this name in each replica's folder. It is written for them, in case of a rollback.
 pub(crate) const OLD_PIN: &str = "pinned";
 
 /// The pin that a name in a tier's root stands for, if any.
@@ -26,7 +26,20 @@ pub(crate) fn parse(name: &str) -> Option<ModelRef> {
 pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
     root.renew_root()?;
     open_for_writing(&path(root, model))?.sync_all()?;
+    for folder in folders_of(root, model.digest).unwrap_or_default() {
+        // It may be on its way out, or beyond our writing. This build does not need it.
+        _ = open_for_writing(&folder.join(OLD_PIN)).and_then(|_| File::open(&folder)?.sync_all());
+    }
     root.sync_root()
+}
+
+/// Gives a new replica's folder its [`OLD_PIN`], if its tier has the pin.
+pub(crate) fn inherit(folder: &TierPath, digest: Digest) {
+    let is_pinned = || pins_of(&folder.root(), digest).is_ok_and(|pins| !pins.is_empty());
+    // An `unpin` may have come and gone meanwhile.
+    if is_pinned() && open_for_writing(&folder.join(OLD_PIN)).is_ok() && !is_pinned() {
+        _ = remove_for_good(folder, OLD_PIN);
+    }
 }
 
 pub(crate) fn is_missing(root: &TierPath, model: &ModelRef) -> bool {
@@ -36,12 +49,11 @@ pub(crate) fn is_missing(root: &TierPath, model: &ModelRef) -> bool {
 /// Returns whether there was one.
 pub(crate) fn remove(root: &TierPath, digest: Digest) -> io::Result<bool> {
     let mut was_there = false;
-    for name in root.names()? {
-        if parse(&name).is_some_and(|pin| pin.digest == digest) {
-            was_there |= remove_for_good(root, &name)?;
-        } else if name.starts_with(&format!("{digest}.")) {
-            was_there |= remove_for_good(&root.join(name), OLD_PIN)?;
-        }
+    for name in pins_of(root, digest)? {
+        was_there |= remove_for_good(root, &name)?;
+    }
+    for folder in folders_of(root, digest)? {
+        was_there |= remove_for_good(&folder, OLD_PIN)?;
     }
     root.sync_root().map(|()| was_there)
 }
@@ -55,6 +67,15 @@ pub(crate) fn remove_for_good(folder: &TierPath, name: &str) -> io::Result<bool>
     let path = folder.join(name);
     let was_there = unless_gone(fs::symlink_metadata(&path).and_then(|_| fs::remove_file(&path)))?;
     unless_gone(File::open(folder).and_then(|folder| folder.sync_all())).map(|_| was_there)
+}
+
+fn pins_of(root: &TierPath, digest: Digest) -> io::Result<Vec<String>> {
+    Ok(root.names()?.into_iter().filter(|name| parse(name).is_some_and(|it| it.digest == digest)).collect())
+}
+
+fn folders_of(root: &TierPath, digest: Digest) -> io::Result<Vec<TierPath>> {
+    let is_its = |name: &String| parse_replica_name(name).is_some_and(|(_, of)| of == digest);
+    Ok(root.names()?.into_iter().filter(is_its).map(|name| root.join(name)).collect())
 }
 
 fn path(root: &TierPath, model: &ModelRef) -> TierPath {

@@ -42,6 +42,7 @@ use crate::{
         folders::Folders,
         model_dir::ModelDir,
         open::Tiers,
+        pins,
         record::{RECORD, Record},
         removal::Removal,
         root::TierPath,
@@ -159,6 +160,7 @@ impl Replica {
             Leases(self.folders.of(tier)).refer_to(self.home().shown_root())?;
         }
         crash::point("folder made");
+        pins::inherit(self.home(), self.manifest.digest());
         let marks = vec![0; self.manifest.chunk_count() as usize];
         open_for_writing(&self.home().join(MARKS))?.write_all_at(&marks, 0)?;
         crash::point("marks cleared");

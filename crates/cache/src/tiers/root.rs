@@ -76,6 +76,10 @@ impl TierPath {
         Self { root: self.root.clone(), through_handle: self.through_handle.join(path) }
     }
 
+    pub(crate) fn root(&self) -> Self {
+        Self { root: self.root.clone(), through_handle: self.root.handle_path.clone() }
+    }
+
     /// The path for other processes, and for people.
     pub fn shown(&self) -> PathBuf {
         let beneath =

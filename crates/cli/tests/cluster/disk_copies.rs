@@ -18,7 +18,8 @@ fn a_version_with_no_room_on_disk_is_reported_and_gets_there_once_there_is() -> 
         anyhow::ensure!(output.status.success(), "{output:?}");
         Ok(String::from_utf8(output.stdout)?)
     };
-    cli(&["prefetch", &first.reference, "--tier", "disk"])?;
+    cli(&["run", &first.reference, "--", "true"])?;
+    wait_until("the first is on disk", || bytes_in(&cluster, &first, Tier::Disk) == first.bytes)?;
     cli(&["pin", &first.reference])?;
     let reader = cluster.load(0, &second)?;
     reader.served()?;

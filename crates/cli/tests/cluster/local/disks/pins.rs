@@ -117,3 +117,22 @@ fn the_pins_and_copies_of_an_earlier_build_are_taken_up() -> Result<()> {
     assert_eq!([&kept, &undone].map(|model| is_pinned(&host, model)), [true, false]);
     host.load(&undone).map(drop)
 }
+
+/// After a rollback, such a build looks only in the folders.
+#[test]
+fn a_pin_is_also_kept_where_an_earlier_build_looks_for_it() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+    let pinned_folders = || {
+        let files = ["home/ram", "disk"].into_iter().flat_map(|tier| files_under(&host.path(tier)));
+        files.filter(|it| it.ends_with("pinned")).count()
+    };
+    host.stage(&model)?;
+    host.must(&["pin", &model])?;
+    assert_eq!(pinned_folders(), 1);
+    host.load(&model)?;
+    assert_eq!(pinned_folders(), 2, "a later copy has it too");
+    host.must(&["unpin", &model])?;
+    assert_eq!(pinned_folders(), 0);
+    Ok(())
+}

@@ -1,0 +1,53 @@
+//! A restart with a tier turned off.
+
+use super::rig::*;
+use crate::*;
+
+/// Room for half of a model, and for a smaller one.
+const HALF: u64 = 11 * CHUNK as u64;
+
+async fn restart_with_half_of_a_version(off: Tier) -> (Node, Cache, Model) {
+    let (mut node, model) = (Node::new([HALF, HALF, 0]), Model::new("spread"));
+    model.load(&node.open()).await;
+    node.caps[off as usize] = 0;
+    let cache = node.open();
+    settle(&cache);
+    assert!(model.status(&cache).is_none());
+    (node, cache, model)
+}
+
+#[tokio::test]
+async fn a_spread_version_outlasts_a_spell_with_either_of_its_tiers_off() {
+    for off in Tier::MEMORY {
+        let (mut node, cache, model) = restart_with_half_of_a_version(off).await;
+        Model::sized("tiny", &[100]).load(&cache).await;
+        drop(cache);
+        node.caps = [2 * HALF, 2 * HALF, 0];
+        assert_eq!(model.load(&node.open()).await.fetched_chunks, 0, "with {off} off");
+    }
+}
+
+#[tokio::test]
+async fn what_is_left_of_a_spread_version_gives_way_to_loads_that_fit_only_without_it() {
+    for off in Tier::MEMORY {
+        let (_node, cache, _) = restart_with_half_of_a_version(off).await;
+        let requests = ["a", "b"].map(|name| Model::sized(name, &[CHUNK]).request(Placement::Memory));
+        let requests = requests.map(|request| Request { no_wait: true, ..request });
+        cache.admit_together(requests.into(), |_| {}).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_version_that_was_unpinned_while_a_tier_was_off_stays_so() {
+    let (mut node, model) = (Node::new([0, ONE, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    cache.manage().pin(model.digest()).unwrap();
+    settle(&cache);
+    drop(cache);
+    node.caps[Tier::Disk as usize] = 0;
+    node.open().manage().unpin(model.digest()).unwrap();
+    node.caps[Tier::Disk as usize] = 2 * ONE;
+    let is_pinned = model.status(&node.open()).unwrap().pinned;
+    chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));
+}
