@@ -12,5 +12,5 @@ At start each pin is given to the tiers that lack it, those of earlier builds to
 **Test.** `crates/cli/tests/cluster/local/disks/pins.rs`: `a_pin_outlasts_every_copy_and_a_reboot_and_can_be_undone_without_one`,
 `with_no_disk_tier_a_pin_outlasts_its_copy_and_says_that_a_reboot_ends_it` and `the_pins_and_copies_of_an_earlier_build_are_taken_up`. Each fails without the fix.
 
-**Cost.** Format: an earlier build does not see pins made by this one. Protocol: `until_reboot` in `done`, and the outcome `done_until_reboot`.
-A tier that its flag had turned off during an `unpin` brings the pin back when it returns.
+**Cost.** Format: the new files (see [L5a](L5a-rollback-loses-pins.md)). Protocol: `until_reboot` in `done`, and the outcome `done_until_reboot`.
+A tier that its flag had turned off during an `unpin` brings the pin back when it returns ([L5b](L5b-unpinned-version-is-pinned-again.md)).

@@ -7,7 +7,7 @@ Status: fixed
 
 **Fix.** The two copies share no block, and are read apart, twice if need be. Without marks, every chunk is read back. A folder whose record still cannot be read
 is charged and kept, until it is evicted, or its room is needed and it is not pinned. A chunk that gives an error keeps its mark for the next agent.
-Each removal at start is logged, with its cause. Part of a copy in memory whose other tier has been turned off is still removed; its pin stays.
+Each removal at start is logged, with its cause.
 
 **Test.** `crates/cli/tests/cluster/local/disks/failures.rs`: `a_bad_sector_in_the_record_and_in_the_marks_costs_nothing`,
 `a_copy_that_cannot_be_read_is_kept_until_its_room_is_needed` and `a_spell_in_which_no_data_can_be_read_does_not_cost_the_copy`. Each fails without the fix.

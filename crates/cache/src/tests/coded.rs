@@ -138,3 +138,16 @@ async fn a_prefetch_whose_whole_copy_turns_out_rotten_asks_for_room_before_it_wr
     fill.seal().await.unwrap();
     node.check_ledger(&cache);
 }
+
+/// An agent whose disk begins to hang as it starts would otherwise find the raw sizes over the cap, and evict one.
+#[tokio::test]
+async fn a_coded_copy_is_known_by_what_it_takes_even_while_the_disk_hangs() {
+    let (node, cache, models) = tonight_and_rollback().await;
+    let cache = node.reboot(cache);
+    let (_release, released) = std::sync::mpsc::channel::<()>();
+    let mut helper = chainload_watchdog::Helper::with_patience(std::time::Duration::from_millis(1));
+    cache.manage().disk.watchdog.attempt(&mut helper, move || released.recv()).unwrap_err();
+    let replica = cache.ledger().versions[&models[0].digest()].replicas().remove(0);
+    let measured = ledger::backend::StoredReplica::measure(&*replica);
+    assert!(measured.is_some_and(|it| it[Tier::Disk] < 4 << 20));
+}

@@ -92,10 +92,10 @@ impl DiskCopy {
         self.state.lock().steps
     }
 
-    /// What the folder occupies. If that is not known, a thread finds out for a later call.
-    pub fn occupied(self: &Arc<Self>) -> Option<u64> {
+    /// What the folder occupies. If that is not known, a thread finds out for a later call, if it `may_look`.
+    pub fn occupied(self: &Arc<Self>, may_look: bool) -> Option<u64> {
         let mut state = self.state.lock();
-        if state.occupied.is_none() && !state.is_being_measured {
+        if may_look && state.occupied.is_none() && !state.is_being_measured {
             let copy = self.clone();
             let measure = move || {
                 copy.measure();

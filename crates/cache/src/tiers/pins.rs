@@ -10,6 +10,7 @@ use chainload_model::{Digest, ModelRef};
 
 use crate::tiers::{
     files::{open_for_writing, stat},
+    record::RECORD,
     root::{TierPath, parse_replica_name},
 };
 
@@ -26,9 +27,10 @@ pub(crate) fn parse(name: &str) -> Option<ModelRef> {
 pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
     root.renew_root()?;
     open_for_writing(&path(root, model))?.sync_all()?;
-    for folder in folders_of(root, model.digest).unwrap_or_default() {
-        // It may be on its way out, or beyond our writing. This build does not need it.
-        _ = open_for_writing(&folder.join(OLD_PIN)).and_then(|_| File::open(&folder)?.sync_all());
+    let folders = folders_of(root, model.digest).unwrap_or_default();
+    // One with no record is being removed, or will inherit the pin. A failure costs this build nothing.
+    for folder in folders.iter().filter(|folder| stat(&folder.join(RECORD)).is_ok()) {
+        _ = open_for_writing(&folder.join(OLD_PIN)).and_then(|_| File::open(folder)?.sync_all());
     }
     root.sync_root()
 }

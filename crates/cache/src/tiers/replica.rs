@@ -160,12 +160,12 @@ impl Replica {
             Leases(self.folders.of(tier)).refer_to(self.home().shown_root())?;
         }
         crash::point("folder made");
-        pins::inherit(self.home(), self.manifest.digest());
         let marks = vec![0; self.manifest.chunk_count() as usize];
         open_for_writing(&self.home().join(MARKS))?.write_all_at(&marks, 0)?;
         crash::point("marks cleared");
         Record::of(self).write(&self.home().join(RECORD), self.layout.home)?;
         crash::point("record written");
+        pins::inherit(self.home(), self.manifest.digest());
         if let Some(leases) = self.leases() {
             make_dirs(&self.model_dir.path())?;
             leases.begin()?;
@@ -360,7 +360,7 @@ impl StoredReplica for Replica {
 
     fn measure(&self) -> Option<Space> {
         if let Some(copy) = &self.on_disk {
-            let occupied = if self.watchdog.is_hanging() { None } else { copy.occupied() };
+            let occupied = copy.occupied(!self.watchdog.is_hanging());
             // A disk may not count its list of extents until it has written them.
             return Some(Space::only(Tier::Disk, occupied? + extent_list_bytes(&self.manifest)));
         }
