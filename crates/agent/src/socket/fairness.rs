@@ -179,7 +179,8 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-#[tokio::test]
+/// With a clock that stands still, since time spent waiting for a busy machine's cores would count as rest.
+#[tokio::test(start_paused = true)]
 async fn a_users_requests_leave_turns_for_everything_else() {
     let (share, mut sessions) = (Users::default().share_of(0), JoinSet::new());
     for share in std::iter::repeat_n(share, 40) {
@@ -189,10 +190,9 @@ async fn a_users_requests_leave_turns_for_everything_else() {
         };
         sessions.spawn(async move { share.pace(work).await });
     }
-    while !sessions.is_empty() {
-        tokio::task::yield_now().await;
-        let in_a_row = std::iter::from_fn(|| sessions.try_join_next()).count();
-        assert!(in_a_row < 40);
+    while sessions.join_next().await.is_some() {
+        let in_a_row = 1 + std::iter::from_fn(|| sessions.try_join_next()).count();
+        assert!(in_a_row < 10, "{in_a_row}");
     }
 }
 
