@@ -21,7 +21,15 @@ LOAD_SECONDS = 10  # As beside a crawler: for a load that takes one.
 def run(cluster, rng):
     endings = rng.sample([True, False], 2)
     for role, calls_end in zip((idle_lender, fellow_loader), endings):
-        case(cluster, role, rng.choice([8, 9]), calls_end)
+        rack = rng.choice([8, 9])
+        case(cluster, role, rack, calls_end)
+        if not must_read(role, rack):
+            case(cluster, role, 9, calls_end)
+
+
+def must_read(role, rack):
+    """While storage works, nobody borrows from another rack."""
+    return role is fellow_loader or rack == 9
 
 
 def case(cluster, role, rack, calls_end):
@@ -34,7 +42,7 @@ def case(cluster, role, rack, calls_end):
             cluster.wait_until_whole([hung, healthy])
             cluster.wait_until_whole([healthy, hung])
             served_within(BESIDE_SECONDS, role(hung, healthy, first), f"beside {what}")
-            expect(hung, f"{what} was given something to read", True, is_stuck(hung))
+            expect(hung, f"{what} was given something to read", must_read(role, rack), is_stuck(hung))
             served_within(BESIDE_SECONDS, role(hung, healthy, second), f"again beside {what}")
         mount.come_back(calls_end)
         why = f"alone once its directory is back, its stuck calls {'ended' if calls_end else 'still stuck'}"
