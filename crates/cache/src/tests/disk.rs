@@ -159,6 +159,22 @@ async fn a_disk_that_hangs_at_the_start_is_left_out() {
     assert_eq!(model.load(&cache).await.fetched_chunks, 16);
 }
 
+#[test]
+fn a_write_that_hangs_at_the_start_does_not_keep_the_next_agent_out() {
+    let node = Node::new([ONE, 0, ONE]);
+    drop(node.open());
+    let probe = node.root(Tier::Disk).join("probe");
+    fs::write(&probe, "").unwrap();
+    hang(&probe);
+    let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NONBLOCK;
+    let full_pipe = rustix::fs::open(&probe, flags, rustix::fs::Mode::empty()).unwrap();
+    while rustix::io::write(&full_pipe, &[0]).is_ok() {}
+    assert!(node.open().manage().disk_trouble().is_some());
+
+    fs::remove_file(probe).unwrap();
+    assert!(Cache::open(node.config()).unwrap().manage().disk_trouble().is_none());
+}
+
 #[tokio::test]
 async fn a_prefetch_to_a_hanging_disk_fails_instead_of_stopping_its_thread() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));

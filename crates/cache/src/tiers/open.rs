@@ -83,14 +83,7 @@ impl Tiers {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {
                 continue;
             };
-            let place = dir.clone();
-            let open = move || open_one(tier, &place);
-            let opened = match tier {
-                Tier::Disk => (tiers.watchdog.attempt(&mut DiskThread::default().thread, open))
-                    .unwrap_or_else(|_| Err(TryLockError::Error(hangs()))),
-                Tier::Accel | Tier::Ram => open(),
-            };
-            match opened {
+            match tiers.open_one(tier, &dir) {
                 Ok((root, granule)) => {
                     (tiers.roots[tier as usize], tiers.caps[tier]) = (Some(root), cap_bytes);
                     tiers.granules[tier] = tiers.granules[tier].max(granule);
@@ -104,6 +97,35 @@ impl Tiers {
         }
         tiers.check_memory();
         Ok(tiers)
+    }
+
+    /// Its root, and what a file's size is rounded up to there.
+    fn open_one(&self, tier: Tier, dir: &Path) -> Result<(TierPath, u64), TryLockError> {
+        let (dir, hung) = (dir.to_owned(), || TryLockError::Error(hangs()));
+        let root = self.watch(tier, move || TierPath::open_root(&dir, tier)).ok_or_else(hung)??;
+        let probed = root.clone();
+        let Some(granule) = self.watch(tier, move || probe_granule(&probed)) else {
+            // Or the thread that is stuck would keep the next agent out.
+            root.unlock_root();
+            return Err(hung());
+        };
+        match granule {
+            Ok(granule) => Ok((root, granule)),
+            // What a full or read-only tier already holds can still be served.
+            Err(error) if is_failing(tier, &error) => {
+                tracing::warn!(%tier, %error, "the tier takes no writes");
+                Ok((root, 0))
+            }
+            Err(error) => Err(TryLockError::Error(error)),
+        }
+    }
+
+    /// `None` if the tier is the disk, and that hangs.
+    fn watch<T: Send + 'static>(&self, tier: Tier, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        match tier {
+            Tier::Disk => self.watchdog.attempt(&mut DiskThread::default().thread, call).ok(),
+            Tier::Accel | Tier::Ram => Some(call()),
+        }
     }
 
     pub fn root(&self, tier: Tier) -> Option<&TierPath> {
@@ -151,20 +173,6 @@ impl Tiers {
 impl Drop for Tiers {
     fn drop(&mut self) {
         self.roots.iter().flatten().for_each(TierPath::unlock_root);
-    }
-}
-
-/// Its root, and what a file's size is rounded up to there.
-fn open_one(tier: Tier, dir: &Path) -> Result<(TierPath, u64), TryLockError> {
-    let root = TierPath::open_root(dir, tier)?;
-    match probe_granule(&root) {
-        Ok(granule) => Ok((root, granule)),
-        // What a full or read-only tier already holds can still be served.
-        Err(error) if is_failing(tier, &error) => {
-            tracing::warn!(%tier, %error, "the tier takes no writes");
-            Ok((root, 0))
-        }
-        Err(error) => Err(TryLockError::Error(error)),
     }
 }
 
