@@ -12,3 +12,6 @@ size back. The cut has fired its watch, so it is hashed, and what was lost is fe
 fix.
 
 **Cost.** Beyond 4,096 files mapped at once, chunks are copied instead.
+
+**Review.** Files cut at random moments under mapped chunks never killed the agent, but a cut through `/proc` went unnoticed: W8a. The
+handler: only read.

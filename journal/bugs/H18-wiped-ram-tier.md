@@ -11,3 +11,5 @@ Status: fixed
 without the fix.
 
 **Cost.** None.
+
+**Review.** Only read.

@@ -11,3 +11,5 @@ Status: fixed
 the fix.
 
 **Cost.** None.
+
+**Review.** Only read.

@@ -14,3 +14,6 @@ apart from copies.
 the fix.
 
 **Cost.** None.
+
+**Review.** Only read. The changed test in `accidents.rs` still has a load fail on what it may not change, and the next succeed; the case
+that it had before is now mended, and tested in `ownership.rs`.

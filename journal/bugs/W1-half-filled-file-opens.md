@@ -16,6 +16,11 @@ One that root has cut short is fetched into a new file, since regrowing it would
 `crates/cli/tests/cluster/local/ownership.rs::a_reader_keeps_the_files_that_it_has_given_away_through_a_scrub_and_a_restart`, which fail
 without the fix.
 
-**Cost.** The layout of a memory tier has changed: an older agent fetches half-filled files again. A running reader cannot open a file in
-which rot was found until the next load has mended it. Each file takes a rename and two more watches.
+**Cost.** The layout of a memory tier has changed: an older agent fetches half-filled files again, and leaves ours in `filling/` until it evicts the
+version. A running reader cannot open a file in
+which rot was found until that is mended (W1a). Each file takes a rename and two more watches.
 That is about 0.1 ms: a cold load of 5,000 tiny files took 0.9 to 1.3 s, against 0.55 to 0.65, on a busy machine.
+
+**Review.** Right bytes in some 740 rounds of random writes, mappings, cuts, links, renames, `chown` and restarts on the real binary, and in
+upgrades from the old binary and back under early and live readers, in one tier and in two. Found W1a. The tests changed for the new layout
+(`tampering`, `rot`, `early`, `pressure`) are as strict.

@@ -13,3 +13,6 @@ fails the load and names the folders that root must delete. It cannot remove the
 
 **Cost.** Loads that once passed the cap now fail. Once such a version is dropped, loads that need its space queue for "evicted files that
 are still open or cannot be removed", and the log names the folder.
+
+**Review.** Random `chown` of files under an agent that is not root gave right bytes. Set-aside charges beside a load on credit: only read.
+Listed W14a.

@@ -11,3 +11,5 @@ evicted.
 **Test.** `crates/cache/src/tests/last_look.rs::a_victims_space_is_not_free_while_the_scrub_has_its_file_open`, which fails without the fix.
 
 **Cost.** An eviction may wait for one chunk to be hashed.
+
+**Review.** Evictions beside a scrub every second, under random tampering, hung nothing. The charge itself: only read.

@@ -13,3 +13,5 @@ after the load had gone, for as long as it waited for a core or a descriptor.
 fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read.

@@ -10,7 +10,10 @@ sees that at once.
 cannot be linked into a tmpfs (EXDEV), so it has no path that outlives the agent, and a tmpfs file cannot be sealed (EPERM). The immutable
 flag refused it too, but the agent's user may not set it, and root cleared it and wrote. A read-only mount or a Landlock rule binds only the
 processes under it, and not root elsewhere on the node. Nor can the agent step in, since a write through a mapping raises no event. What is
-left is done: the log names the readers to restart, a file that is found rotten stops opening, and later readers get it mended. Mounting the
+left is done: the log names the readers to restart, a file that is found rotten stops opening until it is mended, and later readers wait for that. Mounting the
 tiers read-only for readers stops their own accidents.
 
 **Test.** `crates/cache/src/tests/rot.rs::a_running_reader_does_not_see_roots_write`, which is expected to fail.
+
+**Review.** Only read. The argument holds for root with all its capabilities. An agent with `CAP_LINUX_IMMUTABLE` could stop the root of a
+default container, as a read-only mount does; ours has none.

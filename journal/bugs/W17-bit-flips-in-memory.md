@@ -11,3 +11,5 @@ copy. Hashing for each reader would only narrow the window. At [the rate that we
 lasts (`--scrub-every`), and ECC memory corrects it.
 
 **Test.** `crates/cache/src/tests/rot.rs::a_bit_that_flips_in_memory_reaches_no_reader`, which is expected to fail.
+
+**Review.** Only read. The argument holds. While a file with such a bit is fetched again, a running reader finds it missing (W1a).

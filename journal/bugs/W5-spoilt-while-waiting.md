@@ -14,5 +14,7 @@ copies it, and for its versions after that.
 **Test.** `crates/cli/tests/cluster/local/hand_over.rs::*`,
 `crates/cache/src/tests/last_look.rs::a_file_that_is_written_while_others_are_checked_is_not_handed_over`, which fail without the fix.
 
-**Cost.** A few system calls for each file, twice more, with `--with` or `--early`. Two more requests with `--compile-cache`, each of which
-may pass `--timeout` by 5 s if the agent has gone or must mend a file. A load fails after 16 looks that each find a new change.
+**Cost.** A few system calls for each file, twice more, with `--with` or `--early`. Two more requests with `--compile-cache`, which together
+may pass `--timeout` by 4 s if the agent has gone or must mend a file (W5a). A load fails after 16 looks that each find a new change.
+
+**Review.** Read `offer_all` for a loop without end and found none; early readers got right bytes under random tampering. Found W5a.

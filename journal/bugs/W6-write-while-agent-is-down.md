@@ -16,3 +16,6 @@ without the fix.
 **Cost.** For each GB in memory, 0.34 s on one core, 0.08 s on 8, and 0.06 s on 32: three runs each of 4 GB, on a machine at load 70. So 640
 GB take about 55 s on 8 cores, where the first reader after a restart waited 7 ms. A server that restarts under a running agent still waits
 milliseconds: 8 to 10, against 6 to 8 before. `marks` is shorter.
+
+**Review.** Killed the agent three times in loads of 5,000 small files and of four large ones, early and not: right bytes, and it fetched
+while it hashed. Found W6a and W6b. The test that no restart hashes is rightly reversed.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/last_look.rs::a_stray_that_is_made_during_a_seal_is_not_sealed_in`, which fails without the fix.
 
 **Cost.** One more listing for each seal of a changed version.
+
+**Review.** No stray that was made at a random moment of a load reached the next reader.

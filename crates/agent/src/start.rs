@@ -76,6 +76,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
     tokio::spawn(crate::doctor::warn_of_setup(config.clone()));
     early::resume(&agent.loader);
+    tokio::spawn(crate::loads::mend_leased(agent.loader.clone()));
     fleet::answer_peers(&agent.relay, agent.surveyor.clone(), agent.commander.clone());
     upkeep::start(agent.cache.clone(), agent.relay.clone(), agent.loader.table.clone(), config.scrub_period);
     let Member { node, domain, addr } = &agent.me;

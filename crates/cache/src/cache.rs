@@ -16,7 +16,10 @@ use crate::{
     SharedMemory, Tier, TierLocks, WaitingFor,
     admission::ticket::POLL_INTERVAL,
     disk::Disk,
-    ledger::{backend::PendingRemoval, version::held_by},
+    ledger::{
+        backend::{PendingRemoval, StoredReplica},
+        version::held_by,
+    },
     load::{admit::Admitter, backup::Backups, restore::Copier},
     policy::{Policy, ReuseGap},
     recovery::{restart::recover, reverify::Verifier},
@@ -166,6 +169,13 @@ impl Cache {
             .filter(|it| it.in_memory().any(is_early))
             .map(|it| it.model.clone())
             .collect()
+    }
+
+    /// Blocks. The copies that lack files under their readers, and that a load would only add to, with their homes.
+    pub fn leased_with_gaps(&self) -> Vec<(ModelRef, Tier)> {
+        let replicas: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
+        let has_gaps = |it: &&Arc<Replica>| !it.is_complete() && it.is_leased() && it.model_dir.is_all_ours();
+        replicas.iter().filter(has_gaps).map(|it| (it.model(), it.layout.home)).collect()
     }
 
     /// Whether an early reader waits for a copy that lies wholly in the accelerator.

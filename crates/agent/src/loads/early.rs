@@ -90,7 +90,8 @@ impl EarlyLoad {
             return;
         }
         let copy = (self.load.model.digest, self.fill.tiers());
-        let task = tokio::spawn(async move { while_leased(&self.load, self.whole.clone()).await });
+        let task =
+            tokio::spawn(async move { while_leased(&self.load, "an early load", self.whole.clone()).await });
         let mut tasks = early_loads.0.lock();
         tasks.retain(|_, task| !task.is_finished());
         // The latest reader's load takes over, since an error that is older than that reader must not end it.
@@ -104,7 +105,7 @@ impl EarlyLoad {
 pub fn resume(loader: &Arc<Loader>) {
     for model in loader.cache.leased_early() {
         let load = Arc::new(Load::begin(loader, model, Priority::Reader));
-        tokio::spawn(async move { while_leased(&load, wait(&load, Until::Whole)).await });
+        tokio::spawn(async move { while_leased(&load, "an early load", wait(&load, Until::Whole)).await });
     }
 }
 
@@ -129,7 +130,7 @@ pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
     Ok(Reply::File { size: manifest.files()[file].size, header: manifest.header(file).map(Into::into) })
 }
 
-async fn while_leased(load: &Load, whole: impl Future<Output = Result<(), Refusal>>) {
+pub(super) async fn while_leased(load: &Load, what: &str, whole: impl Future<Output = Result<(), Refusal>>) {
     let model = &load.model;
     let abandoned = async {
         while load.loader.cache.is_leased(model.digest) {
@@ -138,10 +139,10 @@ async fn while_leased(load: &Load, whole: impl Future<Output = Result<(), Refusa
     };
     tokio::select! {
         outcome = whole => match outcome {
-            Ok(()) => info!(model = %model.short(), "an early load is whole"),
-            Err(refusal) => warn!(model = %model.short(), cause = %refusal, "an early load has failed"),
+            Ok(()) => info!(model = %model.short(), "{what} is whole"),
+            Err(refusal) => warn!(model = %model.short(), cause = %refusal, "{what} has failed"),
         },
-        () = abandoned => info!(model = %model.short(), "an early load's readers have gone"),
+        () = abandoned => info!(model = %model.short(), "{what}'s readers have gone"),
     }
 }
 

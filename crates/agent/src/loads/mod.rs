@@ -5,6 +5,7 @@
 pub mod early;
 mod load;
 mod loader;
+mod mend;
 mod metrics;
 mod reader;
 mod shared;
@@ -13,6 +14,7 @@ mod table;
 
 pub use load::Load;
 pub use loader::Loader;
+pub use mend::mend_leased;
 pub use reader::{Offered, Reader};
 pub use slow_disk::SlowDisk;
 pub use table::{LoadState, LoadTable};

@@ -184,7 +184,7 @@ pub(super) fn threads_for(chunks: usize, manifest: &Manifest) -> usize {
 }
 
 /// Takes the items in order, on this thread and others, until one fails.
-pub(super) fn in_parallel<T: Sync>(
+pub(crate) fn in_parallel<T: Sync>(
     items: &[T],
     threads: usize,
     take: impl Fn(&T, &mut DiskThread) -> io::Result<()> + Sync,

@@ -13,9 +13,11 @@ use std::{
 };
 
 use chainload_model::{ChunkId, ChunkSet, Digest};
+use parking_lot::Mutex;
 
 use crate::{
     ledger::backend::StoredReplica,
+    load::restore::in_parallel,
     shared::{Claim, SharedLedger},
     tiers::{
         files::{is_shortage, open_for_reading, open_for_writing, own_file},
@@ -287,25 +289,15 @@ pub fn is_sound(replica: &Replica, id: ChunkId) -> io::Result<bool> {
     Ok(read.is_ok() && Digest::from(hasher.finalize()) == chunk.hash)
 }
 
+/// On as many threads as can be had.
 fn find_rotten(replica: &Replica, chunks: &ChunkSet) -> io::Result<ChunkSet> {
-    let ids = Vec::from_iter(chunks.iter());
-    let mut shares = ids.chunks(ids.len().div_ceil(*CHECK_THREADS).max(CHUNKS_PER_THREAD));
-    let check = |share: &[ChunkId]| -> io::Result<ChunkSet> {
-        share
-            .iter()
-            .filter_map(|&id| is_sound(replica, id).map(|sound| (!sound).then_some(id)).transpose())
-            .collect()
-    };
-    thread::scope(|scope| {
-        let own = shares.next().unwrap_or_default();
-        let spawn = |share| {
-            thread::Builder::new().name("cache-check".into()).spawn_scoped(scope, move || check(share))
-        };
-        let others = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
-        let mut rotten = check(own)?;
-        for other in others {
-            rotten.add_all(&other.join().expect("hashing does not panic")?);
+    let (ids, rotten) = (Vec::from_iter(chunks.iter()), Mutex::new(ChunkSet::default()));
+    let threads = CHECK_THREADS.min(ids.len() / CHUNKS_PER_THREAD);
+    in_parallel(&ids, threads, |&id, _| {
+        if !is_sound(replica, id)? {
+            rotten.lock().insert(id);
         }
-        Ok(rotten)
-    })
+        Ok(())
+    })?;
+    Ok(rotten.into_inner())
 }

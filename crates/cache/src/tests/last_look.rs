@@ -11,9 +11,12 @@ use std::{
 
 use super::{
     rig::*,
-    tampering::{complete, first_file, flip, map, writable},
+    tampering::{complete, first_file, flip, map, own_descriptor, writable},
 };
-use crate::{tiers::files::set_mode, *};
+use crate::{
+    tiers::{files::set_mode, tracking::Doubt},
+    *,
+};
 
 /// Does `accident` to the first file or its folder after a seal has checked both, and before that seal ends.
 async fn survives_during_a_seal(accident: fn(&Path)) {
@@ -77,10 +80,7 @@ async fn a_write_through_the_agents_own_descriptor_while_a_file_fills_is_noticed
     let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
     let fill = model.admit(&node.open()).await;
     model.write(&fill, 0..2);
-    let inode = first_file(&node).metadata().map(|it| (it.dev(), it.ino())).unwrap();
-    let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
-    let own = descriptors.find(|path| path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == inode));
-    writable(&own.unwrap()).write_all(b"spoilt").unwrap();
+    writable(&own_descriptor(&first_file(&node))).write_all(b"spoilt").unwrap();
     complete(&model, fill).await;
 }
 
@@ -136,4 +136,19 @@ async fn a_file_that_peers_read_before_and_after_it_is_finished_counts_once() {
     let _after = cache.chunk_in_memory(model.digest(), 0).unwrap();
     cache.manage().evict(model.digest()).unwrap();
     node.check_ledger(&cache);
+}
+
+#[tokio::test]
+async fn a_load_that_writes_to_a_file_while_that_is_hashed_is_not_taken_for_an_intruder() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    model.write(&*model.admit(&cache).await, [0]);
+    let fill = model.admit(&cache).await;
+    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    let observed = replica.model_dir.observe_afresh(0).unwrap().unwrap();
+    model.write(&fill, [1]);
+    replica.model_dir.tracker.watcher.catch_up();
+    replica.model_dir.tracker.begin(0, observed);
+    assert!(replica.model_dir.check(0) == Err(Doubt::Untracked), "the log would say that it was changed");
+    complete(&model, fill).await;
 }

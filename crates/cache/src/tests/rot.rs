@@ -79,7 +79,7 @@ async fn the_scrub_keeps_to_its_period_and_its_rate_and_goes_on_beside_a_load_th
     assert_eq!(a.load(&cache).await.fetched_chunks, 1);
 }
 
-fn block_on(test: impl Future<Output = ()>) {
+pub fn block_on(test: impl Future<Output = ()>) {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test);
 }
 

@@ -100,6 +100,13 @@ pub fn first_file(node: &Node) -> PathBuf {
     file
 }
 
+/// The way to a file that is being filled, through `/proc`.
+pub fn own_descriptor(file: &Path) -> PathBuf {
+    let inode = file.metadata().map(|it| (it.dev(), it.ino())).unwrap();
+    let mut descriptors = fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    descriptors.find(|path| path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == inode)).unwrap()
+}
+
 /// Fetches again what sealing finds missing, as the agent does.
 pub async fn complete(model: &Model, fill: Arc<Fill>) -> Reader {
     for _ in 0..3 {

@@ -16,7 +16,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::{fs::FallocateFlags, io::Errno};
+use rustix::{
+    fs::{FallocateFlags, Timespec, Timestamps, UTIME_NOW, fstat, ftruncate, futimens},
+    io::Errno,
+};
 
 use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 
@@ -52,7 +55,7 @@ pub trait Window: Send {
 pub struct SharedMemory;
 
 struct SharedFile {
-    file: Arc<File>,
+    file: File,
     size: usize,
     /// Its mount gives small pages, and the kernel may be able to make huge ones of them.
     should_collapse: AtomicBool,
@@ -71,18 +74,28 @@ struct MappedWindow {
 }
 
 /// Gathers a chunk in a buffer, and writes it to its file once it is verified.
-pub(crate) struct StagedWindow {
+struct StagedWindow<T> {
     bytes: Vec<u8>,
-    file: Arc<File>,
+    target: Arc<T>,
     offset: u64,
 }
 
+trait Target: Send + Sync + 'static {
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+}
+
 /// A file that readers may have mapped, and that must therefore never show them unverified bytes.
-pub(crate) struct ExposedFile(pub Arc<File>);
+pub(crate) struct ExposedFile(pub File);
+
+impl Target for ExposedFile {
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+}
 
 impl Region for ExposedFile {
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
-        Ok(StagedWindow::open(self.0.clone(), offset, len))
+        Ok(StagedWindow::open(self, offset, len))
     }
 }
 
@@ -94,7 +107,7 @@ impl Device for SharedMemory {
         file.set_len(size)?;
         let should_collapse = (file.metadata()?.blksize() < HUGE_PAGE_BYTES as u64).into();
         Ok(Arc::new(SharedFile {
-            file: file.into(),
+            file,
             size: size as usize,
             should_collapse,
             map: OnceLock::new(),
@@ -106,11 +119,11 @@ impl Device for SharedMemory {
 impl Region for SharedFile {
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
         if len <= STAGED_BYTES {
-            return Ok(StagedWindow::open(self.file.clone(), offset, len));
+            return Ok(StagedWindow::open(self, offset, len));
         }
         let map = match self.map() {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                return Ok(StagedWindow::open(self.file.clone(), offset, len));
+                return Ok(StagedWindow::open(self, offset, len));
             }
             map => map?,
         };
@@ -123,7 +136,32 @@ impl Region for SharedFile {
     }
 }
 
+impl Target for SharedFile {
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.undo_cut()?;
+        self.file.write_all_at(bytes, offset)
+    }
+}
+
+impl Drop for SharedFile {
+    fn drop(&mut self) {
+        _ = self.undo_cut();
+    }
+}
+
 impl SharedFile {
+    /// Gives it back its size, and returns whether root had changed that. A `truncate` through `/proc` is heard
+    /// by no watch, as if it were one of our own writes. So this changes the times, which is heard.
+    fn undo_cut(&self) -> rustix::io::Result<bool> {
+        let is_cut = fstat(&self.file)?.st_size != self.size as i64;
+        if is_cut {
+            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+            futimens(&self.file, &Timestamps { last_access: now, last_modification: now })?;
+            ftruncate(&self.file, self.size as u64)?;
+        }
+        Ok(is_cut)
+    }
+
     fn map(&self) -> io::Result<Arc<Mapping>> {
         if let Some(map) = self.map.get() {
             return Ok(map.clone());
@@ -143,10 +181,7 @@ impl SharedFile {
 
     fn populate(&self, map: &Mapping, range: &Range<usize>) -> rustix::io::Result<()> {
         match map.populate(range) {
-            // Root has cut it short.
-            Err(Errno::FAULT) if rustix::fs::fstat(&self.file)?.st_size < self.size as i64 => {
-                rustix::fs::ftruncate(&self.file, self.size as u64).and_then(|()| self.populate(map, range))
-            }
+            Err(Errno::FAULT) if self.undo_cut()? => self.populate(map, range),
             Err(Errno::FAULT) => Err(Errno::NOSPC),
             // Only before Linux 5.14, since some kernels zero the pages here, under the file's lock.
             Err(Errno::INVAL) => rustix::fs::fallocate(
@@ -194,18 +229,18 @@ impl Drop for MappedWindow {
     }
 }
 
-impl StagedWindow {
-    pub fn open(file: Arc<File>, offset: u64, len: u32) -> Box<dyn Window> {
-        Box::new(Self { bytes: vec![0; len as usize], file, offset })
+impl<T: Target> StagedWindow<T> {
+    fn open(target: Arc<T>, offset: u64, len: u32) -> Box<dyn Window> {
+        Box::new(Self { bytes: vec![0; len as usize], target, offset })
     }
 }
 
-impl Window for StagedWindow {
+impl<T: Target> Window for StagedWindow<T> {
     fn bytes(&mut self) -> &mut [u8] {
         &mut self.bytes
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.write_all_at(&self.bytes, self.offset)
+        self.target.write(&self.bytes, self.offset)
     }
 }

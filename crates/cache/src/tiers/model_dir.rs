@@ -12,7 +12,7 @@ use rustix::fs::{CWD, RenameFlags, Stat};
 use super::{
     device::{Device, ExposedFile, Region},
     files::{
-        FILE_MODE, hard_link, is_beneath_own_folders, kind, make_link, make_way, open_for_mending,
+        FILE_MODE, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way, open_for_mending,
         open_for_writing, own_file, remove, remove_tree, set_mode, stamp, stat,
     },
     folders::Folders,
@@ -94,7 +94,7 @@ impl ModelDir {
         let (size, place, found) = (self.size(file), self.place(file), self.reclaim(file)?);
         if found.as_ref().is_some_and(is_exposed) {
             self.tracker.abandon(file);
-            return Ok(Arc::new(ExposedFile(open_for_mending(&place, size)?.into())));
+            return Ok(Arc::new(ExposedFile(open_for_mending(&place, size)?)));
         }
         // Opened by a name outside the watched folders, so that our own writes go unreported.
         let scratch = self.folders.of(self.contents.layout.files[file]).join(SCRATCH);
@@ -198,6 +198,13 @@ impl ModelDir {
     pub fn is_within_reach(&self, file: usize) -> bool {
         own_file(&self.place(file)).is_some()
             && (!self.folders.is_in_model(file) || is_beneath_own_folders(&self.place(file)))
+    }
+
+    /// Whether a load could put back what is missing without replacing anything that root has put there or given away.
+    pub fn is_all_ours(&self) -> bool {
+        (0..self.contents.layout.files.len()).map(|file| self.folders.in_model(file)).all(|place| {
+            is_beneath_own_folders(&place) && stat(&place).ok().is_none_or(|found| is_own(&found))
+        })
     }
 
     /// Whether nothing has written the file since it was finished.

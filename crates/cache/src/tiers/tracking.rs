@@ -80,9 +80,10 @@ impl Tracker {
         Ok(observed)
     }
 
-    /// All the chunks that it had when it was observed are sound.
+    /// All the chunks that it had when it was observed are sound. A load may have written others meanwhile, which
+    /// is no sign of an intruder.
     pub fn begin(&self, file: usize, observed: Observed) {
-        self.set(file, State::Filling(observed));
+        self.set(file, if observed.watch.has_fired() { State::Untracked } else { State::Filling(observed) });
     }
 
     /// Unless the file has been changed, has `install` give it its mode and its last name, `path`. Any change

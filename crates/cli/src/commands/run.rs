@@ -25,8 +25,10 @@ use self::{
 use super::VersionOnNode;
 use crate::{progress::Meter, signals, units};
 
-/// For asking again for versions that are leased already, even if the wait for a compile cache took all the time.
-const LEAST_FOR_A_LOOK: Duration = Duration::from_secs(5);
+/// How far beyond `--timeout` the last look at the leased versions may go, if a compile cache took all the time.
+const OVERTIME: Duration = Duration::from_secs(4);
+/// The last look at that cache has this long at least, out of the same overtime. So has theirs after a slow copy.
+const LEAST_FOR_A_LOOK: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,7 +99,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (is_delayed, cache_variable) = (cache.is_wanted(), cache.install(time_left()));
     if is_delayed {
         // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
-        let timeout = time_left().map(|left| left.max(LEAST_FOR_A_LOOK));
+        let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
+        let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
         let options = LoadOptions { no_wait: false, timeout, ..options };
         let again = client.load_with(&models[0], &models[1..], &options, |_| {});
         leases = again.map_err(|error| explain(error, &label))?;

@@ -9,7 +9,7 @@ use std::{
     env,
     path::PathBuf,
     sync::mpsc::{self, Receiver},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -88,10 +88,12 @@ impl CompileCache {
     }
 
     fn copy(&self, load: &Pending, time_left: Duration) -> anyhow::Result<()> {
-        let lease = load.outcome.recv_timeout(self.flags.compile_cache_wait.min(time_left)).ok();
+        let (began, wait) = (Instant::now(), self.flags.compile_cache_wait.min(time_left));
+        let lease = load.outcome.recv_timeout(wait).ok();
         let (cache, _first) = lease.context("it did not arrive in time (--compile-cache-wait)")??;
         // It may have arrived long before the model, so the agent looks at it again.
-        let options = LoadOptions { timeout: Some(super::LEAST_FOR_A_LOOK), ..LoadOptions::default() };
+        let timeout = Some(wait.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK));
+        let options = LoadOptions { timeout, ..LoadOptions::default() };
         let lease = self.client.load(&cache, &options, |_| {})?;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
         let place = place.context("there is no home directory; give --compile-cache-dir")?;

@@ -1,6 +1,12 @@
 //! A reader gets nothing that was spoilt while it waited for something else.
 
-use std::os::unix::fs::FileExt;
+use std::{
+    io,
+    os::unix::{fs::FileExt, net::UnixListener},
+    sync::mpsc,
+    thread,
+    time::Instant,
+};
 
 use super::*;
 
@@ -57,5 +63,32 @@ fn so_is_a_compile_cache_that_is_spoilt_while_its_model_loads() -> Result<()> {
     let was_in_time = host.connect()?.ask("list", &model)?["versions"][1]["ready"] == false;
     assert_eq!(reader.exit_code()?, 0);
     assert!(!was_in_time || fs::read(host.path("copy/0"))? == fs::read(host.path("store/a/0"))?);
+    Ok(())
+}
+
+#[test]
+fn those_looks_share_one_allowance_beyond_the_timeout() -> Result<()> {
+    let host = Host::new()?;
+    let (cache, model) = (host.publish("a", &[CHUNK])?, host.publish("b", &[CHUNK])?);
+    let _agent = host.agent(&[])?;
+    host.load(&cache).and_then(|_| host.load(&model))?;
+    // Passes on the requests for the two versions, and answers no other.
+    let (listener, agent) = (UnixListener::bind(host.path("between"))?, host.path("home/socket"));
+    let (note, first_unanswered) = mpsc::channel();
+    thread::spawn(move || {
+        for caller in listener.incoming().flatten().take(2) {
+            let agent = UnixStream::connect(&agent).unwrap();
+            for (from, to) in [(&caller, &agent), (&agent, &caller)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
+        _ = note.send((listener.accept(), Instant::now(), listener));
+    });
+    let flags = ["--compile-cache", &cache, "--compile-cache-dir", "copy", "--timeout", "1", "--", "true"];
+    let mut run = host.command(&[&["run", &model][..], &flags].concat());
+    assert_eq!(run.env("CHAINLOAD_SOCKET", host.path("between")).output()?.status.code(), Some(124));
+    // It takes 5 s, and two allowances would take 10. A crowded machine may not get as far as either.
+    assert!(first_unanswered.try_recv().ok().is_none_or(|(_, at, _)| at.elapsed().as_secs() < 9));
     Ok(())
 }

@@ -3,9 +3,10 @@
 use std::os::unix::fs::FileExt;
 
 use chainload_lab::{Cluster, Shape, Spec};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
-use crate::cli::{cached, printed};
+use crate::cli::printed;
 
 /// As bad memory would, which leaves no trace on the file.
 fn flip(path: &Path, at: u64) -> Result<()> {
@@ -31,7 +32,7 @@ fn a_node_that_a_peer_catches_mends_its_copy_before_its_next_reader() -> Result<
         }
     }
     cluster.load(1, &model)?.served()?;
-    wait_until("the holder knows", || cached(&cluster, 0, &model)["ready"] == false)?;
+    wait_until("the holder knows", || cluster.nodes[0].log().contains("have changed"))?;
     cluster.load(0, &model)?.served()?;
     // In place, so the first reader has the right bytes again too.
     first.served().map(drop)
@@ -92,13 +93,16 @@ fn an_unprivileged_agent_undoes_what_root_does_to_its_folders_whether_the_scrub_
         ("rm $0; mkdir $0; touch $0/x", false),
     ];
     for scrub_every in ["0", "0.1"] {
-        let _agent = host.agent(&["--scrub-every", scrub_every])?;
+        let agent = host.agent(&["--scrub-every", scrub_every])?;
+        let signal = |signal| kill_process(Pid::from_child(&agent.0), signal);
         for (accident, loses_chunks) in accidents {
             println!("{accident}, with --scrub-every {scrub_every}");
             let (_reader, dir) = host.reader(&model)?;
             let (noticed, mut root) = (host.log().matches("have changed").count(), host.program(None, "sh"));
             root.args(["-ec", &format!("cd -P $0; {accident}")]).arg(&dir);
-            succeeds(root)?;
+            // Or the scrub might put a file back between `rm` and `mkdir`, and fail the accident.
+            signal(Signal::STOP)?;
+            succeeds(root).and(signal(Signal::CONT).map_err(Into::into))?;
             if loses_chunks && scrub_every != "0" {
                 wait_until("the scrub meets it", || host.log().matches("have changed").count() > noticed)?;
             }
@@ -138,4 +142,23 @@ fn nothing_that_root_puts_on_the_way_to_a_version_misleads_a_reader_or_hangs_the
     assert!(theirs.join("lease.txt").exists(), "it removed a file outside the tier");
     let _agent = host.agent(&flags)?;
     host.load(&model).map(drop)
+}
+
+#[test]
+fn a_leased_version_gets_a_rotten_file_back_though_no_other_reader_comes() -> Result<()> {
+    for is_found_at_start in [false, true] {
+        let host = Host::new()?;
+        let model = host.publish("a", &[2 * CHUNK, 5])?;
+        let mut agent = host.agent(&["--scrub-every", if is_found_at_start { "0" } else { "0.1" }])?;
+        let (_reader, dir) = host.reader(&model)?;
+        flip(&dir.join("0"), 5)?;
+        if is_found_at_start {
+            drop(agent);
+            agent = host.agent(&["--scrub-every", "0"])?;
+        }
+        let right = fs::read(host.path("store/a/0"))?;
+        wait_until("it is mended", || fs::read(dir.join("0")).is_ok_and(|bytes| bytes == right))?;
+        drop(agent);
+    }
+    Ok(())
 }

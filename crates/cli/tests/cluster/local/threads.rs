@@ -34,3 +34,21 @@ fn an_agent_that_can_start_no_thread_for_a_while_carries_on() -> Result<()> {
     ensure!(!host.log().contains("panicked"), "{}", host.log());
     Ok(())
 }
+
+#[test]
+fn hashing_makes_do_with_the_threads_that_it_can_get() -> Result<()> {
+    let Some(mut host) = Host::for_root()? else { return Ok(()) };
+    // The limit counts all of a user's threads, so this one is no other test's.
+    host.user = Some(61_017);
+    chown(host.path("home"), host.user, host.user)?;
+    let model = host.publish("a", &[256 * CHUNK])?;
+    let agent = host.agent(&["--ram-size", "20MB", "--scrub-every", "0"])?;
+    let (dir, pid) = (host.load(&model)?, agent.0.id().to_string());
+    let threads = || fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
+    let mut prlimit = host.program(host.user, "prlimit");
+    prlimit.args(["--pid", &pid, &format!("--nproc={}:", threads() + 1)]);
+    succeeds(prlimit)?;
+    File::open(dir.join("0"))?.set_modified(std::time::SystemTime::now())?;
+    assert_eq!(host.connect()?.ask("load", &model)?["event"], "ready");
+    Ok(())
+}
