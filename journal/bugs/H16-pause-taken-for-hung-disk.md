@@ -15,3 +15,5 @@ The waits for a backup, for a sync and in `evict` use it too.
 **Not this bug.** `a_disk_that_is_slower_than_the_link_gets_the_flag_named_and_touches_no_network` failed now and then because the test was wrong. In one order
 of seniority, the peer calls the rebooted node about the first load 1.2 s later, with 191 bytes, whether or not it loads anything. The test looks after 1 s.
 It now reboots both nodes first, and its assertions are unchanged.
+
+**Review.** The first reproduction passes. The old test was indeed wrong: with no load at all, its node received about 200 bytes within 3 s, in 6 runs of 6. The new one is as strict: it received none in 6 runs, and some in all 6 with `--restore-from-peers`.

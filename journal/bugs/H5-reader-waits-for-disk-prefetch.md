@@ -11,3 +11,5 @@ Status: fixed
 `a_reader_that_waits_for_a_lease_does_not_stop_a_prefetch_to_disk`. Both fail without the fix.
 
 **Cost.** None.
+
+**Review.** The first reproduction passes, and so did readers racing prefetches and cancellations of their own versions.

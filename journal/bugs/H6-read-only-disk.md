@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/failures.rs::an_agent_starts_on_a_read_only_disk_and_serves_from_it`, which fails without the fix.
 
 **Cost.** A `--disk-dir` that was mounted read-only by mistake gives a warning, where it stopped the agent.
+
+**Review.** The first reproduction passes. Otherwise only read.

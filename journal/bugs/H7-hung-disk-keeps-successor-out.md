@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::an_agent_that_is_stuck_on_its_disk_lets_its_successor_in`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** The first reproduction passes, on a fixed port. `TierLocks` was read, which found H7b.

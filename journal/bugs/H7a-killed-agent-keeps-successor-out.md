@@ -11,3 +11,5 @@ through a descriptor. A separate process for the disk would do it.
 **Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::an_agent_that_is_stuck_on_its_disk_lets_its_successor_in_even_if_it_is_killed`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Only read. A thread with its own table of descriptors could hold the locks, and would die at once. But the port, and the connections of waiting readers, would still stay open.

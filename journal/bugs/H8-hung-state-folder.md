@@ -11,3 +11,5 @@ The disk tier is now opened and read through the watchdog too, where a rehearsal
 **Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::an_agent_serves_though_its_state_is_on_a_disk_that_hangs`, which fails without the fix.
 
 **Cost.** A start beside a hung disk takes 10 s.
+
+**Review.** The first reproduction passes. Otherwise only read.

@@ -11,3 +11,5 @@ In a debug build, every use of a path on disk asserts that its thread may hang (
 **Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::a_prefetch_that_lets_go_of_a_copy_that_hangs_does_not_stop_the_agent`, which fails without the fix.
 
 **Cost.** An abandoned copy on disk gives its unused room back a moment later.
+
+**Review.** The first reproduction passes, and a debug build met no assertion under commands of all kinds at once. Found L6b. The change to `descriptors.rs` only names the same folder by another path.

@@ -10,4 +10,6 @@ A write gets 5 s for each 4 MiB, where it got 5 s for a chunk of any size.
 
 **Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::the_agent_answers_while_a_prefetch_waits_for_a_write`, which fails without the fix.
 
-**Cost.** One more short-lived thread for each chunk that a prefetch writes to disk, or that a peer reads from it. Not timed.
+**Cost.** One more short-lived thread for each chunk that a prefetch writes to disk, or that a peer reads from it.
+
+**Review.** Prefetches were cancelled in mid-write beside other commands, and all that was then said to be on disk loaded with storage gone. Staging and restoring 1 GB took as long as before, within a busy machine's noise.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::a_prefetch_that_is_queued_behind_a_backup_that_hangs_fails`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read. Its test passes on two busy cores.

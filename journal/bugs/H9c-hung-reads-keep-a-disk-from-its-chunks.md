@@ -11,3 +11,5 @@ and the next read sometimes took them first.
 **Test.** The same one. The race is too narrow for it to fail reliably without the fix. With it, 40 runs of 40 took 17 s or less.
 
 **Cost.** After a slow disk has hung and come back, each read of storage for a chunk that it holds may begin 2 s later.
+
+**Review.** Only read, and its test passes on two busy cores. No test that fails reliably without the fix was found.

@@ -11,3 +11,5 @@ those that are neither, so no two take turns. After an error it waits a minute. 
 **Test.** `crates/cli/tests/cluster/disk_copies.rs::a_version_with_no_room_on_disk_is_reported_and_gets_there_once_there_is`, which fails without the fix.
 
 **Cost.** A failing disk is written once a minute. Room still means room for the raw size, since a copy's coded size is not known beforehand.
+
+**Review.** The first reproduction passes. Staging beside a served version showed L13a.

@@ -15,3 +15,5 @@ synced, dropped from the page cache and read back first. Chunks past the end of 
 
 **Cost.** Format: the new mark, which earlier builds take for the old. Every copy of an earlier build, and what a killed agent had not synced, is read once
 at the next start, on one thread for each copy. Until then `ls` says "partial", though restores use it.
+
+**Review.** The first reproductions pass, and so did 224 more random power cuts, and 20 rounds of loads, prefetches, cancellations and evictions at once under SIGKILL, half with rot. Staging 1 GB takes as long as before, with a fifth more CPU. The test in `coded.rs` that now leaves holes, where it cut `data` short, is as strict.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/pins.rs::pin_unpin_and_evict_outlast_a_power_cut_that_comes_straight_after`, and `power_cuts.rs`. Both fail without the fix.
 
 **Cost.** A few syncs for each command. It fails if they take over 20 s.
+
+**Review.** The power-cut test covers publish, tag, pin, unpin, evict, a prefetch to disk, and starting and cancelling a rollout, on ext4 with a registry in a folder. Beside a large sync on a 25 MB/s device, ext4 or btrfs, each of the three commands passed in 2 to 8 s.

@@ -14,3 +14,5 @@ At start each pin is given to the tiers that lack it, those of earlier builds to
 
 **Cost.** Format: the new files (see [L5a](L5a-rollback-loses-pins.md)). Protocol: `until_reboot` in `done`, and the outcome `done_until_reboot`.
 A tier that its flag had turned off during an `unpin` brings the pin back when it returns ([L5b](L5b-unpinned-version-is-pinned-again.md)).
+
+**Review.** A rollback to the earlier binary lost every pin (L5a), and an `unpin` can be undone (L5b). Pins and unpins racing loads and SIGKILL left no stray pin. The changed test in `leases.rs` and the simulator's pins were read, and are as strict.

@@ -13,3 +13,5 @@ Each removal at start is logged, with its cause.
 `a_copy_that_cannot_be_read_is_kept_until_its_room_is_needed` and `a_spell_in_which_no_data_can_be_read_does_not_cost_the_copy`. Each fails without the fix.
 
 **Cost.** Up to 4 KiB more for each copy on disk. Both formats of the record are read, by earlier builds too.
+
+**Review.** The first reproduction passes, and the earlier binary loads the new records with storage gone. Found L6a and L6b.

@@ -12,3 +12,5 @@ All three commands fail while a configured disk is off.
 `an_agent_starts_on_a_read_only_disk_and_serves_from_it`. Two tests in `cache/src/tests/disk.rs` expected success on a hanging disk, and now expect the failure.
 
 **Cost.** While the disk hangs, fails or is off, the three commands exit with 1, though they take effect in memory.
+
+**Review.** The first reproduction passes. The two changed tests are stricter: they still see the memory freed, and now the failure too.
