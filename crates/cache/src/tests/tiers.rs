@@ -199,6 +199,20 @@ async fn a_device_out_of_memory_fails_the_load_and_leaks_nothing() {
 }
 
 #[tokio::test]
+async fn a_file_that_is_deleted_as_it_is_opened_fails_no_load() {
+    struct Unlucky(std::sync::Once);
+    impl Device for Unlucky {
+        fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>> {
+            SharedMemory.allocate(path, size).inspect(|_| self.0.call_once(|| fs::remove_file(path).unwrap()))
+        }
+    }
+    let (node, accel) = (Node::new([ONE, 0, 0]), Arc::new(Unlucky(std::sync::Once::new())));
+    Model::new("a")
+        .load(&Cache::open_with(node.config(), Parts { accel, ..Parts::default() }).unwrap())
+        .await;
+}
+
+#[tokio::test]
 async fn a_chunk_may_arrive_in_pieces_that_end_just_past_a_huge_page() {
     use chainload_model::{Digest, FileEntry, Manifest};
     const ODD: usize = 1_500_001;

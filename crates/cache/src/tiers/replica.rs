@@ -205,7 +205,14 @@ impl Replica {
             return Ok(region.clone());
         }
         let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
-        let region = self.model_dir.open_region(file, device)?;
+        let region = match self.model_dir.open_region(file, device) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let path = self.model_dir.place(file);
+                tracing::warn!(?path, "a model's file may have been changed, so it is opened again");
+                self.model_dir.open_region(file, device)
+            }
+            opened => opened,
+        }?;
         if regions.len() == KEPT_REGIONS {
             self.model_dir.tracker.watcher.catch_up();
             regions.pop_first();

@@ -138,11 +138,12 @@ fn files_that_are_deleted_while_they_fill_are_fetched_again_by_the_same_load() -
         "600",
         "-size",
         "+1024k",
-        "-print",
         "-delete",
+        "-print",
     ]);
     wait_until("one is deleted", || !find.output().unwrap().stdout.is_empty())?;
     wait_until("it has it", || load.served().is_ok())?;
-    assert!(cluster.nodes[0].log().contains("may have been changed"));
+    let log = cluster.nodes[0].log();
+    assert!(log.contains("may have been changed"), "{log}");
     Ok(())
 }

@@ -1,0 +1,12 @@
+# H13a. A file that was deleted just as the agent opened it failed the load
+Status: fixed
+
+**How it showed.** `early::files_that_are_deleted_while_they_fill_are_fetched_again_by_the_same_load` failed about once in 25 runs on a busy machine, with "cannot write to its tier".
+
+**Cause.** A file gets its name, and then its watch. A deletion between the two was an error, where any later one is mended.
+
+**Fix.** The file is opened a second time. That test now also counts a file only once its deletion has succeeded.
+
+**Test.** `crates/cache/src/tests/tiers.rs::a_file_that_is_deleted_as_it_is_opened_fails_no_load`, which fails without the fix.
+
+**Cost.** None.
