@@ -78,8 +78,10 @@ fn a_signal_that_is_sent_to_run_and_to_its_command_arrives_once() -> Result<()> 
 fn ctrl_c_reaches_a_command_that_has_a_group_of_its_own() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = slow(&host)?;
-    let run =
-        format!("'{BINARY}' run {model} --early --timeout=600 -- timeout 600 sh -c 'echo up; sleep 600'");
+    // Not a shell, which puts off a SIGINT that comes just as it starts its next command.
+    let up = host.path("up");
+    fs::write(&up, "up\n")?;
+    let run = format!("'{BINARY}' run {model} --early --timeout=600 -- timeout 600 tail -f {up:?}");
     let mut terminal = host.program(None, "script");
     let mut terminal =
         Background::start(terminal.args(["-qec", &format!("exec env --default-signal {run}"), "/dev/null"]))?;
