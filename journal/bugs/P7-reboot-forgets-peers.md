@@ -6,9 +6,9 @@ Status: fixed
 **Cause.** With the disk tier off, peers were remembered beside the socket, and `/run` is a tmpfs. The chart gave no
 `--state-dir`. The file was not synced either.
 
-**Fix.** If the socket is in memory or under `/run`, the default is a folder under `/var/lib/chainload/state`, or else under the user's
+**Fix.** If the socket is under `/run`, the default is a folder under `/var/lib/chainload/state`, or else under the user's
 `~/.local/state`. It is named for the socket, so that agents on one machine keep apart. An agent with etcd whose folder is in
-memory, or cannot be written, warns at its start and in `doctor`. The chart uses the host's disk, and the file is synced.
+memory or under `/tmp`, or cannot be written, warns at its start and in `doctor`. The chart uses the host's disk, and the file is synced.
 
 **Test.** `crates/cli/tests/cluster/local/setup.rs::with_default_flags_peers_are_remembered_on_a_disk` and
 `an_agent_that_will_forget_its_peers_says_so`, and

@@ -6,8 +6,7 @@ Status: fixed
 **Cause.** deploying.md installed it for the group `chainload`, which is also the socket's, and so has every server in it.
 
 **Fix.** It is installed for the agent's user alone, and the page says the same of keys and credentials. The agent warns, at its
-start and in `doctor`, if everyone or the socket's group can reach and read its secret, its TLS key, or etcd's key or password. It
-goes by modes, and does not look at ACLs.
+start, on a reload and in `doctor`, if everyone or the socket's group can reach and read its secret, its TLS key, or etcd's key or password.
 
 **Test.** `python/tests/test_systemd.py::test_the_documented_install_shows_the_secret_to_the_agent_and_not_to_its_servers` and
 `crates/cli/tests/cluster/local/setup.rs::an_agent_warns_of_a_secret_that_its_readers_can_read`, which fail without the fix.

@@ -11,5 +11,5 @@ so `os.execv` and `os.execve` first have the agent tie the lease to the process,
 
 **Test.** `python/tests/test_open.py::test_a_launcher_that_becomes_its_engine_keeps_the_lease`, which fails without the fix.
 
-**Cost.** A child of `os.system` shares the lease. An exec waits up to 5 s for an absent agent, and then relies on the descriptor
-alone.
+**Cost.** A child of `os.system` shares the lease. An exec waits up to 5 s for an absent agent, and then
+leaves a keeper (W11a).

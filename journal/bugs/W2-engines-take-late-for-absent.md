@@ -15,5 +15,5 @@ engines swallow errors. Native engines, and a Python that is cut off from both w
 fail without the fix. `test_wheel.py` covers the `.pth` file.
 
 **Cost.** While weights are due, each Python process starts some tens of milliseconds later, and a failed `stat` or a listing also
-resolves its path. `run` leaves 30 kB under `/tmp/chainload-python`. A Python before 3.10 waits for all the weights,
+resolves its path. `run` leaves 30 kB in `chainload-python`, under `/run` or `/tmp`. A Python before 3.10 waits for all the weights,
 and so does a `run` that has nowhere to write.

@@ -6,8 +6,7 @@ Status: fixed
 **Cause.** Only a path's folder was resolved, and only `stat` and `open` were replaced.
 
 **Fix.** A path is followed one link at a time. `access`, `lstat`, `scandir`, `listdir` and `link` have stand-ins too, and
-`dir_fd` counts. So does the folder in which a resolved `config.json` lies. `io.FileIO`, used directly, still raises, as native
-code does.
+`dir_fd` counts. So does the folder in which a resolved `config.json` lies.
 
 **Test.** `python/tests/test_patience.py::test_every_way_of_asking_sees_a_late_file_without_our_package` and
 `test_every_way_of_reading_waits_without_our_package`, which fail without the fix. The first reproduction checks that `isfile`

@@ -2,6 +2,7 @@
 
 import json
 import os
+import posix
 import signal
 import subprocess
 import sys
@@ -45,7 +46,7 @@ def test_every_name_size_and_header_is_known_before_any_weights_are_read(model):
         "layer2": {"dtype": "F32", "shape": [100, 1000], "data_offsets": [0, 400000]}
     }
     with pytest.raises(FileNotFoundError):
-        (model.path / THIRD).open()
+        posix.open(model.path / THIRD, os.O_RDONLY)
 
 
 def test_files_and_tensors_come_as_they_land_across_an_agents_restart(model, agent, held):

@@ -6,6 +6,7 @@ import sys
 import time
 
 import pytest
+from conftest import wait_until
 
 import chainload
 
@@ -175,3 +176,24 @@ def test_a_launcher_that_becomes_its_engine_keeps_the_lease(cluster, become):
         assert engine.stdout.readline() == b"started\n"
         assert agent.command("evict", ref).returncode == IN_USE
     assert agent.command("evict", ref).returncode == 0
+
+
+def test_a_lease_lasts_through_an_exec_that_finds_no_agent(cluster):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    launcher = """
+import chainload, os, sys
+chainload.open(sys.argv[1], socket=sys.argv[2])
+chainload._exec.TIE_SECONDS = 0.1
+print("opened", flush=True); os.read(0, 1)
+os.execl(sys.executable, "python", "-uc", "import os; os.closerange(3, 999); print('started'); os.read(0, 1)")
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen([sys.executable, "-c", launcher, ref, agent.socket], **pipes) as engine:
+        assert engine.stdout.readline() == b"opened\n"
+        agent.kill()
+        engine.stdin.write(b"\n")
+        assert engine.stdout.readline() == b"started\n"
+        agent.start()
+        wait_until(lambda: agent.command("ls").returncode == 0)
+        assert agent.command("evict", ref).returncode == IN_USE
+    wait_until(lambda: agent.command("evict", ref).returncode == 0)

@@ -15,7 +15,7 @@ SHARD, DEEP = "w.safetensors", "dense/d.safetensors"
 WEIGHTS = save({"w": numpy.ones(1000)})
 FILES = {"config.json": b"{}", SHARD: WEIGHTS, DEEP: WEIGHTS}
 PRELUDE = f"""
-import glob, os, pickle, shutil, sys
+import glob, io, os, pickle, shutil, sys
 from pathlib import Path
 folder, mine = map(Path, sys.argv[1:3])
 shard, size = folder / "{SHARD}", {len(WEIGHTS)}
@@ -43,11 +43,16 @@ QUESTIONS = [
     "not (folder / 'other.safetensors').exists() and not os.access(beside / 'other', os.F_OK)",
     "not (mine / 'dangling').exists() and not entry(mine, 'dangling').is_file()",
     "pickle.loads(pickle.dumps([open, os.stat])) == [open, os.stat]",
+    "isinstance(open(os.devnull, 'rb', 0), io.FileIO) and isinstance(io.FileIO(os.devnull), io.RawIOBase)",
+    "isinstance(entry(folder, shard.name), os.DirEntry) and isinstance(entry(mine, 'dangling'), os.DirEntry)",
+    "'file' in open.__doc__ and pickle.loads(pickle.dumps(io.FileIO)) is io.FileIO",
 ]
 # All are true of a whole version, and all must wait.
 READS = [
     "len(shard.read_bytes()) == size",
     "len(open(mine / 'chain', 'rb').read()) == size",
+    "len(io.FileIO(shard).read()) == size",
+    "len(type('Own', (io.FileIO, os.PathLike), dict(__fspath__=None))(shard).read()) == size",
     "os.fstat(os.open(shard.name, os.O_RDONLY, dir_fd=fd)).st_size == size",
     "len(shard.resolve().read_bytes()) == size",
     "len((beside / shard.name).read_bytes()) == size",
@@ -130,9 +135,48 @@ def test_the_commands_own_sitecustomize_and_path_still_count(start, bare, tmp_pa
     assert engine.stdout.read() == f"theirs True {tmp_path}\n"
 
 
+def test_no_umask_lets_another_user_plant_compiled_code(start, bare):
+    script = f"""
+{bare} -c pass
+find "${{PYTHONPATH%%:*}}" -name '*.pyc' -printf 'compiled\\n' -quit
+find "${{PYTHONPATH%%:*}}" -perm /022
+"""
+    engine = start("env", "-u", "PYTHONDONTWRITEBYTECODE", "sh", "-c", script, umask=0, launcher=afresh())
+    assert engine.stdout.read() == "compiled\n"
+
+
+def test_root_keeps_its_code_where_no_other_user_can_make_it_anew(start):
+    script = 'rm -rf /tmp/chainload-python; setpriv --reuid=65534 mkdir -p "$PYTHONPATH/x" || echo refused'
+    assert start("sh", "-c", script, launcher=afresh()).stdout.read() == "refused\n"
+
+
+@pytest.mark.parametrize("age", ["-atime", "-mtime"])
+def test_a_cleaner_never_frees_the_name_of_a_folder_in_tmp(start, age):
+    # Everything that was last used before tomorrow is old.
+    script = f"""
+find /tmp/chainload-python -type f ! -newer{age[1]}t tomorrow -delete
+find /tmp/chainload-python -type d -empty -delete
+setpriv --reuid=65534 mkdir -p "$PYTHONPATH" || echo refused
+"""
+    assert start("sh", "-c", script, launcher=afresh("/run")).stdout.read() == "refused\n"
+
+
+def afresh(read_only=""):
+    """A launcher with a `/run` and a `/tmp/chainload-python` that no other test has used."""
+    require("root", os.geteuid() == 0)
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    script = f"""
+mount -t tmpfs -o mode=755 run /run; mkdir /run/tmp; mount --rbind /tmp /run/tmp; mount -t tmpfs tmp /tmp
+find /run/tmp -mindepth 1 -maxdepth 1 ! -name 'chainload-python*' -exec ln -st /tmp {{}} +
+for it in {read_only}; do mount -o remount,ro $it; done
+exec "$@"
+"""
+    return ["unshare", "--mount", "sh", "-ec", script, "sh"]
+
+
 def test_a_command_that_changes_its_user_can_read_what_makes_it_wait(start):
     require("root", os.geteuid() == 0)
-    read = 'find "${PYTHONPATH%%:*}" -type f -name "*.py" -exec cat {{}} + | grep -c "^def start"'
+    read = 'find "${PYTHONPATH%%:*}" -type f -name "*.py" -exec cat {{}} + | grep -c "^def start("'
     engine = start(
         "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "sh", "-c", read, umask=0o77
     )
@@ -177,9 +221,10 @@ def test_a_native_engine_sees_a_late_file(start):
 
 def test_with_nowhere_to_write_run_waits_for_the_weights_itself(cluster, agent, held):
     require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
-    script = (
-        'for it in /tmp /dev/shm; do mount --rbind $it $it && mount -o remount,ro,bind $it; done; exec "$@"'
-    )
+    script = """
+for it in /run /tmp /dev/shm; do mount --rbind $it $it; mount -o remount,ro,bind $it; done
+exec "$@"
+"""
     launcher = ["env", "-u", "TMPDIR", "unshare", "--mount", "sh", "-ec", script, "sh"]
     command = ["--early", "--", "test", "-f", f"{{}}/{SHARD}"]
     engine = agent.spawn(
@@ -188,3 +233,46 @@ def test_with_nowhere_to_write_run_waits_for_the_weights_itself(cluster, agent, 
     assert any("waiting for all the weights" in line for line in engine.stderr)
     held.release_all()
     assert engine.wait() == 0
+
+
+OPENS_EARLY = f"""
+import chainload, contextlib, os, subprocess, sys
+model = chainload.open(sys.argv[1], socket=sys.argv[2], early=True)
+shard = model.path / "{SHARD}"
+"""
+
+
+@pytest.fixture
+def open_early(cluster, agent):
+    def open_early(script):
+        argv = [sys.executable, "-uc", OPENS_EARLY + script, cluster.publish("m", FILES), agent.socket]
+        agent.children.append(subprocess.Popen(argv, stdout=subprocess.PIPE, text=True))
+        return agent.children[-1]
+
+    return open_early
+
+
+def test_a_process_that_opens_a_version_early_waits_for_its_files_and_so_do_its_workers(open_early, held):
+    engine = open_early("""
+worker = [sys.executable, "-c", "import os, sys; sys.exit(not os.path.isfile(sys.argv[1]))", shard]
+print(shard.is_file(), subprocess.call(worker), model.has_arrived(shard.name), chainload.inherited())
+print(len(shard.read_bytes()))
+model.close()
+print([it for it in os.environ.values() if model.ref in it])
+""")
+    assert engine.stdout.readline() == "True 0 False []\n"
+    held.release_all()
+    assert engine.stdout.read() == f"{len(WEIGHTS)}\n[]\n"
+
+
+def test_an_engine_that_opened_early_cannot_swallow_the_failure_of_its_load(cluster, open_early, held):
+    engine = open_early("""
+print("started")
+with contextlib.suppress(Exception):
+    shard.read_bytes()
+print("serving")
+""")
+    assert engine.stdout.readline() == "started\n"
+    (cluster.store / "m" / SHARD).write_bytes(bytes(len(WEIGHTS)))
+    held.release_all()
+    assert (engine.stdout.read(), engine.wait()) == ("", 1)

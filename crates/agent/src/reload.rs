@@ -6,14 +6,15 @@ use chainload_wire::Security;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 
-use crate::blocking;
+use crate::{Config, blocking, doctor::warn_of_setup};
 
 /// Issuers that renew by themselves have done so by then, unless their certificates last only days.
 pub const EXPIRY_NOTICE: Duration = Duration::from_secs(14 * 86_400);
 const EXPIRY_REMINDER: Duration = Duration::from_secs(3600);
 
 /// From its return on, SIGHUP no longer ends the process.
-pub fn start(security: Security, period: Option<Duration>) -> io::Result<()> {
+pub fn start(config: Config) -> io::Result<()> {
+    let (security, period) = (config.security.clone(), config.reload_period);
     let mut hangup = signal(SignalKind::hangup())?;
     let tick = async move || match period {
         Some(period) => tokio::time::sleep(period).await,
@@ -30,7 +31,8 @@ pub fn start(security: Security, period: Option<Duration>) -> io::Result<()> {
             match blocking(move || reloaded.reload()).await {
                 Ok(false) if !was_asked => {}
                 Ok(changed) => {
-                    info!(changed, secrets = security.secret_count(), "reloaded the secret and certificates")
+                    info!(changed, secrets = security.secret_count(), "reloaded the secret and certificates");
+                    tokio::spawn(warn_of_setup(config.clone()));
                 }
                 Err(error) => error!(%error, "keeping the old secret and certificates"),
             }

@@ -50,7 +50,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    reload::start(config.security.clone(), config.reload_period)?;
+    reload::start(config.clone())?;
     ensure!(
         config.listen.ip().is_loopback() || config.security.authenticates() || config.insecure,
         "anyone who reaches {} could read every cached model; give --secret-file, or accept that with --insecure",

@@ -11,15 +11,15 @@ use rustix::fs::{Access, access, statfs};
 const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
 
-/// For an agent of a fleet that has no disk tier: beside its socket, if that outlasts a reboot. Otherwise, as
-/// under `/run`, in the machine's or the user's place for state, in a folder that is named for the socket, since
-/// several agents may share a machine.
+/// For an agent of a fleet that has no disk tier. If its socket is under `/run`, as by default, this is in the
+/// machine's or the user's place for state, in a folder that is named for the socket, since several agents may share
+/// a machine. Otherwise it is beside the socket, so that a trial in a scratch folder leaves nothing elsewhere.
 pub fn lasting_state_dir(socket: &Path) -> PathBuf {
     let beside = socket.with_added_extension("state");
-    if !is_lost_in_a_reboot(&beside) {
+    let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.into());
+    if !is_under_run(&socket) {
         return beside;
     }
-    let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.into());
     let name = &Digest::of(socket.as_os_str().as_encoded_bytes()).to_string()[..12];
     let users = env::var_os("XDG_STATE_HOME")
         .map(PathBuf::from)
@@ -33,9 +33,13 @@ pub fn lasting_state_dir(socket: &Path) -> PathBuf {
     places.map(|place| place.join("chainload/state").join(name)).find(is_usable).unwrap_or(beside)
 }
 
-/// The folder need not exist yet. `/run` is emptied at boot even where it is on a disk, as in a container.
+/// The folder need not exist yet. `/run` and `/tmp` are emptied at boot even where they are on a disk.
 pub(crate) fn is_lost_in_a_reboot(dir: &Path) -> bool {
     let dir = std::path::absolute(dir).unwrap_or_else(|_| dir.into());
     let kind = dir.ancestors().find_map(|it| statfs(it).ok()).map(|it| it.f_type as u32);
-    matches!(kind, Some(TMPFS | RAMFS)) || dir.starts_with("/run") || dir.starts_with("/var/run")
+    matches!(kind, Some(TMPFS | RAMFS)) || is_under_run(&dir) || dir.starts_with("/tmp")
+}
+
+fn is_under_run(path: &Path) -> bool {
+    path.starts_with("/run") || path.starts_with("/var/run")
 }

@@ -13,6 +13,7 @@ from ._errors import (
     TimedOut,
     TooLarge,
     UnknownVersion,
+    WeightsLost,
 )
 from ._model import Model
 from ._progress import Progress
@@ -36,6 +37,7 @@ __all__ = [
     "TooLarge",
     "UnknownVersion",
     "Version",
+    "WeightsLost",
     "__version__",
     "inherited",
     "open",

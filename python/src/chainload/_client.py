@@ -10,6 +10,7 @@ from ._agent import ask
 from ._connection import Connection
 from ._errors import BadRequest, Error
 from ._model import Model
+from ._patience import start_for
 from ._progress import Progress
 
 DEFAULT_SOCKET = "/run/chainload/agent.sock"
@@ -30,7 +31,8 @@ def open(
     Args:
         ref: `NAME@DIGEST`, as `chainload publish` or `chainload resolve` prints it. 12 digits will do, if
             they leave no doubt.
-        early: Return once every file but the weights is there. The `Model` can wait for those.
+        early: Return once every file but the weights is there. The `Model` can wait for those, and
+            so does any Python code that opens one.
         socket: The agent's socket; by default `$CHAINLOAD_SOCKET`, or `DEFAULT_SOCKET`.
         tier: The slowest memory tier that will do.
         wait_for_room: Queue if the version does not fit now, instead of raising `NoRoom`.
@@ -47,7 +49,7 @@ def open(
     if re.fullmatch(r".+@[0-9a-fA-F]{12,63}", ref):
         ref = _resolve(ref, path, timeout, on_progress)
         timeout = timeout and max(timeout - (time.monotonic() - began), 0)
-    return ask(
+    model = ask(
         path,
         {"op": "load", "model": ref, "tier": tier, "no_wait": not wait_for_room, "early": early},
         "ready",
@@ -56,6 +58,9 @@ def open(
         timeout=timeout,
         on_progress=on_progress,
     )
+    if early:
+        start_for(model)
+    return model
 
 
 def resolve(ref: str, *, socket: str | os.PathLike[str] | None = None, timeout: float | None = None) -> str:

@@ -48,6 +48,13 @@ class TimedOut(Error, TimeoutError):
     """How far the load got."""
 
 
+class WeightsLost(BaseException):
+    """A file was opened by its path while it was arriving, and then its load failed.
+
+    It is no `Exception`, since engines catch those and carry on without the file.
+    """
+
+
 REFUSALS: dict[str, type[Error]] = {
     "bad_request": BadRequest,
     "unknown_version": UnknownVersion,

@@ -6,6 +6,8 @@ way into another program, which will never close the `Model`.
 
 import functools
 import os
+import subprocess
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -14,15 +16,25 @@ from ._agent import ask
 from ._connection import Connection
 from ._errors import Error
 
-# If the agent is away for longer, the inherited descriptor alone holds the lease.
+# If the agent is away for longer, or is still checking its files, a keeper holds the lease instead.
 TIE_SECONDS = 5
+# It has the lease's descriptor, and ends when the process does whose `/proc/PID/stat` is its input.
+KEEPER = """
+import contextlib, os, signal, time
+for it in signal.SIGTERM, signal.SIGHUP:
+    signal.signal(it, signal.SIG_IGN)
+if not os.fork():
+    with contextlib.suppress(OSError):
+        while b") Z " not in os.pread(0, 100, 0):
+            time.sleep(0.2)
+"""
 
-_leases: dict[object, tuple[str, str]] = {}
+_leases: dict[object, tuple[str, str, int]] = {}
 
 
-def keep_through_exec(holder: object, ref: str, socket: str) -> None:
+def keep_through_exec(holder: object, ref: str, socket: str, lock: int) -> None:
     _wrap_exec()
-    _leases[holder] = (ref, socket)
+    _leases[holder] = (ref, socket, lock)
 
 
 def forget(holder: object) -> None:
@@ -38,8 +50,8 @@ def _wrap_exec() -> None:
         def execute(path: Any, *args: Any, **kwargs: Any) -> Any:
             # `execvp` tries each folder on PATH.
             if isinstance(path, int) or os.access(path, os.X_OK):
-                for ref, socket in set(_leases.values()):
-                    _tie(ref, socket)
+                for lease in list(_leases.values()):
+                    _tie(*lease)
             return original(path, *args, **kwargs)
 
         if original in os.supports_fd:
@@ -49,11 +61,22 @@ def _wrap_exec() -> None:
     os.execv, os.execve = tying_first(os.execv), tying_first(os.execve)
 
 
-def _tie(ref: str, socket: str) -> None:
+def _tie(ref: str, socket: str, lock: int) -> None:
     def confirm(agent: Connection, _: object) -> None:
         agent.send(op="leased", whole_process=True)
         agent.receive("done")
 
-    with suppress(Error):
+    try:
         request = {"op": "load", "model": ref, "early": True}
         ask(socket, request, "ready", confirm, subject=ref, timeout=TIE_SECONDS)
+    except Error:
+        with suppress(OSError), open("/proc/self/stat", "rb") as state:
+            subprocess.run(
+                [sys.executable, "-ISc", KEEPER],
+                stdin=state,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                pass_fds=[lock],
+                cwd="/",
+                start_new_session=True,
+            )

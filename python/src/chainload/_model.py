@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from ._exec import forget, keep_through_exec
+from ._patience import stop_for
 from ._version import Version
 
 BEYOND_SHELL_REDIRECTIONS = 100
@@ -34,7 +35,7 @@ class Model(Version):
         except BaseException:
             self.close()
             raise
-        keep_through_exec(self, ref, self._socket)
+        keep_through_exec(self, ref, self._socket, self._lock)
 
     def fileno(self) -> int:
         """The lease's descriptor. A process that inherits it shares the lease."""
@@ -47,6 +48,7 @@ class Model(Version):
         # Unlocking, rather than closing, would also end the lease of a forked child.
         lock, self._lock = self._lock, None
         forget(self)
+        stop_for(self)
         if lock is not None:
             os.close(lock)
 

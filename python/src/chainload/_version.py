@@ -139,5 +139,9 @@ class Version:
 
 def inherited() -> list[Version]:
     """What `chainload run --early` started this process with, the main version first. Otherwise, nothing."""
-    versions = json.loads(os.environ.get(ARRIVING_VARIABLE, "[]"))
+    return listed_in(ARRIVING_VARIABLE)
+
+
+def listed_in(variable: str) -> list[Version]:
+    versions = json.loads(os.environ.get(variable, "[]"))
     return [Version(it["model"], Path(it["path"]), it["socket"]) for it in versions]

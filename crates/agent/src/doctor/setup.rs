@@ -1,17 +1,19 @@
-//! Mistakes in an agent's set-up that do no harm until an attack or a reboot. They are logged at its start too.
+//! Mistakes in an agent's set-up that do no harm until an attack or a reboot. They are logged at its start and on a reload too.
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use chainload_cache::Readers;
 use chainload_client::doctor::Finding;
 use chainload_registry::Backend;
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, access, getxattr};
 
 use super::apart;
 use crate::{Config, agent::readers, state_dir::is_lost_in_a_reboot};
 
 const READ: u32 = 0o4;
 const ENTER: u32 = 0o1;
+const ACL_OWN_GROUP: u16 = 0x04;
+const ACL_NAMED_GROUP: u16 = 0x08;
 
 pub async fn warn_of_setup(config: Config) {
     for Finding { found, advice, .. } in examine(&config).await {
@@ -45,12 +47,31 @@ fn exposed_secrets(config: &Config) -> Vec<Finding> {
 
 /// Whether a user who has only `group`, or none, can reach the file and read it.
 fn is_open_to(group: Option<u32>, path: &Path) -> bool {
-    let allows = |path: &Path, right: u32| {
-        fs::metadata(path)
-            .is_ok_and(|it| it.mode() & right != 0 || Some(it.gid()) == group && it.mode() >> 3 & right != 0)
-    };
+    let allows = |path: &Path, right: u32| rights(group, path) & right != 0;
     path.canonicalize()
         .is_ok_and(|path| allows(&path, READ) && path.ancestors().skip(1).all(|it| allows(it, ENTER)))
+}
+
+/// What others may do, and `group` too. Users that an ACL names are taken to be meant.
+fn rights(group: Option<u32>, path: &Path) -> u32 {
+    let Ok(file) = fs::metadata(path) else { return 0 };
+    let mut acl = [0; 4096];
+    let granted = match getxattr(path, "system.posix_acl_access", &mut acl) {
+        // After its version, each entry is a tag, rights and an id.
+        Ok(length @ 4..) => acl[4..length].as_chunks().0.iter().fold(0, |granted, &entry| {
+            let entry = u64::from_le_bytes(entry);
+            let whose = match entry as u16 {
+                ACL_OWN_GROUP => file.gid(),
+                ACL_NAMED_GROUP => (entry >> 32) as u32,
+                _ => return granted,
+            };
+            if Some(whose) == group { granted | (entry >> 16) as u32 } else { granted }
+        }),
+        _ if Some(file.gid()) == group => u32::MAX,
+        _ => 0,
+    };
+    // With an ACL, the mode's bits for the group are a mask on what it grants.
+    (file.mode() | file.mode() >> 3 & granted) & 0o7
 }
 
 fn forgetfulness(config: &Config) -> Option<Finding> {

@@ -50,7 +50,7 @@ pub struct Args {
     /// Where to listen for this node's readers
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
     socket: PathBuf,
-    /// Where to remember peers across reboots [default: under --disk-dir, beside a socket on a disk, or in /var/lib/chainload/state]
+    /// Where to remember peers across reboots [default: under --disk-dir, in /var/lib/chainload/state for a socket under /run, or beside the socket]
     #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     #[command(flatten)]

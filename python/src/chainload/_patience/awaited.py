@@ -7,9 +7,9 @@ import time
 from contextlib import suppress
 from typing import NamedTuple
 
-from .._errors import Denied, Error, TimedOut
+from .._errors import Denied, Error, TimedOut, WeightsLost
 from .._paths import MAX_LINKS
-from .._version import Version
+from .._version import ARRIVING_VARIABLE, Version
 
 # The directory is looked at this often too, in case the agent's socket is out of reach.
 LOOK_SECONDS = 2
@@ -23,15 +23,15 @@ class Found(NamedTuple):
     name: str
 
     def wait(self) -> None:
-        failed = None
+        failed = False
         while not self.version.has_arrived(self.name):
             try:
                 self.version.wait_for(self.name, LOOK_SECONDS)
             except (TimedOut, Denied):
                 time.sleep(POLL_SECONDS)
-            except Error:
-                if failed:
-                    raise
+            except Error as cause:
+                if failed or ARRIVING_VARIABLE not in os.environ:
+                    raise WeightsLost(str(cause)) from cause
                 failed = True
                 time.sleep(FAILURE_DELAY_SECONDS)
 
@@ -45,37 +45,43 @@ class Found(NamedTuple):
                 self.wait()
 
 
-class Awaited:
-    """The files of those versions that are not whole yet. It is false if there are none."""
+class _Places:
+    """The paths that stand for one version's files, and the folders that may lack their names."""
 
-    def __init__(self, versions: list[Version]) -> None:
-        self._files: dict[str, Found] = {}
-        self._folders: dict[str, list[Found]] = {}
-        for version in versions:
-            # A process may inherit the variable without the directory, or outlive the lease.
-            with suppress(Error):
-                if not all(map(version.has_arrived, names := version.names())):
-                    self._add(version, names)
-
-    def _add(self, version: Version, names: list[str]) -> None:
+    def __init__(self, version: Version, names: list[str]) -> None:
+        self.files: dict[str, Found] = {}
+        self.folders: dict[str, list[Found]] = {}
         early = os.path.realpath(version.path)
         # Where the link of a file that has arrived leads. The others will be beside it.
         model = os.path.join(os.path.dirname(early), "model")
         for name in names:
             found, link, place = Found(version, name), os.path.join(early, name), os.path.join(model, name)
             with suppress(OSError):
-                self._files[os.path.normpath(os.path.join(os.path.dirname(link), os.readlink(link)))] = found
-            self._files[place] = found
+                self.files[os.path.normpath(os.path.join(os.path.dirname(link), os.readlink(link)))] = found
+            self.files[place] = found
             while place != model:
                 place = os.path.dirname(place)
-                self._folders.setdefault(place, []).append(found)
+                self.folders.setdefault(place, []).append(found)
+
+
+class Awaited:
+    """The files of those versions that are not whole yet. It is false if there are none."""
+
+    def __init__(self, versions: list[Version]) -> None:
+        # Any thread may change it, so it is read through copies.
+        self.versions: dict[Version, _Places] = {}
+        for version in versions:
+            # A process may inherit the variable without the directory, or outlive the lease.
+            with suppress(Error):
+                if not all(map(version.has_arrived, names := version.names())):
+                    self.versions[version] = _Places(version, names)
 
     def __bool__(self) -> bool:
-        return bool(self._files)
+        return bool(self.versions)
 
     def locate(self, path: object, dir_fd: int | None = None) -> Found | None:
         """It follows one link at a time, since the last may be a placeholder that many files share."""
-        if not isinstance(path, str | bytes | os.PathLike):
+        if not self or not isinstance(path, str | bytes | os.PathLike):
             return None
         step = os.fsdecode(path)
         with suppress(OSError, ValueError):
@@ -84,15 +90,18 @@ class Awaited:
                 folder = _resolve(folder, dir_fd)
                 if not folder:
                     break
-                if found := self._files.get(os.path.join(folder, name)):
-                    return found
+                for places in self.versions.copy().values():
+                    if found := places.files.get(os.path.join(folder, name)):
+                        return found
                 step = os.path.join(folder, posix.readlink(os.path.join(folder, name)))
         return None
 
     def wait_for_folder(self, path: object, dir_fd: int | None = None) -> None:
         """Only a folder that was reached by resolving a file's link can lack names. Others pass at once."""
-        for found in self._folders.get(_resolve(path, dir_fd), []):
-            found.wait()
+        folder = _resolve(path, dir_fd) if self else ""
+        for places in self.versions.copy().values():
+            for found in places.folders.get(folder, []):
+                found.wait()
 
 
 class _Thread(threading.local):

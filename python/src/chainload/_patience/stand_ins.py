@@ -8,6 +8,7 @@ import pathlib
 import posix
 import stat
 import sys
+from abc import ABCMeta
 from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any
@@ -18,13 +19,14 @@ from .awaited import Awaited, Found
 PLACEHOLDER = ".chainload/not-verified-yet"
 
 
-def is_patient() -> bool:
-    """Two copies of this code may be in one process, so the mark is on what they share."""
-    return hasattr(os.stat, "chainload_awaited")
+def awaited_here() -> Awaited | None:
+    """Two copies of this code may be in one process, so it is kept on what they share."""
+    return getattr(os.stat, "chainload_awaited", None)
 
 
 def make_files_wait(awaited: Awaited) -> None:
-    if is_patient():
+    if (earlier := awaited_here()) is not None:
+        earlier.versions.update(awaited.versions)
         return
     for stand_in in (
         *(_Stat(it, awaited) for it in (os.stat, os.lstat)),
@@ -44,6 +46,7 @@ def make_files_wait(awaited: Awaited) -> None:
             if stand_in.__wrapped__ in it:
                 it.add(stand_in)
     builtins.open = io.open = _Open(io.open, awaited)
+    vars(io)["FileIO"] = _patient_file_class(io.FileIO, awaited)
     if accessor := getattr(pathlib, "_NormalAccessor", None):  # Python 3.10 keeps its own.
         accessor.open, accessor.stat = io.open, os.stat
         accessor.listdir, accessor.scandir, accessor.readlink = os.listdir, os.scandir, os.readlink
@@ -75,6 +78,7 @@ class _StandIn:
     def __init__(self, original: Callable[..., Any], awaited: Awaited) -> None:
         self.__wrapped__, self.chainload_awaited = original, awaited
         self.__name__ = self.__qualname__ = original.__name__
+        self.__doc__ = original.__doc__
         self.__module__ = "io" if original is io.open else "os"
 
     def __reduce__(self) -> str:
@@ -189,6 +193,9 @@ class _DanglingEntry:
     def __init__(self, entry: Any, dir_fd: int | None) -> None:
         self._entry, self._dir_fd = entry, dir_fd
 
+    # For `isinstance`. The real class cannot be derived from.
+    __class__ = os.DirEntry  # type: ignore[assignment]
+
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "_entry"), name)
 
@@ -203,6 +210,22 @@ class _DanglingEntry:
             return stat.S_ISREG(self.stat(follow_symlinks=follow_symlinks).st_mode)
         except FileNotFoundError:
             return False
+
+
+def _patient_file_class(original: Any, awaited: Awaited) -> Any:
+    """`io.FileIO`. Programs derive from it, and expect what `open` makes to be one."""
+
+    class Meta(ABCMeta):
+        def __subclasscheck__(cls, it: type) -> bool:
+            return issubclass(it, original) if cls is FileIO else super().__subclasscheck__(it)
+
+    class FileIO(original, metaclass=Meta):  # type: ignore[misc]
+        __module__, __qualname__ = "io", "FileIO"
+
+        def __init__(self, *args: Any, **kwargs: Any) -> None:
+            _Open(super().__init__, awaited)(*args, **kwargs)
+
+    return FileIO
 
 
 def _patient_class(original: Any, awaited: Awaited) -> Any:

@@ -7,12 +7,15 @@ use std::{
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     process::Command,
+    time::{Duration, SystemTime},
 };
 
 use chainload_client::{ARRIVING_VARIABLE, Arriving};
 use chainload_model::Digest;
 
 use crate::output;
+
+const TEN_YEARS: Duration = Duration::from_secs(3650 * 86_400);
 
 macro_rules! from_package {
     ($name:literal) => {
@@ -49,7 +52,8 @@ pub fn announce(command: &mut Command, ours: &[Arriving]) -> io::Result<()> {
 
 /// Writes the code that reaches a Python without our package. If it cannot, starting early is not safe.
 pub fn python_folder() -> Option<PathBuf> {
-    let places = [PathBuf::from("/tmp"), PathBuf::from("/dev/shm"), env::temp_dir()];
+    // Only root can write to `/run`, so there nobody else can make the folder anew if it is ever deleted.
+    let places = ["/run".into(), "/tmp".into(), "/dev/shm".into(), env::temp_dir()];
     let mut usable = places.iter().filter(|place| env::join_paths([place]).is_ok());
     let folder = usable.find_map(|place| write_python_files(place).ok());
     if folder.is_none() {
@@ -84,8 +88,21 @@ fn write_python_files(place: &Path) -> io::Result<PathBuf> {
             .and_then(|()| fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)))
             .and_then(|()| fs::rename(&draft, path))
             .inspect_err(|_| _ = fs::remove_file(&draft))?;
-        fs::set_permissions(parent, fs::Permissions::from_mode(0o755))?;
+        // Python would make it with the command's umask, and run what others put there.
+        let compiled = chainload_paths::make_dirs(&parent.join("__pycache__"))?;
+        for folder in [parent, compiled] {
+            fs::set_permissions(folder, fs::Permissions::from_mode(0o755))?;
+        }
     }
+    keep_from_cleaners(&home)?;
     fs::set_permissions(home, fs::Permissions::from_mode(0o755))?;
     Ok(folder)
+}
+
+/// A server's `PYTHONPATH` names the folder for as long as it runs. If a cleaner of `/tmp` removed the folder, any
+/// user could make it anew, with code of their own. Cleaners go by age, so it holds a file that is never old.
+fn keep_from_cleaners(home: &Path) -> io::Result<()> {
+    let file = fs::File::options().append(true).create(true).mode(0o600).open(home.join("keep"))?;
+    let later = SystemTime::now() + TEN_YEARS;
+    file.set_times(fs::FileTimes::new().set_accessed(later).set_modified(later))
 }
