@@ -5,6 +5,7 @@ mod agent;
 mod appearance;
 mod backends;
 mod bad_input;
+mod caps;
 mod catalog;
 mod cli;
 mod coding;

@@ -1,6 +1,6 @@
 //! Chunks and manifests on their way. Fetches from one source are served in the order asked.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use chainload_chain::{Event, Failure, Node, Outcome, Source};
 use chainload_model::ChunkId;
@@ -326,6 +326,7 @@ impl<'a> World<'a> {
             read = Some(self.network.carry_from_storage(reader, payload, now));
             if let Some(chunk) = chunk {
                 self.check_read(to, reader, model, chunk);
+                self.count_readers(number, reader);
                 self.hosts[reader].read_storage_at = Some(now);
                 let rack = self.network.rack_of[to];
                 self.uplink_bytes[rack] += bytes as u64 * u64::from(self.network.rack_of[reader] == rack);
@@ -351,6 +352,20 @@ impl<'a> World<'a> {
         }
         let round_trip = self.network.latency(reader, to) * 2;
         Flight { cargo, outcome, read, hop, bytes, arrived: 0, earliest: now, round_trip }
+    }
+
+    /// `newest` is beginning a read on that stream.
+    fn count_readers(&mut self, number: u64, newest: HostId) {
+        let is_reading = |flight: &Flight| match (flight.cargo, &flight.read) {
+            (Cargo::Chunk(_), Some(read)) => self.network.unsent(read, self.agenda.now) > 0,
+            _ => false,
+        };
+        if self.streams[&number].flying.iter().any(is_reading) {
+            return;
+        }
+        let busy = self.streams.values().filter(|it| it.reads_storage && it.flying.iter().any(is_reading));
+        let readers: BTreeSet<_> = busy.map(|it| it.from.unwrap_or(it.to)).chain([newest]).collect();
+        self.report.peak_readers = self.report.peak_readers.max(readers.len());
     }
 
     /// What a lender reads for another site is not counted against its own.

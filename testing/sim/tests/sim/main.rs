@@ -2,6 +2,7 @@
 //! something. What the tests assert is what they expect beyond that.
 
 mod arrivals;
+mod budget;
 mod collapses;
 mod found;
 mod leases;
