@@ -36,8 +36,9 @@ fn the_cap_on_sending_holds() -> Result<()> {
     let cluster = capped("--max-send-rate", &[2])?;
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
     cluster.load(0, &model)?.served()?;
-    let (since, before) = (Instant::now(), cluster.sent_bytes(0));
+    let (since, before) = (Instant::now(), cluster.reads(&model).bytes());
     cluster.load(1, &model)?.served()?;
-    assert_within_cap(cluster.sent_bytes(0) - before, since);
+    let from_storage = cluster.reads(&model).bytes() - before;
+    assert_within_cap(model.bytes.saturating_sub(from_storage), since);
     Ok(())
 }
