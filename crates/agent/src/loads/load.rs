@@ -150,8 +150,8 @@ impl Load {
     async fn complete(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
         // More than one transfer only if the one that we joined was into another tier, or chunks have rotted.
         loop {
-            match fill.seal().await {
-                Ok(_) => return Ok(()),
+            match self.seal(fill).await {
+                Ok(()) => return Ok(()),
                 Err(SealError::Io(error)) => return Err(self.tier_failed(&error)),
                 Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
             }
@@ -160,6 +160,16 @@ impl Load {
                 never = self.measure_speed() => match never {},
             }
         }
+    }
+
+    async fn seal(&self, fill: &Fill) -> Result<(), SealError> {
+        let before = self.loader.table.state(self.id).step;
+        if fill.is_complete() && !fill.is_for_disk() && !matches!(before, Step::Filling(_)) {
+            self.enter(Step::Checking { total_bytes: fill.manifest().total_bytes() });
+        }
+        let sealed = fill.seal().await;
+        self.enter(before);
+        sealed.map(drop)
     }
 
     async fn measure_speed(&self) -> Infallible {

@@ -37,6 +37,10 @@ pub(super) enum Step {
         waiting_for: String,
     },
     Filling(Weak<Fill>),
+    /// All of it is in memory. After a restart, hashing that may take a minute.
+    Checking {
+        total_bytes: u64,
+    },
 }
 
 impl LoadTable {
@@ -89,6 +93,13 @@ impl LoadState {
                 total_bytes: *total_bytes,
                 waiting_for: Some(waiting_for.clone()),
                 ..Progress::default()
+            },
+            (&Step::Checking { total_bytes }, _) => Progress {
+                stage: Stage::Restoring,
+                held_bytes: total_bytes,
+                total_bytes,
+                bytes_per_second: 0,
+                waiting_for: Some("its files to be verified".into()),
             },
             (Step::Filling(_), Some(transfer)) => Progress {
                 stage: Stage::Fetching,

@@ -92,3 +92,21 @@ fn those_looks_share_one_allowance_beyond_the_timeout() -> Result<()> {
     assert!(first_unanswered.try_recv().ok().is_none_or(|(_, at, _)| at.elapsed().as_secs() < 9));
     Ok(())
 }
+
+#[test]
+fn a_reader_that_waits_for_a_hash_is_not_told_that_it_waits_for_the_manifest() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[40 * CHUNK])?, host.agent(&[])?);
+    let (file, mut line) = (File::open(host.load(&model)?.join("0"))?, host.connect()?);
+    let touch = || file.set_modified(std::time::SystemTime::now());
+    touch()?;
+    line.say("load", &model)?;
+    let first_reply = thread::spawn(move || line.0.lines().next().unwrap());
+    // It is hashed again and again.
+    while !first_reply.is_finished() {
+        touch()?;
+    }
+    let reply: Value = serde_json::from_str(&first_reply.join().unwrap()?)?;
+    assert!(reply["event"] != "progress" || reply["waiting_for"] == "its files to be verified", "{reply}");
+    Ok(())
+}
