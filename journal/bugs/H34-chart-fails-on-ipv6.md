@@ -10,3 +10,6 @@ Status: fixed
 **Test.** `python/tests/test_chart.py::test_the_agent_accepts_the_addresses_of_an_ipv6_node`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read, and its test rerun. The changed chart test is as strict: it now runs the real init script, and makes the
+same checks.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `python/tests/test_systemd.py::test_systemd_never_gives_up_on_an_agent_that_fails_at_boot`, which fails without the fix.
 
 **Cost.** An agent with a wrong setting now fails once a second until it is mended.
+
+**Review.** Only read, and its test rerun.

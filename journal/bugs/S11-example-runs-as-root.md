@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `python/tests/test_chart.py::test_the_example_does_not_run_as_an_admin_of_the_fleet`, which fails without the fix.
 
 **Cost.** The image's engine must be usable by a user other than root.
+
+**Review.** Only read, and its test rerun.

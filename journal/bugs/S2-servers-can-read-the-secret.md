@@ -12,3 +12,6 @@ start, on a reload and in `doctor`, if everyone or the socket's group can reach 
 `crates/cli/tests/cluster/local/setup.rs::an_agent_warns_of_a_secret_that_its_readers_can_read`, which fail without the fix.
 
 **Cost.** Whoever followed the old page must change the secret.
+
+**Review.** An ACL could open the secret unnoticed, or cause a false warning, and a reload did not look again. Both are fixed;
+`setup.rs::a_reload_warns_of_a_secret_that_an_acl_has_opened` failed before.

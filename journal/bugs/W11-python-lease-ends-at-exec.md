@@ -13,3 +13,5 @@ so `os.execv` and `os.execve` first have the agent tie the lease to the process,
 
 **Cost.** A child of `os.system` shares the lease. An exec waits up to 5 s for an absent agent, and then
 leaves a keeper (W11a).
+
+**Review.** Tried an exec while the agent was down, which lost the lease: W11a.

@@ -17,3 +17,8 @@ fail without the fix. `test_wheel.py` covers the `.pth` file.
 **Cost.** While weights are due, each Python process starts some tens of milliseconds later, and a failed `stat` or a listing also
 resolves its path. `run` leaves 30 kB in `chainload-python`, under `/run` or `/tmp`. A Python before 3.10 waits for all the weights,
 and so does a `run` that has nowhere to write.
+
+**Review.** Tried Python 2.7, 3.6 and 3.9 to 3.13, Debian's own `sitecustomize`, a squatted folder, and CPython's tests of its
+file modules under the stand-ins; one fails, as `pydoc` no longer calls `os.stat` a built-in. Found W2b, W2c and W2d. The changed
+tests are as strict: `test_early_kills.py` turns the waiting off so as to see the bare directory, `test_wheel.py` only gained a
+check, and the engines' test demands a wait and success in place of an error.

@@ -9,7 +9,7 @@ could write. And once a cleaner had removed `/tmp/chainload-python`, another use
 
 **Fix.** `run` makes `__pycache__` itself. Root uses `/run`, where nobody else can make a name. Everywhere, the folder holds a file
 that is dated ten years ahead, so a cleaner that goes by age never empties it. Deleting it by hand from a shared place still frees
-the name; first-token.md says so.
+the name: see W2d.
 
 **Test.** `python/tests/test_patience.py::test_no_umask_lets_another_user_plant_compiled_code`,
 `test_root_keeps_its_code_where_no_other_user_can_make_it_anew` and `test_a_cleaner_never_frees_the_name_of_a_folder_in_tmp`,

@@ -13,3 +13,7 @@ Status: fixed
 says no before it installs the cure, which W2's fix makes untrue. It passes with that control asking `posix.access` instead.
 
 **Cost.** None beyond W2's.
+
+**Review.** Four threads and a fork asked and read in eleven ways while files landed, in two tiers and through kills of the agent.
+That found W3b. The mended reproduction is as strict: its control still proves that the shard has not arrived, and its three
+checks are unchanged. Real vLLM, given a folder of links, gave the same embedding as after a plain start.

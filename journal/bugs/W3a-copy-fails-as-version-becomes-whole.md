@@ -13,3 +13,5 @@ same can still get EINVAL, as part of W2a.
 fails without the fix.
 
 **Cost.** None.
+
+**Review.** The race in W3's review ran across the move to the whole version, and found nothing of this kind.

@@ -10,3 +10,6 @@ Status: fixed
 **Test.** `python/tests/test_live_swap.py::test_only_the_weights_may_differ`, which fails without the fix.
 
 **Cost.** A version that is sharded differently now needs a restart.
+
+**Review.** Read the comparison, and reran its tests. The changed test is stricter: it keeps its three cases, with real
+safetensors files, and adds five.

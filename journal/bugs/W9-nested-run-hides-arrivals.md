@@ -11,3 +11,5 @@ absent.
 **Test.** `python/tests/test_patience.py::test_a_nested_run_does_not_hide_what_is_still_arriving`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Read it, and reran its tests. Nothing was found.

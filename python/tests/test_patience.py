@@ -101,6 +101,18 @@ def test_every_way_of_reading_waits_without_our_package(start, bare, held, read)
     assert engine.wait() == 0
 
 
+def test_a_late_file_in_the_other_memory_tier_can_be_resolved(cluster, held, bare):
+    files = {"config.json": b"{}"} | {f"{n}.safetensors": bytes(1_000_000) for n in range(4)}
+    tiers = {"accel_dir": cluster.dir / "accel", "accel_size": "3MB", "ram_size": "3MB"}
+    script = """
+from pathlib import Path
+beside = Path("{}/config.json").resolve().parent
+print([it.resolve().is_file() for it in (beside / f"{n}.safetensors" for n in range(4))])
+"""
+    agent, ref = cluster.add_agent(store=held.url, **tiers), cluster.publish("m", files)
+    assert agent.command("run", ref, "--early", "--", bare, "-c", script).stdout == f"{[True] * 4}\n"
+
+
 def test_safetensors_waits_though_it_is_imported_late(start, held):
     script = """
 sys.addaudithook(lambda event, _: event == 'socket.connect' and print(flush=True))
@@ -161,13 +173,20 @@ setpriv --reuid=65534 mkdir -p "$PYTHONPATH" || echo refused
     assert start("sh", "-c", script, launcher=afresh("/run")).stdout.read() == "refused\n"
 
 
+def test_a_folder_in_tmp_that_was_deleted_cannot_be_made_anew(start):
+    script = 'rm -rf /tmp/chainload-python; setpriv --reuid=65534 mkdir -p "$PYTHONPATH" && echo planted'
+    said = start("sh", "-c", script, launcher=afresh("/run")).stdout.read()
+    with known_bug("W2d", "planted"):
+        assert said == ""
+
+
 def afresh(read_only=""):
     """A launcher with a `/run` and a `/tmp/chainload-python` that no other test has used."""
     require("root", os.geteuid() == 0)
     require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
     script = f"""
 mount -t tmpfs -o mode=755 run /run; mkdir /run/tmp; mount --rbind /tmp /run/tmp; mount -t tmpfs tmp /tmp
-find /run/tmp -mindepth 1 -maxdepth 1 ! -name 'chainload-python*' -exec ln -st /tmp {{}} +
+find /run/tmp -ignore_readdir_race -mindepth 1 -maxdepth 1 ! -name 'chainload-python*' -exec ln -st /tmp {{}} +
 for it in {read_only}; do mount -o remount,ro $it; done
 exec "$@"
 """

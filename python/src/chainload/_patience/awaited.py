@@ -58,6 +58,11 @@ class _Places:
             found, link, place = Found(version, name), os.path.join(early, name), os.path.join(model, name)
             with suppress(OSError):
                 self.files[os.path.normpath(os.path.join(os.path.dirname(link), os.readlink(link)))] = found
+            with suppress(OSError):
+                # A file in the other memory tier has its placeholder there.
+                if os.path.isabs(elsewhere := posix.readlink(place)):
+                    folder, last = os.path.split(elsewhere)
+                    self.files[os.path.join(os.path.realpath(folder), last)] = found
             self.files[place] = found
             while place != model:
                 place = os.path.dirname(place)

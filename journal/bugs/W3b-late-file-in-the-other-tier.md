@@ -1,0 +1,15 @@
+# W3b. A late file in the other memory tier resolved to a path that never leads to it
+Status: fixed
+
+**How it showed.** For a version that is spread over both memory tiers, a shard beside the resolved `config.json` was resolved in
+turn. The result did not exist, then or later.
+
+**Cause.** The stand-ins knew a file's placeholder only in the version's home tier.
+
+**Fix.** They follow the link to the other tier too.
+
+**Test.** `python/tests/test_patience.py::test_a_late_file_in_the_other_memory_tier_can_be_resolved`, which fails without the fix.
+
+**Cost.** None.
+
+**Review.** Found and fixed in the review of W3. The race that showed it failed in 12 runs of 24, and now in none.
