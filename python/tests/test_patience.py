@@ -61,6 +61,8 @@ READS = [
     f"list(beside.glob('dense/*')) == [beside / '{DEEP}']",
     "os.path.getsize(Path(shutil.copytree(folder, mine / 'copy'), shard.name)) == size",
 ]
+DELETE = 'rm -rf /run/chainload-python "$TMPDIR/chainload-python"; '
+PLANT = 'setpriv --reuid=65534 mkdir -p "$PYTHONPATH/x" && echo planted || echo refused'
 
 
 @pytest.fixture(scope="module")
@@ -158,37 +160,33 @@ find "${{PYTHONPATH%%:*}}" -perm /022
 
 
 def test_root_keeps_its_code_where_no_other_user_can_make_it_anew(start):
-    script = 'rm -rf /tmp/chainload-python; setpriv --reuid=65534 mkdir -p "$PYTHONPATH/x" || echo refused'
-    assert start("sh", "-c", script, launcher=afresh()).stdout.read() == "refused\n"
+    assert start("sh", "-c", DELETE + PLANT, launcher=afresh()).stdout.read() == "refused\n"
 
 
 @pytest.mark.parametrize("age", ["-atime", "-mtime"])
 def test_a_cleaner_never_frees_the_name_of_a_folder_in_tmp(start, age):
     # Everything that was last used before tomorrow is old.
     script = f"""
-find /tmp/chainload-python -type f ! -newer{age[1]}t tomorrow -delete
-find /tmp/chainload-python -type d -empty -delete
-setpriv --reuid=65534 mkdir -p "$PYTHONPATH" || echo refused
+find "$TMPDIR/chainload-python" -type f ! -newer{age[1]}t tomorrow -delete
+find "$TMPDIR/chainload-python" -type d -empty -delete
 """
-    assert start("sh", "-c", script, launcher=afresh("/run")).stdout.read() == "refused\n"
+    assert start("sh", "-c", script + PLANT, launcher=afresh("/run")).stdout.read() == "refused\n"
 
 
 def test_a_folder_in_tmp_that_was_deleted_cannot_be_made_anew(start):
-    script = 'rm -rf /tmp/chainload-python; setpriv --reuid=65534 mkdir -p "$PYTHONPATH" && echo planted'
-    said = start("sh", "-c", script, launcher=afresh("/run")).stdout.read()
+    said = start("sh", "-c", DELETE + PLANT, launcher=afresh("/run")).stdout.read()
     with known_bug("W2d", "planted"):
-        assert said == ""
+        assert said == "refused\n"
 
 
 def afresh(read_only=""):
-    """A launcher with a `/run` and a `/tmp/chainload-python` that no other test has used."""
+    """A launcher with a `/run` and a `$TMPDIR` that no other test has used, and no other place to write."""
     require("root", os.geteuid() == 0)
     require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
     script = f"""
-mount -t tmpfs -o mode=755 run /run; mkdir /run/tmp; mount --rbind /tmp /run/tmp; mount -t tmpfs tmp /tmp
-find /run/tmp -ignore_readdir_race -mindepth 1 -maxdepth 1 ! -name 'chainload-python*' -exec ln -st /tmp {{}} +
-for it in {read_only}; do mount -o remount,ro $it; done
-exec "$@"
+mount -t tmpfs -o mode=755 run /run; mkdir /run/tmp; mount -t tmpfs tmp /run/tmp
+for it in /tmp /dev/shm {read_only}; do mount --rbind $it $it; mount -o remount,ro,bind $it; done
+TMPDIR=/run/tmp exec env "$@"
 """
     return ["unshare", "--mount", "sh", "-ec", script, "sh"]
 
