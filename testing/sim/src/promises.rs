@@ -90,7 +90,7 @@ impl World<'_> {
             );
         }
         // Nor may it fail while a sound host could have helped, unless other faults keep them apart.
-        let is_view = |fault| matches!(fault, Fault::Denied | Fault::BadSource(_));
+        let is_view = |fault| matches!(fault, Fault::Denied | Fault::BadSource(_) | Fault::Lacks(_));
         let can_help = |other: &HostId| {
             let agent = &self.hosts[*other];
             let is_settled = !self.scenario.fleet.cold_agents || agent.started + ms(500) < self.agenda.now;

@@ -150,6 +150,8 @@ pub enum Fault {
     StorageErrors(f64),
     /// Storage gives the struck hosts wrong bytes for one chunk in this many.
     BadSource(u32),
+    /// Storage refuses them the chunks of this quarter of the first model, as a mirror that lacks a file does.
+    Lacks(u32),
     /// Storage gives them nothing, not even a manifest, as with a bad credential or a missing mount.
     Denied,
     /// The wall clock is this far ahead. That is no failure.

@@ -136,8 +136,11 @@ impl World<'_> {
             return Some(Failure::UnknownVersion("denied".into()));
         }
         let chunk = chunk?;
-        self.has_fault(host, |fault| matches!(fault, Fault::BadSource(n) if chunk % n == n / 2))
-            .then(|| Failure::BadSource(chunk, "wrong checksum".into()))
+        let quarter = chunk * 4 / self.manifests[0].chunk_count();
+        self.has_fault(host, |fault| {
+            fault == Fault::Lacks(quarter) || matches!(fault, Fault::BadSource(n) if chunk % n == n / 2)
+        })
+        .then(|| Failure::BadSource(chunk, "wrong checksum".into()))
     }
 
     pub(super) fn has_fault(&self, host: HostId, is_it: impl Fn(Fault) -> bool) -> bool {

@@ -121,3 +121,42 @@ fn a_denied_host_that_has_seceded_asks_the_others_again_before_it_fails() {
         assert_all_finish(1, 0.1, garbled.at(0.1, load(0)));
     }
 }
+
+#[test]
+fn two_hosts_that_each_lack_a_file_supply_all_the_others() {
+    for shape in [&[6][..], &[3, 3], &[2, 2, 1, 1]] {
+        for loaders in [vec![2], vec![2, 3, 4], vec![0, 2, 3], vec![0, 2, 5]] {
+            let mut scenario = racks(shape).at(0.0, for_good(Who::Hosts((1..5).collect()), Fault::Denied));
+            scenario.models[0].bytes /= 10;
+            let lacking = scenario
+                .at(0.0, for_good(Who::Host(0), Fault::Lacks(0)))
+                .at(0.0, for_good(Who::Host(5), Fault::Lacks(1)));
+            assert_all_finish(loaders.len(), 3.0, lacking.at(0.1, Step::Load(Who::Hosts(loaders), 0)));
+        }
+    }
+}
+
+#[test]
+fn a_host_that_is_busy_with_slow_storage_still_lends_to_one_that_is_denied() {
+    let mut scenario = racks(&[2]).at(0.0, for_good(Who::Host(0), Fault::Denied));
+    scenario.models.push(Model { bytes: 5_000_000, ..scenario.models[0] });
+    scenario.models[0].bytes /= 100;
+    scenario.fleet.storage_per_node = scenario.fleet.link / 40.0;
+    // Having held a model, it knows how much more its link can carry.
+    let busy = scenario.at(0.0, Step::Hold(Who::Host(1), 1, 0.0)).at(0.1, Step::Load(Who::Host(1), 1));
+    assert_all_finish(2, 1.2, busy.at(4.0, load(0)));
+}
+
+#[test]
+fn a_host_whose_storage_fails_it_waits_for_one_that_takes_half_a_minute_over_each_chunk() {
+    for view in [Fault::Denied, Fault::BadSource(1)] {
+        for (shape, loaders) in [(&[3][..], vec![0, 1, 2]), (&[2, 1], vec![0, 1, 2]), (&[3], vec![0, 1])] {
+            let mut scenario = racks(shape).at(0.0, for_good(Who::Hosts(vec![0, 1]), view));
+            scenario.models[0] = Model { bytes: 200_000, files: 1, chunk_bytes: 100_000 };
+            scenario.fleet.storage_per_node = 100_000.0 / 30.0;
+            // Wrong bytes take as long as right ones.
+            scenario.starved *= 4;
+            assert_all_finish(loaders.len(), 20.0, scenario.at(0.1, Step::Load(Who::Hosts(loaders), 0)));
+        }
+    }
+}
