@@ -71,6 +71,10 @@ impl Backstop {
         // One stray chunk must not start the whole wait again.
         let is_relapse =
             self.read.is_some_and(|at| lines.now < at + PENALTY) && self.fed + IDLE_BEAT < lines.now;
-        is_relapse || self.hunger > STARVED + ms(lot(lines.me, 0) % SPREAD_MS)
+        is_relapse || self.has_run_out(lines)
+    }
+
+    pub fn has_run_out(&self, lines: &Lines) -> bool {
+        self.hunger > STARVED + ms(lot(lines.me, 0) % SPREAD_MS)
     }
 }

@@ -14,11 +14,13 @@ pub struct OwnBlame {
     paused: Time,
     /// It is renewed whenever a chunk comes from elsewhere.
     until: Time,
+    /// The planner has said that nobody can help.
+    is_hopeless: bool,
 }
 
 impl OwnBlame {
     pub fn new(failure: Failure, now: Time) -> Self {
-        Self { failure, failed_at: now, paused: Time::ZERO, until: now + PENALTY }
+        Self { failure, failed_at: now, paused: Time::ZERO, until: now + PENALTY, is_hopeless: false }
     }
 
     pub fn failure(&self) -> &Failure {
@@ -37,7 +39,7 @@ impl OwnBlame {
     }
 
     pub fn handle_landed(&mut self, now: Time) {
-        self.until = now + PENALTY;
+        (self.until, self.is_hopeless) = (now + PENALTY, false);
     }
 
     pub fn handle_pause(&mut self, length: Time) {
@@ -49,9 +51,13 @@ impl OwnBlame {
         self.until < now
     }
 
+    pub fn is_hopeless(&self) -> bool {
+        self.is_hopeless
+    }
+
     /// The failure, if it is fresh enough to fail a load on. Otherwise it lapses, and storage is tried again.
     pub fn give_up(&mut self, now: Time) -> Option<Failure> {
-        self.until = now;
+        (self.until, self.is_hopeless) = (now, true);
         (now + self.paused <= self.failed_at + STUCK * 2).then(|| self.failure.clone())
     }
 }

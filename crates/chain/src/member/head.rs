@@ -151,6 +151,15 @@ impl Head {
         self.own_failures() == 0 && self.own_reads().0.oldest().is_some_and(|(_, asked)| now > asked + STALL)
     }
 
+    /// Whether a lender that has not failed us is taking its time over a read.
+    pub fn is_borrowing(&self, now: Time) -> bool {
+        let sound = self
+            .channels
+            .iter()
+            .filter(|(source, it)| **source != Source::Storage && it.backoff.failures() == 0);
+        sound.filter_map(|(_, it)| it.window.oldest()).any(|(_, asked)| asked + GRANT < now)
+    }
+
     /// Whether the fleet's cap on storage reads is what keeps us from the next.
     pub fn is_capped(&self, now: Time) -> bool {
         self.channels.values().any(|channel| channel.paid_until > now)

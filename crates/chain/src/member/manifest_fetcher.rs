@@ -7,22 +7,28 @@
 use crate::{Action, Source, Time, ms, talk::Lines, timing::IDLE_BEAT};
 
 const PATIENCE: Time = ms(5000);
+/// Longer than a slow store takes to answer another node.
+const LONGEST: Time = ms(45_000);
 
 #[derive(Default)]
 pub struct ManifestFetcher {
     is_reading: bool,
     /// The peer or lender that it is being fetched from.
     other: Option<Source>,
+    asked: Time,
+    /// A lender has taken its time, and then failed.
+    has_waited_in_vain: bool,
     /// When to ask storage unbidden.
     fallback: Time,
     /// The same, however often the planner sends us to another peer.
     deadline: Time,
+    began: Time,
     failures: u32,
 }
 
 impl ManifestFetcher {
     pub fn new(now: Time) -> Self {
-        Self { fallback: now + PATIENCE, deadline: now + PATIENCE * 2, ..Self::default() }
+        Self { began: now, fallback: now + PATIENCE, deadline: now + PATIENCE * 2, ..Self::default() }
     }
 
     pub fn fetch(&mut self, source: Source, lines: &mut Lines) {
@@ -32,8 +38,21 @@ impl ManifestFetcher {
         };
         if is_new {
             self.fallback = lines.now + PATIENCE;
+            self.asked = if source == Source::Storage { self.asked } else { lines.now };
             lines.act(Action::FetchManifest(source));
         }
+    }
+
+    /// Whether a lender is taking its time over it, and none has failed us like that.
+    pub fn is_borrowing(&self, now: Time) -> bool {
+        matches!(self.other, Some(Source::Lender(_)))
+            && self.asked + IDLE_BEAT < now
+            && !self.has_waited_in_vain
+    }
+
+    /// Whether a node whose storage fails it has waited long enough for a planner that neither helps nor gives up.
+    pub fn has_run_out(&self, now: Time) -> bool {
+        self.began + LONGEST < now
     }
 
     /// Of our own storage.
@@ -45,6 +64,7 @@ impl ManifestFetcher {
         if source == Source::Storage {
             (self.is_reading, self.failures, self.deadline) = (false, self.failures + 1, now + PATIENCE * 2);
         }
+        self.has_waited_in_vain |= self.other == Some(source) && self.is_borrowing(now);
         self.other.take_if(|other| *other == source);
         self.fallback = now + if is_permanent { PATIENCE } else { IDLE_BEAT };
     }

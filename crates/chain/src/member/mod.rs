@@ -16,7 +16,7 @@ use crate::{
     Action, Directory, Failure, Inventory, Note, Outcome, Source, Status, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
-    timing::PENALTY,
+    timing::{DEAD, PENALTY},
     transfer::Uploader,
 };
 
@@ -44,8 +44,9 @@ pub struct Member {
     manifest_fetcher: ManifestFetcher,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
     blame: Option<OwnBlame>,
-    /// The last chunk that we were asked to check. A lender takes one more turn for each.
+    /// The last chunk that we were asked to check. A lender takes turns until it has failed on that one.
     checked: Option<ChunkId>,
+    checked_at: Time,
     /// When a chunk last landed.
     gained_at: Option<Time>,
     /// We stay off duty as an importer for a while, after failing as one.
@@ -153,11 +154,13 @@ impl Member {
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
         let was_checking = load.head.is_checking();
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
-            if self.blame.take_if(|blame| blame.has_lapsed(lines.now)).is_some() {
-                self.blame_storage(failure, lines);
+            // Unless a planner says that nobody can help, others are waited for as long as any load waits for them.
+            let lapsed = self.blame.take_if(|blame| blame.has_lapsed(lines.now));
+            let is_over = lapsed.is_some_and(|blame| blame.is_hopeless() || load.backstop.has_run_out(lines));
+            self.blame_storage(failure, lines);
+            if is_over {
                 return self.obey(Command::GiveUp, lines);
             }
-            self.blame_storage(failure, lines);
         } else if was_checking && !load.head.is_checking() && outcome == Outcome::Landed {
             // Our storage has what another's lacks, and probably more of it.
             self.blame = None;
@@ -189,7 +192,11 @@ impl Member {
 
     /// A node that wants the version goes by its own reads, since the other may have named it wrongly.
     pub fn handle_lending_failed(&mut self, failure: Failure, lines: &mut Lines) {
-        if self.want == Want::Nothing {
+        // While loads hang on one chunk, we stand down only for failing on that one.
+        let checked = self.checked.filter(|_| lines.now < self.checked_at + DEAD);
+        let is_beside_the_point =
+            matches!((&failure, checked), (Failure::BadSource(failed, _), Some(it)) if *failed != it);
+        if self.want == Want::Nothing && !is_beside_the_point {
             self.blame_storage(failure, lines);
         }
     }
@@ -390,9 +397,9 @@ impl Member {
                     }
                 }
             }
-            (Command::Check(chunk), _) if self.checked != Some(chunk) => {
-                self.checked = Some(chunk);
-                self.blame.take_if(|blame| blame.spares(chunk));
+            (Command::Check(chunk), _) => {
+                (self.checked, self.checked_at) = (Some(chunk), lines.now);
+                self.blame.take_if(|blame| blame.spares(chunk) && self.want == Want::Nothing);
             }
             (Command::GiveUp, load) => {
                 let Some(blame) = self.blame.as_mut().filter(|_| self.want != Want::Nothing) else { return };
@@ -427,7 +434,11 @@ impl Member {
                 }
             }
             // A manifest fetcher has kept trying its own storage.
-            None if self.want == Want::Manifest => self.obey(Command::GiveUp, lines),
+            None if self.want == Want::Manifest => {
+                if self.follower.planner().is_none() || self.manifest_fetcher.has_run_out(lines.now) {
+                    self.obey(Command::GiveUp, lines);
+                }
+            }
             None => self.blame = None,
         }
     }
@@ -464,7 +475,14 @@ impl Member {
             _ => None,
         };
         let is_behind = self.traffic.is_jammed || (self.traffic.is_trickling && self.traffic.in_flight > 0);
-        let can_lend = self.want == Want::Nothing && self.blame.is_none() && !is_behind;
+        // Once a load is about to fail for want of a reader, a slow lender is better than none.
+        let is_fit = !is_behind || self.checked.is_some();
+        let is_borrowing = is_blaming
+            && match running {
+                Some(load) => load.head.is_borrowing(lines.now),
+                None => self.manifest_fetcher.is_borrowing(lines.now),
+            };
+        let can_lend = self.want == Want::Nothing && self.blame.is_none() && is_fit;
         FollowerState {
             want: self.want,
             is_bystander: !self.is_sought,
@@ -481,7 +499,7 @@ impl Member {
                 Want::Manifest => self.manifest_fetcher.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),
             },
-            blame: Blame { by_any: is_blaming, by_all: has_no_hope, chunk },
+            blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_borrowing, chunk },
             accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.is_some(),
             ..FollowerState::default()

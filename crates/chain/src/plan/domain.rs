@@ -41,6 +41,8 @@ pub struct DomainPlanner {
     relief: ChunkSet,
     /// Since the last tick. The fleet planner must hear why before we ask it for more.
     has_declined: bool,
+    /// A load is about to fail for want of a reader, so a slow lender is better than none.
+    pub(super) needs_any_lender: bool,
     is_sought: bool,
     is_dismissed: bool,
 }
@@ -199,9 +201,13 @@ impl DomainPlanner {
                 self.follower.leave(lines);
                 self.is_dismissed = true;
             }
-            Command::Check(_) | Command::GiveUp | Command::Lend(_) => {
+            Command::Check(chunk) => {
+                // A chunk that was read for a check was never granted, so the fleet planner would not hear of it.
+                self.credit(self.roster.held.common(&[chunk].into_iter().collect()));
+                self.needs_any_lender = true;
                 self.roster.tell_all(&Message::Command(command), lines)
             }
+            Command::GiveUp | Command::Lend(_) => self.roster.tell_all(&Message::Command(command), lines),
             Command::Plan(_) | Command::Covered { .. } => {}
         }
     }

@@ -157,7 +157,9 @@ impl FleetPlanner {
     }
 
     fn inquire(&mut self, lines: &mut Lines) {
+        let is_borrowing = self.roster.present().any(|entry| entry.state.blame.is_borrowing);
         let hope = match (self.roster.unblamed().next(), self.lenders().next()) {
+            _ if is_borrowing || self.can_anyone_read() => Hope::Readers,
             (Some(_), _) => Hope::Loaders,
             (None, Some(_)) => Hope::Lenders,
             (None, None) => Hope::Nobody,

@@ -78,6 +78,7 @@ impl DomainPlanner {
         let by_any = blames().any(|blame| blame.by_any);
         Blame {
             by_any,
+            is_borrowing: blames().any(|blame| blame.is_borrowing),
             by_all: by_any && self.roster.roll_call.is_over() && self.roster.unblamed().next().is_none(),
             chunk: blames().filter_map(|blame| blame.chunk).filter(|&c| !self.roster.held.contains(c)).min(),
         }
@@ -99,7 +100,6 @@ impl DomainPlanner {
         let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
         accused.sort();
         accused.dedup();
-        let blame = self.blame();
         let seniors = directory.members.iter().take_while(|&&addr| addr != lines.me);
         FollowerState {
             want: self.want(),
@@ -118,7 +118,7 @@ impl DomainPlanner {
                 .filter(|_| self.roster.roll_call.is_complete())
                 .filter(|entry| entry.state.since.is_none() || !entry.is_complete())
                 // What a slow lender has begun to read keeps its borrower waiting.
-                .filter(|entry| entry.is_able() || blame.by_any)
+                .filter(|entry| entry.is_able() || self.needs_any_lender)
                 .flat_map(|entry| entry.state.lenders.clone())
                 .take(MAX_LENDERS)
                 .collect(),
@@ -129,7 +129,7 @@ impl DomainPlanner {
                 .collect(),
             is_lending: self.roster.entries.values().any(|entry| entry.state.is_lending),
             storage_failures: self.storage_failures(),
-            blame,
+            blame: self.blame(),
             accused,
             cut_off: false,
             slow: self

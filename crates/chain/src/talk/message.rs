@@ -177,6 +177,8 @@ pub struct FollowerState {
 pub struct Blame {
     pub by_any: bool,
     pub by_all: bool,
+    /// One of them is waiting for a lender that is slow, and has not failed it.
+    pub is_borrowing: bool,
     /// A chunk that one of them could not read, and that none holds.
     pub chunk: Option<ChunkId>,
 }

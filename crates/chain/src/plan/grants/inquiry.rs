@@ -27,7 +27,9 @@ pub enum Missing {
 /// Who has yet to blame its storage.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Hope {
-    /// Some node that wants the version.
+    /// Some node whose reads, or those of its lender, are not failing. No clock runs while there is one.
+    Readers,
+    /// Some node that wants the version, though its reads fail.
     Loaders,
     /// Only idle nodes.
     Lenders,
@@ -38,8 +40,10 @@ pub enum Hope {
 pub struct Inquiry {
     /// And since when.
     missing: Option<(Missing, Time)>,
-    /// When everyone was first told to try it.
+    /// When everyone was first told to try it, since the last hope went.
     checked: Option<Time>,
+    /// When it went missing, or when anyone was last making headway.
+    hoped: Time,
     quiet_until: Time,
 }
 
@@ -47,22 +51,26 @@ impl Inquiry {
     /// Returns a command for every node.
     pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Command> {
         let known = self.missing.filter(|&(known, _)| Some(known) == missing);
-        self.checked.take_if(|_| known.is_none());
+        self.checked.take_if(|_| known.is_none() || hope != Hope::Nobody);
         self.missing = known.or(missing.map(|missing| (missing, now)));
+        if known.is_none() || hope == Hope::Readers {
+            self.hoped = now;
+        }
         let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
-        let asked = if missing == Missing::Manifest { Some(since) } else { self.checked };
-        let command = match (missing, hope, now - since) {
+        let command = match (missing, hope, now - self.hoped) {
             // In a mass restart, the node that can help may be a moment later than the one that needs it.
-            (_, Hope::Nobody, _) if asked.is_some_and(|at| at + BEAT * 6 <= now) => Command::GiveUp,
+            (_, Hope::Nobody, _) if self.checked.is_some_and(|at| at + BEAT * 6 <= now) => Command::GiveUp,
             (_, _, waited) if waited >= PATIENCE => Command::GiveUp,
             // As after every mistyped digest.
             (Missing::Manifest, Hope::Lenders, waited) if waited >= STALL => Command::GiveUp,
             // A returned chunk waits for the next grant, and heads ask for one every second.
-            (Missing::Chunk(chunk), _, waited) if waited >= IDLE_BEAT || hope == Hope::Nobody => {
+            _ if hope != Hope::Nobody && now < since + IDLE_BEAT => return None,
+            (Missing::Manifest, Hope::Readers | Hope::Loaders, _) => return None,
+            _ => {
                 self.checked.get_or_insert(now);
-                Command::Check(chunk)
+                // Any check brings back the lenders that have stood down for being busy.
+                Command::Check(if let Missing::Chunk(chunk) = missing { chunk } else { 0 })
             }
-            _ => return None,
         };
         if matches!(command, Command::GiveUp) {
             self.missing = None;
@@ -87,7 +95,7 @@ mod tests {
     #[test]
     fn loads_are_given_up_soon_only_if_nobody_is_left_to_try() {
         let chunk = |_| Some(Missing::Chunk(7));
-        assert_eq!(first_command(|_| Some(Missing::Manifest), Hope::Nobody), Some((1500, "GiveUp".into())));
+        assert_eq!(first_command(|_| Some(Missing::Manifest), Hope::Nobody), Some((0, "Check(0)".into())));
         assert_eq!(first_command(chunk, Hope::Nobody), Some((0, "Check(7)".into())));
         assert_eq!(first_command(chunk, Hope::Lenders), Some((1000, "Check(7)".into())));
         assert_eq!(first_command(chunk, Hope::Loaders), Some((1000, "Check(7)".into())));
@@ -95,10 +103,17 @@ mod tests {
     }
 
     #[test]
-    fn a_chunk_is_given_up_soon_after_everyone_has_tried_it() {
-        let mut inquiry = Inquiry::default();
-        let mut poll = |at| inquiry.poll(Some(Missing::Chunk(7)), Hope::Nobody, ms(at));
-        assert_eq!((0..60_000).step_by(50).find(|&at| matches!(poll(at), Some(Command::GiveUp))), Some(1500));
+    fn what_is_missing_is_given_up_soon_after_everyone_has_tried_it_and_never_while_one_is_reading() {
+        for missing in [Missing::Manifest, Missing::Chunk(7)] {
+            for (hope, expected) in [(Hope::Nobody, Some(1500)), (Hope::Readers, None)] {
+                let mut inquiry = Inquiry::default();
+                let mut poll = |at| inquiry.poll(Some(missing), hope, ms(at));
+                assert_eq!(
+                    (0..60_000).step_by(50).find(|&at| matches!(poll(at), Some(Command::GiveUp))),
+                    expected
+                );
+            }
+        }
     }
 
     #[test]
