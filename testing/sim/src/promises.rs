@@ -9,7 +9,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Fault, HostId, Model, ModelId, Step, Time, Violation, ms,
+    Fault, HostId, ModelId, Step, Time, Violation, ms,
     world::{World, addr_of},
 };
 
@@ -23,10 +23,6 @@ const FAILED_SHARE: f64 = 0.05;
 
 /// Messages from one host in 100 ms, besides those that more racks and more chunks account for.
 const BURST: usize = 1000;
-/// A link that carries hundreds of small chunks in that time may have this many for each instead.
-const BURST_PER_CHUNK: usize = 8;
-/// From this size on, even the fastest link must make do with [`BURST`].
-const USUAL_CHUNK_BYTES: u32 = 4 << 20;
 
 /// What has moved where, for one model.
 #[derive(Clone, Default)]
@@ -52,12 +48,7 @@ impl World<'_> {
         let (now, racks) = (self.agenda.now, self.uplink_bytes.len());
         let (since, count) = &mut self.hosts[host].burst;
         (*since, *count) = if *since + ms(100) < now { (now, 1) } else { (*since, *count + 1) };
-        let (chunks, link) = (self.manifests[model].chunk_count() as usize, self.scenario.fleet.link);
-        let carried = |it: &Model| (it.bytes.min((link / 10.0) as u64) / u64::from(it.chunk_bytes)) as usize;
-        let small = self.scenario.models.iter().filter(|it| it.chunk_bytes < USUAL_CHUNK_BYTES);
-        let most_carried = || small.map(carried).max().unwrap_or(0);
-        let besides = 20 * racks + chunks / 10;
-        if *count > BURST + besides && *count > BURST_PER_CHUNK * most_carried() + besides {
+        if *count > BURST + 20 * racks + self.manifests[model].chunk_count() as usize / 10 {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
         }
         if let Message::Offer(offer) = message
@@ -228,10 +219,6 @@ impl World<'_> {
 
         let in_flight = self.manifests.iter().map(|m| 16.0 * f64::from(m.chunk_bytes())).sum::<f64>() / bytes;
         let needless_copies = self.report.needless_copies;
-        // A host that is this late is suspected, and others may then read or import what it holds.
-        if self.scenario.fleet.is_delayed() {
-            return;
-        }
         // Behind a cut or a liar, even a well host may be out of reach.
         let hides_hosts = self.scenario.has_fault(|fault| matches!(fault, Fault::Cut(_) | Fault::Corrupt(_)));
         if needless_copies > 1.0 + in_flight && !hides_hosts {

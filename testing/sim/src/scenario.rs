@@ -256,11 +256,6 @@ impl Fleet {
             (self.link * ((self.latency + self.sites.latency + queue) * 2).as_secs_f64()) as usize;
     }
 
-    pub fn is_delayed(&self) -> bool {
-        let longest = self.far_hosts.iter().copied().fold(self.latency.max(self.longest_hold), Time::max);
-        longest >= Time::from_millis(200)
-    }
-
     pub fn link_of(&self, host: HostId) -> f64 {
         self.link * self.node_speeds.get(host).unwrap_or(&1.0)
     }

@@ -93,6 +93,10 @@ impl Liveness {
         self.round_trip
     }
 
+    pub fn least(&self) -> Option<Time> {
+        self.least
+    }
+
     /// By the best round trip that it has ever had.
     pub fn is_near(&self) -> Option<bool> {
         self.least.map(|least| least < BEAT / 2)

@@ -221,7 +221,9 @@ impl Load {
         let potential = self.ceiling.unwrap_or(shown.max(traffic.peaks.link as f64)).max(traffic.speed);
         let fallen = || self.downloader.backlogged(lines).filter(|upstream| upstream.has_fallen());
         let potential = fallen().fold(potential, |most, up| most.max(up.allowance.capacity as f64));
-        let awaited = fallen().last().or(self.downloader.backlogged(lines).next());
+        // A domain that is taken for slow has all that it holds read again elsewhere, which is no cure for distance.
+        let is_judged = |up: &&Upstream| up.feed.distance == 0 || !up.is_only_far(lines);
+        let awaited = fallen().last().or(self.downloader.backlogged(lines).find(is_judged));
         // Far below our ceiling, the limit is no longer known to be ours.
         let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
         // Our requests queue behind what we send.

@@ -197,6 +197,11 @@ impl Lines {
         self.conns.get(&id).is_some_and(|conn| conn.liveness.is_near() == Some(false))
     }
 
+    /// The best round trip, which is distance and no queue.
+    pub fn distance(&self, id: ConnId) -> Time {
+        self.conns.get(&id).and_then(|conn| conn.liveness.least()).unwrap_or_default()
+    }
+
     pub fn queueing(&self, id: ConnId) -> Time {
         self.conns.get(&id).map_or(Time::ZERO, |conn| conn.liveness.queueing(self.now))
     }

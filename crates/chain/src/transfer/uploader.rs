@@ -18,6 +18,8 @@ use crate::{
 
 /// Once primaries use this share of our upload again, standbys must wait for a new shortfall.
 const FULL: f64 = 0.9;
+/// In one tick. Chunks of 4 MiB at 100 Gb/s need 150 for the ring. Smaller ones are offered a few at a time.
+const PROMPT_OFFERS: u32 = 250;
 
 #[derive(Default)]
 pub struct Uploader {
@@ -27,6 +29,8 @@ pub struct Uploader {
     /// They have lost enough for standbys to be let in.
     is_open: bool,
     trial: Trial,
+    /// Since the last tick.
+    offers: u32,
 }
 
 struct Subscriber {
@@ -57,6 +61,7 @@ impl Uploader {
 
     /// Due every tick. `patience` is that of our own load, if we are loading.
     pub fn watch(&mut self, patience: Option<Time>, traffic: &Traffic, now: Time) {
+        self.offers = 0;
         let standbys = self.subscribers.values().filter(|subscriber| subscriber.feed.is_standby());
         let used = traffic.sending - standbys.map(|standby| traffic.served_to(standby.addr)).sum::<f64>();
         // Every node sends one copy and receives one. So what we did not receive, nobody could have taken.
@@ -106,7 +111,8 @@ impl Uploader {
     pub fn flush(&mut self, left: Option<u32>, first: Option<&ChunkSet>, lines: &mut Lines) {
         for (&conn, subscriber) in &mut self.subscribers {
             let has_first = first.is_some_and(|first| !first.is_disjoint(&subscriber.unsent));
-            if has_first || subscriber.has_news(left.is_some(), lines.now) {
+            if has_first || subscriber.has_news(left.is_some(), self.offers > PROMPT_OFFERS, lines.now) {
+                self.offers += 1;
                 subscriber.told = Some((lines.now, subscriber.allowance));
                 let chunks = mem::take(&mut subscriber.unsent);
                 lines.send(conn, Message::Offer(Offer { chunks, left, allowance: subscriber.allowance }));
@@ -116,10 +122,14 @@ impl Uploader {
 }
 
 impl Subscriber {
-    fn has_news(&self, is_loading: bool, now: Time) -> bool {
+    fn has_news(&self, is_loading: bool, is_flooding: bool, now: Time) -> bool {
         let Some((at, told)) = self.told else { return true };
         // Only a ring's own links must hear of each chunk at once. Others are many, and hear of a few at a time.
-        let gap = if self.feed.is_meshed || !self.feed.is_primary() { Node::TICK / 10 } else { Time::ZERO };
+        let gap = if is_flooding || self.feed.is_meshed || !self.feed.is_primary() {
+            Node::TICK / 10
+        } else {
+            Time::ZERO
+        };
         let is_due = at + gap <= now;
         let has_chunks = !self.unsent.is_empty() && !self.allowance.is_zero();
         self.allowance.is_zero() != told.is_zero()

@@ -278,6 +278,13 @@ impl Upstream {
         self.backlogged.is_some_and(|since| lines.waited(since) >= BEAT * 2)
     }
 
+    /// Whether its chunks come about as soon as distance allows. More of them would then come if we asked for more.
+    pub fn is_only_far(&self, lines: &Lines) -> bool {
+        let waited = self.window.oldest().map_or(Time::ZERO, |(_, asked)| lines.now - asked);
+        let took = waited.max(self.window.latest().unwrap_or_default());
+        self.conn.is_some_and(|conn| lines.is_far(conn) && took < lines.distance(conn) * 3)
+    }
+
     /// Whether the link between us is known to have fallen.
     pub fn has_fallen(&self) -> bool {
         matches!(self.drain, Drain::Fallen(_))

@@ -105,7 +105,12 @@ pub enum Task {
     Stream(u64),
     /// Its storage has failed it on another's errand, by one bad chunk or altogether.
     LendingFailed(ModelId, Option<chainload_model::ChunkId>),
-    Lent(ModelId, chainload_model::ChunkId),
+    /// It has begun a read for another, whatever comes of it.
+    Lent {
+        model: ModelId,
+        chunk: chainload_model::ChunkId,
+        is_refused: bool,
+    },
 }
 
 /// Plays the scenario to its end. With `is_traced`, prints what every node hears and does.
@@ -260,11 +265,14 @@ impl<'a> World<'a> {
                 self.wake(host, model);
                 self.tell(host, model, Event::LendingFailed(failure));
             }
-            Task::Lent(model, chunk) if self.hosts[host].is_running => {
+            Task::Lent { model, chunk, is_refused } if self.hosts[host].is_running => {
                 self.wake(host, model);
                 self.tell(host, model, Event::Lent(chunk));
+                if is_refused {
+                    self.tell(host, model, Event::NotLent(chunk));
+                }
             }
-            Task::LendingFailed(..) | Task::Lent(..) => {}
+            Task::LendingFailed(..) | Task::Lent { .. } => {}
         }
     }
 

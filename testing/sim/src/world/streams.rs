@@ -295,7 +295,12 @@ impl<'a> World<'a> {
             chunk.map_or(copy.has_manifest, |chunk| copy.have.contains(chunk))
         };
         let errors = self.share_of(reader, |f| if let Fault::StorageErrors(share) = f { share } else { 0.0 });
-        if !is_there || !self.hosts[reader].is_running || (reads_storage && self.rng.f64() < errors) {
+        let is_able = is_there && self.hosts[reader].is_running;
+        if !is_able || (reads_storage && self.rng.f64() < errors) {
+            if let Some((lender, chunk)) = from.zip(chunk).filter(|_| is_able) {
+                self.agenda
+                    .after(Time::ZERO, Due::Agent(lender, Task::Lent { model, chunk, is_refused: true }));
+            }
             return Flight::failed(cargo, now + fleet.latency * 2);
         }
 
@@ -318,9 +323,9 @@ impl<'a> World<'a> {
         let (mut read, mut hop) = (None, None);
         if let Some((from, chunk)) = from.zip(chunk).filter(|_| failure.is_none()) {
             self.hosts[from].meter.serve(manifest.digest(), addr_of(to), bytes as u32, now);
-            if reads_storage {
-                self.agenda.after(Time::ZERO, Due::Agent(from, Task::Lent(model, chunk)));
-            }
+        }
+        if let Some((lender, chunk)) = from.zip(chunk).filter(|_| reads_storage) {
+            self.agenda.after(Time::ZERO, Due::Agent(lender, Task::Lent { model, chunk, is_refused: false }));
         }
         if reads_storage {
             read = Some(self.network.carry_from_storage(reader, payload, now));

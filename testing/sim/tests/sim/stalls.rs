@@ -1,6 +1,6 @@
 //! Every load ends, whatever its peers and planners do, and without a stampede.
 
-use chainload_sim::{Cut, Fault, Scenario, Step, Who, ms};
+use chainload_sim::{Cut, Fault, Model, Scenario, Step, Who, ms};
 
 use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
 
@@ -38,4 +38,20 @@ fn nobody_reads_unbidden_while_storage_is_merely_slow() {
     scenario.fleet.readers = 2;
     scenario.fleet.storage_per_node = 2500.0;
     assert_copies_at_most(1.0, scenario);
+}
+
+#[test]
+fn a_rack_reads_for_itself_what_lies_with_a_far_slower_node_of_another() {
+    for delay in [1.0, 15.0, 40.0] {
+        let mut scenario =
+            racks(&[2, 1]).at(0.0, Step::Hold(Who::Hosts(vec![1, 2]), 0, 0.0)).at(0.0, load(0));
+        scenario.models[0] = Model { bytes: 3_000_000, files: 1, chunk_bytes: 250_000 };
+        // A chunk takes 10 s on host 0's link.
+        scenario.fleet.node_speeds = vec![0.002];
+        let scenario = scenario.at(delay, Step::Load(Who::Hosts(vec![1, 2]), 0));
+        for report in play(scenario) {
+            let wait = report.waits.iter().find(|wait| wait.host == 2).unwrap();
+            assert!(wait.took <= ms(10_000), "{wait:?} after {delay} s");
+        }
+    }
 }
