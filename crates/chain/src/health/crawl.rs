@@ -22,6 +22,8 @@ pub struct Crawl {
     pub rate: Option<u64>,
     /// The same for the loader's own link.
     pub inflow: Option<u64>,
+    /// The most that the loader's link has ever carried.
+    pub peak: u64,
 }
 
 impl Crawl {

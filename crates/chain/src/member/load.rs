@@ -283,7 +283,13 @@ impl Load {
             Source::Lender(lender) => (lender, Some(inflow + bytes / waited.as_secs_f64())),
         };
         let [rate, inflow] = [rate, traffic.steady_inflow].map(|rate| rate.map(|rate| rate as u64));
-        Some(Crawl { through, seconds: waited.as_secs().min(u8::MAX.into()) as u8, rate, inflow })
+        Some(Crawl {
+            through,
+            seconds: waited.as_secs().min(u8::MAX.into()) as u8,
+            rate,
+            inflow,
+            peak: traffic.peaks.link,
+        })
     }
 
     /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong.

@@ -1,7 +1,12 @@
 //! Whose link has collapsed, by the fetches that [crawl](Crawl) through it.
 
 use super::{Roster, entry::Entry};
-use crate::{Addr, Time, health::Crawl, talk::Lines, timing::QUEUE};
+use crate::{
+    Addr, Time,
+    health::{Crawl, Health, TRICKLE},
+    talk::Lines,
+    timing::QUEUE,
+};
 
 impl Roster {
     pub(super) fn collapsed(&self, lines: &Lines) -> Vec<Addr> {
@@ -15,6 +20,20 @@ impl Roster {
             entry.is_some_and(|it| crawl.shows_fall(rate, it.stats.peaks.link, self.queue_at(it, lines)))
         };
         links.filter(is_proof).map(|(addr, ..)| addr).collect()
+    }
+
+    /// Those who take seconds over a chunk, on links far slower than another's. That is no failure. But a domain that has
+    /// never read what they hold need not wait for it.
+    pub(super) fn outrun(&self) -> Vec<Addr> {
+        let crawls = self.entries.values().filter_map(|entry| Some((entry.addr, entry.stats.crawl?)));
+        let is_outrun = |&(addr, peak): &(Addr, u64)| {
+            self.entries.get(&addr).is_some_and(|entry| {
+                (entry.stats.peaks.link as f64) < peak as f64 * TRICKLE
+                    || (entry.is_loading() && entry.grade.health() == Health::Slow)
+            })
+        };
+        let links = crawls.flat_map(|(by, crawl)| [(by, 0), (crawl.through, crawl.peak)]);
+        links.filter(is_outrun).map(|(addr, _)| addr).collect()
     }
 
     /// How long messages wait on a follower's link, if they do not wait at the other end of its line.

@@ -24,6 +24,8 @@ pub struct Entry {
     pub grade: Grade,
     /// It is so late with its answers that nothing waits for them. That proves no failure.
     pub is_suspect: bool,
+    /// It is a suspect until then, for keeping a much faster node waiting.
+    pub outrun_until: Time,
     pub health: Health,
     pub is_seed: bool,
     pub quarantined_until: Option<Time>,

@@ -112,6 +112,7 @@ impl Roster {
                     stats: LinkStats::default(),
                     grade: Grade::default(),
                     is_suspect: false,
+                    outrun_until: Default::default(),
                     health: Health::Good,
                     is_seed: false,
                     quarantined_until,

@@ -9,7 +9,7 @@ use crate::{
     Addr, Note, Time, Want,
     health::{Health, OutlierDetector},
     talk::{Level, Lines, LinkStats},
-    timing::{ANSWER, BEAT, IDLE_BEAT, PENALTY},
+    timing::{ANSWER, BEAT, IDLE_BEAT, PENALTY, PROOF},
 };
 
 /// Heartbeats slow down with each so many followers, so that a planner hears about 100 a second at most.
@@ -26,7 +26,7 @@ impl Roster {
             &mut self.peak,
         );
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
-        let (collapsed, mut changed) = (self.collapsed(lines), Vec::new());
+        let (collapsed, outrun, mut changed) = (self.collapsed(lines), self.outrun(), Vec::new());
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
             // A link that nobody waits for shows what is asked of it, and not what it can do.
@@ -43,7 +43,11 @@ impl Roster {
             let late = lines.waited_for_answer(lines.now - delay);
             // A link that trickles answers late again as soon as it has work, unless messages have priority on it.
             let is_behind = entry.is_loading() && entry.grade.health() == Health::Slow;
+            if outrun.contains(&entry.addr) {
+                entry.outrun_until = lines.now + PROOF;
+            }
             let is_suspect = late > IDLE_BEAT
+                || lines.now < entry.outrun_until
                 || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
             let health = match () {
                 _ if is_silent
