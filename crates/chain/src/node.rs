@@ -346,7 +346,7 @@ impl Node {
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Heartbeat { .. } | Message::Ping | Message::Pong => {}
-            Message::Probe(rate) if self.member.traffic().speed < rate as f64 => {}
+            Message::Probe(rate) if self.member.may_have_fallen_under(rate as f64) => {}
             Message::Probe(_) | Message::Ballast(_) => lines.send(conn, Message::Present(lines.standing())),
             Message::Knock(_) => {
                 lines.set_role(conn, Role::Candidate);

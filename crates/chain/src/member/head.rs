@@ -107,6 +107,11 @@ impl Head {
         may_read
     }
 
+    /// Whether other loads wait for us to begin a read.
+    pub fn must_check(&self) -> bool {
+        self.checked.is_some_and(|chunk| self.granted.contains(chunk))
+    }
+
     /// Whether our own storage has yet to answer for the checked chunk.
     pub fn is_checking(&self) -> bool {
         self.own_reads().0.chunks().any(|(chunk, _)| Some(chunk) == self.checked)

@@ -154,7 +154,7 @@ impl Load {
         let mut ask = 0;
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
-        if backlog <= read_ahead || self.needs.first.is_some() {
+        if backlog <= read_ahead || self.needs.first.is_some() || self.head.must_check() {
             ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
             self.head
                 .windows()

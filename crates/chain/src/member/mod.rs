@@ -75,6 +75,11 @@ impl Member {
             && steady_inflow.is_some_and(|rate| rate < peaks.link as f64 * FALLEN)
     }
 
+    /// Whether ballast that needs this rate would show that our link has fallen, if it came late.
+    pub fn may_have_fallen_under(&self, rate: f64) -> bool {
+        probe::can_show_fall(rate, &self.traffic)
+    }
+
     /// A fetch that is slow to leave us, or else one that is slow to come.
     pub fn crawl(&self, lines: &Lines) -> Option<Crawl> {
         self.complaints.heard(lines.now).or_else(|| self.load.as_ref()?.crawl(&self.traffic, lines))

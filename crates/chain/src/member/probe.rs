@@ -1,11 +1,11 @@
 //! Whether a lender that keeps us waiting has failed, or is only busy.
 //!
 //! Giving up on a busy one would read a chunk twice with nothing wrong. So it is sent as much ballast as a link that
-//! has not fallen carries in a moment, and given up only if it cannot answer in time. One that knows itself to be busy
-//! answers ahead of the ballast.
+//! has not fallen carries in a moment, and given up only if it cannot answer in time. One that knows itself to be busy,
+//! or has never carried much more, answers ahead of the ballast.
 
 use crate::{
-    Addr, Time,
+    Addr, Time, Traffic,
     health::TRICKLE,
     talk::{ConnId, Lines, Message, Role},
     timing::{ANSWER, DEAD, PROOF},
@@ -50,4 +50,11 @@ impl Probe {
         }
         false
     }
+}
+
+/// Whether ballast that needs this `rate` would show that the lender's link has fallen, if it came late.
+/// The least ballast is sent on no evidence, and may be too much for a link that was always slow.
+pub fn can_show_fall(rate: f64, lender: &Traffic) -> bool {
+    let least = BALLAST_BYTES.0 / ANSWER.as_secs_f64();
+    lender.speed < rate && (rate > least || lender.peaks.link as f64 > least * 4.0)
 }

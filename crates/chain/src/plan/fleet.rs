@@ -157,6 +157,10 @@ impl FleetPlanner {
     }
 
     fn inquire(&mut self, lines: &mut Lines) {
+        // A census holds the inquiry up, and does not begin it again.
+        if self.roster.awaits_census() {
+            return;
+        }
         let is_borrowing = self.roster.present().any(|entry| entry.state.blame.is_borrowing);
         let hope = match (self.roster.unblamed().next(), self.lenders().next()) {
             _ if is_borrowing || self.can_anyone_read() => Hope::Readers,
@@ -172,7 +176,7 @@ impl FleetPlanner {
     /// What those who blame their storage are stuck on.
     fn missing(&self) -> Option<Missing> {
         let domains = || self.roster.present().map(|entry| &entry.state);
-        if !domains().any(|domain| domain.blame.by_any) || self.roster.awaits_census() {
+        if !domains().any(|domain| domain.blame.by_any) {
             return None;
         }
         let Some(count) = domains().find_map(|domain| domain.chunk_count) else {

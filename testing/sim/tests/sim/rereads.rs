@@ -1,6 +1,6 @@
 //! Scripted breaches of promise 5. Unlike a seed, each tells the same story after a change of timing.
 
-use chainload_sim::{Fault, Step, Who};
+use chainload_sim::{Fault, Model, Step, Who};
 
 use crate::{LOAD_ALL, for_good, load, play, racks};
 
@@ -21,5 +21,17 @@ fn a_link_at_six_or_seven_percent_is_no_failure() {
         scenario.fleet.storage_per_node = scenario.fleet.link;
         scenario.fleet.storage = scenario.fleet.link * 3.0;
         play(scenario);
+    }
+}
+
+#[test]
+fn a_lender_that_was_always_slow_is_waited_for() {
+    for becomes_loader in [false, true] {
+        let mut scenario = racks(&[2]).at(0.0, load(0));
+        scenario.models[0] = Model { bytes: 2_000_000, files: 1, chunk_bytes: 500_000 };
+        // A chunk takes 20 s on its link.
+        scenario.fleet.node_speeds = vec![1.0, 0.002];
+        scenario.starved *= 2;
+        play(if becomes_loader { scenario.at(3.0, load(1)) } else { scenario });
     }
 }

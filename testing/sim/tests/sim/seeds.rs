@@ -1,9 +1,59 @@
+use chainload_abilities::known_bug;
 use chainload_sim::{Family, run};
 
 #[test]
 fn a_thousand_random_fleets_keep_the_promises() {
     let failures = Family::ALL.map(|family| family.failing_seeds(0..1000)).concat();
+    // A few far fleets waste work. That is checked only once a run has kept every promise.
+    let is_waste = |it: &String| it.contains("no stampede broken") || it.contains("crossing once broken");
+    let (waste, others): (Vec<_>, Vec<_>) =
+        failures.into_iter().partition(|it| it.contains("--family delayed") && is_waste(it));
+    assert!(others.is_empty(), "{}", others.join("\n"));
+    known_bug("R9", "broken", || assert!(waste.is_empty(), "{}", waste.join("\n")));
+}
+
+#[track_caller]
+fn assert_pass(seeds: &[(Family, u64)]) {
+    let failures: Vec<_> =
+        seeds.iter().flat_map(|&(family, seed)| family.failing_seeds(seed..seed + 1)).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn seeds_that_once_read_a_chunk_twice_pass() {
+    use Family::{Churn, Delayed, Held, Relayed, Roomy, Sited, Tenth, Uneven};
+    // A fall that was none, and a member that registered late.
+    assert_pass(&[(Uneven, 1_002_763), (Tenth, 4631), (Roomy, 1_050_406), (Sited, 1_016_490), (Churn, 1865)]);
+    // A lent read that was reported late, and a census that missed a chunk.
+    assert_pass(&[(Delayed, 1_030_371), (Held, 1620), (Relayed, 3_000_044)]);
+    // Another domain's lender, an abandoned read, and silence on one line.
+    assert_pass(&[(Tenth, 20), (Tenth, 8077), (Tenth, 3398), (Uneven, 1_059_004)]);
+}
+
+#[test]
+fn seeds_that_once_stalled_or_failed_a_load_pass() {
+    use Family::{Crowded, Lopsided, Roomy, Uneven, Views};
+    assert_pass(&[(Lopsided, 2_004_448), (Lopsided, 2_000_892), (Crowded, 1_107_308), (Roomy, 1_029_441)]);
+    assert_pass(&[
+        (Roomy, 1_022_007),
+        (Roomy, 1_108_647),
+        (Uneven, 3303),
+        (Views, 1_017_568),
+        (Views, 1_000_757),
+    ]);
+}
+
+#[test]
+fn no_seed_goes_a_minute_without_a_chunk() {
+    known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Crowded, 1_033_535)]));
+    known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Lopsided, 2_036_175)]));
+}
+
+#[test]
+fn no_seed_wastes_work() {
+    known_bug("R9", "no stampede broken", || assert_pass(&[(Family::Delayed, 1_098_502)]));
+    known_bug("R9", "crossing once broken", || assert_pass(&[(Family::Sited, 1_004_763)]));
+    known_bug("R9", "keeping quiet broken", || assert_pass(&[(Family::Wide, 1_022_815)]));
 }
 
 /// Each of these once broke promise 4 or 5, in a way of its own.

@@ -1,5 +1,6 @@
 //! Every load ends, whatever its peers and planners do, and without a stampede.
 
+use chainload_abilities::known_bug;
 use chainload_sim::{Cut, Fault, Model, Scenario, Step, Who, ms};
 
 use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
@@ -54,4 +55,13 @@ fn a_rack_reads_for_itself_what_lies_with_a_far_slower_node_of_another() {
             assert!(wait.took <= ms(10_000), "{wait:?} after {delay} s");
         }
     }
+}
+
+#[test]
+fn nobody_reads_unbidden_however_slow_storage_is() {
+    let mut scenario = racks(&[4]).at(0.0, LOAD_ALL);
+    scenario.models[0] = Model { bytes: 100_000, files: 1, chunk_bytes: 100_000 };
+    scenario.fleet.storage_per_node = 100_000.0 / 400.0;
+    scenario.starved *= 20;
+    known_bug("P1a", "promise 5 broken", || drop(play(scenario)));
 }

@@ -124,14 +124,22 @@ fn a_denied_host_that_has_seceded_asks_the_others_again_before_it_fails() {
 
 #[test]
 fn two_hosts_that_each_lack_a_file_supply_all_the_others() {
-    for shape in [&[6][..], &[3, 3], &[2, 2, 1, 1]] {
-        for loaders in [vec![2], vec![2, 3, 4], vec![0, 2, 3], vec![0, 2, 5]] {
+    for (shape, latency) in [(&[6][..], 0), (&[3, 3], 0), (&[2, 2, 1, 1], 0), (&[6], 40), (&[3, 3], 40)] {
+        for (loaders, quarters) in [vec![2], vec![2, 3, 4], vec![0, 2, 3], vec![0, 2, 5]]
+            .iter()
+            .flat_map(|it| [(it, [0, 1]), (it, [0, 3])])
+        {
             let mut scenario = racks(shape).at(0.0, for_good(Who::Hosts((1..5).collect()), Fault::Denied));
-            scenario.models[0].bytes /= 10;
-            let lacking = scenario
-                .at(0.0, for_good(Who::Host(0), Fault::Lacks(0)))
-                .at(0.0, for_good(Who::Host(5), Fault::Lacks(1)));
-            assert_all_finish(loaders.len(), 3.0, lacking.at(0.1, Step::Load(Who::Hosts(loaders), 0)));
+            scenario.models[0].bytes /= 20;
+            scenario.fleet.latency += Time::from_millis(latency);
+            for (host, quarter) in [0, 5].into_iter().zip(quarters) {
+                scenario = scenario.at(0.0, for_good(Who::Host(host), Fault::Lacks(quarter)));
+            }
+            assert_all_finish(
+                loaders.len(),
+                5.0,
+                scenario.at(0.1, Step::Load(Who::Hosts(loaders.clone()), 0)),
+            );
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::{Roster, entry::Entry};
 use crate::{
     Addr, Time,
-    health::{Crawl, Health, TRICKLE},
+    health::{Crawl, TRICKLE},
     talk::Lines,
     timing::QUEUE,
 };
@@ -25,13 +25,13 @@ impl Roster {
     /// Those who take seconds over a chunk, on links far slower than another's. That is no failure. But a domain that has
     /// never read what they hold need not wait for it.
     pub(super) fn outrun(&self) -> Vec<Addr> {
-        let crawls = self.entries.values().filter_map(|entry| Some((entry.addr, entry.stats.crawl?)));
+        let fastest =
+            self.present().filter(|entry| entry.is_loading()).map(|entry| entry.stats.peaks.link).max();
         let is_outrun = |&(addr, peak): &(Addr, u64)| {
-            self.entries.get(&addr).is_some_and(|entry| {
-                (entry.stats.peaks.link as f64) < peak as f64 * TRICKLE
-                    || (entry.is_loading() && entry.grade.health() == Health::Slow)
-            })
+            let sliver = peak.max(fastest.unwrap_or(0)) as f64 * TRICKLE;
+            self.entries.get(&addr).is_some_and(|entry| (entry.stats.peaks.link as f64) < sliver)
         };
+        let crawls = self.entries.values().filter_map(|entry| Some((entry.addr, entry.stats.crawl?)));
         let links = crawls.flat_map(|(by, crawl)| [(by, 0), (crawl.through, crawl.peak)]);
         links.filter(is_outrun).map(|(addr, _)| addr).collect()
     }
