@@ -158,10 +158,9 @@ impl Head {
 
     /// Whether a lender that has not failed us is taking its time over a read.
     pub fn is_borrowing(&self, now: Time) -> bool {
-        let sound = self
-            .channels
-            .iter()
-            .filter(|(source, it)| **source != Source::Storage && it.backoff.failures() == 0);
+        let sound = self.channels.iter().filter(|(source, it)| {
+            **source != Source::Storage && self.may_use(**source, true) && it.backoff.failures() == 0
+        });
         sound.filter_map(|(_, it)| it.window.oldest()).any(|(_, asked)| asked + GRANT < now)
     }
 
@@ -210,6 +209,9 @@ impl Head {
             // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
             let seconds_asked = self.windows().map(Window::bytes).sum::<f64>() / traffic.capacity;
             let use_lenders = use_lenders && (traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64());
+            // So would it hold up the check that other loads are waiting for.
+            let is_checked = |(chunk, _)| Some(chunk) == self.checked;
+            let use_lenders = use_lenders && !self.windows().flat_map(Window::chunks).any(is_checked);
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
                 break;
             };

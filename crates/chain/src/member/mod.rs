@@ -472,7 +472,9 @@ impl Member {
         let load = self.load.as_ref();
         let running = load.filter(|load| load.is_running);
         let is_blaming = self.blame.is_some() && self.want != Want::Nothing;
-        let has_no_hope = is_blaming && !running.is_some_and(|load| load.head.is_checking());
+        // To try once more what has failed already is no reason for others to wait.
+        let is_retrying = self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now));
+        let has_no_hope = is_blaming && (is_retrying || !running.is_some_and(|load| load.head.is_checking()));
         let chunk = match (self.blame.as_ref().map(OwnBlame::failure), running) {
             (Some(&Failure::BadSource(chunk, _)), Some(load)) if !load.needs.have.contains(chunk) => {
                 Some(chunk)

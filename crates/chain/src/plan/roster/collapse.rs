@@ -3,7 +3,7 @@
 use super::{Roster, entry::Entry};
 use crate::{
     Addr, Time,
-    health::{Crawl, TRICKLE},
+    health::{Crawl, Health, TRICKLE},
     talk::Lines,
     timing::QUEUE,
 };
@@ -27,13 +27,18 @@ impl Roster {
     pub(super) fn outrun(&self) -> Vec<Addr> {
         let fastest =
             self.present().filter(|entry| entry.is_loading()).map(|entry| entry.stats.peaks.link).max();
-        let is_outrun = |&(addr, peak): &(Addr, u64)| {
-            let sliver = peak.max(fastest.unwrap_or(0)) as f64 * TRICKLE;
-            self.entries.get(&addr).is_some_and(|entry| (entry.stats.peaks.link as f64) < sliver)
-        };
-        let crawls = self.entries.values().filter_map(|entry| Some((entry.addr, entry.stats.crawl?)));
-        let links = crawls.flat_map(|(by, crawl)| [(by, 0), (crawl.through, crawl.peak)]);
-        links.filter(is_outrun).map(|(addr, _)| addr).collect()
+        let mut outrun = Vec::new();
+        for (loader, crawl) in self.entries.values().filter_map(|entry| Some((entry, entry.stats.crawl?))) {
+            let is_far_slower =
+                |entry: &Entry, peak: u64| (entry.stats.peaks.link as f64) < peak as f64 * TRICKLE;
+            // Slow storage keeps a peak rate low too, so only what peers have shown of a link counts.
+            if loader.grade.health() == Health::Slow && is_far_slower(loader, fastest.unwrap_or(0)) {
+                outrun.push(loader.addr);
+            }
+            let source = self.entries.get(&crawl.through).filter(|it| !it.have.is_empty());
+            outrun.extend(source.filter(|it| is_far_slower(it, crawl.peak)).map(|it| it.addr));
+        }
+        outrun
     }
 
     /// How long messages wait on a follower's link, if they do not wait at the other end of its line.
