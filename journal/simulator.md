@@ -238,3 +238,12 @@ was still in its first 40 ms after four million events. Planners now make at mos
 
 Those times are real ones, taken by a clock put around the calls for the occasion. With three plans a tick, the fleet
 planner of 10,000 nodes spent 1.7 s of one core on a 10 s load.
+
+## Five more families
+
+`lopsided` has small fleets with several lasting faults, and pauses at regular times. Random pauses had hidden [a hang](bugs/P1-pausing-holder.md), since a lucky
+long one always came. `churn`, `tenth`, `held` and `relayed` have no failures, and each makes one kind of second read common. In `tenth`, twelve loads can share an uplink that takes
+17 s for each chunk, so a host may go four minutes without one. `survey` prints a line for each seed, with any proof of a failure that was given before anything had failed.
+
+The model is still kind in these ways: a slow link loses nothing, there is no traffic but ours, streams have no slow start, and a kernel's word is never wrong.
+It is harsh in one: a link is a single queue of whole chunks, where TCP would share it.

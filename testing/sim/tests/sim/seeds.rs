@@ -44,6 +44,12 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
 }
 
 #[test]
+fn no_seed_reads_a_chunk_twice() {
+    known_bug("R1", "all but stopped", || assert_pass(&[(Family::Uneven, 1_047_938)]));
+    known_bug("R7", "written off", || assert_pass(&[(Family::Uneven, 1_050_739)]));
+}
+
+#[test]
 fn no_seed_goes_a_minute_without_a_chunk() {
     known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Crowded, 1_033_535)]));
     known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Lopsided, 2_036_175)]));

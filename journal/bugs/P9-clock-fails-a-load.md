@@ -1,0 +1,12 @@
+# P9. A load failed after 10 or 20 s while a healthy peer was still reading for it
+Status: fixed
+
+**How it showed.** With storage that took 30 s for a chunk, a denied node exited with 65. In the first reproduction it now waits.
+**Cause.** Neither the planner's clock nor the node's own asked whether anyone was making headway.
+**Fix.** The planner's stops while any loader's reads are not failing, or a lender that has not failed is reading. The node's own
+is now the backstop of P1.
+**Test.**
+`testing/sim/tests/sim/storage_views.rs::a_host_whose_storage_fails_it_waits_for_one_that_takes_half_a_minute_over_each_chunk`,
+which fails without the fix.
+**Cost.** The protocol gains `Blame::is_borrowing`. If its planner never concludes, a hopeless load fails after up to 6 minutes
+instead of 20 s. That, and 45 s for a manifest, are still limits on how long a peer may take.
