@@ -321,7 +321,7 @@ impl<'a> World<'a> {
 
         let payload = if chunk.is_some() { Payload::Chunk(bytes) } else { Payload::Message(bytes) };
         let (mut read, mut hop) = (None, None);
-        if let Some((from, chunk)) = from.zip(chunk).filter(|_| failure.is_none()) {
+        if let Some(from) = from.filter(|_| chunk.is_some() && failure.is_none()) {
             self.hosts[from].meter.serve(manifest.digest(), addr_of(to), bytes as u32, now);
         }
         if let Some((lender, chunk)) = from.zip(chunk).filter(|_| reads_storage) {
