@@ -9,3 +9,5 @@ certificates are read again in the same way, and no longer on the agent's thread
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::names_of_etcd_that_never_resolve_hold_up_nothing_else`,
 `crates/cli/tests/cluster/registry/one_node.rs::a_name_of_the_store_that_never_resolves_holds_up_nothing_else`, which fail without the fix.
 **Cost.** A short-lived thread for each look-up.
+
+**Review.** The first reproduction holds. A `--registry-dir` that hangs gave H11a.

@@ -8,3 +8,5 @@ refused, and expired ones go with their leases.
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::large_rollouts_are_refused_in_time_and_shut_no_agent_out`, which fails without the
 fix.
 **Cost.** The limit: about 20,000 named nodes over all live rollouts.
+
+**Review.** The first reproduction holds; otherwise only read.

@@ -9,6 +9,8 @@ login at a time, and waits up to 10 minutes while that member shows life. After 
 most.
 **Test.** `crates/cli/tests/cluster/registry/logins.rs::one_login_serves_every_connection_however_slow_it_is`,
 `crates/cli/tests/cluster/registry/logins.rs::a_wrong_password_is_tried_ever_more_rarely`, which fail without the fix.
-The first reproduction now recovers with 400 agents to a core too; 2,400 have not been tried with logins.
+The first reproduction now recovers with 400 agents to a core too. For 2,400, see H3a.
 **Cost.** One more round trip for each connection. Once a wrong password has been put right in etcd, an agent may take 4 minutes to notice.
 A member that freezes in the middle of a login is left after 50 s.
+
+**Review.** 2,400 agents with logins crashed etcd, which is H3a. Agents log in again by themselves after a restore from a backup.

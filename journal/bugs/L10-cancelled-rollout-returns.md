@@ -8,3 +8,5 @@ only if that key has not changed since the agent listed the rollouts. So a late 
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_request_that_reaches_etcd_again_brings_back_no_cancelled_or_replaced_rollout`,
 which fails without the fix.
 **Cost.** One more key. Rollouts that are started at the same moment take turns.
+
+**Review.** The first reproduction holds. Late copies of each request were only traced by reading, and none undoes a confirmed one.

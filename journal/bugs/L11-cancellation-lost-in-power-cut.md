@@ -8,3 +8,5 @@ listing, where it used to hide that rollout.
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::in_a_directory_the_end_of_a_rollout_is_synced_before_it_is_confirmed`, which fails
 without the fix. It watches the calls; the first reproduction cuts the power of a loop device.
 **Cost.** A few syncs for each start or cancellation.
+
+**Review.** The first reproduction holds, also after H11a moved the writes to threads of their own.

@@ -9,3 +9,6 @@ machine's clock, and keeps that rule.
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_rollout_lives_by_its_lease_and_not_by_any_clock`, which fails without the fix.
 **Cost.** etcd starts every lease afresh when it elects a leader. The agent that started a rollout ends it on time even so; if it has
 restarted too, the rollout lasts longer than was asked. Expired rollouts of earlier builds stay in etcd, unused.
+
+**Review.** The three first reproductions hold. Restarts of etcd gave L9a and L9b, and a directory L9c. The changes to `both.rs` and
+`outages.rs` only follow the new calls, and are as strict.

@@ -12,3 +12,7 @@ seen. One that stays away for a minute is named, and the exit code is 1.
 The checker's `orders` stretch fails without it too. The minute is tested in `prefetch/attendance.rs`.
 **Cost.** After etcd has lost the asker, `prefetch` returns up to 30 s later. A target that dies or is removed meanwhile fails it. The
 roster's cost is under T6.
+
+**Review.** The four first reproductions, the `orders` stretch, and an outside check of the promises on two seeds all held, and so did
+`prefetch` with namesakes and after a restore. The checker's `guest()` now dismisses a guest after its case has been judged, so it is as
+strict.

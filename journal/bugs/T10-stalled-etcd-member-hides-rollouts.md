@@ -10,3 +10,5 @@ a silent member at once, and remember to.
 fails without the fix.
 **Cost.** One empty read for each agent every 9 s: 270 a second for 2,400 agents, beside 800 renewals.
 In one run of 2,400 idle agents on a busy machine, etcd used 0.38 of a core, up from 0.19.
+
+**Review.** The first reproduction holds, and the test passes on two busy cores; otherwise only read.

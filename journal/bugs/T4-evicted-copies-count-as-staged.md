@@ -8,3 +8,5 @@ been evicted since". One that has moved up from RAM to the accelerator still cou
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_copy_that_has_been_evicted_is_not_counted_as_staged`, which fails without the
 fix.
 **Cost.** A status lists the cache's versions once, while a rollout concerns the node.
+
+**Review.** The first reproduction holds, and a copy on disk still counts. The rest was only read.

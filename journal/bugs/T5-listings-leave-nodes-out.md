@@ -8,3 +8,6 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::listings_warn_while_agents_return_to_an_emptied_etcd`,
 `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_lost_etcd_is_still_listed_and_commanded`, which fail without the fix.
 **Cost.** A listing waits 2 to 5 s for a node that fell silent within 10 minutes.
+
+**Review.** A restore from a backup, with logins on, gave T5a. A listing in doubt exits with 0 and warns, also in `--json`; that stays,
+since it is most needed in an outage.

@@ -8,3 +8,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::two_agents_at_one_address_are_both_counted_and_reported`, which fails without
 the fix.
 **Cost.** If an agent crashes, and comes back at its address under another name, commands fail for the 10 s of its old lease.
+
+**Review.** The first reproduction holds; otherwise only read.

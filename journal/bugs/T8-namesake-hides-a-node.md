@@ -8,3 +8,5 @@ other, and `doctor` warns. A restart at another address still inherits its senio
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::two_agents_with_one_name_are_both_listed_and_commanded`, which fails without
 the fix.
 **Cost.** A member's key may have a tab and a suffix after the name.
+
+**Review.** Freezing one of two namesakes gave T8a.

@@ -9,3 +9,5 @@ meant.
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::a_command_is_refused_by_a_node_that_has_taken_the_address_of_its_target`,
 which fails without the fix.
 **Cost.** The question between agents has changed, in protocol 6.
+
+**Review.** The first reproduction holds; otherwise only read.

@@ -143,8 +143,14 @@ impl Rollouts {
                     format!("storage cannot confirm that it is published ({trouble})"),
                 );
             }
-            let nodes =
-                timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, false)).await.unwrap_or_default().nodes;
+            let (files, fleet) = tokio::join!(
+                timeout(SURVEY_TIMEOUT, self.store.check_files(&new.model, &manifest)),
+                timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, false)),
+            );
+            if let Ok(Err(loss)) = files {
+                return keep_old(RefusalKind::Failed, loss.to_string());
+            }
+            let nodes = fleet.unwrap_or_default().nodes;
             if nodes
                 .iter()
                 .map(|node| capacity(node, tier))

@@ -29,7 +29,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut views = registry.view();
         _ = views.wait_for(Option::is_some).await;
         let first = started.elapsed();
-        assert!(registry.is_connected(), "the first view did not come from etcd");
+        if !registry.is_connected() {
+            // A panic would end only this agent, and its domain would wait for it for ever.
+            eprintln!("a first view did not come from etcd");
+            std::process::exit(1);
+        }
         _ = views.wait_for(|view| view.as_ref().is_some_and(|view| view.members.len() == peers)).await;
         let whole = started.elapsed();
         tokio::time::sleep(Duration::from_secs(idle)).await;

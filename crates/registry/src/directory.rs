@@ -6,18 +6,21 @@
 //! rollouts/ID
 //! ```
 //!
-//! The kernel drops a lock however its process dies, so there are no leases to renew. The files are
-//! tiny and local, and are read on the caller's thread. Writes that must be synced are not made there.
+//! The kernel drops a lock however its process dies, so there are no leases to renew. A disk may
+//! hang, so one thread of its own does the reading, and each change that must be synced gets another.
 
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    pin::pin,
     sync::Arc,
+    thread,
     time::Duration,
 };
 
+use chainload_watchdog::Errand;
 use tokio::{
     sync::{mpsc, oneshot},
     time::timeout,
@@ -38,10 +41,15 @@ const POLL_PER_ENTRY: Duration = Duration::from_millis(10);
 const SEAT_WATCHERS: usize = 3;
 /// The others read only this many of the most senior seats: enough to find the fleet's planner.
 const SEATS_FOR_JUNIORS: usize = 8;
+/// A poll that takes this long is logged, and the view counts as stale.
+const HANG: Duration = Duration::from_secs(5);
 
 pub struct Directory {
     root: PathBuf,
+    reader: mpsc::UnboundedSender<Job>,
 }
+
+type Job = Box<dyn FnOnce(&Path) + Send>;
 
 /// Our place in a folder of peers, held until this is dropped.
 struct Entry(File);
@@ -55,8 +63,12 @@ struct Places {
 
 impl Directory {
     pub fn open(root: PathBuf) -> Result<Self, RegistryError> {
-        let directory = Self { root };
-        fs::create_dir_all(directory.root.join("members")).map_err(|cause| directory.error(cause))?;
+        let (reader, mut jobs) = mpsc::unbounded_channel::<Job>();
+        let directory = Self { root: root.clone(), reader };
+        let read = move || std::iter::from_fn(|| jobs.blocking_recv()).for_each(|job| job(&root));
+        fs::create_dir_all(directory.root.join("members"))
+            .and_then(|()| thread::Builder::new().name("registry".into()).spawn(read))
+            .map_err(|cause| directory.error(cause))?;
         Ok(directory)
     }
 
@@ -68,14 +80,27 @@ impl Directory {
         mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
     ) {
         let (mut places, mut warned, mut waiting) = (Places::default(), false, Vec::new());
+        reporter.connected();
         loop {
-            let entries = self.poll(&me, &mut places, &reporter).unwrap_or_else(|error| {
+            let mut fail = |error: io::Error| {
                 if !std::mem::replace(&mut warned, true) {
+                    let error = self.error(error);
                     tracing::warn!(%error, "the registry directory failed; keeping the last view");
                 }
                 reporter.failed();
                 0
-            });
+            };
+            let (me, teller) = (me.clone(), reporter.clone());
+            let mut polling =
+                pin!(self.on_reader(move |root| (poll(root, &me, &mut places, &teller), places)));
+            let outcome;
+            (outcome, places) = loop {
+                match timeout(HANG, &mut polling).await {
+                    Ok(polled) => break polled,
+                    Err(_) => _ = fail(io::ErrorKind::TimedOut.into()),
+                }
+            };
+            let entries = outcome.unwrap_or_else(fail);
             warned &= !reporter.is_current();
             waiting.drain(..).for_each(|done| reporter.flush(done));
             let gap = POLL + POLL_PER_ENTRY * entries as u32;
@@ -85,50 +110,30 @@ impl Directory {
         }
     }
 
-    /// Returns how many entries it read.
-    fn poll(&self, me: &Peer, places: &mut Places, reporter: &Reporter) -> Result<usize, RegistryError> {
-        let view = self.look(me, places, reporter).map_err(|cause| self.error(cause))?;
-        let entries = view.members.len() + view.seats.len();
-        reporter.listed(view, places.term);
-        reporter.set_rollouts(self.rollouts()?);
-        Ok(entries)
-    }
-
-    fn look(&self, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<View> {
-        let (domain, seats) = (self.root.join("members").join(escape(&me.domain)), self.root.join("seats"));
-        if !places.member.as_ref().is_some_and(Entry::exists) {
-            if places.member.is_some() {
-                reporter.forgotten();
+    async fn on_reader<T: Send + 'static>(&self, job: impl FnOnce(&Path) -> T + Send + 'static) -> T {
+        let (answer, answered) = oneshot::channel();
+        _ = self.reader.send(Box::new(move |root| {
+            if !answer.is_closed() {
+                _ = answer.send(job(root));
             }
-            places.term.entry += 1;
-            places.member = Some(Entry::add(&domain, me)?);
-        }
-        let members = living(&domain, usize::MAX)?;
-        let rank = members.iter().position(|peer| peer == me).unwrap_or(usize::MAX);
-        if rank > 0 {
-            places.seat = None;
-        } else if !places.seat.as_ref().is_some_and(Entry::exists) {
-            places.seat = Some(Entry::add(&seats, me)?);
-        }
-        let seats = living(&seats, if rank < SEAT_WATCHERS { usize::MAX } else { SEATS_FOR_JUNIORS })?;
-        Ok(View { members, seats })
+        }));
+        answered.await.expect("the reader outlives its directory")
     }
 
-    pub fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
-        let domains = paths_in(&self.root.join("members")).map_err(|cause| self.error(cause))?;
-        let members: io::Result<Vec<_>> = domains.iter().map(|domain| living(domain, usize::MAX)).collect();
-        Ok(members.map_err(|cause| self.error(cause))?.concat())
+    pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
+        let list = |root: &Path| -> io::Result<Vec<_>> {
+            paths_in(&root.join("members"))?.iter().map(|domain| living(domain, usize::MAX)).collect()
+        };
+        Ok(self.on_reader(list).await.map_err(|cause| self.error(cause))?.concat())
     }
 
-    pub fn rollouts(&self) -> Result<Rollouts, RegistryError> {
-        let mut rollouts = read_rollouts(&self.root.join("rollouts")).map_err(|cause| self.error(cause))?;
-        rollouts.retain(|_, rollout| !has_expired(rollout));
-        Ok(rollouts)
+    pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
+        self.on_reader(live_rollouts).await.map_err(|cause| self.error(cause))
     }
 
     pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {
         // Listed first, so that two rollouts started at once cannot delete each other.
-        let mut ended = new.make_room(&self.rollouts()?)?;
+        let mut ended = new.make_room(&self.rollouts().await?)?;
         let (name, json) = (escape(new.id), new.value.to_string());
         self.change_rollouts(move |folder| {
             ended.extend(read_rollouts(folder)?.into_iter().filter(|it| has_expired(&it.1)).map(|it| it.0));
@@ -144,17 +149,18 @@ impl Directory {
     }
 
     pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
-        let ids: Vec<_> = self.rollouts()?.into_iter().filter(|it| chosen(&it.1)).map(|it| it.0).collect();
+        let ids: Vec<_> =
+            self.rollouts().await?.into_iter().filter(|it| chosen(&it.1)).map(|it| it.0).collect();
         self.change_rollouts(move |folder| remove_rollouts(folder, &ids).map(|()| ids.len())).await
     }
 
     /// Returns once the change would outlast a power cut, as would the folders that lead to it.
-    async fn change_rollouts<T: Send + 'static>(
+    async fn change_rollouts<T: Clone + Send + 'static>(
         &self,
         change: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T, RegistryError> {
         let folder = self.root.join("rollouts");
-        let durably = move || {
+        let durably = move || -> io::Result<T> {
             fs::create_dir_all(&folder)?;
             let outcome = change(&folder)?;
             let (folder, device) = (folder.canonicalize()?, folder.metadata()?.dev());
@@ -168,8 +174,10 @@ impl Directory {
             }
             Ok(outcome)
         };
-        let outcome = tokio::task::spawn_blocking(durably).await.unwrap_or_else(|error| Err(error.into()));
-        outcome.map_err(|cause| self.error(cause))
+        let outcome = Errand::default().run(move || durably().map_err(|error| error.to_string())).await;
+        outcome
+            .unwrap_or(Err("no thread is free".into()))
+            .map_err(|cause| self.error(io::Error::other(cause)))
     }
 
     fn error(&self, cause: io::Error) -> RegistryError {
@@ -205,6 +213,41 @@ impl Entry {
     fn exists(&self) -> bool {
         self.0.metadata().is_ok_and(|meta| meta.nlink() > 0)
     }
+}
+
+/// Returns how many entries it read.
+fn poll(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<usize> {
+    let view = look(root, me, places, reporter)?;
+    let entries = view.members.len() + view.seats.len();
+    reporter.listed(view, places.term);
+    reporter.set_rollouts(live_rollouts(root)?);
+    Ok(entries)
+}
+
+fn look(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<View> {
+    let (domain, seats) = (root.join("members").join(escape(&me.domain)), root.join("seats"));
+    if !places.member.as_ref().is_some_and(Entry::exists) {
+        if places.member.is_some() {
+            reporter.forgotten();
+        }
+        places.term.entry += 1;
+        places.member = Some(Entry::add(&domain, me)?);
+    }
+    let members = living(&domain, usize::MAX)?;
+    let rank = members.iter().position(|peer| peer == me).unwrap_or(usize::MAX);
+    if rank > 0 {
+        places.seat = None;
+    } else if !places.seat.as_ref().is_some_and(Entry::exists) {
+        places.seat = Some(Entry::add(&seats, me)?);
+    }
+    let seats = living(&seats, if rank < SEAT_WATCHERS { usize::MAX } else { SEATS_FOR_JUNIORS })?;
+    Ok(View { members, seats })
+}
+
+fn live_rollouts(root: &Path) -> io::Result<Rollouts> {
+    let mut rollouts = read_rollouts(&root.join("rollouts"))?;
+    rollouts.retain(|_, rollout| !has_expired(rollout));
+    Ok(rollouts)
 }
 
 /// Expired ones too. What does not parse is passed over.

@@ -12,7 +12,7 @@ mod publisher;
 mod rollouts;
 mod roster;
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 pub use etcd::{EtcdConfig, EtcdLogin};
 pub use rollouts::{Choice, NewRollout, Rollouts};
@@ -28,6 +28,11 @@ use crate::{
     etcd::Etcd,
     publisher::{Reporter, Term},
 };
+
+/// Between tries to end a rollout whose time has run out.
+const END_RETRY: Duration = Duration::from_secs(5);
+/// A directory on a sound disk is read well within this.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
@@ -140,7 +145,7 @@ impl Registry {
         self.0.reporter.is_current() && !self.0.reporter.is_stalled()
     }
 
-    /// Whether this agent has had to register anew, so lately that others may still be about to.
+    /// Whether the registry has lost this agent, or gone back to a backup, so lately that others may have yet to register.
     pub fn was_lately_forgotten(&self) -> bool {
         self.0.reporter.was_lately_forgotten()
     }
@@ -149,9 +154,11 @@ impl Registry {
     pub async fn roster(&self) -> Result<Roster, RegistryError> {
         let only = |registered, rollouts| Roster { registered, rollouts, ..Roster::default() };
         let mut roster = match &self.0.service {
-            Service::Etcd(etcd) => etcd.roster().await?,
+            Service::Etcd(etcd) => etcd.roster(&self.0.reporter).await?,
             // The kernel keeps these entries, so none lapses while its agent lives.
-            Service::Directory(directory) => only(directory.all_members()?, directory.rollouts()?),
+            Service::Directory(directory) => {
+                only(directory.all_members().await?, directory.rollouts().await?)
+            }
             Service::Alone => only(vec![self.0.me.clone()], self.list_rollouts().await?),
         };
         roster.registered.sort_by(|a, b| a.domain.cmp(&b.domain));
@@ -187,7 +194,7 @@ impl Registry {
     pub async fn list_rollouts(&self) -> Result<Rollouts, RegistryError> {
         match &self.0.service {
             Service::Etcd(etcd) => etcd.rollouts().await,
-            Service::Directory(directory) => directory.rollouts(),
+            Service::Directory(directory) => directory.rollouts().await,
             Service::Alone => Ok(self.watch_rollouts().borrow().clone().unwrap_or_default()),
         }
     }
@@ -208,9 +215,12 @@ impl Registry {
         let (inner, value, lifetime) = (Arc::downgrade(&self.0), new.value.clone(), new.lifetime);
         tokio::spawn(async move {
             tokio::time::sleep(lifetime).await;
-            let Some(registry) = inner.upgrade().map(Self) else { return };
-            if registry.watch_rollouts().borrow().iter().flatten().any(|(_, other)| *other == value) {
-                _ = registry.cancel_rollouts(&|other| *other == value).await;
+            while let Some(registry) = inner.upgrade().map(Self)
+                && registry.watch_rollouts().borrow().iter().flatten().any(|(_, other)| *other == value)
+                && registry.cancel_rollouts(&|other| *other == value).await.is_err()
+            {
+                drop(registry);
+                tokio::time::sleep(END_RETRY).await;
             }
         });
         Ok(())
@@ -237,7 +247,7 @@ impl Registry {
         }
         self.0.reporter.failed();
         if let Service::Etcd(etcd) = &self.0.service {
-            etcd.leave().await;
+            etcd.leave(&self.0.me).await;
         }
     }
 }
@@ -248,7 +258,7 @@ impl Refresher {
     pub async fn refresh(&self) {
         let (done, refreshed) = oneshot::channel();
         _ = self.0.send(done);
-        _ = refreshed.await;
+        _ = tokio::time::timeout(REFRESH_TIMEOUT, refreshed).await;
     }
 }
 

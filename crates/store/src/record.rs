@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chainload_model::{Digest, ModelRef};
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Store, StoreError,
-    backend::{OWN_FOLDER, parse_path},
+    backend::{Backend, OWN_FOLDER, parse_path},
     catalog::unknown,
     is_source,
 };
@@ -23,6 +24,7 @@ const MAX_FALLBACKS: usize = 31;
 /// Of those that the record lacks.
 const MAX_NOTES: usize = 32;
 const NOTE_DIGITS: usize = 16;
+const FILES_AT_ONCE: usize = 8;
 
 /// Writing this is what publishes a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,35 @@ impl Store {
     /// The place to read first. One attempt, like [`Self::read`].
     pub async fn locate(&self, model: &ModelRef) -> Result<Location, StoreError> {
         Ok(self.record(model).await?.location)
+    }
+
+    /// Fails if a file is gone, or cut short, in every place of the version. A place that is in doubt counts as sound.
+    pub async fn check_files(&self, model: &ModelRef, manifest: &Manifest) -> Result<(), StoreError> {
+        let record = self.record(model).await?;
+        let check = |file: FileEntry| {
+            let paths = Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
+            async move {
+                let mut losses = Vec::new();
+                for path in paths {
+                    match self.look_for(&path, file.size).await {
+                        Err(loss @ (StoreError::Missing(_) | StoreError::Shrunk(_))) => losses.push(loss),
+                        _ => return Ok(()),
+                    }
+                }
+                Err(losses.remove(0))
+            }
+        };
+        let files = manifest.files().iter().filter(|file| file.size > 0).cloned();
+        stream::iter(Vec::from_iter(files)).map(check).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    /// A server is asked for no bytes, since a domain is to read each only once.
+    async fn look_for(&self, path: &str, size: u64) -> Result<(), StoreError> {
+        match &*self.backend {
+            _ if is_source(path) => Ok(()),
+            Backend::Directory(_) => self.read(path, size - 1, 1).await.map(drop),
+            Backend::Remote(remote) => remote.look_for(&parse_path(path)?, size).await,
+        }
     }
 
     /// For a chunk that is missing or changed at `failed`: looks the version up again, and tries its other places.

@@ -76,9 +76,10 @@ impl Client {
         Self { patience, ..self.clone() }
     }
 
-    /// The cheapest read. A member answers it only once it has caught up with its leader.
-    pub async fn probe(&self) -> Result<(), Status> {
-        self.call(RANGE, Range::under(keys::NOTHING)).await
+    /// The cheapest read. A member answers it only once it has caught up with its leader. Gives the revision.
+    pub async fn probe(&self) -> Result<i64, Status> {
+        let nothing: Ranged = self.call(RANGE, Range::under(keys::NOTHING)).await?;
+        Ok(nothing.header.unwrap_or_default().revision)
     }
 
     /// A revision, and what lay under each prefix then. A full etcd would refuse a transaction, even of reads.

@@ -8,7 +8,7 @@
 //! /chainload/rollouts/ID            JSON                   under a lease of its lifetime
 //! /chainload/turn                                          written by each start or cancellation of a rollout
 //! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
-//! /chainload/recent/DOMAIN/NODE     ADDRESS                under the agent's long lease
+//! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
 //! ```
 //!
 //! After NODE may come a tab, and something that tells two agents of one name apart.
@@ -25,6 +25,11 @@ pub const ROLLOUTS: &str = "/chainload/rollouts/";
 pub const TURN: &str = "/chainload/turn";
 pub const ROSTER: &str = "/chainload/roster/";
 pub const RECENT: &str = "/chainload/recent/";
+/// The marks under [`RECENT`].
+pub const RUNNING: &str = "running";
+/// It runs beside another agent of its name, which is therefore not its successor.
+pub const NAMESAKE: &str = "namesake";
+pub const STOPPED: &str = "stopped";
 /// Nothing lies here.
 pub const NOTHING: &str = "/chainload/nothing/";
 
@@ -43,8 +48,16 @@ pub fn put_namesake(peer: &Peer, lease: i64) -> Put {
 }
 
 /// `list` is [`ROSTER`] or [`RECENT`].
-pub fn put_on(list: &str, Peer { node, domain, addr }: &Peer, lease: i64) -> Put {
-    Put { key: format!("{list}{}/{node}\t{addr}", escape(domain)), value: addr.to_string(), lease }
+pub fn on(list: &str, Peer { node, domain, addr }: &Peer) -> String {
+    format!("{list}{}/{node}\t{addr}", escape(domain))
+}
+
+pub fn put_on_roster(peer: &Peer) -> Put {
+    Put { key: on(ROSTER, peer), value: peer.addr.to_string(), lease: 0 }
+}
+
+pub fn put_mark(peer: &Peer, mark: &str, lease: i64) -> Put {
+    Put { key: on(RECENT, peer), value: mark.to_owned(), lease }
 }
 
 pub fn of_rollout(id: &str) -> String {
@@ -85,7 +98,7 @@ pub fn member(entry: &KeyValue) -> Option<Peer> {
 }
 
 pub fn on_roster(entry: &KeyValue) -> Option<Peer> {
-    agent(entry, ROSTER).or_else(|| agent(entry, RECENT))
+    agent(entry, ROSTER)
 }
 
 fn agent(entry: &KeyValue, prefix: &str) -> Option<Peer> {

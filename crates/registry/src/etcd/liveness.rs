@@ -1,6 +1,6 @@
 //! Showing etcd that we are alive, and making sure that the member we talk to is.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{StreamExt, channel::mpsc::unbounded, future::ready, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
@@ -68,6 +68,17 @@ impl Leases {
 }
 
 impl Etcd {
+    /// A revision that has fallen shows an etcd that was restored from a backup, and lacks those who joined since.
+    pub(super) async fn take_pulse(&self, client: &Client, reporter: &Reporter) -> Result<(), Status> {
+        let before = self.revision.load(Relaxed);
+        let now = client.probe().await?;
+        if now < before {
+            reporter.forgotten();
+        }
+        self.revision.store(now, Relaxed);
+        Ok(())
+    }
+
     /// Returns a member that works, once the one that `client` is connected to, at `at`, does not.
     ///
     /// A member whose disk hangs still passes renewals on to the leader, but its watches stand still. So do its
@@ -77,7 +88,7 @@ impl Etcd {
         // A fleet that has connected together does not probe together.
         sleep(PROBE_EVERY.mul_f64(fastrand::f64())).await;
         loop {
-            let is_stalled = !answers(&client).await;
+            let is_stalled = !is_answer(self.take_pulse(&client, reporter).await);
             if reporter.set_stalled(is_stalled) != is_stalled && is_stalled {
                 tracing::warn!("our etcd member answers no reads; keeping the peers and rollouts last known");
             }
@@ -93,13 +104,13 @@ impl Etcd {
         let tries =
             endpoints.chunks(1).enumerate().filter(|&(other, _)| other != at).map(async |(other, one)| {
                 let (client, _) = Client::connect(one, 0, PATIENCE).await.ok()?;
-                answers(&client).await.then_some(other)
+                is_answer(client.probe().await).then_some(other)
             });
         FuturesUnordered::from_iter(tries).filter_map(ready).next().await
     }
 }
 
 /// A refusal is an answer too, so a token that has expired costs no login.
-async fn answers(client: &Client) -> bool {
-    !client.probe().await.is_err_and(|status| is_silence(&status))
+fn is_answer<T>(outcome: Result<T, Status>) -> bool {
+    !outcome.is_err_and(|status| is_silence(&status))
 }

@@ -1,6 +1,7 @@
 //! Logging in costs etcd a password hash, about 70 ms of a core, which it finishes even if the caller hangs up.
 //! A fleet that logs in for each try would keep etcd down for good. So an agent keeps its token while that
 //! works, has one login under way at most, waits that one out, and rests longer after each that did no good.
+//! It also waits for a lull: thousands of hashes at once starve etcd's own work, and can crash release 3.4.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -21,6 +22,9 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(600);
 /// A member that is merely hashing still gets to a cheap read in this time.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(45);
 const BETWEEN_SIGNS: Duration = Duration::from_secs(5);
+/// A member that takes longer over a cheap read has enough to hash.
+const PROMPT: Duration = Duration::from_millis(500);
+const MAX_LULL_GAP: Duration = Duration::from_secs(16);
 const FIRST_REST: Duration = Duration::from_secs(2);
 /// 2,400 agents with a wrong password then cost etcd about one core.
 const MAX_REST: Duration = Duration::from_secs(240);
@@ -97,8 +101,12 @@ async fn log_in(
     EtcdLogin { user, password }: EtcdLogin,
 ) -> Result<Option<Token>, Status> {
     let patient = client.with_patience(LOGIN_PATIENCE);
+    let login = async {
+        await_lull(patient.with_patience(PROMPT)).await;
+        patient.call(AUTHENTICATE, Authenticate { user, password }).await
+    };
     let answer = tokio::select! {
-        answer = patient.call(AUTHENTICATE, Authenticate { user, password }) => answer,
+        answer = login => answer,
         Err(silence) = await_silence(client.with_patience(SIGN_OF_LIFE)) => Err(silence),
     };
     client.token = match answer {
@@ -112,6 +120,20 @@ async fn log_in(
     match client.probe().await {
         Err(status) if status.code() == Code::PermissionDenied => Err(status),
         _ => Ok(client.token),
+    }
+}
+
+/// Not for ever, since a member may be merely far away.
+async fn await_lull(client: Client) {
+    let (until, mut gap) = (Instant::now() + MAX_REST.mul_f64(0.5 + 0.5 * fastrand::f64()), FIRST_REST);
+    loop {
+        let asked = Instant::now();
+        _ = client.probe().await;
+        if asked.elapsed() < PROMPT || asked > until {
+            return;
+        }
+        sleep(gap.mul_f64(fastrand::f64())).await;
+        gap = (gap * 2).min(MAX_LULL_GAP);
     }
 }
 

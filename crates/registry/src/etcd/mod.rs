@@ -14,7 +14,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -77,6 +77,8 @@ pub struct Etcd {
     favourite: AtomicUsize,
     /// They outlive connections, and with them our seniority.
     leases: Mutex<Option<Leases>>,
+    /// The last that etcd told us, or 0.
+    revision: AtomicI64,
 }
 
 impl Etcd {
@@ -94,6 +96,7 @@ impl Etcd {
             login,
             favourite,
             leases: Mutex::default(),
+            revision: AtomicI64::default(),
         })
     }
 
@@ -152,7 +155,11 @@ impl Etcd {
         let (mut client, at) = self.connect(patience).await?;
         self.favourite.store(at, Relaxed);
         reporter.connected();
-        let (failure, next) = match self.admit(&mut client).await {
+        let mut admitted = self.admit(&mut client).await;
+        if admitted.is_ok() && self.revision.load(Relaxed) > 0 {
+            admitted = self.take_pulse(&client, reporter).await;
+        }
+        let (failure, next) = match admitted {
             Err(refusal) => (refusal, at + 1),
             Ok(()) => tokio::select! {
                 Err(failure) = Session::run(&client, me, &self.leases, reporter) => (failure, at + 1),

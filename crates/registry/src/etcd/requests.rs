@@ -1,7 +1,11 @@
 //! What people ask of etcd. A request may be repeated on another member, and the first copy may still be
 //! applied long afterwards. So each write either names what can never come back, or is conditional.
 
-use std::{collections::HashSet, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
 
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -14,6 +18,7 @@ use super::{
 };
 use crate::{
     Peer, RegistryError, Rollouts, Roster,
+    publisher::Reporter,
     rollouts::{Choice, NewRollout},
 };
 
@@ -30,10 +35,13 @@ const MOST_RACES: u32 = 200;
 const MAX_STRUCK_AT_ONCE: usize = 100;
 
 impl Etcd {
-    pub async fn roster(&self) -> Result<Roster, RegistryError> {
+    pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
         let look = async |client: Client| {
             let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::ROLLOUTS];
-            match tokio::join!(list(&client, prefixes), client.call(STATUS, ())) {
+            let pulse = self.take_pulse(&client, reporter);
+            let (lists, health, pulse) =
+                tokio::join!(list(&client, prefixes), client.call(STATUS, ()), pulse);
+            match (pulse.and(lists), health) {
                 (lists, Ok(Health { errors })) => Ok((lists?, errors)),
                 // Some releases tell their health only to root.
                 (lists, Err(status)) if !is_silence(&status) => Ok((lists?, Vec::new())),
@@ -42,15 +50,17 @@ impl Etcd {
         };
         let ([members, recent, all, rollouts], errors) = self.ask(look).await?;
         let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
-        let recent: HashSet<_> = recent.iter().filter_map(keys::on_roster).collect();
+        let marks: HashMap<_, _> = recent.iter().map(|entry| (&*entry.key, &*entry.value)).collect();
         let present: HashSet<_> = registered.iter().collect();
         let addrs: HashSet<_> = registered.iter().map(|peer| peer.addr).collect();
-        let names: HashSet<_> = registered.iter().map(|peer| (&peer.domain, &peer.node)).collect();
+        let names: HashSet<_> = members.iter().map(|entry| &*entry.key).collect();
         let absent = all.iter().filter_map(keys::on_roster).filter(|peer| !present.contains(peer));
         let (lapsed, former) = absent.partition(|peer| {
-            recent.contains(peer)
-                && !addrs.contains(&peer.addr)
-                && !names.contains(&(&peer.domain, &peer.node))
+            let is_marked =
+                |mark: &str| marks.get(keys::on(keys::RECENT, peer).as_bytes()) == Some(&mark.as_bytes());
+            let has_heir = names.contains(keys::put_member(peer, 0).key.as_bytes());
+            !addrs.contains(&peer.addr)
+                && (is_marked(keys::NAMESAKE) || (is_marked(keys::RUNNING) && !has_heir))
         });
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
@@ -61,8 +71,8 @@ impl Etcd {
     /// Takes these off the roster, unless they have been registered lately.
     pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
         let strike = |peer| {
-            let is_not_recent = Compare::leased(&keys::put_on(keys::RECENT, peer, 0).key, 0);
-            let delete = Delete { key: keys::put_on(keys::ROSTER, peer, 0).key };
+            let is_not_recent = Compare::leased(&keys::on(keys::RECENT, peer), 0);
+            let delete = Delete { key: keys::on(keys::ROSTER, peer) };
             Step::from(Txn::only_if(is_not_recent, vec![delete.into()]))
         };
         for batch in gone.chunks(MAX_STRUCK_AT_ONCE) {
@@ -71,11 +81,19 @@ impl Etcd {
         Ok(())
     }
 
-    /// We stay on the roster, in case our successor cannot register. If this fails, we look as if we had crashed.
-    pub async fn leave(&self) {
+    /// Our mark keeps us on the roster, in case our successor cannot register. If this fails, we look as if we had crashed.
+    pub async fn leave(&self, me: &Peer) {
         let Some(leases) = self.leases.lock().take() else { return };
         let revoke = |id| self.send::<_, ()>(REVOKE, LeaseId { id });
-        _ = timeout(LEAVE_TIMEOUT, futures::future::join(revoke(leases.long), revoke(leases.short))).await;
+        let mark = async {
+            let mark = keys::put_mark(me, keys::STOPPED, leases.long);
+            let mark = Txn::only_if(Compare::leased(&mark.key, leases.long), vec![mark.into()]);
+            // A full etcd refuses that.
+            if self.send::<_, ()>(TXN, mark).await.is_err() {
+                _ = revoke(leases.long).await;
+            }
+        };
+        _ = timeout(LEAVE_TIMEOUT, futures::future::join(mark, revoke(leases.short))).await;
     }
 
     pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {

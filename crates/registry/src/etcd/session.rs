@@ -10,7 +10,7 @@ use tonic::{Code, Status, Streaming};
 
 use super::{
     client::{Client, RANGE, TXN, WATCH, ask},
-    keys::{self, RECENT, ROLLOUTS, ROSTER},
+    keys::{self, ROLLOUTS},
     liveness::{Leases, PROBE_EVERY},
     messages::*,
 };
@@ -94,11 +94,10 @@ impl<'a> Session<'a> {
     /// Writing over our own key keeps its creation revision, so a quick restart costs no seniority.
     async fn register(&mut self) -> Result<i64, Status> {
         let domain = keys::domain_prefix(&self.me.domain);
-        let marks = [keys::put_on(ROSTER, self.me, 0), keys::put_on(RECENT, self.me, self.long_lease)];
         let seat = keys::put_seat(self.me, self.lease).into();
         let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
         let lists: Vec<_> = self.prefixes().map(|prefix| Step::from(Range::under(&prefix))).collect();
-        let join = [&[self.put_entry()][..], &marks.map(Step::from)].concat();
+        let join = [self.put_entry().into(), keys::put_on_roster(self.me).into()];
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
             then: [&join, &[seat, chair][..], &lists].concat(),
@@ -143,12 +142,14 @@ impl<'a> Session<'a> {
     }
 
     /// Once we have made way for a namesake, we never take the key back.
-    fn put_entry(&self) -> Step {
+    fn put_entry(&self) -> Txn {
         let namesake = keys::put_namesake(self.me, self.lease);
+        let mark = |mark| Step::from(keys::put_mark(self.me, mark, self.long_lease));
         if self.entry.key == namesake.key {
-            return namesake.into();
+            return Txn::always(vec![namesake.into(), mark(keys::NAMESAKE)]);
         }
-        Txn::only_if(Compare::leased(&namesake.key, 0), vec![self.entry.clone().into()]).into()
+        let join = vec![self.entry.clone().into(), mark(keys::RUNNING)];
+        Txn::only_if(Compare::leased(&namesake.key, 0), join)
     }
 
     /// What every agent of our domain follows.

@@ -88,6 +88,35 @@ async fn an_etcd_that_is_past_its_quota_keeps_its_members_and_lets_rollouts_be_c
 }
 
 #[tokio::test]
+async fn a_rollout_whose_time_ran_out_while_etcd_was_down_is_ended_once_it_is_back() {
+    let mut etcd = Etcd::start().await;
+    let (a1, value) = (join(&backend([&etcd]), "a1").await, &json!(1));
+    // Rollouts are ended by their value. This stands for the same one, with a lease that has begun afresh.
+    put(&a1, "renewed", value).await;
+    until("it is seen", || a1.watch_rollouts().borrow().iter().flatten().count() == 1).await;
+    let lifetime = Duration::from_secs(5);
+    a1.start_rollout(NewRollout { id: "m", value, lifetime, replaces: &|_| false }).await.unwrap();
+    etcd.kill();
+    tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
+    etcd.spawn("http", &[]);
+    until("its end", || a1.watch_rollouts().borrow().iter().flatten().count() == 0).await;
+}
+
+#[tokio::test]
+async fn an_etcd_that_has_gone_back_to_a_backup_is_doubted() {
+    let mut etcd = Etcd::start().await;
+    let a1 = join(&backend([&etcd]), "a1").await;
+    let backup = etcd.back_up();
+    until("its return", || etcd.post("kv/range", r#"{"key":"AA=="}"#)).await;
+    for number in 0..10 {
+        put(&a1, "m", &json!(number)).await;
+    }
+    a1.roster().await.unwrap();
+    etcd.restore(backup);
+    until("it is noticed", || a1.was_lately_forgotten()).await;
+}
+
+#[tokio::test]
 async fn a_silent_etcd_is_noticed() {
     let etcd = Etcd::start().await;
     let backend = backend([&etcd]);

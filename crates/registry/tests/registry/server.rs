@@ -66,8 +66,22 @@ impl Etcd {
     }
 
     pub fn empty(&mut self) {
+        self.restore(TempDir::new().unwrap());
+    }
+
+    /// It restarts for this.
+    pub fn back_up(&mut self) -> TempDir {
         self.kill();
-        self.data = TempDir::new().unwrap();
+        let backup = TempDir::new().unwrap();
+        let copy = Command::new("cp").arg("-aT").args([self.data.path(), backup.path()]).status();
+        assert!(copy.unwrap().success());
+        self.spawn("http", &[]);
+        backup
+    }
+
+    pub fn restore(&mut self, backup: TempDir) {
+        self.kill();
+        self.data = backup;
         self.spawn("http", &[]);
     }
 

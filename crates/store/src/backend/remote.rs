@@ -108,6 +108,14 @@ impl Remote {
         Ok(bytes)
     }
 
+    /// Fails unless the file has `size` bytes or more. Some servers answer only `GET`, so that has the last word.
+    pub async fn look_for(&self, path: &Path, size: u64) -> Result<(), StoreError> {
+        match self.objects.get_opts(path, GetOptions::new().with_head(true)).await {
+            Ok(found) if found.meta.size >= size => Ok(()),
+            _ => self.read(path, size - 1, 1, |_| {}).await,
+        }
+    }
+
     /// One request. Hands over up to `max_bytes`, and returns how many the server promised.
     async fn get(
         &self,

@@ -41,6 +41,20 @@ fn one_login_serves_every_connection_however_slow_it_is() -> Result<()> {
 }
 
 #[test]
+fn no_login_is_added_to_those_of_an_etcd_that_answers_late() -> Result<()> {
+    let (cluster, gate) = guarded()?;
+    gate.state().delay = Some(("/chainload/nothing/", Duration::from_secs(1)));
+    let _agent = start_as_root(&cluster, &gate, PASSWORD)?;
+    let reads =
+        || String::from_utf8_lossy(&gate.state().sent.concat()).matches("/chainload/nothing/").count();
+    // Each read names it twice.
+    wait_until("it has tried four reads", || reads() >= 8)?;
+    assert_eq!(gate.count(PASSWORD), 0);
+    gate.state().delay = None;
+    wait_until("it has joined", || is_connected(&cluster, 0))
+}
+
+#[test]
 fn a_wrong_password_is_tried_ever_more_rarely() -> Result<()> {
     let (cluster, gate) = guarded()?;
     let _agent = start_as_root(&cluster, &gate, "wrong-sesame")?;

@@ -25,6 +25,11 @@ fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String)> {
     Ok(last)
 }
 
+fn pass_ten_minutes(cluster: &Cluster) -> Result<()> {
+    let [key, end] = ["/chainload/recent/", "/chainload/recent0"].map(|key| STANDARD.encode(key));
+    etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
+}
+
 #[test]
 fn an_agent_that_has_lost_etcd_is_still_listed_and_commanded() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
@@ -42,9 +47,7 @@ fn an_agent_that_has_lost_etcd_is_still_listed_and_commanded() -> Result<()> {
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert!(cached(&cluster, 2, &model).is_null());
 
-    // As if ten minutes had passed.
-    let [key, end] = ["/chainload/recent/", "/chainload/recent0"].map(|key| STANDARD.encode(key));
-    etcd(&cluster, "kv/deleterange", &json!({"key": key, "range_end": end}))?;
+    pass_ten_minutes(&cluster)?;
     assert!(printed(&cluster, 0, &["status"])?.contains("alive, but not registered"));
     drop(cut_off);
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
@@ -64,6 +67,8 @@ fn a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does
     cluster.nodes[1].signal(Signal::TERM)?;
     wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    pass_ten_minutes(&cluster)?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     await_keys(&cluster, "roster", 1)
 }
 
@@ -73,9 +78,24 @@ fn an_agent_that_is_restarted_and_cannot_register_is_still_commanded() -> Result
     let model = held_by(&cluster, &[1])?;
     cluster.nodes[1].signal(Signal::TERM)?;
     wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
+    // Someone who watches finds it silent meanwhile.
+    for _ in 0..3 {
+        printed(&cluster, 0, &["status"])?;
+    }
     let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert!(cached(&cluster, 1, &model).is_null());
+    Ok(())
+}
+
+#[test]
+fn an_agent_that_has_never_reached_etcd_is_commanded_or_missed_aloud() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
+    let model = held_by(&cluster, &[1])?;
+    let is_missed = evict_everywhere(&cluster, &model)?.0 == 0 && !cached(&cluster, 1, &model).is_null();
+    chainload_abilities::known_bug("T6b", "missed in silence", || assert!(!is_missed, "missed in silence"));
     Ok(())
 }
 
@@ -171,6 +191,25 @@ fn two_agents_with_one_name_are_both_listed_and_commanded() -> Result<()> {
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert_eq!([1, 2].map(|node| cached(&cluster, node, &model).is_null()), [true; 2]);
     await_keys(&cluster, "members", 3)
+}
+
+#[test]
+fn either_of_two_agents_with_one_name_fails_a_command_while_it_is_frozen() -> Result<()> {
+    // The first of a pair makes way for the second.
+    let cluster = Cluster::without_agents(with_etcd(&[1, 2, 2]))?;
+    cluster.start_agents([0, 1])?;
+    await_keys(&cluster, "members", 2)?;
+    let _second = start_with(&cluster, 2, &[("--node", &cluster.nodes[1].name)])?;
+    let _first = start_with(&cluster, 3, &[("--node", &cluster.nodes[4].name)])?;
+    await_keys(&cluster, "members", 4)?;
+    cluster.start_agents([4])?;
+    await_keys(&cluster, "members", 5)?;
+    let model = held_by(&cluster, &[0])?;
+    let _pause = cluster.strike(Fault::Freeze, &[1, 4])?;
+    await_keys(&cluster, "members", 3)?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert!(code == 1 && said.contains("node-1-0,node-2-1"), "{said}");
+    Ok(())
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use chainload_lab::Shape;
 
 use super::*;
-use crate::cli::{command, printed};
+use crate::cli::{command, json, printed};
 
 /// Starts the first node's agent with `spy.c`, and returns a way to read what that has noted.
 fn start_spied(
@@ -38,6 +38,32 @@ fn in_a_directory_the_end_of_a_rollout_is_synced_before_it_is_confirmed() -> Res
             "{calls}"
         );
     }
+    Ok(())
+}
+
+#[test]
+fn in_a_directory_a_rollout_outlasts_a_jump_of_the_clock() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
+    let _agent = start_spied(&cluster, &[])?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    fs::write(cluster.log_dir.join("spy.log.later"), "")?;
+    let rollouts = json(&cluster, 0, "status")?["rollouts"].take();
+    chainload_abilities::known_bug("L9c", "it is gone", || assert!(rollouts != json!([]), "it is gone"));
+    Ok(())
+}
+
+#[test]
+fn a_registry_directory_that_hangs_holds_up_no_load() -> Result<()> {
+    let cluster = crate::rollouts::start_joined(Spec::new(BINARY, &[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
+    fs::create_dir_all(&folder)?;
+    // Opening it never ends.
+    ensure!(Command::new("mkfifo").arg(folder.join("hangs")).status()?.success());
+    wait_until("it notices", || cluster.nodes[0].log().contains("the registry directory failed"))?;
+    cluster.load(0, &model)?.served()?;
+    assert!(printed(&cluster, 0, &["status"])?.contains("only part of the fleet"));
     Ok(())
 }
 

@@ -1,6 +1,9 @@
 //! What was confirmed of a rollout stays so, and only what is so is confirmed.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use chainload_lab::{Fault, Model, Shape};
 
@@ -56,6 +59,37 @@ fn a_version_that_storage_does_not_confirm_replaces_no_rollout() -> Result<()> {
 }
 
 #[test]
+fn a_version_whose_files_are_gone_replaces_no_rollout() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
+    let good = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    let gone = cluster.publish("llama", Shape::of(1000))?;
+    fs::remove_dir_all(cluster.store_dir().join(&gone.folder))?;
+    let (code, said) = outcome(&cluster, 0, &["prefetch", &gone.reference, "--detach"])?;
+    assert!(code == 1 && said.contains("missing from the store"), "{said}");
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    let next = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &next.reference])?;
+    assert_eq!(wanted(&cluster, 0), [next.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
+    let good = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    let spoilt = cluster.publish("llama", Shape::of(1000))?;
+    for file in fs::read_dir(spoilt.source.join("experts"))?.flatten() {
+        fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
+    }
+    outcome(&cluster, 0, &["prefetch", &spoilt.reference, "--detach"])?;
+    let is_kept = wanted(&cluster, 0) == [good.reference];
+    chainload_abilities::known_bug("L8b", "it was replaced", || assert!(is_kept, "it was replaced"));
+    Ok(())
+}
+
+#[test]
 fn a_version_that_fits_no_target_replaces_no_rollout() -> Result<()> {
     let tiers = chainload_lab::Tiers { ram: 1_000_000, ..Default::default() };
     let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
@@ -78,6 +112,29 @@ fn a_rollout_lives_by_its_lease_and_not_by_any_clock() -> Result<()> {
     assert!(wanted(&cluster, 0).contains(&skewed.reference));
     wait_until("it is staged", || cached(&cluster, 0, &skewed)["ready"] == true)?;
     await_keys(&cluster, "rollouts", 1)
+}
+
+#[test]
+fn a_rollout_gains_no_time_when_both_etcd_and_its_starter_restart() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=3600"])?;
+    let started = Instant::now();
+    cluster.nodes[0].kill_agent();
+    let [key, end] = ["/chainload/rollouts/", "/chainload/rollouts0"].map(|key| STANDARD.encode(key));
+    let lease = etcd(&cluster, "kv/range", &json!({"key": key, "range_end": end}))?["kvs"][0]["lease"].take();
+    let left = || -> Option<u64> {
+        etcd(&cluster, "lease/timetolive", &json!({"ID": lease})).ok()?["TTL"].as_str()?.parse().ok()
+    };
+    wait_until("it has aged", || left().is_some_and(|left| left < 3595))?;
+    cluster.strike(Fault::NoEtcd, &[])?.heal()?;
+    let mut life = None;
+    wait_until("etcd is back", || {
+        life = left().map(|left| started.elapsed().as_secs() + left);
+        life.is_some()
+    })?;
+    chainload_abilities::known_bug("L9b", "too long", || assert!(life <= Some(3601), "it lives too long"));
+    Ok(())
 }
 
 #[test]

@@ -1,4 +1,5 @@
 // Preloaded, this notes syncs, unlinks and look-ups in the file $SPY_LOG. Names in `.invalid` never resolve.
+// Once the file $SPY_LOG.later exists, the time of day is two days later.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -8,6 +9,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 static void note(const char *call, const char *subject) {
@@ -35,4 +37,13 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
     }
     __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
     return real(name, service, hints, found);
+}
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    char later[4096];
+    int outcome = syscall(SYS_clock_gettime, clock, now);
+    if (outcome != 0 || clock != CLOCK_REALTIME) return outcome;
+    snprintf(later, sizeof later, "%s.later", getenv("SPY_LOG"));
+    if (access(later, F_OK) == 0) now->tv_sec += 2 * 24 * 3600;
+    return 0;
 }

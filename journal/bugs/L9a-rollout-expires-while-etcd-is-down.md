@@ -1,0 +1,9 @@
+# L9a. A rollout whose time ran out while etcd was down lived a second time
+Status: fixed
+
+**How it showed.** By reading, and then in the test.
+**Cause.** etcd starts every lease afresh when it restarts, and the starting agent tried only once to end the rollout.
+**Fix.** It tries every 5 s, until etcd has answered.
+**Test.** `crates/registry/tests/registry/outages.rs::a_rollout_whose_time_ran_out_while_etcd_was_down_is_ended_once_it_is_back`, which
+fails without the fix.
+**Cost.** None.
