@@ -13,6 +13,6 @@ At start each pin is given to the tiers that lack it, those of earlier builds to
 `with_no_disk_tier_a_pin_outlasts_its_copy_and_says_that_a_reboot_ends_it` and `the_pins_and_copies_of_an_earlier_build_are_taken_up`. Each fails without the fix.
 
 **Cost.** Format: the new files (see [L5a](L5a-rollback-loses-pins.md)). Protocol: `until_reboot` in `done`, and the outcome `done_until_reboot`.
-A tier that its flag had turned off during an `unpin` brings the pin back when it returns ([L5b](L5b-unpinned-version-is-pinned-again.md)).
+A tier that its flag had turned off during an `unpin` may bring the pin back ([L5b](L5b-unpinned-version-is-pinned-again.md)).
 
 **Review.** A rollback to the earlier binary lost every pin (L5a), and an `unpin` can be undone (L5b). Pins and unpins racing loads and SIGKILL left no stray pin. The changed test in `leases.rs` and the simulator's pins were read, and are as strict.

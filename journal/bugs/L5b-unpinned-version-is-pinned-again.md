@@ -1,13 +1,18 @@
 # L5b. A pin comes back if its `unpin` did not reach every tier
-Status: open
+Status: partly fixed
 
 **How it showed.** Pin a version, restart with `--disk-size 0`, unpin it, and restart with the disk. It is pinned again, as `ls` shows. So it is after an `unpin`
 by an earlier build, and an upgrade. Nothing is lost, and a second `unpin` holds.
 
 **Cause.** A version is pinned if any tier says so, and an agent knows nothing of a tier that its flags leave out.
 
-**Fix.** None. A record of the `unpin` could only be kept in the tiers that are on, so a reboot would lose it. Between the two errors, keeping a pin is the safe one.
+**Fix.** Undoing an earlier agent's pin leaves an empty file `unpin.DIGEST` in each memory tier. A start that finds no pin newer than it removes them all. In doubt the pin stays.
 
-**Test.** `crates/cache/src/tests/flags.rs::a_version_that_was_unpinned_while_a_tier_was_off_stays_so`, which is expected to fail.
+**Still open.** A reboot before the disk tier is back loses that file, and the agent may write nowhere else that lasts: a disk that is off may be broken, or another's.
+An earlier build's `unpin` leaves no trace that differs from a lost copy, which a pin must outlast (L5).
 
-**Cost.** None.
+**Test.** `crates/cache/src/tests/flags.rs::a_version_that_was_unpinned_while_a_tier_was_off_stays_so`, which was expected to fail before the fix.
+`an_unpin_with_the_disk_off_outlasts_a_reboot` is expected to fail. The cache's check for leaks now allows the new file, if it is empty and in memory.
+
+**Cost.** Format: the new file, which stays until a reboot or the next `pin`. Earlier builds ignore it. Files are ordered by the clock, so a pin could be lost if it
+is made after that was set back, while the tier that has the file is off.

@@ -48,6 +48,7 @@ pub struct Cache {
     verifier: Verifier,
     admitter: Admitter,
     pinning: Arc<[Mutex<()>; 3]>,
+    found_pins: Arc<[Digest]>,
 }
 
 impl Cache {
@@ -64,6 +65,7 @@ impl Cache {
         let mut ledger = Ledger::new(tiers, parts.policy, first_id);
         recover(&mut ledger).map_err(OpenError::Unreadable)?;
         let digests: Vec<_> = ledger.versions.keys().copied().collect();
+        let found_pins = ledger.pins.keys().copied().collect();
         let ledger = Arc::new(Mutex::new(ledger));
         let (disk, verifier) = (Disk::new(ledger.clone(), watchdog), Verifier { ledger: ledger.clone() });
         let copier = Copier { ledger: ledger.clone(), disk: disk.clone(), verifier: verifier.clone() };
@@ -72,7 +74,7 @@ impl Cache {
         verifier.verify_adopted();
         backups.catch_up();
         let admitter = Admitter { ledger: ledger.clone(), copier, backups };
-        Ok(Self { admitter, ledger, disk, verifier, pinning: Arc::default() })
+        Ok(Self { admitter, ledger, disk, verifier, pinning: Arc::default(), found_pins })
     }
 
     /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
@@ -100,7 +102,8 @@ impl Cache {
 
     /// What an operator can see and do.
     pub fn manage(&self) -> Manager {
-        Manager { ledger: self.ledger.clone(), disk: self.disk.clone(), pinning: self.pinning.clone() }
+        let Self { ledger, disk, pinning, found_pins, .. } = self.clone();
+        Manager { ledger, disk, pinning, found_pins }
     }
 
     /// One round takes `period`, or longer if there is too much to check at a gentle rate.

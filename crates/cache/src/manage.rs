@@ -32,6 +32,8 @@ pub struct Manager {
     pub(crate) disk: Disk,
     /// Held while a tier's pins are written.
     pub(crate) pinning: Arc<[Mutex<()>; 3]>,
+    /// Those of an earlier agent, which may have had tiers that this one has not.
+    pub(crate) found_pins: Arc<[Digest]>,
 }
 
 impl Manager {
@@ -161,11 +163,18 @@ impl Manager {
     /// Makes every tier say what the ledger says by then, so that a late write cannot undo a later one.
     /// Returns whether a pin was removed.
     fn record_pin(&self, digest: Digest) -> Result<bool, ManageError> {
-        let Self { ledger, pinning, .. } = self.clone();
+        let Self { ledger, pinning, found_pins, .. } = self.clone();
         let record = move |tier: Tier, root: &TierPath| {
             let _turn = pinning[tier as usize].lock();
             let pin = ledger.lock().pins.get(&digest).cloned();
-            pin.map_or_else(|| pins::remove(root, digest), |model| pins::write(root, &model).map(|()| false))
+            if let Some(model) = pin {
+                return pins::write(root, &model).map(|()| false);
+            }
+            let was_there = pins::remove(root, digest)?;
+            if tier != Tier::Disk && found_pins.contains(&digest) {
+                pins::note_unpin(root, digest)?;
+            }
+            Ok(was_there)
         };
         let in_memory = Tier::MEMORY.map(|tier| {
             let root = self.ledger.lock().tiers.root(tier).cloned();

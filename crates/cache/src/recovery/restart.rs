@@ -89,6 +89,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<()> {
     {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
+    found.pins.retain(|&digest, _| !finish_unpin(&ledger.tiers, digest));
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
     ledger.take_up(found.replicas, found.removals, pins);
@@ -224,16 +225,8 @@ impl Found {
             let name = name.as_deref().or(replica.map(|replica| &*replica.name)).unwrap_or(NO_NAME);
             let model = ModelRef { name: name.to_owned(), digest };
             for tier in Tier::ALL.into_iter().filter(|tier| !has_it.contains(tier)) {
-                let Some((root, pin)) = tiers.root(tier).map(|root| (root.clone(), model.clone())) else {
-                    continue;
-                };
-                let write = move || pins::write(&root, &pin);
-                let mut helper = DiskThread::with_timeout(SYNC_TIMEOUT).thread;
-                let written = match tier {
-                    Tier::Disk => tiers.watchdog.attempt(&mut helper, write).unwrap_or_else(|_| Err(hangs())),
-                    Tier::Accel | Tier::Ram => write(),
-                };
-                if let Err(error) = written {
+                let pin = model.clone();
+                if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::write(root, &pin)) {
                     tracing::warn!(model = %model.short(), %tier, %error, "cannot keep a pin in this tier");
                 }
             }
@@ -241,6 +234,37 @@ impl Found {
         };
         self.pins.iter().map(spread).collect()
     }
+}
+
+/// Removes the pins that an `unpin` did not reach, unless any may be later than it. Returns whether it is unpinned.
+fn finish_unpin(tiers: &Tiers, digest: Digest) -> bool {
+    let unpins = Tier::MEMORY.into_iter().filter_map(|tier| pins::unpinned_at(tiers.root(tier)?, digest));
+    let Some(unpinned) = unpins.max() else { return false };
+    let look = |tier| in_root(tiers, tier, move |root| pins::was_pinned_since(root, digest, unpinned));
+    if Tier::ALL.into_iter().filter_map(look).any(|is_later| is_later.unwrap_or(true)) {
+        return false;
+    }
+    for tier in Tier::ALL {
+        if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::remove(root, digest)) {
+            tracing::warn!(version = digest.short(), %tier, %error, "cannot remove a pin that was undone");
+        }
+    }
+    true
+}
+
+/// `None` if the tier is off.
+fn in_root<T: Send + 'static>(
+    tiers: &Tiers,
+    tier: Tier,
+    call: impl FnOnce(&TierPath) -> io::Result<T> + Send + 'static,
+) -> Option<io::Result<T>> {
+    let (root, mut helper) = (tiers.root(tier)?.clone(), DiskThread::with_timeout(SYNC_TIMEOUT).thread);
+    Some(match tier {
+        Tier::Disk => {
+            tiers.watchdog.attempt(&mut helper, move || call(&root)).unwrap_or_else(|_| Err(hangs()))
+        }
+        Tier::Accel | Tier::Ram => call(&root),
+    })
 }
 
 /// The names in its root, and its replicas' folders in order of age.

@@ -37,17 +37,50 @@ async fn what_is_left_of_a_spread_version_gives_way_to_loads_that_fit_only_witho
     }
 }
 
-#[tokio::test]
-async fn a_version_that_was_unpinned_while_a_tier_was_off_stays_so() {
-    let (mut node, model) = (Node::new([0, ONE, 2 * ONE]), Model::new("a"));
+const ALL_ON: [u64; 3] = [ONE, ONE, 2 * ONE];
+
+/// Its next agent has every tier on again.
+async fn unpin_with_a_tier_off(off: Tier) -> (Node, Model) {
+    let (mut node, model) = (Node::new(ALL_ON), Model::new("a"));
     let cache = node.open();
     model.load(&cache).await;
     cache.manage().pin(model.digest()).unwrap();
     settle(&cache);
     drop(cache);
-    node.caps[Tier::Disk as usize] = 0;
+    node.caps[off as usize] = 0;
     node.open().manage().unpin(model.digest()).unwrap();
-    node.caps[Tier::Disk as usize] = 2 * ONE;
-    let is_pinned = model.status(&node.open()).unwrap().pinned;
+    node.caps = ALL_ON;
+    (node, model)
+}
+
+fn is_pinned(node: &Node, model: &Model) -> bool {
+    model.status(&node.open()).unwrap().pinned
+}
+
+#[tokio::test]
+async fn a_version_that_was_unpinned_while_a_tier_was_off_stays_so() {
+    for off in Tier::ALL {
+        let (node, model) = unpin_with_a_tier_off(off).await;
+        assert!(!is_pinned(&node, &model), "with {off} off");
+        assert!(!model.status(&node.reboot(node.open())).unwrap().pinned, "with {off} off, and a reboot");
+    }
+}
+
+#[tokio::test]
+async fn an_unpin_does_not_undo_a_pin_that_was_made_while_its_own_tier_was_off() {
+    let (mut node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+    node.caps = [0, 0, 2 * ONE];
+    node.open().manage().pin(model.digest()).unwrap();
+    node.caps = ALL_ON;
+    assert!(is_pinned(&node, &model));
+}
+
+#[tokio::test]
+async fn an_unpin_with_the_disk_off_outlasts_a_reboot() {
+    let (mut node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+    node.caps[Tier::Disk as usize] = 0;
+    node.reboot(node.open());
+    node.caps = ALL_ON;
+    let is_pinned = is_pinned(&node, &model);
     chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));
 }

@@ -217,7 +217,12 @@ impl Node {
         settle(cache);
         cache.manage().list().into_iter().for_each(evict);
         wait_until(|| cache.manage().usage().iter().all(|usage| usage.used_bytes == 0));
-        assert_eq!(Tier::ALL.iter().flat_map(|&tier| fs::read_dir(self.root(tier))).flatten().count(), 0);
+        for tier in Tier::ALL {
+            for left in fs::read_dir(self.root(tier)).into_iter().flatten().map(Result::unwrap) {
+                let is_unpin = tier != Tier::Disk && left.file_name().to_string_lossy().starts_with("unpin.");
+                assert!(is_unpin && left.metadata().unwrap().len() == 0, "{left:?} is left");
+            }
+        }
     }
 }
 

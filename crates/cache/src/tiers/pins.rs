@@ -1,9 +1,12 @@
 //! A pin is an empty file `pin.DIGEST.NAME` in the root of every tier, apart from any copy. It takes no room, and cannot
 //! be half written. A version is pinned if any tier says so. Everything here blocks, on a disk for ever.
+//!
+//! An `unpin` leaves an empty file `unpin.DIGEST` in memory, which overrules the older pins of tiers that it did not reach.
 
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
+    time::SystemTime,
 };
 
 use chainload_model::{Digest, ModelRef};
@@ -26,7 +29,8 @@ pub(crate) fn parse(name: &str) -> Option<ModelRef> {
 
 pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
     root.renew_root()?;
-    open_for_writing(&path(root, model))?.sync_all()?;
+    _ = fs::remove_file(unpin_path(root, model.digest));
+    touch(&path(root, model))?;
     let folders = folders_of(root, model.digest).unwrap_or_default();
     // One with no record is being removed, or will inherit the pin. A failure costs this build nothing.
     for folder in folders.iter().filter(|folder| stat(&folder.join(RECORD)).is_ok()) {
@@ -60,6 +64,28 @@ pub(crate) fn remove(root: &TierPath, digest: Digest) -> io::Result<bool> {
     root.sync_root().map(|()| was_there)
 }
 
+/// For a memory tier, once its pin has been removed.
+pub(crate) fn note_unpin(root: &TierPath, digest: Digest) -> io::Result<()> {
+    touch(&unpin_path(root, digest))
+}
+
+pub(crate) fn unpinned_at(root: &TierPath, digest: Digest) -> Option<SystemTime> {
+    fs::symlink_metadata(unpin_path(root, digest)).ok()?.modified().ok()
+}
+
+/// By any build.
+pub(crate) fn was_pinned_since(root: &TierPath, digest: Digest, since: SystemTime) -> io::Result<bool> {
+    let old = folders_of(root, digest)?.into_iter().map(|folder| folder.join(OLD_PIN));
+    for pin in pins_of(root, digest)?.into_iter().map(|name| root.join(name)).chain(old) {
+        match fs::symlink_metadata(&pin) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Ok(found) if found.modified()? <= since => {}
+            found => return found.map(|_| true),
+        }
+    }
+    Ok(false)
+}
+
 /// Returns whether it was there. If not, whoever removed it may not have synced, so this does all the same.
 pub(crate) fn remove_for_good(folder: &TierPath, name: &str) -> io::Result<bool> {
     let unless_gone = |result: io::Result<()>| match result {
@@ -82,4 +108,13 @@ fn folders_of(root: &TierPath, digest: Digest) -> io::Result<Vec<TierPath>> {
 
 fn path(root: &TierPath, model: &ModelRef) -> TierPath {
     root.join(format!("{PREFIX}{}.{}", model.digest, model.name.replace('/', "+")))
+}
+
+fn unpin_path(root: &TierPath, digest: Digest) -> TierPath {
+    root.join(format!("unpin.{digest}"))
+}
+
+fn touch(path: &TierPath) -> io::Result<()> {
+    let file = open_for_writing(path)?;
+    file.set_modified(SystemTime::now()).and_then(|()| file.sync_all())
 }
