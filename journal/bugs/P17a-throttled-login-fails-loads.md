@@ -12,3 +12,5 @@ load. A hub's or a registry's 400 or 451, on the other hand, was still tried aga
 `test_hub.py::test_a_file_that_the_hub_will_never_give_fails_the_load`, which fail without the fix. The errors are imitated.
 
 **Cost.** A passing trouble that is reported as some other 4xx still fails a load that no other node can help.
+
+**Review.** A source's answer was judged without its body, so the same troubles failed loads there: [P17b](P17b-passing-trouble-behind-a-source.md).

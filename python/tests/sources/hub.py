@@ -20,7 +20,7 @@ class Hub:
         self.tokens = {"hf_member": True, "hf_stranger": False}
         self.large_files, self.signature = {}, "first"
         self.limited_until, self.ignores_revisions = 0, False
-        self.withheld = None
+        self.withheld, self.troubles = None, []
         self.site, self.cdn = Server(self.answer), Server(self.deliver)
 
     def push(self, repo, files, branch="main"):
@@ -82,6 +82,8 @@ class Hub:
         name, _, signature = exchange.path[1:].partition("?signature=")
         if signature != self.signature or "Authorization" in exchange.headers:
             return 403, {}, b""
+        if self.troubles:
+            return 400, {}, f"<Error><Code>{self.troubles.pop()}</Code></Error>".encode()
         return (self.withheld, {}, b"") if self.withheld else ranged(exchange, self.large_files[name])
 
 

@@ -183,6 +183,14 @@ def test_a_file_that_the_hub_will_never_give_fails_the_load(hub, cluster):
         chainload.open(ref, socket=cluster.add_agent().socket, timeout=30)
 
 
+def test_a_passing_trouble_of_the_bucket_behind_the_hub_fails_no_load(hub, cluster):
+    hub.push("org/llama", checkpoint())
+    ref = cluster.index("hf://org/llama")
+    hub.troubles = ["RequestTimeout", "KMS.ThrottlingException"] * 4
+    load(cluster.add_agent(), ref)
+    assert not hub.troubles
+
+
 def test_bytes_that_the_hub_does_not_vouch_for_are_not_published(hub, cluster):
     files = checkpoint()
     hub.push("org/llama", files)

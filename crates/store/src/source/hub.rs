@@ -142,7 +142,7 @@ impl Revision {
             code if code == Some("RepoNotFound") || is_unauthorized => {
                 absent(format!("hf://{repo} does not exist, or it is private and {access}"))
             }
-            _ => web::unless_refused(what, answer),
+            _ => web::unless_refused(what, answer).await,
         }
     }
 

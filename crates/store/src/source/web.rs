@@ -206,14 +206,18 @@ pub fn parse<T: DeserializeOwned>(what: impl Display, bytes: &[u8]) -> Result<T,
 }
 
 /// For the answers that mean the same from any server.
-pub fn unless_refused(what: impl Display, answer: Response) -> Result<Response, StoreError> {
+pub async fn unless_refused(what: impl Display, answer: Response) -> Result<Response, StoreError> {
     let (path, cause) = (what.to_string(), format!("{} answered {}", host(answer.url()), answer.status()));
     match answer.status().as_u16() {
         200..=399 => Ok(answer),
         401 | 403 => Err(StoreError::Denied { path, cause }),
         404 | 410 => Err(StoreError::NotAtSource(format!("{path} is not there: {cause}"))),
         416 => Err(StoreError::Shrunk(path)),
-        status if is_final(status, "") => Err(StoreError::Invalid(format!("{path} is refused: {cause}"))),
+        // A bucket behind the source names its trouble only in the body.
+        status if is_final(status, "") => match document(&path, answer).await {
+            Ok(body) if !is_final(status, &String::from_utf8_lossy(&body)) => Err(unavailable(path, cause)),
+            _ => Err(StoreError::Invalid(format!("{path} is refused: {cause}"))),
+        },
         _ => Err(unavailable(path, cause)),
     }
 }

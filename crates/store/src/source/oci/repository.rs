@@ -64,7 +64,7 @@ impl Repository {
                 "{} does not have {what}: the name is wrong, or it has been deleted or replaced",
                 self.registry
             ))),
-            _ => web::unless_refused(what, answer),
+            _ => web::unless_refused(what, answer).await,
         }
     }
 
@@ -131,7 +131,7 @@ impl Repository {
         }
         let what = format!("the token for {}", self.shown);
         let granted: Granted =
-            web::parse(&what, &web::document(&what, web::unless_refused(&what, answer)?).await?)?;
+            web::parse(&what, &web::document(&what, web::unless_refused(&what, answer).await?).await?)?;
         let token =
             granted.token.or(granted.access_token).ok_or_else(|| self.refusal(credential.is_some()))?;
         Ok(format!("Bearer {token}"))
