@@ -8,8 +8,9 @@ and the next read sometimes took them first.
 
 **Fix.** A read of storage waits up to 2 s for a chunk that the node's disk holds, unless that disk hangs.
 
-**Test.** The same one. The race is too narrow for it to fail reliably without the fix. With it, 40 runs of 40 took 17 s or less.
+**Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::reads_of_storage_that_keep_failing_do_not_keep_a_chunk_from_a_disk_that_has_come_back`, whose disk
+always answers just after a read of storage has begun. Without the head start it failed 3 runs of 3. With it, the first test took 17 s or less in 40 runs of 40.
 
 **Cost.** After a slow disk has hung and come back, each read of storage for a chunk that it holds may begin 2 s later.
 
-**Review.** Only read, and its test passes on two busy cores. No test that fails reliably without the fix was found.
+**Review.** The race is too narrow for the first test to fail reliably, so the second was written. Both pass on two busy cores.

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -12,12 +13,17 @@
 
 static int has(const char *fault) { return !strcmp(getenv("FAULT"), fault); }
 
-static int is_file(int fd, const char *name) {
+static int is_named(const char *path, const char *name) {
+    return strrchr(path, '/') && !strcmp(strrchr(path, '/') + 1, name);
+}
+
+static int is_in(int fd, const char *folder, const char *name) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/chainload-disk/") &&
-           !strcmp(strrchr(path, '/') + 1, name);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, folder) && is_named(path, name);
 }
+
+static int is_file(int fd, const char *name) { return is_in(fd, "/chainload-disk/", name); }
 
 static void hang(void) {
     dprintf(2, "a call is stuck\n");
@@ -29,11 +35,33 @@ static int is_bad(int fd, off_t offset) {
     return has("sector") && offset < 4096 && (is_file(fd, "record") || is_file(fd, "marks")) && (errno = EIO);
 }
 
+// outrun: each read of storage takes a while, and fails. The disk hangs until the first begins. From then on its data
+// opens in 1.5 s, or just as the next begins, which is too late.
+static _Atomic int reads_begun;
+
+static int is_storage_failing(int fd) {
+    if (!has("outrun") || !is_in(fd, "/store/", "0")) return 0;
+    reads_begun++;
+    usleep(500000);
+    return errno = EIO;
+}
+
+int open64(const char *path, int flags, ...) {
+    if (has("outrun") && is_named(path, "data"))
+        for (int before = reads_begun, steps = 0; reads_begun == before && (!before || steps < 30); steps++)
+            usleep(50000);
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = flags & O_CREAT ? va_arg(rest, mode_t) : 0;
+    va_end(rest);
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
 ssize_t read(int fd, void *buffer, size_t count) {
     int before = errno;
     off_t offset = lseek(fd, 0, SEEK_CUR);
     errno = before;
-    return is_bad(fd, offset) ? -1 : syscall(SYS_read, fd, buffer, count);
+    return is_bad(fd, offset) || is_storage_failing(fd) ? -1 : syscall(SYS_read, fd, buffer, count);
 }
 
 ssize_t pread64(int fd, void *buffer, size_t count, off_t offset) {

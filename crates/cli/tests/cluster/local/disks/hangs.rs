@@ -127,3 +127,15 @@ fn a_file_system_that_syncs_only_whole_files_is_not_taken_to_hang() -> Result<()
     let (model, _agent) = (host.publish("m", &[10 * CHUNK])?, host.boot_with_fault("btrfs")?);
     host.stage(&model)
 }
+
+#[test]
+fn reads_of_storage_that_keep_failing_do_not_keep_a_chunk_from_a_disk_that_has_come_back() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let _agent = host.boot_with_fault("outrun")?;
+    host.must(&["run", &model, "--timeout", "90s", "--", "true"])?;
+    assert!(host.log().contains("the disk tier hangs"), "{}", host.log());
+    Ok(())
+}
