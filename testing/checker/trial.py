@@ -4,6 +4,7 @@ import os
 import pathlib
 import random
 import shutil
+import subprocess
 import sys
 import time
 
@@ -52,6 +53,10 @@ STRETCHES = ["storms", *DIRECTED, "combinations"]
 def main(binary, next_binary, out, seed, seconds, stretches):
     shell("mount -t tmpfs -o mode=755 checker /run")
     os.umask(0o022)
+    # An agent with no disk tier remembers its peers in one of these, and must not find another trial's.
+    (out / "state").mkdir()
+    subprocess.run(["mount", "--bind", out / "state", "/var/lib"], check=True)
+    os.environ["XDG_STATE_HOME"] = str(out / "state")
     work = pathlib.Path("/run/checker")
     work.mkdir()
     # Copies that an unprivileged reader can reach.

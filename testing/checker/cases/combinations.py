@@ -15,7 +15,7 @@ import time
 from cases.contracts import expect, restart
 from rig import tampering
 from rig.load import NOBODY, Load, finish
-from rig.models import KIB, MIB
+from rig.models import KIB, MIB, is_filling
 from rig.record import wait_until
 
 EPISODE_SECONDS = 20
@@ -135,7 +135,8 @@ class Episode:
     def tamper(self, node, version, rng):
         """Never under a reader, who would be beyond help."""
         wanted = [version for load in self.running(node) for version in self.wants[load]]
-        if paths := [path for it in self.versions if it not in wanted for path in files_in_memory(node, it)]:
+        idle = [it for it in self.versions if it not in wanted]
+        if paths := [path for it in idle for path in files_in_memory(node, it) + files_filling(node, it)]:
             path, how = rng.choice(paths), rng.choice(tampering.WAYS)
             self.cluster.record.add("tampered", node=node.name, path=path, how=how.__name__)
             with contextlib.suppress(FileNotFoundError):
@@ -164,3 +165,8 @@ class Episode:
 
 def files_in_memory(node, version):
     return [path for path in node.files("accel") + node.files("ram") if os.path.basename(path) in version.files]
+
+
+def files_filling(node, version):
+    digest = version.ref.split("@")[1]
+    return [path for path in node.files("accel") + node.files("ram") if is_filling(path) and digest in path]

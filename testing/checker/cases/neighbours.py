@@ -13,7 +13,7 @@ from cases.contracts import expect, is_served, restart
 from rig.cluster import TIERS
 from rig.faults import wrong_view
 from rig.load import NOBODY, PYTHON, Load, await_answers, finish
-from rig.models import NAMES
+from rig.models import NAMES, holds_weights
 from rig.record import wait_until
 
 INTRUDER = 60001
@@ -58,7 +58,7 @@ def judge(node, who, deeds, versions):
         expect(node, f"{who} can read nothing", [], sorted({deed["path"] for deed in reads})[:5])
     else:
         right = {hashlib.sha256(version.files[name]).hexdigest() for version in versions for name in NAMES}
-        weights = [deed for deed in reads if deed["path"].endswith(tuple(NAMES))]
+        weights = [deed for deed in reads if holds_weights(deed["path"])]
         wrong = sorted({deed["path"] for deed in weights if deed["hash"] not in right})
         expect(node, f"{who} reads weights, and only verified ones", [True, []], [bool(weights), wrong[:5]])
 

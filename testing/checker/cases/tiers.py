@@ -9,7 +9,7 @@ from cases.calm import wait_until_on_disk
 from cases.contracts import expect, expect_at_most, is_served
 from rig.faults import filled_pages
 from rig.load import Load, await_answers, finish
-from rig.models import KIB, NAMES
+from rig.models import KIB, holds_weights, is_filling
 from rig.record import wait_until
 
 SLOW_MBIT = 12
@@ -80,7 +80,9 @@ def noise_in_holes(cluster, rng):
     with cluster.guest((0, 32, 32)) as node:
         load = half_load(node, version)
         node.stop()
-        for path in [path for path in node.files("ram") if path.endswith(tuple(NAMES))] + node.files("disk"):
+        in_memory = [path for path in node.files("ram") if holds_weights(path)]
+        expect(node, "a half-filled file is found", True, any(map(is_filling, in_memory)))
+        for path in in_memory + node.files("disk"):
             with open(path, "r+b", buffering=0) as file:
                 size = file.seek(0, os.SEEK_END)
                 for page in sorted({*range(size // PAGESIZE)} - {*filled_pages(file, size)}):

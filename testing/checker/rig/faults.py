@@ -11,7 +11,7 @@ import subprocess
 from contextlib import contextmanager, suppress
 from mmap import PAGESIZE
 
-from rig.models import NAMES
+from rig.models import NAMES, holds_weights
 from rig.network import ETCD, STORE
 
 VIEWS = ["denied", "empty", "stale"]
@@ -61,7 +61,7 @@ def corrupt(cluster, node, rng, versions):
     node.takes_loads = False
     node.kill_readers()
     for path in node.files("accel") + node.files("ram"):
-        if path.endswith(tuple(NAMES)):
+        if holds_weights(path):
             try:
                 flip_bytes(path, rng)
             except FileNotFoundError:

@@ -12,6 +12,15 @@ NAMES = ["w-1.safetensors", "w-2.safetensors", "deep/er/w 3%41#é+.bin", "w-4.bi
 EXPONENTS = bytes(0x3D - (9 - (byte >> 1).bit_length()) // 2 | byte << 7 & 0x80 for byte in range(256))
 
 
+def is_filling(path):
+    """In memory, a file has a number for a name until all of it is verified."""
+    return path.split("/")[-2] == "filling"
+
+
+def holds_weights(path):
+    return path.endswith(tuple(NAMES)) or is_filling(path)
+
+
 @dataclasses.dataclass
 class Version:
     ref: str
