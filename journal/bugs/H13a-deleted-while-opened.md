@@ -10,3 +10,6 @@ Status: fixed
 **Test.** `crates/cache/src/tests/tiers.rs::a_file_that_is_deleted_as_it_is_opened_fails_no_load`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read, and its tests were run. A second deletion, within the second opening, would still fail the load. The changed cluster test is stricter:
+it goes on only after a deletion that succeeded.

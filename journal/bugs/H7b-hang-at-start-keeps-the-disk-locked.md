@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/disk.rs::a_write_that_hangs_at_the_start_does_not_keep_the_next_agent_out`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read, and its test was run.

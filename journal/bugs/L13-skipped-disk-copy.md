@@ -12,4 +12,5 @@ those that are neither, so no two take turns. After an error it waits a minute. 
 
 **Cost.** A failing disk is written once a minute. Room still means room for the raw size, since a copy's coded size is not known beforehand.
 
-**Review.** The first reproduction passes. Staging beside a served version showed L13a.
+**Review.** The first reproduction passes. Staging beside a served version showed L13a. Its test, which now fills the disk with a load, asserts all
+that it did, and is nearer to how the bug showed. What it did before, displacing a staged copy, is what L13a forbids.

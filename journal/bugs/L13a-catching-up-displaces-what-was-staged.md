@@ -12,3 +12,6 @@ The served one then took the room back.
 The test of L13 now fills the disk with a load, where it used a prefetch.
 
 **Cost.** The served version stays off the disk, and is reported so. As before, its next load, or a restart of the agent, may displace the staged one unless that is pinned.
+
+**Review.** On a real agent the staged copy stayed beside a served version. One more reader of the served one displaced it, as the cost says, though that
+reader fetched nothing. A cancelled prefetch still keeps the served version off the disk, until its next load.

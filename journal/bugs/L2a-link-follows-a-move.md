@@ -11,3 +11,6 @@ Status: fixed
 which fails without the fix.
 
 **Cost.** It counts as one of the version's 32 places.
+
+**Review.** A link to the folder (bare, by `./` and in full), one above it and a file behind one were all followed to a new volume. `publish .` from inside
+a link is not, since the process is then in the link's target.

@@ -11,3 +11,5 @@ Status: fixed
 By hand, the earlier binary kept the pins through a restart and a reboot.
 
 **Cost.** One more sync for each copy at `pin`. The earlier build cannot see a pin that has no copy, and its `unpin` is [L5b](L5b-unpinned-version-is-pinned-again.md).
+
+**Review.** Through two rollbacks and upgrades, with memory emptied and filled again, each build saw the other's pins. Nothing was found.

@@ -10,3 +10,6 @@ Status: fixed
 **Test.** `crates/cache/src/tests/flags.rs::a_spread_version_outlasts_a_spell_with_either_of_its_tiers_off`, which fails without the fix.
 
 **Cost.** The part counts as used, though `ls` does not list it. When its room is needed it goes even if the version is pinned. The pin stays.
+
+**Review.** A spread version that was leased and pinned kept both parts through a start with each tier off, and came back leased. Loading it whole into one
+tier meanwhile gave the right bytes, and `evict` then left no file.

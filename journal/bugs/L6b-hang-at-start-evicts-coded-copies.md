@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/coded.rs::a_coded_copy_is_known_by_what_it_takes_even_while_the_disk_hangs`, which fails without the fix. It checks the size, and does not stage the whole start.
 
 **Cost.** None.
+
+**Review.** Only read, and its test was run.

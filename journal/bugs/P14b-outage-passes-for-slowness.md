@@ -12,3 +12,5 @@ The next load then kept a dead connection for minutes, where 12 s is the rule, w
 without the fix.
 
 **Cost.** One very slow file in a quick store is learnt only while nothing else is being read.
+
+**Review.** Only read, and its tests were run.

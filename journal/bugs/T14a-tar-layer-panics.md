@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_oci.py::test_files_inside_uncompressed_archives_are_read_in_place`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Every other piece of work for the store's threads was read, and none asks for a runtime. The tests of OCI layers were run.
