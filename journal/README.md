@@ -48,6 +48,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [run-and-the-agent](run-and-the-agent.md): `run` becomes its command, and passes it the lease.
 - [noticing-writes](noticing-writes.md): A file is trusted only while it has been watched without a break.
 - [local-users](local-users.md): Other users, and memory that changes, are kept from readers.
+- [security-review](security-review.md): Each row of the security table about the network, etcd and peers, attacked afresh.
 - [greedy-peers](greedy-peers.md): Each address has an allowance of what it may hold of an agent.
 
 ## Storage and installing

@@ -5,7 +5,7 @@ Status: fixed
 of 8 MB never began.
 **Cause.** Each message walks all the held chunks, nothing counted that work, and a session handled 256 without yielding.
 **Fix.** A session times the work that each message sets off, by its thread's CPU clock, and charges it to the sender's address.
-Ticks of over 5 ms are charged to all who are on the line. An address that has had half of the thread waits, in order, while
+Ticks are [paid for apart](S7a-ticks-starve-messages.md). An address that has had half of the thread waits, in order, while
 others go ahead. A session yields every 5 ms. See `relay/src/session/hearing.rs`.
 **Test.** `crates/cli/tests/cluster/greedy_peer/costly.rs::a_flood_of_subscriptions_leaves_time_for_other_loads`, which fails
 without the fix: the flood takes 0.98 of the thread, against 0.55. `/healthz` now takes 18 ms. The first reproduction speaks

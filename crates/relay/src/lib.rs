@@ -46,7 +46,12 @@ use crate::{
         precheck::{self, Precheck},
     },
     peers::{allowance::Allowances, server},
-    session::{Handle, departure::Departure, hearing::Debts, input::Input},
+    session::{
+        Handle,
+        departure::Departure,
+        hearing::{Debts, Upkeep},
+        input::Input,
+    },
     stats::{counters::Counters, traffic::Link, trouble::Troubles},
 };
 
@@ -111,6 +116,7 @@ struct Shared {
     background: Arc<Background>,
     allowances: Allowances,
     debts: Debts,
+    upkeep: Upkeep,
     lending_bytes: Semaphore,
     precheck: Precheck,
     counters: Arc<Counters>,
@@ -148,6 +154,7 @@ impl Relay {
             in_order: Mutex::default(),
             allowances: Allowances::default(),
             debts: Debts::default(),
+            upkeep: Upkeep::default(),
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
             precheck: Precheck::new(),
             counters,

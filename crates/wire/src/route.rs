@@ -55,9 +55,11 @@ impl Route {
             advertised.unwrap_or(Advertised { addr: local, trusts_proxy: false });
         match (self.to == encode(addr), self.to == encode(local)) {
             (false, false) => Path::Misdirected,
-            _ if trusts_proxy => Path::Direct,
+            (true, _) if trusts_proxy => Path::Direct,
             // Only the advertised address is ours alone: every machine has a 127.0.0.1.
-            (true, true) if self.from == encode(peer) => Path::Direct,
+            (is_advertised, true) if (is_advertised || trusts_proxy) && self.from == encode(peer) => {
+                Path::Direct
+            }
             _ => Path::Indirect,
         }
     }
@@ -96,5 +98,18 @@ mod tests {
         assert_eq!(judge(["10.0.0.1:5", "10.0.0.3:7"], call, me), Path::Misdirected);
         let on_any_machine = ["127.0.0.1:5", "127.0.0.1:7"];
         assert_eq!(judge(on_any_machine, on_any_machine, me), Path::Indirect);
+    }
+
+    /// A user of both machines catches a call on one, and makes it again from the same port on the other.
+    #[test]
+    fn a_call_is_not_taken_for_its_twin_on_another_machine() {
+        let on_any_machine = ["127.0.0.1:5", "127.0.0.1:7"];
+        chainload_abilities::known_bug("S1b", "taken for direct", || {
+            assert_ne!(
+                judge(on_any_machine, on_any_machine, "127.0.0.1:7"),
+                Path::Direct,
+                "taken for direct"
+            );
+        });
     }
 }

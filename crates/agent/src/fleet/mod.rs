@@ -16,16 +16,16 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     relay.answer_with(move |question| {
         let (surveyor, commander) = (surveyor.clone(), commander.clone());
         async move {
-            match postcard::from_bytes(&question) {
-                Ok(Question::Status { others, with_versions }) => {
+            match Question::decode(&question) {
+                Some(Question::Status { others, with_versions }) => {
                     surveyor.answer_peer(others, with_versions).await
                 }
-                Ok(Question::Command { action, model, node, domain }) => {
+                Some(Question::Command { action, model, node, domain }) => {
                     let outcome = commander.obey_peer(action, &model, &node, &domain).await;
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
-                Ok(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),
-                Err(_) => Vec::new(),
+                Some(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),
+                None => Vec::new(),
             }
         }
         .boxed()

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// Each is a descriptor. A second round would queue behind the answers to the first.
 pub const MAX_QUESTIONS_AT_ONCE: usize = 1024;
+/// An honest one has about a kilobyte. Its list takes five times the room once it is decoded.
+const MAX_BYTES: usize = 64 << 10;
 
 /// What one agent may ask of another.
 #[derive(Serialize, Deserialize)]
@@ -18,6 +20,10 @@ pub enum Question {
 }
 
 impl Question {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a Vec takes any length")
     }

@@ -35,6 +35,8 @@ pub const MAX_DISK_BYTES: u32 = Manifest::MAX_CHUNK_BYTES;
 pub enum Use {
     /// Those that it has opened, and those that we have for versions that it has brought up. One more is closed.
     Connections,
+    /// Ours, for all the versions that are loading here, since their planners say whom to call. One more fails.
+    OwnCalls,
     /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
     UnsentBytes,
     /// Those that it has started, for versions that we do not have. A call that would start one more is closed.
@@ -83,6 +85,7 @@ impl Use {
         };
         match self {
             Self::Connections => one_in(2, 8192),
+            Self::OwnCalls => one_in(8, 8192) * 3,
             // Twice what a user of that peer may start at once.
             Self::Sessions => 256,
             Self::Threads => one_in(32, 256),
@@ -122,11 +125,6 @@ impl Allowances {
 }
 
 impl Allowance {
-    /// One that no peer shares.
-    pub fn private(what: Use) -> Self {
-        Self(Semaphore::new(what.limit()).into())
-    }
-
     /// As much of what `amount` returns as is left. It is not called if nothing is.
     pub fn try_take_up_to(&self, amount: impl FnOnce() -> usize) -> io::Result<Share> {
         let mut share = self.try_one()?;

@@ -38,7 +38,6 @@ type Unsent = (Vec<u8>, Backlog, Share);
 /// Dropping it closes the connection. A peer that does not read is not heard either, so it earns no more
 /// answers, and the node hangs up on it as on any that is silent. That bounds the queue.
 pub struct Control {
-    pub peer: IpAddr,
     outbox: mpsc::UnboundedSender<Unsent>,
     room: Allowance,
     backlog: Backlog,
@@ -58,7 +57,6 @@ impl Control {
         let (_open, closed) = oneshot::channel();
         let backlog = Backlog::default();
         let control = Self {
-            peer,
             outbox,
             room: shared.allowances.at(peer, Use::UnsentBytes),
             backlog: backlog.clone(),

@@ -2,6 +2,9 @@
 //!
 //! A short message can cost much work, and no rule can tell which beforehand. So the work is timed, and each address
 //! may have half of the agent's thread. Beyond that its messages wait here, in order, while others go ahead.
+//!
+//! Ticks are paid for apart, and by coming less often. If they held messages back, the node would take for silent
+//! the very peers that it has no time to hear.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -19,6 +22,8 @@ use crate::{peers::allowance::Share, session::input::Backlog};
 pub const SLICE: Duration = Duration::from_millis(5);
 /// How far an address may run ahead of its half. A mass start comes in bursts.
 const CREDIT: Duration = Duration::from_millis(400);
+/// However much they cost.
+const LONGEST_TICK: Duration = Duration::from_millis(500);
 
 pub struct Heard {
     pub conn: ConnId,
@@ -47,6 +52,21 @@ impl Debts {
 
     fn must_wait(&self, from: IpAddr, now: Instant) -> bool {
         self.0.lock().get(&from).is_some_and(|&paid_at| paid_at > now + CREDIT)
+    }
+}
+
+/// The ticks of all the sessions that one address called first may have a quarter of the thread.
+#[derive(Default)]
+pub struct Upkeep(Debts);
+
+impl Upkeep {
+    pub fn charge(&self, caller: IpAddr, work: Duration) {
+        self.0.charge([caller].into_iter(), work * 2);
+    }
+
+    pub fn allows_tick(&self, caller: IpAddr, last: Instant) -> bool {
+        let now = Instant::now();
+        now - last >= LONGEST_TICK || !self.0.must_wait(caller, now)
     }
 }
 
@@ -116,6 +136,17 @@ impl Hearing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ticks_that_add_up_come_less_often_but_still_come() {
+        let (upkeep, [greedy, other]) =
+            (Upkeep::default(), [66, 67].map(|host| IpAddr::from([127, 0, 0, host])));
+        (0..100_000).for_each(|_| upkeep.charge(greedy, SLICE / 2));
+        // It has not come yet, however long this test is held up.
+        let just_now = Instant::now() + Duration::from_secs(3600);
+        assert!(!upkeep.allows_tick(greedy, just_now) && upkeep.allows_tick(other, just_now));
+        assert!(upkeep.allows_tick(greedy, Instant::now() - LONGEST_TICK));
+    }
 
     #[test]
     fn an_address_that_has_had_its_time_waits_in_order_while_others_go_ahead() {

@@ -29,7 +29,7 @@ use crate::{
     Count, RelayError, Shared, Supplier, TransferStatus,
     origin::{restorer::Restorer, storage::Origin},
     peers::{
-        allowance::{Allowance, Share, Use},
+        allowance::{Share, Use},
         call::Sign,
         manifests::fetch_manifest,
         pipe::Pipe,
@@ -115,8 +115,8 @@ struct Session {
     manifest_fetches: [Option<AbortHandle>; 2],
     controls: HashMap<ConnId, Control>,
     hearing: Hearing,
-    /// For the connections that we open: this session's own, and that of the peer that first called.
-    calls: (Allowance, Option<Allowance>),
+    /// Who called first. It pays for the session while nobody here wants the version.
+    caller: Option<IpAddr>,
     pipes: HashMap<SocketAddr, Pipe>,
     /// Fetches in flight, as the meter was told of them: their lengths, and whether they cross the uplink.
     metered: HashMap<ChunkId, (u32, bool)>,
@@ -161,7 +161,7 @@ impl Session {
             manifest_fetches: Default::default(),
             controls: HashMap::new(),
             hearing: Hearing::default(),
-            calls: (Allowance::private(Use::Connections), None),
+            caller: None,
             pipes: HashMap::new(),
             metered: HashMap::new(),
             status,
@@ -176,7 +176,9 @@ impl Session {
         let (mut view, mut losses) = (self.shared.view.clone(), self.shared.cache.losses());
         let mut ticker = tokio::time::interval(Node::TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut batch, mut ticks) = (Vec::new(), 0u32);
+        let (mut batch, mut ticks, mut ticked) = (Vec::new(), 0u32, Instant::now());
+        // Who paid for the last tick.
+        let mut payer = None;
         self.handle_view(view.borrow_and_update().as_ref());
         self.restock();
         loop {
@@ -187,7 +189,7 @@ impl Session {
                 lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
                     self.restock();
                 },
-                _ = ticker.tick() => is_tick = true,
+                _ = ticker.tick() => is_tick = payer.is_none_or(|payer| self.shared.upkeep.allows_tick(payer, ticked)),
                 () = std::future::ready(()), if self.hearing.is_behind => {}
             }
             let (began, speakers) = (Instant::now(), self.hear());
@@ -207,18 +209,22 @@ impl Session {
             while let Some(action) = self.node.poll_action() {
                 self.carry_out(action);
             }
-            // A message is paid for by its sender, with all that it sets off. A costly tick is by all who are on the line.
-            match watch.lap() {
-                work if !is_tick => self.shared.debts.charge(speakers.into_iter(), work),
-                work if work > SLICE => {
-                    self.shared.debts.charge(self.controls.values().map(|it| it.peer), work)
-                }
-                _ => {}
+            let work = watch.lap();
+            if is_tick {
+                (ticked, payer) = (began, if work > SLICE { self.caller } else { self.sponsor() });
+                payer.inspect(|&payer| self.shared.upkeep.charge(payer, work));
+            } else {
+                // A message is paid for by its sender, with all that it sets off.
+                self.shared.debts.charge(speakers.into_iter(), work);
             }
             if began.elapsed() >= SLICE {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn sponsor(&self) -> Option<IpAddr> {
+        self.caller.filter(|_| !self.status.loading)
     }
 
     fn hear(&mut self) -> Vec<IpAddr> {
@@ -258,7 +264,7 @@ impl Session {
             Input::Heard(heard) => return self.hearing.push(heard),
             Input::Accepted(connection, share) => {
                 let Ok(peer) = connection.tcp().peer_addr().map(|addr| addr.ip()) else { return };
-                self.calls.1.get_or_insert_with(|| self.shared.allowances.at(peer, Use::Connections));
+                self.caller.get_or_insert(peer);
                 let conn = self.node.accept(self.began.elapsed());
                 let control = Control::start(
                     (self.status.version, conn),
@@ -355,8 +361,10 @@ impl Session {
         match action {
             Action::Open(conn, peer) => {
                 // Where nobody here wants the version, we call only because a peer has told us to.
-                let allowance =
-                    self.calls.1.as_ref().filter(|_| !self.status.loading).unwrap_or(&self.calls.0);
+                let allowance = match self.sponsor() {
+                    Some(caller) => shared.allowances.at(caller, Use::Connections),
+                    None => shared.allowances.at(shared.me.ip(), Use::OwnCalls),
+                };
                 let Ok(share) = allowance.try_one() else {
                     return self.hearing.push(Heard { conn, from: peer.ip(), message: None });
                 };

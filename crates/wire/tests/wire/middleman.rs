@@ -59,6 +59,19 @@ async fn a_call_to_another_address_admits_nobody() {
     }
 }
 
+/// A container's own address is also that of a container on every other machine, so only the advertised one is vouched for.
+#[tokio::test]
+async fn a_trusted_proxy_does_not_vouch_for_the_address_behind_it() {
+    let namesake = TcpListener::bind("127.0.0.78:0").await.unwrap();
+    let addr = namesake.local_addr().unwrap();
+    tokio::spawn(dial(addr));
+    let caught = namesake.accept().await.unwrap().0;
+    drop(namesake);
+    let mut listener = Listener::bind(addr, secret("s")).unwrap();
+    listener.advertise(Advertised { addr: door().await.1, trusts_proxy: true });
+    assert!(!take_over(caught, &mut Server::serve(listener)).await);
+}
+
 #[tokio::test]
 async fn whoever_holds_the_advertised_address_cannot_take_a_call_over() {
     let (squatter, addr) = door().await;

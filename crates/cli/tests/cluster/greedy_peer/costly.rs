@@ -82,11 +82,45 @@ fn a_ragged_census_of_many_followers_takes_little_memory() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn what_many_connections_say_of_a_real_version_counts_against_their_address() -> Result<()> {
+    const CHUNKS: u32 = 40_000;
+    let cluster = pair()?;
+    let shape = Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * u64::from(CHUNKS)) };
+    let model = cluster.publish("many", shape)?;
+    cluster.load(0, &model)?.served()?;
+    let (version, peer) = (model.reference.parse::<ModelRef>()?.digest, Peer::at(66, &cluster)?);
+    let ragged = ChunkSet::from_iter((0..CHUNKS).step_by(97).chain([CHUNKS - 1]));
+    // For a made-up version, this would be more than an address may claim.
+    let count = (4 * MAX_CHUNKS / CHUNKS + 1) as usize;
+    let claim = async || {
+        let mut line = peer.call(Some(Hello::Control(version))).await?;
+        let (follower, have) = (line.tcp().local_addr()?, ragged.clone());
+        let (level, (state, permit, spent)) = (Level::Domain, Default::default());
+        frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await?;
+        frame::write(&mut line, &Message::Join { level, follower, state, have, permit, spent }).await?;
+        frame::write(&mut line, &Message::Ping).await?;
+        while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Pong) {}
+        io::Result::Ok(line)
+    };
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    // On a busy machine a few may fail for other reasons.
+    let lines = Vec::from_iter((0..2 * count).filter_map(|_| runtime.block_on(claim()).ok()).take(count));
+    let is_refused = lines.len() < count;
+    chainload_abilities::known_bug("S8a", "all were kept", || assert!(is_refused, "all were kept"));
+    Ok(())
+}
+
 /// Has the victim plan for its domain, becomes its fleet's planner, and names this many upstream domains.
 async fn route(peer: Peer, domains: u32) -> io::Result<()> {
     let version = made_up();
     let _member = join(&peer, version, Level::Domain, Want::Manifest).await?;
     sleep(Duration::from_millis(500)).await;
+    let nobody = |at: u32| SocketAddr::from((std::net::Ipv4Addr::from_bits(0x7fc8_0000 + at), 1));
+    summon_and_route(&peer, version, (0..domains).map(nobody).collect()).await
+}
+
+async fn summon_and_route(peer: &Peer, version: Digest, domains: Vec<SocketAddr>) -> io::Result<()> {
     let mut line = peer.call(Some(Hello::Control(version))).await?;
     let summons = Message::Summon { level: Level::Fleet, planner: line.tcp().local_addr()?, is_senior: true };
     for message in [summons, Message::Present(Default::default()), Message::Heartbeat { every_ms: u16::MAX }]
@@ -94,11 +128,10 @@ async fn route(peer: Peer, domains: u32) -> io::Result<()> {
         frame::write(&mut line, &message).await?;
     }
     while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Join { .. }) {}
-    let nobody = |at: u32| SocketAddr::from((std::net::Ipv4Addr::from_bits(0x7fc8_0000 + at), 1));
     let empty = postcard::to_stdvec(&Message::Command(Command::Route(Default::default())))
         .map_err(io::Error::other)?;
     let [message, command, _, rest @ ..] = <[u8; 9]>::try_from(empty).expect("a route's bytes");
-    line.write_all(&framed(&(message, command, Vec::from_iter((0..domains).map(nobody)), rest))).await?;
+    line.write_all(&framed(&(message, command, domains, rest))).await?;
     until_hung_up_on(line).await
 }
 
@@ -106,6 +139,53 @@ async fn route(peer: Peer, domains: u32) -> io::Result<()> {
 fn routes_for_many_versions_take_little_memory() -> Result<()> {
     let (peak, _) = survive(&pair()?, 50, |peer| route(peer, 1000))?;
     ensure!(peak.megabytes < 200, "{peak:?}");
+    Ok(())
+}
+
+#[test]
+fn routes_for_versions_that_are_loading_leave_descriptors_for_others() -> Result<()> {
+    let rates = chainload_lab::Rates { storage_per_node: Some(20_000), ..Default::default() };
+    let cluster = Cluster::start(Spec { rates, ..Spec::new(BINARY, &[1]) })?;
+    let (pid, maximum) =
+        (cluster.nodes[0].pid().context("the agent runs")?, getrlimit(Resource::Nofile).maximum);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    prlimit(Some(pid), Resource::Nofile, Rlimit { current: Some(DESCRIPTORS), maximum })?;
+    let silent = (0..1000).map(|_| TcpListener::bind("127.0.0.66:0")).collect::<io::Result<Vec<_>>>()?;
+    let domains = silent.iter().map(TcpListener::local_addr).collect::<io::Result<Vec<_>>>()?;
+    let (runtime, mut loads) =
+        (Builder::new_multi_thread().worker_threads(1).enable_all().build()?, Vec::new());
+    for name in ["a", "b", "c"] {
+        let model = cluster.publish(name, Shape { chunk_bytes: 4096, ..Shape::of(MODEL_BYTES) })?;
+        loads.push(cluster.load(0, &model)?);
+        wait_until("it is loading", || cluster.reads(&model).bytes() > 0)?;
+        let version = model.reference.parse::<ModelRef>()?.digest;
+        let (peer, domains) = (Peer::at(66, &cluster)?, domains.clone());
+        runtime.spawn(async move {
+            loop {
+                _ = summon_and_route(&peer, version, domains.clone()).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    let (mut peak, process) = (Peak::default(), format!("/proc/{}", pid.as_raw_nonzero()));
+    wait_until("it calls them", || peak.note(Path::new(&process)).is_ok() && peak.descriptors > 500)?;
+    for _ in 0..100 {
+        std::thread::sleep(Duration::from_millis(50));
+        peak.note(Path::new(&process))?;
+    }
+    ensure!(peak.descriptors < DESCRIPTORS as usize * 7 / 8, "{peak:?}");
+    Ok(())
+}
+
+#[test]
+fn a_question_that_names_a_great_many_nodes_is_not_decoded() -> Result<()> {
+    let (cluster, runtime) = (pair()?, Builder::new_current_thread().enable_all().build()?);
+    let (peer, nobody) = (Peer::at(66, &cluster)?, SocketAddr::from(([127, 0, 0, 66], 1)));
+    for (nodes, is_answered) in [(64, true), (20_000, false)] {
+        let question = Hello::Ask(postcard::to_stdvec(&(0u8, vec![nobody; nodes], false))?);
+        let ask = async { frame::read::<Vec<u8>>(&mut peer.call(Some(question)).await?, 1 << 20).await };
+        assert_eq!(!runtime.block_on(ask)?.is_empty(), is_answered, "{nodes} nodes");
+    }
     Ok(())
 }
 
