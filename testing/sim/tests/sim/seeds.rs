@@ -46,6 +46,8 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
 #[test]
 fn no_seed_reads_a_chunk_twice() {
     known_bug("R1", "all but stopped", || assert_pass(&[(Family::Uneven, 1_047_938)]));
+    known_bug("R1", "all but stopped", || assert_pass(&[(Family::Tenth, 5_003_545)]));
+    known_bug("R2", "promise 5 broken", || assert_pass(&[(Family::Churn, 5_000_684)]));
     known_bug("R7", "written off", || assert_pass(&[(Family::Uneven, 1_050_739)]));
 }
 
