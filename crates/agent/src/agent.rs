@@ -18,7 +18,7 @@ use rustix::process::getegid;
 use tracing::warn;
 
 use crate::{
-    Config,
+    Config, TieKeeper,
     access::{Access, find_group},
     doctor::Doctor,
     fleet::{Commander, Surveyor},
@@ -49,6 +49,7 @@ pub struct Agent {
     pub surveyor: Surveyor,
     pub commander: Commander,
     pub doctor: Doctor,
+    pub tie_keeper: Option<TieKeeper>,
 }
 
 impl Agent {
@@ -155,6 +156,7 @@ impl Agent {
         };
         let early_loads = EarlyLoads::default();
         Ok(Self {
+            tie_keeper: config.tie_keeper.clone(),
             me,
             cache,
             relay,

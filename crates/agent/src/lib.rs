@@ -23,9 +23,10 @@ mod upkeep;
 
 use std::{fmt::Display, time::Duration};
 
+pub use chainload_cache::Tie;
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 pub use chainload_relay::RelayConfig;
-pub use config::Config;
+pub use config::{Config, TieKeeper};
 pub use start::run;
 pub use state_dir::lasting_state_dir;
 

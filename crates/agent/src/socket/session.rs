@@ -223,7 +223,7 @@ impl Session<'_> {
             return Err(bad_request("only `leased` may follow `ready`").into());
         };
         if let Some(pid) = pid.filter(|_| whole_process)
-            && let Err(error) = offered.iter().try_for_each(|it| it.fill.tie_to_process(pid))
+            && let Err(error) = offered.iter().try_for_each(|it| tie(agent, &it.fill, pid))
         {
             return Err(refusal(
                 &agent.me,
@@ -235,6 +235,15 @@ impl Session<'_> {
         }
         Ok(())
     }
+}
+
+fn tie(agent: &Agent, fill: &chainload_cache::Fill, pid: u32) -> std::io::Result<()> {
+    if let Some((tie, keep)) = fill.tie_to_process(pid)?.zip(agent.tie_keeper.as_ref())
+        && let Err(error) = keep(pid, tie)
+    {
+        tracing::debug!(%error, pid, "only an agent that can see this reader will know when it ends");
+    }
+    Ok(())
 }
 
 /// A process in another pid namespace appears as 0. And in another namespace's `/proc`, our numbers mean others.

@@ -3,7 +3,7 @@
 //! A lease is a shared `flock`. Each reader locks a file of its own in the replica's folder. Nobody can list
 //! that folder or guess the name, so nobody else can take the lock, or keep the reader from taking it.
 //! A command that closes the descriptors it inherits would drop its lock, so a lease can also be tied
-//! to a process. Whenever the agent cannot tell, a lease is alive.
+//! to a process. An agent that cannot see that process goes by the [`Tie`]'s keeper.
 
 mod process;
 
@@ -39,6 +39,16 @@ pub struct Offer {
     lock: File,
 }
 
+/// A tie's file, locked. Whoever can see its process keeps it for as long as that lives.
+pub struct Tie(pub File);
+
+impl Tie {
+    /// Its process has ended. A length says so, since that needs no room.
+    pub fn end(self) {
+        _ = self.0.set_len(1);
+    }
+}
+
 impl Leases<'_> {
     pub fn begin(self) -> io::Result<()> {
         File::options().append(true).create(true).mode(0o600).open(self.0.join(LEASE)).map(drop)
@@ -69,8 +79,9 @@ impl Leases<'_> {
         Ok(Offer { path: shown.join(name), lock })
     }
 
-    pub fn tie_to_process(self, pid: u32) -> io::Result<()> {
-        File::create(self.0.join(format!("{TIE_PREFIX}{}", Process::of(pid)?))).map(drop)
+    pub fn tie_to_process(self, pid: u32) -> io::Result<Option<Tie>> {
+        let file = File::create(self.0.join(format!("{TIE_PREFIX}{}", Process::of(pid)?)))?;
+        Ok(file.try_lock().is_ok().then_some(Tie(file)))
     }
 
     pub fn are_held(self) -> bool {
@@ -132,8 +143,8 @@ impl Leases<'_> {
 
     pub fn holders(self) -> Vec<Holder> {
         let entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
-        let tied = entries.iter().filter_map(tied_process).filter(Process::may_be_alive);
-        let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_out_of_sight);
+        let tied = entries.iter().filter_map(|entry| tied_process(entry).filter(|it| may_be_tied(entry, it)));
+        let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_in_another_namespace);
         let mut pids: Vec<_> =
             locking_processes(&entries).into_iter().chain(seen.iter().map(|it| it.pid)).collect();
         pids.sort_unstable();
@@ -151,7 +162,7 @@ impl Leases<'_> {
     /// The next agent may not see these processes, and would take them for alive. It needs no lock.
     pub fn untie_the_dead(self) {
         for entry in fs::read_dir(self.0).into_iter().flatten().flatten() {
-            if tied_process(&entry).is_some_and(|process| !process.may_be_alive()) {
+            if tied_process(&entry).is_some_and(|process| !may_be_tied(&entry, &process)) {
                 _ = fs::remove_file(entry.path());
             }
         }
@@ -179,7 +190,7 @@ impl Leases<'_> {
     fn live(self) -> io::Result<impl Iterator<Item = u64>> {
         let may_be_alive = |entry: &fs::DirEntry| {
             let is_alive = match tied_process(entry) {
-                Some(process) => process.may_be_alive(),
+                Some(process) => may_be_tied(entry, &process),
                 None if is_lock(entry) => may_be_locked(&entry.path()),
                 None => return false,
             };
@@ -214,6 +225,15 @@ fn may_be_locked(path: &Path) -> bool {
         Ok(file) => file.try_lock().is_err() || file.unlock().is_err(),
         Err(error) => error.kind() != ErrorKind::NotFound,
     }
+}
+
+/// A tie that is neither locked nor marked has lost its keeper, or never had one.
+fn may_be_tied(entry: &fs::DirEntry, process: &Process) -> bool {
+    if !process.is_in_another_namespace() {
+        return process.may_be_alive();
+    }
+    let has_ended = || entry.metadata().is_ok_and(|tie| tie.len() > 0);
+    may_be_locked(&entry.path()) || !has_ended() && process.may_be_alive()
 }
 
 fn tied_process(entry: &fs::DirEntry) -> Option<Process> {

@@ -42,11 +42,9 @@ impl Process {
     }
 
     pub fn may_be_alive(&self) -> bool {
-        if self.is_out_of_sight() {
-            return true;
-        }
-        if self.namespace.is_some() && self.namespace != our_namespace() {
-            return self.may_be_in_a_container();
+        if self.is_in_another_namespace() {
+            // The machine's own processes cannot be seen from a container.
+            return self.namespace == Some(HOST_NAMESPACE) || self.may_be_in_a_container();
         }
         match start_time(self.pid) {
             Ok(started) => started.is_some_and(|started| started == self.started || self.started == 0),
@@ -57,9 +55,9 @@ impl Process {
         }
     }
 
-    /// It was tied by an agent that saw the machine's processes, and we see only a container's.
-    pub fn is_out_of_sight(&self) -> bool {
-        self.namespace == Some(HOST_NAMESPACE) && self.namespace != our_namespace()
+    /// Whether the agent that tied it numbered processes otherwise than we do.
+    pub fn is_in_another_namespace(&self) -> bool {
+        self.namespace.is_some() && self.namespace != our_namespace()
     }
 
     /// It was tied by an agent in a container, and has another number here. A container that we cannot see into

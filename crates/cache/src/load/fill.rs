@@ -213,8 +213,9 @@ impl Fill {
     }
 
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.
-    pub fn tie_to_process(&self, pid: u32) -> io::Result<()> {
-        self.replica().leases().map_or(Ok(()), |leases| leases.tie_to_process(pid))
+    /// Returns the tie unless somebody keeps it already. Dropping that does not end it.
+    pub fn tie_to_process(&self, pid: u32) -> io::Result<Option<crate::Tie>> {
+        self.replica().leases().map_or(Ok(None), |leases| leases.tie_to_process(pid))
     }
 }
 

@@ -1,3 +1,5 @@
+pub mod tie_keeper;
+
 use std::{
     fs, io,
     io::Write,
@@ -235,6 +237,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         registry,
         state_dir,
         tiers: tiers.config()?,
+        tie_keeper: tie_keeper::start(),
         scrub_period: tiers.scrub_every,
         restore_from_peers: transfers.restore_from_peers,
         relay: RelayConfig {

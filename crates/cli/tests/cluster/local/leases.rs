@@ -81,19 +81,45 @@ fn a_dead_readers_tie_is_not_left_for_an_agent_that_could_not_judge_it() -> Resu
     wait_until("none is left", || ties(&host).is_empty())
 }
 
+/// A reader, and the agent in a container that has replaced the one on the machine that served it.
+fn after_a_move_into_a_container(host: &Host, model: &str, kills_keeper: bool) -> Result<[Background; 2]> {
+    let agent = host.agent(&[])?;
+    let (reader, _) = host.reader(model)?;
+    if kills_keeper {
+        let mut kill = host.program(None, "pkill");
+        kill.args(["-x", "-P", &agent.0.id().to_string(), "tie-keeper"]);
+        succeeds(kill)?;
+        wait_until("the keeper has gone", || fs::File::open(&ties(host)[0]).unwrap().try_lock().is_ok())?;
+    }
+    drop(agent);
+    // As an agent on the machine itself names it, wherever this test runs.
+    let tie = ties(host).remove(0);
+    fs::rename(&tie, format!("{}-host", tie.to_string_lossy().rsplit_once('-').unwrap().0))?;
+    Ok([reader, agent_in_a_container(host)?])
+}
+
 #[test]
 fn a_lease_ends_with_a_reader_that_outlives_the_agents_move_into_a_container() -> Result<()> {
     if !chainload_abilities::can_mount() {
         return Ok(());
     }
     let host = Host::new()?;
-    let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    let reader = host.reader(&model)?;
-    drop(agent);
-    // As an agent on the machine itself names it, wherever this test runs.
-    let tie = ties(&host).remove(0);
-    fs::rename(&tie, format!("{}-host", tie.to_string_lossy().rsplit_once('-').unwrap().0))?;
-    let _agent = agent_in_a_container(&host)?;
+    let model = host.publish("a", &[10])?;
+    let [reader, _agent] = after_a_move_into_a_container(&host, &model, false)?;
+    let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
+    assert_eq!(evict()["kind"], "in_use");
+    drop(reader);
+    wait_until("the lease ends", || evict()["event"] == "done")
+}
+
+#[test]
+fn a_lease_ends_with_such_a_reader_although_its_keeper_was_killed() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let model = host.publish("a", &[10])?;
+    let [reader, _agent] = after_a_move_into_a_container(&host, &model, true)?;
     let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
     assert!(evict()["message"].as_str().unwrap().contains("if it has ended, delete tied-"));
     drop(reader);
@@ -105,12 +131,31 @@ fn a_lease_ends_with_a_reader_that_outlives_the_agents_move_into_a_container() -
     Ok(())
 }
 
+#[test]
+fn a_keeper_holds_nothing_of_the_agents_and_ends_with_its_last_reader() -> Result<()> {
+    let host = Host::new()?;
+    let (model, mut agent) = (host.publish("a", &[10])?, host.program(None, "flock"));
+    agent.args(["--no-fork", "home/lock", BINARY, "agent"]);
+    let agent = host.start(agent, "home/socket")?;
+    let reader = host.reader(&model)?;
+    let keeper = Command::new("pgrep").args(["-P", &agent.0.id().to_string()]).output()?.stdout;
+    let program = format!("/proc/{}/exe", String::from_utf8(keeper)?.trim());
+    drop(agent);
+    wait_until("the lock is free", || fs::File::open(host.path("home/lock")).unwrap().try_lock().is_ok())?;
+    assert!(fs::read_link(&program).is_ok());
+    drop(reader);
+    wait_until("the keeper has gone", || fs::read_link(&program).is_err())
+}
+
+const KILL_KEEPER: &str = "while pkill -x tie-keeper; do sleep 0.01; done";
+
 /// A container whose agent has tied a lease to a command that has closed its lock, and has then been killed.
-fn reader_in_a_container(host: &Host, model: &str) -> Result<Background> {
+/// The command runs `meanwhile` before it says that it has started.
+fn reader_in_a_container(host: &Host, model: &str, meanwhile: &str) -> Result<Background> {
     let script = r#""$0" agent &
-        exec "$0" run $1 -- bash -c "exec 100<&-; while kill -9 $! ; do sleep 0.01; done; echo started; read _""#;
+        exec "$0" run $1 -- bash -c "exec 100<&-; while kill -9 $! ; do sleep 0.01; done; $2; echo started; read _""#;
     let mut container = host.program(None, "unshare");
-    container.args(["--pid", "--kill-child", "--mount-proc", "bash", "-c", script, BINARY, model]);
+    container.args(["--pid", "--kill-child", "--mount-proc", "bash", "-c", script, BINARY, model, meanwhile]);
     let mut container = Background::start(&mut container)?;
     container.lines().next();
     Ok(container)
@@ -123,7 +168,7 @@ fn a_lease_outlasts_the_agents_move_out_of_its_readers_container() -> Result<()>
     }
     let host = Host::new()?;
     let model = host.publish("a", &[10])?;
-    let (container, _agent) = (reader_in_a_container(&host, &model)?, host.agent(&[])?);
+    let (container, _agent) = (reader_in_a_container(&host, &model, KILL_KEEPER)?, host.agent(&[])?);
     let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
     assert_eq!(evict()["kind"], "in_use");
     drop(container);
@@ -137,7 +182,21 @@ fn a_lease_outlasts_the_agents_move_from_its_readers_container_to_another() -> R
     }
     let host = Host::new()?;
     let model = host.publish("a", &[10])?;
-    let _both = (reader_in_a_container(&host, &model)?, agent_in_a_container(&host)?);
+    let (container, _agent) = (reader_in_a_container(&host, &model, "true")?, agent_in_a_container(&host)?);
+    let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
+    assert_eq!(evict()["kind"], "in_use");
+    drop(container);
+    wait_until("the lease ends", || evict()["event"] == "done")
+}
+
+#[test]
+fn a_lease_outlasts_such_a_move_although_its_keeper_was_killed() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let model = host.publish("a", &[10])?;
+    let _both = (reader_in_a_container(&host, &model, KILL_KEEPER)?, agent_in_a_container(&host)?);
     let answer = host.connect()?.ask("evict", &model)?;
     chainload_abilities::known_bug("W12a", "evicted under its reader", || {
         assert!(answer["event"] != "done", "evicted under its reader");

@@ -2,6 +2,7 @@
 //!
 //! A helper's standard input is a socket. It is sent numbers, of which the first is the command's pid, and echoes
 //! each once it has told all that it knew before. The command does without a helper that cannot start.
+//! The agent starts its [`tie_keeper`] in the same way.
 
 use std::{
     env,
@@ -24,8 +25,9 @@ use rustix::{
 };
 
 use super::{keeper, witness};
+use crate::commands::agent::tie_keeper;
 
-pub const NAMES: [&str; 2] = [keeper::NAME, witness::NAME];
+pub const NAMES: [&str; 3] = [keeper::NAME, witness::NAME, tie_keeper::NAME];
 /// The variable that has a helper's name.
 const ROLE: &str = "_CHAINLOAD_HELPER";
 const OUR_PROGRAM: &str = "/proc/self/exe";
@@ -51,7 +53,11 @@ pub fn serve_if_started_as_one() -> bool {
     };
     _ = SigSet::all().thread_block();
     _ = CString::new(name).map(|name| rustix::thread::set_name(&name));
-    let serve = if name == keeper::NAME { keeper::serve } else { witness::serve };
+    let serve = match name {
+        keeper::NAME => keeper::serve,
+        witness::NAME => witness::serve,
+        _ => tie_keeper::serve,
+    };
     _ = io::stdin().as_fd().try_clone_to_owned().and_then(|line| serve(Line(line.into())));
     true
 }
@@ -67,6 +73,13 @@ impl Helper {
         // The loader reads the program from standard output.
         command.stdout(File::open(OUR_PROGRAM)?).stderr(Stdio::null());
         Ok(Self { process: prepare(&mut command).spawn()?, line: Line(ours) })
+    }
+
+    /// Lets it outlive us. This is for one that is started once.
+    pub fn detach(self) -> io::Result<Line> {
+        let line = self.line.try_clone()?;
+        std::mem::forget(self);
+        Ok(line)
     }
 
     /// It may have been stopped with its group, and left so.
