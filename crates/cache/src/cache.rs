@@ -147,6 +147,14 @@ impl Cache {
         }
     }
 
+    /// For when a tier has failed a load. Returns whether the version is whole in RAM, to be served from there.
+    pub fn stop_promoting(&self, version: Digest) -> bool {
+        let mut ledger = self.ledger();
+        let mut entries = ledger.versions.get_mut(&version).into_iter().flat_map(|it| &mut it.entries);
+        let whole = entries.find(|it| it.replica.layout.home == Tier::Ram && it.replica.is_complete());
+        whole.map(|entry| entry.stays_put = true).is_some()
+    }
+
     /// Whether any version is leased.
     pub fn has_readers(&self) -> bool {
         self.ledger().versions.values().any(|version| version.in_memory().any(Entry::is_leased))

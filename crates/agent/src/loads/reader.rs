@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chainload_cache::{Fill, Offer, Placement, Priority, View};
-use chainload_client::{ModelRef, Progress, Refusal, protocol};
+use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, protocol};
 use futures::future::{join_all, try_join_all};
 
 use super::{
@@ -30,6 +30,22 @@ impl Reader {
 
     /// With `early`, the weights need not have arrived, and are left to that to finish.
     pub async fn serve(
+        &self,
+        placement: Placement,
+        no_wait: bool,
+        early: Option<&EarlyLoads>,
+    ) -> Result<Vec<Offered>, Refusal> {
+        let (cache, offered) = (&self.loads[0].loader.cache, self.attempt(placement, no_wait, early).await);
+        let may_stay = placement == Placement::Memory
+            && offered.as_ref().is_err_and(|refusal| refusal.kind == RefusalKind::Failed);
+        // What failed may only have been a promotion.
+        if may_stay && self.loads.iter().filter(|load| cache.stop_promoting(load.model.digest)).count() > 0 {
+            return self.attempt(placement, no_wait, early).await;
+        }
+        offered
+    }
+
+    async fn attempt(
         &self,
         placement: Placement,
         no_wait: bool,
@@ -90,7 +106,8 @@ async fn make_offer(
     early: Option<&EarlyLoads>,
 ) -> Result<Offered, Refusal> {
     let mut arrival = None;
-    if early.is_some() {
+    // A promotion is waited for, since its failure would end a command that had started.
+    if early.is_some() && !fill.is_quick_copy() {
         let files = fill.manifest().files().iter().enumerate();
         let needed = files.filter(|(_, entry)| !entry.is_weights()).map(|(file, _)| file).collect();
         let arrival = arrival.insert(EarlyLoad::begin(load.clone(), fill.clone()).await?);

@@ -8,7 +8,7 @@ use crate::{
     Placement, Priority, Request, Tier, WaitingFor,
     ledger::{
         Ledger,
-        backend::TierBackend,
+        backend::{StoredReplica, TierBackend},
         layout::Sizes,
         plan::{Need, RoomPlan},
         version::{Entry, Purpose},
@@ -49,7 +49,7 @@ impl Item {
         let loading = self.suitable(ledger).find(|entry| entry.is_loading() && entry.is_writable());
         match self.whole(ledger) {
             // The load is its promotion.
-            Some(whole) if self.prefers_higher_than(whole.replica.layout.home) => loading.or(Some(whole)),
+            Some(whole) if self.prefers_higher_than(whole) => loading.or(Some(whole)),
             whole => whole.or(loading).or_else(|| self.suitable(ledger).find(|entry| entry.is_awaited())),
         }
     }
@@ -58,9 +58,9 @@ impl Item {
     pub fn may_rise<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         !self.is_pinned(ledger)
             && !self.entries(ledger).any(Entry::is_loading)
-            && self.whole(ledger).is_some_and(|it| {
-                self.prefers_higher_than(it.replica.layout.home) && !it.is_claimed() && !it.is_leased()
-            })
+            && self
+                .whole(ledger)
+                .is_some_and(|it| self.prefers_higher_than(it) && !it.is_claimed() && !it.is_leased())
     }
 
     pub fn is_pinned<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
@@ -96,8 +96,8 @@ impl Item {
         }
     }
 
-    fn prefers_higher_than(&self, home: Tier) -> bool {
-        self.placement == Placement::Memory && home != Tier::Accel
+    fn prefers_higher_than<R: StoredReplica>(&self, whole: &Entry<R>) -> bool {
+        self.placement == Placement::Memory && whole.replica.layout.home != Tier::Accel && !whole.stays_put
     }
 
     fn suitable<'l, M: TierBackend>(

@@ -32,7 +32,7 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 const CANCEL_GRACE: Duration = Duration::from_millis(200);
 /// The most that is copied between memory tiers for a reader that would take either: well under a
 /// second. Moving 640 GB first would take longer than fetching it.
-const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
+pub(crate) const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
 
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
 pub struct Ticket {

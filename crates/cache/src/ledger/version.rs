@@ -49,6 +49,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     reserved: bool,
     /// What it would take in RAM. `None` if it has no part in the accelerator, or a demotion has failed.
     pub demoted_bytes: Option<u64>,
+    /// The accelerator has failed to take a copy of it, so it is served from where it is.
+    pub stays_put: bool,
     /// A prefetch has asked for it, in this agent's time.
     pub was_prefetched: bool,
     claims: [Weak<Claim<R>>; 4],
@@ -81,6 +83,7 @@ impl<R: StoredReplica> Entry<R> {
             credit: None,
             reserved: true,
             demoted_bytes,
+            stays_put: false,
             was_prefetched: false,
             claims: Default::default(),
         }

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use crate::{
     Arrivals, Offer, Slot, SlotError, Tier, View,
     admission::ticket::POLL_INTERVAL,
+    admission::ticket::READER_COPY_BUDGET_BYTES,
     disk::apart,
     load::{
         race::Race,
@@ -69,6 +70,15 @@ impl Fill {
 
     pub fn is_complete(&self) -> bool {
         self.replica().is_complete()
+    }
+
+    /// Whether the version is small, and whole elsewhere in memory.
+    pub fn is_quick_copy(&self) -> bool {
+        let ledger = self.copier.ledger.lock();
+        let mut others =
+            ledger.versions.get(&self.manifest().digest()).into_iter().flat_map(|it| it.in_memory());
+        self.manifest().total_bytes() <= READER_COPY_BUDGET_BYTES
+            && others.any(|it| it.replica.id != self.replica().id && it.replica.is_complete())
     }
 
     pub fn missing(&self) -> ChunkSet {

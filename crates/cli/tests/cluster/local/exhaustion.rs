@@ -114,3 +114,19 @@ fn a_prefetchs_timeout_holds_when_the_agent_is_frozen() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn a_version_in_ram_is_served_from_there_if_the_accelerators_file_system_is_full() -> Result<()> {
+    for early in [&[][..], &["--early"]] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish_as("a", &[("weights.bin", 2_000_000)])?, host.agent(&[])?);
+        succeeds(host.run(&model, "true"))?;
+        drop(agent);
+        let mount = "mkdir home/accel && mount -t tmpfs -o size=1m accel home/accel";
+        let flags = ["--accel-dir", "home/accel", "--accel-size", "10MB"];
+        let Some(_agent) = host.agent_after(mount, &flags)? else { return Ok(()) };
+        let run = host.command(&[&["run", &model, "--timeout=60"], early, &["--", "sleep", "1"]].concat());
+        succeeds(run)?;
+    }
+    Ok(())
+}
