@@ -124,8 +124,11 @@ fn a_version_in_ram_is_served_from_there_if_the_accelerators_file_system_is_full
         drop(agent);
         let mount = "mkdir home/accel && mount -t tmpfs -o size=1m accel home/accel";
         let flags = ["--accel-dir", "home/accel", "--accel-size", "10MB"];
-        let Some(_agent) = host.agent_after(mount, &flags)? else { return Ok(()) };
-        let run = host.command(&[&["run", &model, "--timeout=60"], early, &["--", "sleep", "1"]].concat());
+        let Some(agent) = host.agent_after(mount, &flags)? else { return Ok(()) };
+        let mut run = host.program(None, "nsenter");
+        run.args(["--mount", "--wd", "--target", &agent.0.id().to_string(), BINARY, "run", &model]);
+        run.args(early).args(["--timeout=60", "--", "sh", "-c"]);
+        run.args(["until cmp $0/weights.bin store/a/weights.bin; do sleep 0.1; done", "{}"]);
         succeeds(run)?;
     }
     Ok(())
