@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/places.rs::a_load_that_needs_the_room_of_such_a_victim_lets_others_pass`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Made the victim's file, its folder and the one above immutable, in each memory tier. Small loads passed, with `--no-wait` too, the victim loaded again, and the large load got in once the flag was off. The old binary failed all six.

@@ -14,3 +14,5 @@ Signal only `run`, as `KillMode=mixed` does, or only its group.
 **Test.** `crates/cli/tests/cluster/local/signals.rs::a_signal_that_is_sent_to_run_and_to_its_command_arrives_once`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Only read. To hide the command's words from `run`'s own command line would spare `pkill -f`, but lose a signal whose pattern spans both, and do nothing for a list of pids.

@@ -12,3 +12,5 @@ victim that cannot be removed all counted as about to go.
 Real agents showed the same, before and after.
 
 **Cost.** The 30 s before a first drain start only once a drain could help.
+
+**Review.** On a real agent with a pin, a crawling load and overlapping readers, none of 48 was held back. Once the crawl was cancelled, a drain came after 30 s and let the queued load in.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** A prefetch that resumes waits for the demotion, as a new one does.
 
-**Review.** Only read.
+**Review.** 435 random loads, time-outs, cancelled prefetches, sets, evictions and kills, on an accelerator with room for one and a half versions, lost no whole version. The old binary lost three in 203. Copies of over 1 GiB were only read.

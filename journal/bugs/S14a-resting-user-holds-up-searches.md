@@ -11,3 +11,5 @@ turn came while that user rested, nobody behind it moved. So busy connections co
 **Test.** `crates/agent/src/socket/fairness.rs::a_user_who_has_to_rest_does_not_keep_others_from_their_turn_to_search`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Eight users flooded searches, half of them hanging up and two also keeping the agent busy. Another's four cold loads took at most 0.5 s. The other fair waits were read: none is held by a future that is not polled.

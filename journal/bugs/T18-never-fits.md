@@ -13,4 +13,4 @@ The property test of large sets in `together.rs` demanded the old refusal. It no
 
 **Cost.** A new cause for exit code 1.
 
-**Review.** Only read. The changed property test is as strict: it also tells a search that gave up from a proof.
+**Review.** 24 random sets of 5 to 24 versions, with both caps cut to exactly what they took, were all admitted. An empty node with those caps loaded 12, and refused 12 with 1 (T18a) and none with 73. The old binary said 73 to 29 of 46. The changed property test is as strict: it also tells a search that gave up from a proof.

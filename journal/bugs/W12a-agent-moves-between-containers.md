@@ -1,15 +1,19 @@
 # W12a. A command that has closed its lock loses its lease if the agent moves to a container that cannot see it
-Status: open
+Status: partly fixed
 
 **How it showed.** An agent in the reader's container tied the lease, and was killed. The next, in another container, evicted the model
 under the command. Files that it has open or mapped keep their bytes, but it can open no more. The Helm chart's agent sees the whole machine, and is not affected.
 
-**Cause.** A tie from a container that the agent cannot see into is taken for dead.
+**Cause.** The tier looked the same whether that container lived on or had ended with its agent, which is the usual case. So its ties were taken for dead.
 
-**Fix.** None yet. The tier looks the same whether that container lives on or has ended with its agent, which is the usual case. To take the
-tie for alive would keep a model for ever after such a restart, as in H23. What is left to try, for both, is a `lease-keeper` beside every
-plain `run`, in place of ties. That costs a process for each reader, and gives a command that is process 1 a child that it did not start.
+**Fix.** Each agent starts one idle `tie-keeper`, which holds a lock on each tie until that process ends, and outlives the agent for so long.
+Its pid namespace cannot end before its readers', so an agent that cannot see them goes by that lock. This covers every client.
+**Still open** if the keeper is killed too, or Linux is older than 5.3. That again looks like a container that has ended, and any process
+that could tell can be killed. To take such a tie for alive would keep a model for ever after each ordinary restart of a container.
+A keeper beside each reader was rejected: it leaves a zombie for each `run` wherever process 1 reaps nobody.
 
-**Test.** `crates/cli/tests/cluster/local/leases.rs::a_lease_outlasts_the_agents_move_from_its_readers_container_to_another`, which is expected to fail.
+**Test.** `crates/cli/tests/cluster/local/leases.rs::a_lease_outlasts_the_agents_move_from_its_readers_container_to_another`, which fails without the fix.
+`a_lease_outlasts_such_a_move_although_its_keeper_was_killed` is expected to fail.
 
-**Cost.** None.
+**Cost.** One idle process for each agent that is not process 1, and one for each earlier agent whose readers still run. The systemd unit has
+`KillMode=process`, which has not been run under systemd. With the default mode, SIGTERM ends the keeper at once.

@@ -54,7 +54,7 @@ impl Reader {
         let manifests = try_join_all(self.loads.iter().map(|load| load.manifest())).await?;
         let loads = Vec::from_iter(self.loads.iter().map(Arc::as_ref));
         let fills = Load::admit_together(&loads, manifests, placement, no_wait).await?;
-        let offered = self.offer_all(fills, early).await;
+        let offered = self.offer_all(fills, placement, early).await;
         if offered.is_err() {
             // Whoever hears this may try a smaller version at once.
             self.loads[0].loader.cache.given_back().await;
@@ -67,11 +67,16 @@ impl Reader {
     async fn offer_all(
         &self,
         fills: Vec<Arc<Fill>>,
+        placement: Placement,
         early: Option<&EarlyLoads>,
     ) -> Result<Vec<Offered>, Refusal> {
         let view = if early.is_some() { View::Early } else { View::Whole };
+        // A promotion that the reader can do without is waited for, since its failure would end a command that had started.
+        let early = |fill: &Fill| early.filter(|_| placement != Placement::Memory || !fill.is_quick_copy());
         let offer_each = || {
-            try_join_all(self.loads.iter().zip(&fills).map(|(it, fill)| make_offer(it, fill.clone(), early)))
+            try_join_all(
+                self.loads.iter().zip(&fills).map(|(it, fill)| make_offer(it, fill.clone(), early(fill))),
+            )
         };
         let mut offered = offer_each().await?;
         let mut is_settled = view == View::Whole && fills.len() == 1;
@@ -106,8 +111,7 @@ async fn make_offer(
     early: Option<&EarlyLoads>,
 ) -> Result<Offered, Refusal> {
     let mut arrival = None;
-    // A promotion is waited for, since its failure would end a command that had started.
-    if early.is_some() && !fill.is_quick_copy() {
+    if early.is_some() {
         let files = fill.manifest().files().iter().enumerate();
         let needed = files.filter(|(_, entry)| !entry.is_weights()).map(|(file, _)| file).collect();
         let arrival = arrival.insert(EarlyLoad::begin(load.clone(), fill.clone()).await?);

@@ -56,4 +56,20 @@ mod tests {
         foreground.handle_request(version, now);
         assert!(foreground.contains(version, now) && !foreground.contains(version, now + INHERITED));
     }
+
+    #[test]
+    fn a_ring_returns_to_the_background_once_its_only_reader_has_gone() {
+        let (mut ring, mut now) = ([Foreground::default(), Foreground::default()], Instant::now());
+        let version = Digest::of(b"a");
+        ring[0].handle_request(version, now);
+        for (asker, asked) in [(0, 1), (1, 0)].repeat(100) {
+            now += INHERITED / 10;
+            if ring[asker].contains(version, now) {
+                ring[asked].handle_request(version, now);
+            }
+        }
+        chainload_abilities::known_bug("P4a", "still urgent", || {
+            assert!(!ring[0].contains(version, now), "still urgent")
+        });
+    }
 }

@@ -51,6 +51,16 @@ fn deputies_find_each_other_when_more_senior_seats_are_gone_than_the_council_has
 }
 
 #[test]
+fn domains_that_are_cut_off_from_etcd_and_the_whole_council_read_one_copy_between_them() {
+    let island = Who::Hosts((60..68).collect());
+    let no_etcd = racks(&[2; 100]).at(0.0, for_good(Who::All, Fault::NoEtcd));
+    let scenario =
+        no_etcd.at(0.0, for_good(island.clone(), Fault::Cut(Cut::Both))).at(0.1, Step::Load(island, 0));
+    let copies = play(scenario).iter().map(|report| report.storage_copies).fold(0.0, f64::max);
+    chainload_abilities::known_bug("P7b", "copies", || assert!(copies <= 1.5, "{copies} copies"));
+}
+
+#[test]
 fn an_emptied_etcd_starts_no_stampede() {
     let emptied = for_seconds(0.0, Who::All, Fault::EtcdEmptied);
     assert_copies_at_most(1.2, racks(&[8, 8, 8]).at(0.0, LOAD_ALL).at(1.5, emptied));
