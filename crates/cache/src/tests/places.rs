@@ -114,6 +114,21 @@ async fn what_would_fit_is_never_said_to_never_fit() {
 }
 
 #[test]
+fn a_load_that_fits_in_ram_passes_one_that_waits_for_the_accelerator() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let refusal = runtime.block_on(async {
+        let (node, models) = (Node::new([ONE, 4 * ONE, 0]), ["held", "waiting", "late"].map(Model::new));
+        let (cache, [held, waiting, late]) = (node.open(), models);
+        let _reader = held.load_in(&cache, Only(Accel)).await;
+        let _queued = queue(&cache, waiting.request(Only(Accel))).await;
+        cache.admit(crate::Request { no_wait: true, ..late.request(Memory) }, |_| {}).await.err()
+    });
+    chainload_abilities::known_bug("H21a", "behind 1 earlier load", || {
+        assert_eq!(refusal.map(|error| error.to_string()), None);
+    });
+}
+
+#[test]
 fn what_would_only_just_fit_is_admitted() {
     chainload_abilities::known_bug("T18a", "no way was found", || {
         let ((model, caps), runtime) =
