@@ -149,7 +149,9 @@ class Episode:
 
         def is_found():
             paths = [pathlib.Path(path) for path in files_in_memory(node, version)]
-            return not node.has(version) or all(path.read_bytes() == version.files[path.name] for path in paths)
+            with contextlib.suppress(FileNotFoundError):  # A spoilt file is moved aside. Look again.
+                return not node.has(version) or all(path.read_bytes() == version.files[path.name] for path in paths)
+            return False
 
         finish([Load(node, version.ref)], "with no faults", PATIENCE_SECONDS)
         with self.undoing:
