@@ -108,8 +108,15 @@ impl Remote {
         Ok(bytes)
     }
 
-    /// Fails unless the file has `size` bytes or more. Some servers answer only `GET`, so that has the last word.
+    /// Fails if the file is missing or, in a bucket, has fewer than `size` bytes.
     pub async fn look_for(&self, path: &Path, size: u64) -> Result<(), StoreError> {
+        if self.read_only {
+            // A plain server gets nothing but `GET`, so it is asked for the byte after the last.
+            return match self.read(path, size, 1, |_| {}).await {
+                Err(StoreError::Shrunk(_)) => Ok(()),
+                outcome => outcome,
+            };
+        }
         match self.objects.get_opts(path, GetOptions::new().with_head(true)).await {
             Ok(found) if found.meta.size >= size => Ok(()),
             _ => self.read(path, size - 1, 1, |_| {}).await,
@@ -297,5 +304,30 @@ fn open_bucket(url: &Url) -> Opened {
         "gs" => build!(GoogleCloudStorageBuilder, GoogleConfigKey),
         "az" | "azure" | "abfs" | "abfss" => build!(MicrosoftAzureBuilder, AzureConfigKey),
         _ => Err("unknown scheme; use a directory, or file, http, https, s3, gs or az".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_plain_server_is_asked_for_a_file_with_get_and_for_none_of_its_bytes() {
+        use std::io::{BufRead, BufReader, Write};
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let remote =
+            Remote::open(format!("http://{}", server.local_addr().unwrap()).parse().unwrap()).unwrap();
+        std::thread::spawn(move || {
+            for mut call in server.incoming().flatten() {
+                let lines = BufReader::new(&call).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join(" ") + " ";
+                // Any other request makes the file that is there seem missing.
+                let is_plain = head.starts_with("GET /there ") && head.contains("bytes=10-10 ");
+                let status = if is_plain { 416 } else { 404 };
+                _ = write!(call, "HTTP/1.1 {status} No\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
+            }
+        });
+        remote.look_for(&"there".into(), 10).await.unwrap();
+        assert!(matches!(remote.look_for(&"gone".into(), 10).await, Err(StoreError::Missing(_))));
     }
 }

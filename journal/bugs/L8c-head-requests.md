@@ -1,0 +1,12 @@
+# L8c. An agent sent `HEAD` to a plain HTTP store
+Status: fixed
+
+**How it showed.** The checker's `fleets` stretch: one `HEAD` for each file, whenever a rollout replaced another. Agents are to need only `GET` and `Range`. No release had this.
+
+**Cause.** The fix to [L8a](L8a-rollout-without-files.md) looks for each file. A server that refused `HEAD` was then asked for a byte of a chunk.
+
+**Fix.** A plain server is asked for the byte after the file's last. 416 says that the file is there, and 404 that it is not.
+
+**Test.** `crates/store/src/backend/remote.rs::a_plain_server_is_asked_for_a_file_with_get_and_for_none_of_its_bytes`, which fails without the fix.
+
+**Cost.** Over plain HTTP, a file that was cut short passes, as one that was overwritten does ([L8b](L8b-rollout-of-overwritten-files.md)).
