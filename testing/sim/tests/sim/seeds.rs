@@ -1,15 +1,42 @@
 use chainload_abilities::known_bug;
 use chainload_sim::{Family, run};
 
-#[test]
-fn a_thousand_random_fleets_keep_the_promises() {
-    let failures = Family::ALL.map(|family| family.failing_seeds(0..1000)).concat();
-    // A few far fleets waste work. That is checked only once a run has kept every promise.
-    let is_waste = |it: &String| it.contains("no stampede broken") || it.contains("crossing once broken");
-    let (waste, others): (Vec<_>, Vec<_>) =
-        failures.into_iter().partition(|it| it.contains("--family delayed") && is_waste(it));
-    assert!(others.is_empty(), "{}", others.join("\n"));
-    known_bug("R9", "broken", || assert!(waste.is_empty(), "{}", waste.join("\n")));
+/// In parts, so that none comes near the limit on a test's time.
+mod a_thousand_random_fleets_keep_the_promises {
+    use super::*;
+
+    #[test]
+    fn in_the_cheap_families() {
+        let cheap = Family::ALL
+            .into_iter()
+            .filter(|it| !matches!(it, Family::Wide | Family::Uneven | Family::Delayed));
+        cheap.for_each(assert_thousand_pass);
+    }
+
+    #[test]
+    fn when_wide() {
+        assert_thousand_pass(Family::Wide);
+    }
+
+    #[test]
+    fn when_uneven() {
+        assert_thousand_pass(Family::Uneven);
+    }
+
+    #[test]
+    fn when_delayed() {
+        // A few far fleets waste work. That is checked only once a run has kept every promise.
+        let is_waste = |it: &String| it.contains("no stampede broken") || it.contains("crossing once broken");
+        let (waste, others): (Vec<_>, Vec<_>) =
+            Family::Delayed.failing_seeds(0..1000).into_iter().partition(is_waste);
+        assert!(others.is_empty(), "{}", others.join("\n"));
+        known_bug("R9", "broken", || assert!(waste.is_empty(), "{}", waste.join("\n")));
+    }
+
+    fn assert_thousand_pass(family: Family) {
+        let failures = family.failing_seeds(0..1000);
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+    }
 }
 
 #[track_caller]
