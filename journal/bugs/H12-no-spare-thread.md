@@ -9,3 +9,4 @@ of its own, in which work waits until a thread can be started.
 **Test.** `crates/cli/tests/cluster/local/threads.rs::an_agent_that_can_start_no_thread_for_a_while_carries_on`, which fails
 without the fix.
 **Cost.** An idle agent keeps up to 8 more threads.
+**Review.** The first reproduction says "fixed". Other uses of blocking pools were only read.

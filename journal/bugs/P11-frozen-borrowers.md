@@ -10,3 +10,4 @@ finish; it does so by the load's backstop.
 **Test.** `crates/relay` `tests::lenders::a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand`, which fails without
 the fix.
 **Cost.** With slow storage, a lender whose buffer is full refuses errands that it used to queue.
+**Review.** The first reproduction says "fixed". Otherwise only read.

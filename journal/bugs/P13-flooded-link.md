@@ -22,3 +22,4 @@ where more reads in flight are more chunks that healthy nodes must wait for. Tha
 that is being tested, and open several.
 **Test.** `crates/chain/tests/flooded_link.rs::a_load_gets_a_third_of_its_share_of_a_flooded_link`, expected to fail. It shows the first cause.
 **Cost.** None.
+**Review.** Only read. It stays open.

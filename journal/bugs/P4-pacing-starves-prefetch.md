@@ -12,3 +12,5 @@ is then made again, so one that is too low for any reason heals. A fetch books i
 and `tests::background::a_reader_ends_the_wait_of_every_fetch_that_is_held_back`, in `crates/relay`. All fail without the fix.
 **Cost.** A prefetch of many times what the node has ever moved runs unpaced for 2 s now and then, at most once a minute. A link
 that carries less than a chunk a second is not paced.
+**Review.** The first reproduction says "fixed". Otherwise only read. The changed test of `schedule.rs` checks the same sums at
+ten times the rate, to stay under the new cap.

@@ -16,4 +16,8 @@ itself. The first reproduction speaks protocol 4; it says "fixed" once its greet
 handshake takes 60 to 100 µs of CPU for both ends. So a load of 400 directly connected nodes should not change, but that was not
 measured. Through a proxy or NAT a handshake takes 0.65 ms and two more round trips, and a hop takes 1.0 CPU-s a GB against 0.3 to
 0.7 (loopback, three runs). `--trust-proxy` gives that defence up; the lab and the checker's mangler set it, since their proxies
-stand for links. Two machines that both advertise the same loopback address, and share a secret, cannot be told apart.
+stand for links. Two machines that both advertise the same loopback address, and share a secret, cannot be told apart (S1b).
+**Review.** Attacked afresh on real agents: [the record](../security-review.md). It held by default, and S1a and S1b were found.
+Of 63 cluster tests run without `--trust-proxy`, 62 pass; the other expects a failed checksum, and TLS meets the damage first. The
+changed tests of `wire` were read, and are as strict: those that tap a handshake now use a trusted proxy, which is the weakest
+case.

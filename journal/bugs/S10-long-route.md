@@ -11,3 +11,4 @@ for a version that nobody here is loading count against the peer that brought it
 first reproduction speaks protocol 4; it says "fixed" once its greeting is that of 6.
 **Cost.** A plan names at most 1,024 sources. If a version lay in pieces on more nodes than that, the load would end by its
 backstop.
+**Review.** The first reproduction says "fixed". The same route for versions that are loading found S10b.

@@ -9,3 +9,4 @@ allowance for messages.
 **Test.** `crates/cli/tests/cluster/greedy_peer/costly.rs::answers_that_unpack_to_a_thousand_times_their_size_take_little_memory`,
 which fails without the fix.
 **Cost.** During such an attack, `status` may name that domain's nodes as silent.
+**Review.** 21,000 mutated questions to a real agent did no harm. Reading found S10c. No fuzzer of the project covers questions.

@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `crates/wire/tests/wire/admission.rs::the_builds_whose_handshake_could_be_passed_on_are_refused_by_name`, which fails
 without the fix.
 **Cost.** No rolling upgrade from an earlier build: the two kinds refuse each other, say so, and each reads its own copy.
+**Review.** Greetings of versions 0 and 4 to 8 got no proof from a real agent. The changed test of `version.rs` was only read.

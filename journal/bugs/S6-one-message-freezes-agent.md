@@ -13,3 +13,5 @@ out.
 without the fix. The first reproduction speaks protocol 4; it says "fixed" once its greeting is that of 6.
 **Cost.** A domain that returns chunks may ask for more up to 50 ms later. A planner that lacks the manifest can still be told a
 wrong count; the load then ends by its backstop.
+**Review.** The first reproductions say "fixed", with a new control that the agent can decode their messages. The `fleet` and
+`late-lenders` fuzzers found nothing in 90 s. Their changed addresses only let a forger come first.

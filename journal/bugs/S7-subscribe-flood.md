@@ -12,3 +12,5 @@ without the fix: the flood takes 0.98 of the thread, against 0.55. `/healthz` no
 protocol 4; it says "fixed" once its greeting is that of 6.
 **Cost.** Two readings of the CPU clock for each turn, and one for each message. A test fleet at one address gets half of its
 planner's thread.
+**Review.** The first reproduction says "fixed". Many cheap ticks, and an honest fleet at one address, found S7a. With that fixed,
+a planner of 400 or 2,400 stand-ins takes no more CPU than before S7, and judges none.

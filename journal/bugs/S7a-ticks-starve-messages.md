@@ -2,12 +2,12 @@
 Status: fixed
 
 **How it showed.** The first came with S7's fix. Of 2,400 stand-ins for honest members at one address, a planner hung up on 1,696.
-It had hung up on none before. And 8,000 silent connections about 250 made-up versions took 98% of the thread.
+That was a build without link-time optimisation, whose ticks cost twice as much. And 8,000 silent connections about 250 made-up versions took 98% of the thread.
 **Cause.** A tick of over 5 ms was charged like a message, so ticks alone could use up an address's half. Its messages then waited,
 while the ticks went on and found it silent. Shorter ticks were charged to nobody.
 **Fix.** Ticks have an account of their own, that of whoever called first, and are paid for by coming less often. The node sees that as
 its own lag, and allows for it. Short ticks of a version that is loading here stay free.
 **Test.** `crates/relay` `hearing::tests::ticks_that_add_up_come_less_often_but_still_come` covers only the new account. Three tests of
-a whole agent's share of its thread passed without the fix too, on a busy machine, and were not kept. By hand, the planner now hangs
-up on none of the 2,400, and 4,000 silent connections take 50% of the thread, against 73%.
+a whole agent's share of its thread passed without the fix too, on a busy machine, and were not kept. By hand, such a build now hangs
+up on none of the 2,400, though it still suspects some. A full release build suspects none. And 4,000 silent connections take 50% of the thread, against 73%.
 **Cost.** A planner whose tick takes over 12 ms ticks less often than every 50 ms.

@@ -10,3 +10,5 @@ yet to answer, where it used to keep each.
 **Test.** `crates/cli/tests/cluster/greedy_peer/costly.rs::a_ragged_census_of_many_followers_takes_little_memory`, which fails
 without the fix. The first reproduction speaks protocol 4; it says "fixed" once its greeting is that of 6.
 **Cost.** None for an honest peer, whose messages are far smaller.
+**Review.** The mended reproduction sent a report that no longer decoded, so its "fixed" meant nothing. Mended again, it takes 57
+MB. Ragged sets of a real version are S8a.

@@ -8,3 +8,4 @@ still counts as read when grants are decided, which is the safe side.
 **Test.** `crates/cli/tests/cluster/storage_views.rs::a_read_that_a_lender_was_refused_is_not_reported_as_a_second_read`, which
 fails without the fix.
 **Cost.** One more field in a report.
+**Review.** The first reproduction says "fixed". Otherwise only read.

@@ -89,6 +89,12 @@ def test_placement_is_the_operators_and_every_alternative_still_needs_a_domain()
         assert spec["affinity"]["podAntiAffinity"] and spec["nodeSelector"] == {"pool": "gpu"}
 
 
+def test_probes_outlast_a_flood_of_the_metrics_port():
+    [agent] = pod(render(LEAST)["DaemonSet"])["containers"]
+    # A probe at the back of a full queue waits up to about 2 s, and the default is 1.
+    assert all(agent[probe].get("timeoutSeconds", 1) >= 5 for probe in ["livenessProbe", "readinessProbe"])
+
+
 def test_the_dashboard_is_shipped_as_it_was_tested():
     shipped = render(MOST)["ConfigMap"]["data"]["chainload.json"]
     assert json.loads(shipped) == json.loads((CHART / "files/dashboard.json").read_text())

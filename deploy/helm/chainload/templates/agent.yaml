@@ -117,6 +117,7 @@ spec:
             limits: { memory: {{ $memory }} }
           readinessProbe:
             httpGet: { path: /readyz, port: metrics }
+            timeoutSeconds: 5
           livenessProbe:
             httpGet: { path: /healthz, port: metrics }
             timeoutSeconds: 5

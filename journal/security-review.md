@@ -1,0 +1,22 @@
+# The security table, attacked afresh
+
+Someone who wrote none of the fixes tried the rows of [the table](../docs/security.md) that concern the network, etcd and peers. The agents were
+real, with a real etcd, in private network namespaces.
+
+| attacker | what was tried | what came of it |
+| --- | --- | --- |
+| reaches a port | 60 greetings, of six versions and five modes, with wrong keys | at most 57 bytes came back, and never a proof |
+| | over 5,000 connections a second, silent or half sent, from one address or 2,000, to both ports | a small load took under 1 s. The health port took up to 2.2 s: [S7c](bugs/S7c-flood-fails-readiness.md). Also [S7b](bugs/S7b-flood-from-many-addresses.md) |
+| reads the network | a capture of a load | no secret or key in it. The model is, unless there is TLS |
+| | each recorded connection again, and a flood of one recorded greeting | nobody was admitted, and a load took under 1 s |
+| alters the network | a proxy flips a bit in every read: by default, with TLS, and with `--trust-proxy` | the reader got the right bytes, after 12 to 21 s |
+| | that proxy drops the caller and speaks in its place | refused by default and with TLS. It works with `--trust-proxy`, as documented |
+| writes to etcd | a bait address, a squatted port, and the victim's own address behind NAT | refused, but the last worked with `--trust-proxy`: [S1a](bugs/S1a-trusted-proxy-vouches-for-too-much.md). By reading, [S1b](bugs/S1b-same-addresses-on-two-machines.md) |
+| | 400 mutated keys and values | both agents went on loading |
+| a compromised agent | the first reproductions of S6 to S10, and 21,000 mutated questions | no harm. By reading, [S10c](bugs/S10c-long-question.md) |
+| | thousands of silent followers, ragged sets, and routes for versions that are loading | loads went on, but see [S7a](bugs/S7a-ticks-starve-messages.md), [S8a](bugs/S8a-real-versions-are-not-counted.md) and [S10b](bugs/S10b-planner-takes-all-descriptors.md) |
+
+The fuzzers `frames`, `handshake`, `relay`, `fleet` and `late-lenders` ran for 90 s each, and found nothing.
+
+Not tried: a writer to storage, forged packets, and the other seven fuzzers. A build without optimisation is too slow for the floods: its
+health port took 5 s and more.
