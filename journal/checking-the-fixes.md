@@ -29,7 +29,7 @@ The rig itself was never starved. One run of a build shows little about rare fau
 | 6. A slow node stalls nobody | second | broken, 1 of 152 | In `collapse`, the first loader fell to 1 Mbit/s behind a queue of 4 s, and held up its rack mate for 16.1 s. It was judged silent after 2 s, but written off only 14 s later. The rack then read 7 chunks again, and the load ended. [P6](bugs/P6-collapsed-loader.md), which is open. |
 | 12. One node's trouble is its own | first | broken, 1 of 354 | In `denied`, two nodes each lacked a file, and a third node's load exited with 65 after 4 s. That build lacked the fix of [P10](bugs/P10-each-lacks-a-file.md). The promise held in the second run. |
 | 13. A shared link | both | broken, 4 of 16 each time | In `flood`, behind queues of 1 s, loads got 20 to 65 kB/s where a plain download got 212 to 540. Once, with the holder's link flooded, it was 97 against 3,726. [P13](bugs/P13-flooded-link.md), which is open. |
-| 41. `--no-wait` | second | broken, 1 of 40 | In `storm`, 1 MB was refused with 20 MB of RAM free, behind a load that waited for the accelerator. New: [H21a](bugs/H21a-accel-waiter-holds-up-ram.md), which is open. |
+| 41. `--no-wait` | second | broken, 1 of 40 | In `storm`, 1 MB was refused with 20 MB of RAM free, behind a load that waited for the accelerator. New: [H21a](bugs/H21a-accel-waiter-holds-up-ram.md), since fixed. |
 | 10, 19, 20, 21, 26, 27, 34, 38, 47, 48, 54, 57, 58, 59 | both | not exercised | The list names what checks each of them here. |
 
 Nothing checked the count of readers in promise 20, or a cap on storage that several nodes share. Both now have tests, and the first

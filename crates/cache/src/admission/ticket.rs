@@ -9,7 +9,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use tokio::sync::watch;
 
 use crate::{
-    AdmitError, Obstacle, Placement, Priority, Request, WaitingFor,
+    AdmitError, Obstacle, Placement, Priority, Request, Tier, WaitingFor,
     admission::item::Item,
     ledger::{
         Demotion, Ledger,
@@ -188,18 +188,39 @@ impl Ticket {
             return Ok(Move::Refuse);
         }
         // A load to disk takes nothing from one that cannot enter anyway, and goes on until it could.
-        let may_enter = || turn.is_ok() && plan.wait_for(&needs, self.placement).is_none();
+        let passing = turn.is_err().then(|| self.pass_into_ram(ledger, &plan, &needs)).flatten();
+        let may_enter =
+            || passing.is_some() || turn.is_ok() && plan.wait_for(&needs, self.placement).is_none();
         let mut rivalled = self
             .items
             .iter()
             .filter(|it| self.placement.is_disk() || !it.is_loading_to_disk(ledger) || may_enter());
         rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
-        turn?;
+        turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
         if !self.placement.is_disk() && is_demoting(ledger) {
             return Err(MAKING_ROOM);
         }
         self.review_drains(ledger, &plan, &needs, now);
-        self.take_step(ledger, &plan, plan.admit(&needs, self.placement))
+        self.take_step(ledger, &plan, passing.unwrap_or_else(|| plan.admit(&needs, self.placement)))
+    }
+
+    /// A reader that fits in RAM need not wait behind loads that can use only the accelerator.
+    fn pass_into_ram<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        plan: &RoomPlan,
+        needs: &[Need],
+    ) -> Option<Step> {
+        let may_pass = self.priority == Priority::Reader && self.placement.tiers().contains(&Tier::Ram);
+        (may_pass && ledger.queue.leaves_ram_alone(self.place)).then_some(())?;
+        let keeps_off = |&(_, growth): &(ReplicaId, Space)| growth[Tier::Accel] == 0;
+        let in_ram = needs.iter().map(|it| Need {
+            cached: it.cached.filter(keeps_off),
+            held: it.held.filter(keeps_off),
+            ..*it
+        });
+        Some(plan.admit(&Vec::from_iter(in_ram), Placement::Only(Tier::Ram)))
+            .filter(|step| !matches!(step, Step::Wait { .. }))
     }
 
     fn review_drains<M: TierBackend>(

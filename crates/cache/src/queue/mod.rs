@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 use chainload_model::{Digest, ModelRef};
 
 use crate::{
-    Placement, Priority, Request, WaitingFor, ledger::contents::ReplicaId, queue::drain::Drains, space::Space,
+    Placement, Priority, Request, Tier, WaitingFor, ledger::contents::ReplicaId, queue::drain::Drains,
+    space::Space,
 };
 
 #[derive(Default)]
@@ -76,6 +77,12 @@ impl Queue {
         let mut ahead = self.ahead_of(place).map(|(_, waiter)| waiter);
         let Some(first) = ahead.next() else { return Ok(()) };
         Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.kind))
+    }
+
+    /// Whether all that are ahead are stuck, and want only the accelerator.
+    pub fn leaves_ram_alone(&self, place: Place) -> bool {
+        self.ahead_of(place)
+            .all(|(_, it)| (it.placement, it.kind) == (Placement::Only(Tier::Accel), WaitKind::Blocked))
     }
 
     /// For a prefetch to disk, which has a line of its own. Or it would come straight back after it has yielded.
