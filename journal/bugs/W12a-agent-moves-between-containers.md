@@ -15,5 +15,6 @@ A keeper beside each reader was rejected: it leaves a zombie for each `run` wher
 **Test.** `crates/cli/tests/cluster/local/leases.rs::a_lease_outlasts_the_agents_move_from_its_readers_container_to_another`, which fails without the fix.
 `a_lease_outlasts_such_a_move_although_its_keeper_was_killed` is expected to fail.
 
-**Cost.** One idle process for each agent that is not process 1, and one for each earlier agent whose readers still run. The systemd unit has
+**Cost.** One idle process of 2 MB for each agent that is not process 1, and one for each earlier agent whose readers still run. Where process 1 reaps
+nobody, each restart of the agent leaves a zombie. The systemd unit has
 `KillMode=process`, which has not been run under systemd. With the default mode, SIGTERM ends the keeper at once.
