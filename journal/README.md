@@ -69,6 +69,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [independent-check](independent-check.md): What a checker written from the documents alone found.
 - [checking-the-fixes](checking-the-fixes.md): The fixes, run against the list of promises and the first reproductions.
 - [seen-once](seen-once.md): What became of each fault that was seen once, and each hang that only this journal admitted.
+- [own-checker-after-the-fixes](own-checker-after-the-fixes.md): Every stretch of that checker after 130 fixes, and where it had lost its reach.
 - [fuzzing](fuzzing.md): Fuzzing the decoders, and what lies behind them.
 - [streams-on-a-full-link](streams-on-a-full-link.md): One stream is enough for a link that it fills.
 - [serving-at-scale](serving-at-scale.md): Where 400 servers lost their seconds.
