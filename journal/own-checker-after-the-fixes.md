@@ -14,7 +14,7 @@ Every run had seed 2872, `--apart` and a release build, on a machine that was bu
 
 - **Promise 5, in `stalls` (run 1). Not explained.** Three of seven nodes were 0.8 s away, with jitter, and agents were stopped for up to 0.81 s, about once a second.
   After 23 s of that, one logged "the planner's peers cannot be reached", and planned alone. Its rack read 30 chunks again.
-  The rig saw no stall of the machine. Run 3, after five changes to the chain, passed, which is too few runs to show a cure.
+  The rig saw no stall of the machine, but the agents may have remembered another trial's peers (below). Run 3, after five changes to the chain, passed, which is too few runs to show a cure.
 - **Agents sent `HEAD`** (run 3): [L8c](bugs/L8c-head-requests.md), which is fixed.
 
 ## What was wrong with the rig
@@ -22,7 +22,7 @@ Every run had seed 2872, `--apart` and a release build, on a machine that was bu
 - **Trials shared their remembered peers** (`fleets`, run 1). Since P7, an agent with no disk tier keeps those under `/var/lib`, by the name of its socket,
   and every trial has the same names. A `prefetch` that all three nodes had obeyed did not end in 60 s. Its output was not kept, but we got the same by making one
   agent remember live peers of another etcd: `prefetch` waits 80 s for them, and then fails and names them. It must, since an emptied etcd looks the same.
-  Without that, 50 such rollouts all ended at once. Each trial now has a `/var/lib` of its own.
+  Without that, 50 such rollouts all ended within 5 s. Each trial now has a `/var/lib` of its own.
 - **Half-filled files were out of its reach.** They are now `filling/N`, and the rig looked for them by their names. So noise went into no hole in memory, bad memory and
   tampering hit only whole files, and an intruder's read of one would not have been judged. All four reach them again, and the first insists on finding one.
 - **It read a spoilt file just as the scrub moved that aside** (`combinations`, run 3). It now looks again.
