@@ -1,41 +1,49 @@
 use chainload_abilities::known_bug;
 use chainload_sim::{Family, run};
 
-/// In parts, so that none comes near the limit on a test's time.
+/// Four tests for each family, since a thousand seeds of one can take minutes on a busy machine.
 mod a_thousand_random_fleets_keep_the_promises {
     use super::*;
 
-    #[test]
-    fn in_the_cheap_families() {
-        let cheap = Family::ALL
-            .into_iter()
-            .filter(|it| !matches!(it, Family::Wide | Family::Uneven | Family::Delayed));
-        cheap.for_each(assert_thousand_pass);
+    macro_rules! tests {
+        ($($name:ident: $family:ident,)*) => {
+            $(mod $name {
+                use super::*;
+                #[test] fn from_0() { check(Family::$family, 0..250) }
+                #[test] fn from_250() { check(Family::$family, 250..500) }
+                #[test] fn from_500() { check(Family::$family, 500..750) }
+                #[test] fn from_750() { check(Family::$family, 750..1000) }
+            })*
+            // A family that is left out does not compile.
+            const _: fn(Family) = |family| match family { $(Family::$family)|* => {} };
+        };
     }
 
-    #[test]
-    fn when_wide() {
-        assert_thousand_pass(Family::Wide);
+    tests! {
+        roomy: Roomy,
+        crowded: Crowded,
+        wide: Wide,
+        uneven: Uneven,
+        sited: Sited,
+        views: Views,
+        delayed: Delayed,
+        churn: Churn,
+        tenth: Tenth,
+        held: Held,
+        relayed: Relayed,
+        lopsided: Lopsided,
     }
 
-    #[test]
-    fn when_uneven() {
-        assert_thousand_pass(Family::Uneven);
-    }
-
-    #[test]
-    fn when_delayed() {
-        // A few far fleets waste work. That is checked only once a run has kept every promise.
+    fn check(family: Family, seeds: std::ops::Range<u64>) {
+        // About one far fleet in a hundred wastes work. That is checked only once a run has kept every promise.
         let is_waste = |it: &String| it.contains("no stampede broken") || it.contains("crossing once broken");
-        let (waste, others): (Vec<_>, Vec<_>) =
-            Family::Delayed.failing_seeds(0..1000).into_iter().partition(is_waste);
+        let is_known = |it: &String| matches!(family, Family::Delayed) && is_waste(it);
+        let (waste, others): (Vec<_>, Vec<_>) = family.failing_seeds(seeds).into_iter().partition(is_known);
         assert!(others.is_empty(), "{}", others.join("\n"));
-        known_bug("R9", "broken", || assert!(waste.is_empty(), "{}", waste.join("\n")));
-    }
-
-    fn assert_thousand_pass(family: Family) {
-        let failures = family.failing_seeds(0..1000);
-        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        assert!(waste.len() <= 10, "{}", waste.join("\n"));
+        for failure in waste {
+            known_bug("R9", "broken", || panic!("{failure}"));
+        }
     }
 }
 
