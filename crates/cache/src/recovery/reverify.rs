@@ -196,6 +196,7 @@ impl Verifier {
         let rotten = find_rotten(replica, &doubted.common(&replica.held()))?;
         self.forget(replica, &rotten);
         observed.retain(|&(file, _)| rotten.range(replica.manifest.chunks_of_file(file)).next().is_none());
+        replica.model_dir.tracker.watcher.catch_up();
         observed.into_iter().for_each(|(file, found)| replica.model_dir.tracker.begin(file, found));
         for file in whole.into_iter().filter(|&file| replica.holds_file(file)) {
             is_settled &= replica.model_dir.finish(file)?;

@@ -14,7 +14,7 @@ use chainload_model::Manifest;
 use tokio::sync::watch;
 
 use super::{
-    files::{make_dirs, make_link, remove_tree, set_mode},
+    files::{make_dirs, make_link, remove, remove_tree, set_mode},
     root::TierPath,
 };
 use crate::{
@@ -80,7 +80,7 @@ impl EarlyDir {
         self.arrivals.send_if_modified(|arrivals| {
             let Some(arrived) = arrivals else { return false };
             if !is_ready(file) {
-                outcome = remove_tree(&self.gate(file));
+                outcome = remove(&self.gate(file));
                 return arrived.remove(&file);
             }
             outcome = make_link(&to_file(&self.manifest.files()[file].path), &self.gate(file));

@@ -213,9 +213,10 @@ impl Replica {
             }
             opened => opened,
         }?;
-        if regions.len() == KEPT_REGIONS {
-            self.model_dir.tracker.watcher.catch_up();
-            regions.pop_first();
+        if regions.len() >= KEPT_REGIONS {
+            // One that is being written would be closed later, by its writer.
+            let idle = regions.iter().find(|(_, it)| Arc::strong_count(it) == 1).map(|(&file, _)| file);
+            self.model_dir.tracker.watcher.close(idle.and_then(|file| regions.remove(&file)));
         }
         regions.insert(file, region.clone());
         Ok(region)
@@ -251,8 +252,7 @@ impl Replica {
         drop(marks);
         // Unmapped outside both locks.
         let region = self.regions.lock().remove(&file);
-        self.model_dir.tracker.watcher.catch_up();
-        drop(region);
+        self.model_dir.tracker.watcher.close(region);
         let is_finished =
             self.model_dir.is_intact_once_closed(file) && self.model_dir.finish(file).unwrap_or(false);
         self.set_held(id, true);
@@ -382,8 +382,7 @@ impl StoredReplica for Replica {
     fn close(&self) {
         *self.marks.lock() = None;
         let regions = std::mem::take(&mut *self.regions.lock());
-        self.model_dir.tracker.watcher.catch_up();
-        drop(regions);
+        self.model_dir.tracker.watcher.close(regions);
     }
 
     fn remove(&self, charge: Space) -> Removal {

@@ -27,12 +27,15 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::{
-    event::{PollFd, PollFlags, poll},
+    event::{PollFd, PollFlags, Timespec, poll},
     fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags},
 };
 
 /// The same on every architecture, and missing from `libc`.
 const F_SETSIG: libc::c_int = 10;
+/// While events keep coming, the thread looks only this often. A load causes four for each file, and waking for
+/// each would cost more than the file does. The queue holds 16,384, and if it overflows every watch fires.
+const REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
 /// One inotify instance, made when it is first needed.
 #[derive(Default)]
@@ -42,6 +45,10 @@ struct Inotify {
     events: Arc<OwnedFd>,
     /// By the watch descriptor, and the name in that folder. The empty name is the watched inode itself.
     watches: HashMap<i32, HashMap<OsString, Weak<FileWatch>>>,
+    taken: u64,
+    /// By the thread.
+    #[cfg(test)]
+    looks: u32,
     /// Its closing ends the thread.
     _alive: PipeWriter,
 }
@@ -94,10 +101,17 @@ impl FileWatcher {
         outcome
     }
 
-    /// Fires the watches on all that has happened until now. Also due before the agent closes a file that it
-    /// has written, or the kernel would report that and another writer's close as one.
+    /// Fires the watches on all that has happened until now.
     pub fn catch_up(&self) {
         self.0.lock().iter_mut().for_each(Inotify::read_events);
+    }
+
+    /// Closes files that the agent has written. The kernel reports two closes in a row as one, so ours must not
+    /// lie in the queue beside another writer's.
+    pub fn close<T>(&self, files: T) {
+        self.catch_up();
+        drop(files);
+        self.catch_up();
     }
 
     fn add(
@@ -132,19 +146,40 @@ impl FileWatcher {
         add().inspect_err(blind).ok()
     }
 
-    /// A thread takes events as they come, so that the kernel's queue does not overflow.
+    /// Catches up, and returns how many events any thread has ever taken.
+    fn count_events(&self) -> u64 {
+        self.0.lock().as_mut().map_or(0, |inotify| {
+            inotify.read_events();
+            #[cfg(test)]
+            {
+                inotify.looks += 1;
+            }
+            inotify.taken
+        })
+    }
+
+    /// A thread takes events too, so that the kernel's queue does not overflow. No check relies on it.
     fn start(self: &Arc<Self>) -> io::Result<Inotify> {
         let events = Arc::new(inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?);
         let (watcher, polled, (ended, _alive)) = (Arc::downgrade(self), events.clone(), io::pipe()?);
         thread::Builder::new().name("cache-watch".into()).spawn(move || {
-            while watcher.upgrade().map(|watcher| watcher.catch_up()).is_some() {
-                _ = poll(
-                    &mut [PollFd::new(&polled, PollFlags::IN), PollFd::new(&ended, PollFlags::IN)],
-                    None,
-                );
+            let mut seen = 0;
+            while let Some(taken) = watcher.upgrade().map(|watcher| watcher.count_events()) {
+                let mut either = [PollFd::new(&ended, PollFlags::IN), PollFd::new(&polled, PollFlags::IN)];
+                _ = match std::mem::replace(&mut seen, taken) == taken {
+                    true => poll(&mut either, None),
+                    false => poll(&mut either[..1], Some(&REST)),
+                };
             }
         })?;
-        Ok(Inotify { events, watches: HashMap::new(), _alive })
+        Ok(Inotify {
+            events,
+            watches: HashMap::new(),
+            taken: 0,
+            #[cfg(test)]
+            looks: 0,
+            _alive,
+        })
     }
 }
 
@@ -153,6 +188,7 @@ impl Inotify {
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
         while let Ok(event) = reader.next() {
+            self.taken += 1;
             let (watched, what) = (event.wd(), event.events());
             let lost: Vec<_> = if what.contains(ReadFlags::QUEUE_OVERFLOW) {
                 self.watches.drain().flat_map(|(_, all)| all.into_values()).collect()
@@ -225,4 +261,26 @@ pub(crate) fn may_have_writer(file: &File, grace: Duration) -> bool {
         thread::sleep(Duration::from_millis(1));
     }
     !succeeds(libc::F_SETLEASE, libc::F_UNLCK)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_thread_takes_every_event_but_does_not_wake_for_each() {
+        let (folder, began) = (tempfile::tempdir().unwrap(), Instant::now());
+        let (watcher, watch) = (Arc::<FileWatcher>::default(), Arc::default());
+        watcher.watch_name(&folder.path().join("watched"), &watch);
+        for name in (0..200).map(|it| it.to_string()).chain(["watched".into()]) {
+            File::create(folder.path().join(name)).unwrap();
+            thread::sleep(Duration::from_millis(1));
+        }
+        while !watch.has_fired() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let looks = watcher.0.lock().as_ref().unwrap().looks;
+        let rests = began.elapsed().as_nanos() / REST.tv_nsec as u128;
+        assert!(u128::from(looks) <= 3 * (rests + 1), "{looks} looks in the time of {rests} rests");
+    }
 }

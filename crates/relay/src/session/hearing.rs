@@ -70,7 +70,8 @@ impl Upkeep {
     }
 }
 
-/// Counts only this thread's own work, so that no peer pays for our being paused or starved.
+/// Counts only this thread's own work, so that no peer pays for our being paused or starved. Each reading is
+/// a system call, so it is started only when there is somebody to charge.
 pub struct Stopwatch(Duration);
 
 impl Stopwatch {
@@ -99,13 +100,18 @@ impl Hearing {
         self.fresh.push_back(heard);
     }
 
-    /// Hears all that may be heard, for up to a slice. Returns who said each.
-    pub fn take_turn(&mut self, debts: &Debts, mut hear: impl FnMut(Heard)) -> Vec<IpAddr> {
-        let (mut speakers, mut worked, mut watch) = (Vec::new(), Duration::ZERO, Stopwatch::start());
+    /// Hears all that may be heard, for up to a slice. Returns who said each. Starts `watch` if there was any.
+    pub fn take_turn(
+        &mut self,
+        debts: &Debts,
+        watch: &mut Option<Stopwatch>,
+        mut hear: impl FnMut(Heard),
+    ) -> Vec<IpAddr> {
+        let (mut speakers, mut worked) = (Vec::new(), Duration::ZERO);
         while worked < SLICE
             && let Some(heard) = self.next(debts)
         {
-            let from = heard.from;
+            let (from, watch) = (heard.from, watch.get_or_insert_with(Stopwatch::start));
             hear(heard);
             let work = watch.lap();
             debts.charge([from].into_iter(), work);
@@ -149,6 +155,13 @@ mod tests {
     }
 
     #[test]
+    fn a_turn_with_nothing_to_hear_reads_no_clock() {
+        let mut watch = None;
+        Hearing::default().take_turn(&Debts::default(), &mut watch, drop);
+        assert!(watch.is_none());
+    }
+
+    #[test]
     fn an_address_that_has_had_its_time_waits_in_order_while_others_go_ahead() {
         let (debts, mut hearing) = (Debts::default(), Hearing::default());
         let [greedy, other] = [66, 67].map(|host| IpAddr::from([127, 0, 0, host]));
@@ -158,7 +171,7 @@ mod tests {
         let mut heard = Vec::new();
         debts.charge([greedy].into_iter(), Duration::from_secs(3600));
         for (debts, expected) in [(&debts, &[1, 3][..]), (&Debts::default(), &[1, 3, 0, 2])] {
-            (0..4).for_each(|_| drop(hearing.take_turn(debts, |it| heard.push(it.conn.0))));
+            (0..4).for_each(|_| drop(hearing.take_turn(debts, &mut None, |it| heard.push(it.conn.0))));
             assert_eq!(heard, expected);
         }
     }

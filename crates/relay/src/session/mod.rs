@@ -13,7 +13,7 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use chainload_cache::SlotError;
@@ -192,8 +192,9 @@ impl Session {
                 _ = ticker.tick() => is_tick = payer.is_none_or(|payer| self.shared.upkeep.allows_tick(payer, ticked)),
                 () = std::future::ready(()), if self.hearing.is_behind => {}
             }
-            let (began, speakers) = (Instant::now(), self.hear());
-            let mut watch = Stopwatch::start();
+            let (began, mut watch) = (Instant::now(), None);
+            let speakers = self.hear(&mut watch);
+            watch = watch.or_else(|| is_tick.then(Stopwatch::start));
             if is_tick {
                 let Shared { link, counters, .. } = &*self.shared;
                 self.tell(Event::Traffic(link.traffic(self.status.version, &self.node, counters)));
@@ -209,7 +210,7 @@ impl Session {
             while let Some(action) = self.node.poll_action() {
                 self.carry_out(action);
             }
-            let work = watch.lap();
+            let work = watch.map_or(Duration::ZERO, |mut watch| watch.lap());
             if is_tick {
                 (ticked, payer) = (began, if work > SLICE { self.caller } else { self.sponsor() });
                 payer.inspect(|&payer| self.shared.upkeep.charge(payer, work));
@@ -227,8 +228,8 @@ impl Session {
         self.caller.filter(|_| !self.status.loading)
     }
 
-    fn hear(&mut self) -> Vec<IpAddr> {
-        self.hearing.take_turn(&self.shared.debts, |Heard { conn, message, .. }| {
+    fn hear(&mut self, watch: &mut Option<Stopwatch>) -> Vec<IpAddr> {
+        self.hearing.take_turn(&self.shared.debts, watch, |Heard { conn, message, .. }| {
             let event = message.map_or(Event::Closed(conn), |(message, ..)| Event::Message(conn, message));
             self.node.handle(self.began.elapsed(), event);
         })

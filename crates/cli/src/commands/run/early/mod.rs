@@ -4,7 +4,7 @@
 use std::{
     env, fs, io,
     io::Write,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     process::Command,
     time::{Duration, SystemTime},
@@ -12,10 +12,13 @@ use std::{
 
 use chainload_client::{ARRIVING_VARIABLE, Arriving};
 use chainload_model::Digest;
+use rustix::process::geteuid;
 
 use crate::output;
 
 const TEN_YEARS: Duration = Duration::from_secs(3650 * 86_400);
+/// An older file is written again, so that a cleaner does not take it while the command starts.
+const FRESH: Duration = Duration::from_secs(600);
 
 macro_rules! from_package {
     ($name:literal) => {
@@ -81,22 +84,45 @@ fn write_python_files(place: &Path) -> io::Result<PathBuf> {
     for (name, text) in PYTHON_FILES {
         let path = folder.join(name);
         let parent = chainload_paths::make_dirs(path.parent().unwrap_or(&folder))?;
-        let draft = parent.join(chainload_paths::unguessable()?);
-        // With any umask, nobody else may open it for writing.
-        let file = fs::File::options().write(true).create_new(true).mode(0o644).open(&draft);
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
-            .and_then(|()| fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)))
-            .and_then(|()| fs::rename(&draft, path))
-            .inspect_err(|_| _ = fs::remove_file(&draft))?;
+        if !is_fresh(&path, text) {
+            replace(&path, text)?;
+        }
         // Python would make it with the command's umask, and run what others put there.
         let compiled = chainload_paths::make_dirs(&parent.join("__pycache__"))?;
         for folder in [parent, compiled] {
-            fs::set_permissions(folder, fs::Permissions::from_mode(0o755))?;
+            open_to_all(&folder)?;
         }
     }
     keep_from_cleaners(&home)?;
-    fs::set_permissions(home, fs::Permissions::from_mode(0o755))?;
+    open_to_all(&home)?;
     Ok(folder)
+}
+
+/// Whether another run has just written it. Writing it again would wait for the disk, and have Python compile it again.
+fn is_fresh(path: &Path, text: &str) -> bool {
+    let is_in_order = |found: fs::Metadata| {
+        let age = found.modified().ok().and_then(|at| at.elapsed().ok());
+        let is_ours = found.is_file() && found.uid() == geteuid().as_raw() && found.nlink() == 1;
+        is_ours && found.mode() & 0o7777 == 0o644 && age.is_some_and(|age| age < FRESH)
+    };
+    fs::symlink_metadata(path).is_ok_and(is_in_order) && fs::read(path).is_ok_and(|it| it == text.as_bytes())
+}
+
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_file_name(chainload_paths::unguessable()?);
+    // With any umask, nobody else may open it for writing.
+    let file = fs::File::options().write(true).create_new(true).mode(0o644).open(&draft);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .and_then(|()| fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)))
+        .and_then(|()| fs::rename(&draft, path))
+        .inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+fn open_to_all(folder: &Path) -> io::Result<()> {
+    match fs::metadata(folder)?.mode() & 0o7777 {
+        0o755 => Ok(()),
+        _ => fs::set_permissions(folder, fs::Permissions::from_mode(0o755)),
+    }
 }
 
 /// A server's `PYTHONPATH` names the folder for as long as it runs. If a cleaner of `/tmp` removed the folder, any
@@ -105,4 +131,24 @@ fn keep_from_cleaners(home: &Path) -> io::Result<()> {
     let file = fs::File::options().append(true).create(true).mode(0o600).open(home.join("keep"))?;
     let later = SystemTime::now() + TEN_YEARS;
     file.set_times(fs::FileTimes::new().set_accessed(later).set_modified(later))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_run_writes_only_the_files_that_are_wrong_or_old() {
+        let place = tempfile::tempdir().unwrap();
+        let path = write_python_files(place.path()).unwrap().join("sitecustomize.py");
+        let is_written_after = |harm: &dyn Fn(&fs::File) -> io::Result<()>| {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            harm(&file).and_then(|()| write_python_files(place.path())).unwrap();
+            file.metadata().unwrap().nlink() == 0
+        };
+        assert!(!is_written_after(&|_| Ok(())));
+        assert!(is_written_after(&|mut file| file.write_all(b"\0")));
+        assert!(is_written_after(&|file| file.set_permissions(fs::Permissions::from_mode(0o666))));
+        assert!(is_written_after(&|file| file.set_modified(SystemTime::now() - FRESH)));
+    }
 }
