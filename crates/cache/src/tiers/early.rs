@@ -14,7 +14,7 @@ use chainload_model::Manifest;
 use tokio::sync::watch;
 
 use super::{
-    files::{make_dirs, make_link, remove, remove_tree, set_mode},
+    files::{Linker, leads_to, make_dirs, make_link, remove, remove_tree, set_mode},
     root::TierPath,
 };
 use crate::{
@@ -54,18 +54,27 @@ impl EarlyDir {
 
     /// Makes the directory, or brings it up to date with the files that are ready.
     pub fn open(&self, is_ready: impl Fn(usize) -> bool) -> io::Result<()> {
-        make_dirs(&self.home.join(ARRIVED))?;
+        let arrived = self.home.join(ARRIVED);
+        make_dirs(&arrived)?;
         let (top, files) = (self.home.join(EARLY), self.manifest.files());
         let folders: BTreeSet<_> =
             files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect();
-        folders.iter().try_for_each(|folder| self.remove_strays(folder, &folders))?;
-        for (file, entry) in files.iter().enumerate() {
-            make_link(&to_gate(file, &entry.path), &top.join(&entry.path))?;
+        let (linker, mut is_listed) = (Linker::default(), vec![false; files.len()]);
+        folders.iter().try_for_each(|folder| self.remove_strays(folder, &folders, &mut is_listed))?;
+        for (file, entry) in files.iter().enumerate().filter(|&(file, _)| !is_listed[file]) {
+            linker.make(&to_gate(file, &entry.path), &top.join(&entry.path))?;
             crash::point("name listed");
         }
         folders.into_iter().try_for_each(|folder| set_mode(&top.join(folder), 0o555))?;
         self.arrivals.send_if_modified(|arrivals| arrivals.get_or_insert_default().is_empty());
-        (0..files.len()).try_for_each(|file| self.update_gate(file, &is_ready))
+        // Most gates are shut and stay so, which one listing shows.
+        let mut open: BTreeSet<usize> = match arrived.names() {
+            Ok(names) => names.iter().filter_map(|name| name.parse().ok()).collect(),
+            Err(_) => (0..files.len()).collect(),
+        };
+        open.extend(self.arrivals.borrow().iter().flatten());
+        let mut due = (0..files.len()).filter(|&file| open.contains(&file) || is_ready(file));
+        due.try_for_each(|file| self.update_gate(file, &is_ready))
     }
 
     pub fn lacks_files(&self) -> bool {
@@ -90,22 +99,31 @@ impl EarlyDir {
         outcome
     }
 
-    /// A reader that is root can add names, or put a file in a link's place, as `sed -i` does.
-    fn remove_strays(&self, folder: &Path, folders: &BTreeSet<&Path>) -> io::Result<()> {
+    /// A reader that is root can add names, or put a file in a link's place, as `sed -i` does. Notes the links
+    /// that are right.
+    fn remove_strays(
+        &self,
+        folder: &Path,
+        folders: &BTreeSet<&Path>,
+        is_listed: &mut [bool],
+    ) -> io::Result<()> {
         let path = self.home.join(EARLY).join(folder);
         make_dirs(&path).and_then(|()| set_mode(&path, 0o755))?;
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
             let (name, place) = (folder.join(entry.file_name()), path.join(entry.file_name()));
-            let gate = name.to_str().and_then(|name| Some(to_gate(self.manifest.find(name)?, name)));
-            let is_own = match &gate {
-                Some(gate) => fs::read_link(&place).is_ok_and(|target| target == *gate),
+            let file = name.to_str().and_then(|name| self.manifest.find(name));
+            let is_own = match file {
+                Some(file) => {
+                    is_listed[file] = leads_to(&place, &to_gate(file, &self.manifest.files()[file].path));
+                    is_listed[file]
+                }
                 None => folders.contains(&*name) && entry.file_type()?.is_dir(),
             };
             if !is_own {
                 tracing::warn!(stray = ?place, "removing what a reader left in a model's directory");
                 // One that cannot be removed fails the reader only if it hides a file of the version.
-                remove_tree(&place).or_else(|error| gate.map_or(Ok(()), |_| Err(error)))?;
+                remove_tree(&place).or_else(|error| file.map_or(Ok(()), |_| Err(error)))?;
             }
         }
         Ok(())

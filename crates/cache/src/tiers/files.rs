@@ -1,10 +1,11 @@
 //! Making, measuring and removing files in a tier. Nothing here writes through a link, which might lead out of it.
 
 use std::{
+    cell::Cell,
     fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind, Read},
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use rustix::{
@@ -95,13 +96,39 @@ pub(crate) fn make_way(path: &TierPath) -> io::Result<()> {
 
 /// Replaces whatever else is there.
 pub(crate) fn make_link(target: &Path, place: &TierPath) -> io::Result<()> {
-    let (root, path) = place.at();
-    match rustix::fs::readlinkat(root, path, Vec::new()) {
-        Ok(found) if found.as_bytes() == target.as_os_str().as_encoded_bytes() => return Ok(()),
-        Err(Errno::NOENT) => make_way(place)?,
-        _ => make_way(place).and_then(|()| remove_tree(place))?,
+    Linker::default().make(target, place)
+}
+
+pub(crate) fn leads_to(link: &TierPath, target: &Path) -> bool {
+    let (root, path) = link.at();
+    rustix::fs::readlinkat(root, path, Vec::new())
+        .is_ok_and(|it| it.as_bytes() == target.as_os_str().as_encoded_bytes())
+}
+
+/// For many links in a row. It makes the way to a folder once, and again only after a failure.
+#[derive(Default)]
+pub(crate) struct Linker(Cell<Option<PathBuf>>);
+
+impl Linker {
+    /// Replaces whatever else is there.
+    pub fn make(&self, target: &Path, place: &TierPath) -> io::Result<()> {
+        let (root, path) = place.at();
+        let found = rustix::fs::readlinkat(root, path, Vec::new());
+        if found.as_ref().is_ok_and(|it| it.as_bytes() == target.as_os_str().as_encoded_bytes()) {
+            return Ok(());
+        }
+        let (is_free, link) = (found == Err(Errno::NOENT), || rustix::fs::symlinkat(target, root, path));
+        let ready = self.0.take().filter(|folder| is_free && path.parent() == Some(folder));
+        if ready.is_none() || link().is_err() {
+            make_way(place)?;
+            if !is_free {
+                remove_tree(place)?;
+            }
+            link()?;
+        }
+        self.0.set(ready.or_else(|| path.parent().map(Into::into)));
+        Ok(())
     }
-    Ok(rustix::fs::symlinkat(target, root, path)?)
 }
 
 pub(crate) fn hard_link(from: &TierPath, to: &TierPath) -> io::Result<()> {

@@ -12,8 +12,8 @@ use rustix::fs::{CWD, RenameFlags, Stat};
 use super::{
     device::{Device, ExposedFile, Region},
     files::{
-        FILE_MODE, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way, open_for_mending,
-        open_for_writing, own_file, remove, remove_tree, set_mode, stamp, stat,
+        FILE_MODE, Linker, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way,
+        open_for_mending, open_for_writing, own_file, remove, remove_tree, set_mode, stamp, stat,
     },
     folders::Folders,
     model_tree::{ModelTree, placeholder},
@@ -89,7 +89,7 @@ impl ModelDir {
         }
         // Only now does a file that is no longer ours have to give up its space.
         if stat(&self.folders.in_model(file)).map_or_else(is_unseen, |found| !kind(&found).is_symlink()) {
-            self.stand_in_for(file)?;
+            self.stand_in_for(file, &Linker::default())?;
         }
         let (size, place, found) = (self.size(file), self.place(file), self.reclaim(file)?);
         if found.as_ref().is_some_and(is_exposed) {
@@ -190,8 +190,10 @@ impl ModelDir {
 
     /// Lists the files that are not there yet, for an early reader that has followed a link into `model/`.
     pub fn list_missing(&self) -> io::Result<()> {
-        (0..self.contents.layout.files.len())
-            .try_for_each(|file| self.stand_in_for(file).and_then(|()| self.tree.link_from_home(file)))
+        let linker = Linker::default();
+        (0..self.contents.layout.files.len()).try_for_each(|file| {
+            self.stand_in_for(file, &linker).and_then(|()| self.tree.link_from_home(file))
+        })
     }
 
     /// Whether the file can be checked and finished without replacing anything that readers may be using.
@@ -228,12 +230,12 @@ impl ModelDir {
     }
 
     /// Puts a placeholder in `model/`, unless the file is there.
-    fn stand_in_for(&self, file: usize) -> io::Result<()> {
+    fn stand_in_for(&self, file: usize, linker: &Linker) -> io::Result<()> {
         let (_moving, tier) = (self.moving.lock(), self.contents.layout.files[file]);
         if self.folders.is_in_model(file) {
             return Ok(());
         }
-        self.tree.in_own_folders(tier, || make_link(placeholder(), &self.folders.in_model(file)))
+        self.tree.in_own_folders(tier, || linker.make(placeholder(), &self.folders.in_model(file)))
     }
 
     /// Leaves in `filling/` either nothing, or a plain file of ours that has no other name, and that we can open.

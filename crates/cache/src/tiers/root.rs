@@ -73,7 +73,11 @@ impl TierPath {
     }
 
     pub fn join(&self, path: impl AsRef<Path>) -> Self {
-        Self { root: self.root.clone(), through_handle: self.through_handle.join(path) }
+        // A load builds dozens of paths for each file, and `Path::join` would allocate twice.
+        let (path, len) = (path.as_ref(), self.through_handle.as_os_str().len());
+        let mut through_handle = PathBuf::with_capacity(len + 1 + path.as_os_str().len());
+        through_handle.extend([&*self.through_handle, path]);
+        Self { root: self.root.clone(), through_handle }
     }
 
     pub(crate) fn root(&self) -> Self {

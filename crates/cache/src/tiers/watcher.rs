@@ -35,7 +35,10 @@ use rustix::{
 const F_SETSIG: libc::c_int = 10;
 /// While events keep coming, the thread looks only this often. A load causes four for each file, and waking for
 /// each would cost more than the file does. The queue holds 16,384, and if it overflows every watch fires.
-const REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+const REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000_000 };
+/// Beyond this many watched names an eviction alone might fill the queue, so the thread rests less.
+const FEW_NAMES: usize = 8192;
+const SHORT_REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 
 /// One inotify instance, made when it is first needed.
 #[derive(Default)]
@@ -146,15 +149,16 @@ impl FileWatcher {
         add().inspect_err(blind).ok()
     }
 
-    /// Catches up, and returns how many events any thread has ever taken.
-    fn count_events(&self) -> u64 {
-        self.0.lock().as_mut().map_or(0, |inotify| {
+    /// Catches up. Returns how many events any thread has ever taken, and how long the next ones can wait.
+    fn look(&self) -> (u64, Timespec) {
+        self.0.lock().as_mut().map_or((0, REST), |inotify| {
             inotify.read_events();
             #[cfg(test)]
             {
                 inotify.looks += 1;
             }
-            inotify.taken
+            let names: usize = inotify.watches.values().take(FEW_NAMES).map(HashMap::len).sum();
+            (inotify.taken, if names < FEW_NAMES { REST } else { SHORT_REST })
         })
     }
 
@@ -164,11 +168,11 @@ impl FileWatcher {
         let (watcher, polled, (ended, _alive)) = (Arc::downgrade(self), events.clone(), io::pipe()?);
         thread::Builder::new().name("cache-watch".into()).spawn(move || {
             let mut seen = 0;
-            while let Some(taken) = watcher.upgrade().map(|watcher| watcher.count_events()) {
+            while let Some((taken, rest)) = watcher.upgrade().map(|watcher| watcher.look()) {
                 let mut either = [PollFd::new(&ended, PollFlags::IN), PollFd::new(&polled, PollFlags::IN)];
                 _ = match std::mem::replace(&mut seen, taken) == taken {
                     true => poll(&mut either, None),
-                    false => poll(&mut either[..1], Some(&REST)),
+                    false => poll(&mut either[..1], Some(&rest)),
                 };
             }
         })?;
