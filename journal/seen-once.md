@@ -18,6 +18,7 @@ The reviews of fe1f93d listed faults that had no reproduction, and hangs that on
 | Passwords in an `--etcd` URL or a broken config file were logged. | fixed | [S15](bugs/S15-passwords-in-the-log.md) |
 | One empty tag made `versions` list nothing. | fixed | [T12a](bugs/T12a-damaged-entry-hides-versions.md) |
 | Python's `timeout=math.inf` raised, and a `config` key in the config file was ignored. | fixed | [H30](bugs/H30-long-socket-path.md) and [H33](bugs/H33-fleet-variable.md) |
+| The test of `run --early` as process 1 once got 1, and not 124, within 0.2 s. | gone | None in 2,484 starts on four crowded cores. `unshare` itself exits with 1 if something kills its child, or if `/` is closed to its owner, which does not stop root outside a user namespace. The test now shows what was said. |
 | A chunk that was read for a check was never reported (`views` 1000757). | fixed | [P8](bugs/P8-busy-lender.md). The seed is a test. |
 | A far node took 71 s behind a flooded mate. | known issue | [P13](bugs/P13-flooded-link.md) |
 | An agent got SIGKILL from outside the rig, on a shared machine. | not ours | The agent sends no SIGKILL to itself, and a panic would be SIGABRT. The sender was never found. |

@@ -12,3 +12,6 @@ failure is reported as before, also to an early reader that has joined it.
 **Test.** `crates/cli/tests/cluster/local/exhaustion.rs::a_version_in_ram_is_served_from_there_if_the_accelerators_file_system_is_full`, which fails without the fix.
 
 **Cost.** Such an early reader starts up to a second later. The copy stays in RAM until the agent restarts, or `--tier accel` asks for it.
+
+**Review.** Started eight or nine readers at once on a full accelerator, in five lives of the agent. Plain and early ones got the right
+bytes, and those with `--tier accel` exited with 1.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_hub.py::test_a_passing_trouble_of_the_bucket_behind_the_hub_fails_no_load`, which fails without the fix. The errors are imitated.
 
 **Cost.** None.
+
+**Review.** Only read, and reran its test. The body is bounded as any document is.

@@ -17,7 +17,10 @@ memory or under `/tmp`, or cannot be written, warns at its start and in `doctor`
 **Cost.** One `fdatasync` for each change of the view, at most twice a second, and off the path of any load. Peers that were
 remembered under `/run` are not carried over.
 
-**Review.** A socket under `/tmp` passed for lasting, and each agent with a socket in a scratch tmpfs left a folder in `/var/lib`.
+**First review.** A socket under `/tmp` passed for lasting, and each agent with a socket in a scratch tmpfs left a folder in `/var/lib`.
 Now only a socket under `/run` moves the state there, and the others warn;
 `setup.rs::an_agent_whose_socket_is_in_a_scratch_folder_keeps_its_peers_there_and_warns` failed before. The test of default flags
 now uses the real default socket.
+
+**Review.** Of the state folder: only read, with the unit's `StateDirectory`, and reran its tests. `with_default_flags_...` keeps its
+assertions and now uses the real default socket, so it is as strict.

@@ -13,5 +13,8 @@ start, on a reload and in `doctor`, if everyone or the socket's group can reach 
 
 **Cost.** Whoever followed the old page must change the secret.
 
-**Review.** An ACL could open the secret unnoticed, or cause a false warning, and a reload did not look again. Both are fixed;
+**First review.** An ACL could open the secret unnoticed, or cause a false warning, and a reload did not look again. Both are fixed;
 `setup.rs::a_reload_warns_of_a_secret_that_an_acl_has_opened` failed before.
+
+**Review.** Of the ACLs and the reload: an ACL on the folder above the secret warned when it let the socket's group in, and not when
+its rights or its mask did not. The reload was only read, and its test rerun.

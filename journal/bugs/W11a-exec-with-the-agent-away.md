@@ -12,4 +12,7 @@ evicted the model under it. An agent that is still checking adopted files after 
 
 **Cost.** In that case only, one idle Python process, and a lease that outlasts its reader by up to 0.2 s.
 
-**Review.** Found and fixed in the review of W11. Nobody else has tried to break it yet.
+**First review.** Found and fixed in the review of W11.
+
+**Review.** Tried an exec from a second thread and a SIGKILL of the engine, and the keeper held and ended rightly. An agent that
+answered but could not see the process lost the lease: W11b.

@@ -15,3 +15,8 @@ the fix. `a_node_that_a_peer_catches_mends_its_copy_before_its_next_reader` now 
 "not ready", which no longer lasts.
 
 **Cost.** The rotten chunks are fetched sooner.
+
+**Review.** Spoilt a spread version, with the agent up and down; one whose lease a queued load waited for; and an early one, five
+times. All were mended. One with a whole twin in the accelerator was not: W1b. The changed test had dropped the check that `ls` says
+"not ready" after rot, so `an_idle_agent_finds_rot_in_memory_and_on_disk` now has it. Pausing the agent in
+`an_unprivileged_agent_undoes_...` keeps every assertion, but the scrub no longer meets an accident half done.

@@ -16,4 +16,7 @@ replaced by a subclass that waits.
 
 **Cost.** Code that polled for `FileNotFoundError` now blocks instead; `has_arrived` and `wait_for` do not.
 
-**Review.** Found and fixed in the review of W2. Nobody else has tried to break it yet.
+**First review.** Found and fixed in the review of W2.
+
+**Review.** What a module had imported before `open(early=True)` still gave ENOENT: W2e. `posix.open` in `test_early.py` is as strict,
+since it asks the kernel what `Path.open` used to.

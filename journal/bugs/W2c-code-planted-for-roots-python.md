@@ -17,4 +17,7 @@ which fail without the fix. The test with nowhere to write now closes `/run` too
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of W2. Nobody else has tried to break it yet.
+**First review.** Found and fixed in the review of W2.
+
+**Review.** Played another user who lists all that they can and makes it anew; see W2d. The test with nowhere to write closes one more
+place, and the one that changes its user counts the same two definitions, so both are as strict.

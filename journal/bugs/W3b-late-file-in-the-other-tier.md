@@ -12,4 +12,6 @@ turn. The result did not exist, then or later.
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of W3. The race that showed it failed in 12 runs of 24, and now in none.
+**First review.** Found and fixed in the review of W3. The race that showed it failed in 12 runs of 24, and now in none.
+
+**Review.** Only read, and reran its test. Nothing found.

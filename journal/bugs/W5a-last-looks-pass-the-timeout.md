@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/hand_over.rs::those_looks_share_one_allowance_beyond_the_timeout`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read, and reran its test. Nothing found.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/threads.rs::hashing_makes_do_with_the_threads_that_it_can_get`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read, and reran its test. The caller's thread always works, and an error ends the hashing with an error.

@@ -12,3 +12,5 @@ the hashing's end and that decision can still raise it.
 without the fix.
 
 **Cost.** None.
+
+**Review.** Only read, and reran its test. An untracked file is hashed before it is shown, so only the warning is lost.

@@ -12,3 +12,5 @@ with 0 of 0 bytes". `--timeout` itself held.
 fails without the fix.
 
 **Cost.** None.
+
+**Review.** Only read, and reran its test. Nothing found.

@@ -14,3 +14,6 @@ changes the file's times, which fires the watch. The file is then hashed, and wh
 which fails without the fix.
 
 **Cost.** One `fstat` for each file, and for each chunk of 512 KiB or less.
+
+**Review.** Cut the file through `/proc` of a real agent again and again while it filled, to three lengths and with both kinds of
+chunk. Each reader got the right bytes.

@@ -6,7 +6,7 @@ import sys
 import time
 
 import pytest
-from conftest import wait_until
+from conftest import require, wait_until
 
 import chainload
 
@@ -195,5 +195,24 @@ os.execl(sys.executable, "python", "-uc", "import os; os.closerange(3, 999); pri
         assert engine.stdout.readline() == b"started\n"
         agent.start()
         wait_until(lambda: agent.command("ls").returncode == 0)
+        assert agent.command("evict", ref).returncode == IN_USE
+    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+
+
+def test_a_lease_lasts_through_an_exec_that_the_agent_cannot_see(cluster):
+    container = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+    require("mount", subprocess.run([*container, "true"]).returncode == 0)
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    agent.kill()
+    agent.argv[:0] = container
+    agent.start()
+    launcher = """
+import chainload, os, sys
+chainload.open(sys.argv[1], socket=sys.argv[2])
+os.execl(sys.executable, "python", "-uc", "import os; os.closerange(3, 999); print('started'); os.read(0, 1)")
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", launcher, ref, agent.socket], **pipes) as engine:
+        assert engine.stdout.readline() == b"started\n"
         assert agent.command("evict", ref).returncode == IN_USE
     wait_until(lambda: agent.command("evict", ref).returncode == 0)

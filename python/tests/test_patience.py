@@ -173,7 +173,25 @@ find "$TMPDIR/chainload-python" -type d -empty -delete
     assert start("sh", "-c", script + PLANT, launcher=afresh("/run")).stdout.read() == "refused\n"
 
 
+def test_another_user_cannot_find_out_which_folder_in_tmp_to_make_anew(start):
+    script = f"""
+other="setpriv --reuid=65534 --regid=65534 --clear-groups env -i"
+seen=$($other find "$TMPDIR" -type d; $other grep -ahos "$TMPDIR/[^:]*" /proc/$$/environ /proc/$$/cmdline)
+$other test -r "$PYTHONPATH/sitecustomize.py" || echo unreadable
+{DELETE} $other mkdir -p $seen
+test -e "$PYTHONPATH" && echo planted || echo refused
+"""
+    assert start("sh", "-c", script, launcher=afresh("/run")).stdout.read() == "refused\n"
+
+
+def test_one_users_runs_share_a_folder(start):
+    launcher = [*afresh("/run"), "sh", "-c", '"$@" && "$@"', "sh"]
+    first, second = start("sh", "-c", "echo $PYTHONPATH", launcher=launcher).stdout
+    assert first == second
+
+
 def test_a_folder_in_tmp_that_was_deleted_cannot_be_made_anew(start):
+    """By a user who has learnt its path, as from a log."""
     said = start("sh", "-c", DELETE + PLANT, launcher=afresh("/run")).stdout.read()
     with known_bug("W2d", "planted"):
         assert said == "refused\n"
@@ -254,6 +272,8 @@ exec "$@"
 
 OPENS_EARLY = f"""
 import chainload, contextlib, os, subprocess, sys
+from io import FileIO
+from os import stat as look
 model = chainload.open(sys.argv[1], socket=sys.argv[2], early=True)
 shard = model.path / "{SHARD}"
 """
@@ -280,6 +300,11 @@ print([it for it in os.environ.values() if model.ref in it])
     assert engine.stdout.readline() == "True 0 False []\n"
     held.release_all()
     assert engine.stdout.read() == f"{len(WEIGHTS)}\n[]\n"
+
+
+def test_what_was_imported_by_name_before_opening_early_sees_a_late_file_too(open_early):
+    engine = open_early("import io; print(look(shard).st_size, FileIO is io.FileIO)")
+    assert engine.stdout.read() == f"{len(WEIGHTS)} True\n"
 
 
 def test_an_engine_that_opened_early_cannot_swallow_the_failure_of_its_load(cluster, open_early, held):

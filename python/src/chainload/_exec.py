@@ -16,7 +16,7 @@ from ._agent import ask
 from ._connection import Connection
 from ._errors import Error
 
-# If the agent is away for longer, or is still checking its files, a keeper holds the lease instead.
+# If the agent is away for longer, is still checking its files, or cannot see us, a keeper holds the lease.
 TIE_SECONDS = 5
 # It has the lease's descriptor, and ends when the process does whose `/proc/PID/stat` is its input.
 KEEPER = """
@@ -62,21 +62,22 @@ def _wrap_exec() -> None:
 
 
 def _tie(ref: str, socket: str, lock: int) -> None:
-    def confirm(agent: Connection, _: object) -> None:
+    def confirm(agent: Connection, ready: dict[str, Any]) -> bool:
         agent.send(op="leased", whole_process=True)
         agent.receive("done")
+        return not ready.get("unseen")
 
-    try:
+    with suppress(Error):
         request = {"op": "load", "model": ref, "early": True}
-        ask(socket, request, "ready", confirm, subject=ref, timeout=TIE_SECONDS)
-    except Error:
-        with suppress(OSError), open("/proc/self/stat", "rb") as state:
-            subprocess.run(
-                [sys.executable, "-ISc", KEEPER],
-                stdin=state,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-                pass_fds=[lock],
-                cwd="/",
-                start_new_session=True,
-            )
+        if ask(socket, request, "ready", confirm, subject=ref, timeout=TIE_SECONDS):
+            return
+    with suppress(OSError), open("/proc/self/stat", "rb") as state:
+        subprocess.run(
+            [sys.executable, "-ISc", KEEPER],
+            stdin=state,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            pass_fds=[lock],
+            cwd="/",
+            start_new_session=True,
+        )

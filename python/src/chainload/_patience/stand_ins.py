@@ -28,14 +28,15 @@ def make_files_wait(awaited: Awaited) -> None:
     if (earlier := awaited_here()) is not None:
         earlier.versions.update(awaited.versions)
         return
-    for stand_in in (
+    stand_ins = (
         *(_Stat(it, awaited) for it in (os.stat, os.lstat)),
         *(_Open(it, awaited) for it in (os.open, os.link)),
         _Access(os.access, awaited),
         _ReadLink(os.readlink, awaited),
         _List(os.listdir, awaited),
         _Scan(os.scandir, awaited),
-    ):
+    )
+    for stand_in in stand_ins:
         setattr(os, stand_in.__name__, stand_in)
         for it in (
             os.supports_dir_fd,
@@ -45,8 +46,9 @@ def make_files_wait(awaited: Awaited) -> None:
         ):
             if stand_in.__wrapped__ in it:
                 it.add(stand_in)
-    builtins.open = io.open = _Open(io.open, awaited)
-    vars(io)["FileIO"] = _patient_file_class(io.FileIO, awaited)
+    builtins.open = io.open = patient_open = _Open(io.open, awaited)
+    replacements = {id(it.__wrapped__): it for it in (*stand_ins, patient_open)}
+    _rebind(replacements | {id(io.FileIO): _patient_file_class(io.FileIO, awaited)})
     if accessor := getattr(pathlib, "_NormalAccessor", None):  # Python 3.10 keeps its own.
         accessor.open, accessor.stat = io.open, os.stat
         accessor.listdir, accessor.scandir, accessor.readlink = os.listdir, os.scandir, os.readlink
@@ -62,6 +64,18 @@ def make_files_wait(awaited: Awaited) -> None:
         patch(sys.modules["safetensors"])
     else:
         sys.meta_path.insert(0, _AfterImport("safetensors", patch))
+
+
+def _rebind(replacements: dict[int, Any]) -> None:
+    """In modules that have imported the originals already, as `tarfile` does `open`, by any name."""
+    native = (posix, sys.modules["_io"])
+    for module in list(sys.modules.values()):
+        if issubclass(type(module), ModuleType) and module not in native:
+            # Asking a lazy module itself would load it.
+            names = object.__getattribute__(module, "__dict__")
+            for name, value in names.copy().items():
+                if id(value) in replacements:
+                    names[name] = replacements[id(value)]
 
 
 def replace_everywhere(original: Any, replacement: Any) -> None:

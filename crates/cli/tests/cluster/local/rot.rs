@@ -54,6 +54,7 @@ fn an_idle_agent_finds_rot_in_memory_and_on_disk() -> Result<()> {
     holds(4, 4)?;
     flip(&dir.join("0"), 5)?;
     holds(3, 4)?;
+    assert_eq!(host.connect()?.ask("list", &model)?["versions"][0]["ready"], false);
     let data = files_under(&host.path("home/disk")).into_iter().find(|path| path.ends_with("data"));
     flip(&data.unwrap(), 3 * CHUNK as u64)?;
     holds(3, 3)?;
@@ -161,4 +162,17 @@ fn a_leased_version_gets_a_rotten_file_back_though_no_other_reader_comes() -> Re
         drop(agent);
     }
     Ok(())
+}
+
+#[test]
+fn a_leased_copy_in_ram_is_mended_though_the_accelerator_has_a_whole_one() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("a", &[2 * CHUNK, 5])?, host.agent(&[])?);
+    let (_reader, dir) = host.reader(&model)?;
+    drop(agent);
+    let _agent = host.agent(&["--accel-dir", "home/accel", "--accel-size", "3MB", "--scrub-every", "0.1"])?;
+    succeeds(host.command(&["run", &model, "--tier", "accel", "--", "true"]))?;
+    flip(&dir.join("0"), 5)?;
+    let right = fs::read(host.path("store/a/0"))?;
+    wait_until("it is mended", || fs::read(dir.join("0")).is_ok_and(|bytes| bytes == right))
 }

@@ -4,7 +4,7 @@
 use std::{
     env, fs, io,
     io::Write,
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     process::Command,
     time::{Duration, SystemTime},
@@ -80,7 +80,8 @@ pub fn make_python_wait(command: &mut Command, folder: PathBuf) {
 /// It is named for its contents and shared by this user's runs, so none of them has to remove it.
 fn write_python_files(place: &Path) -> io::Result<PathBuf> {
     let home = chainload_paths::own_folder_in(place, "chainload-python")?;
-    let folder = home.join(&Digest::of(format!("{PYTHON_FILES:?}").as_bytes()).to_string()[..16]);
+    let contents = Digest::of(format!("{PYTHON_FILES:?}").as_bytes()).to_string();
+    let folder = secret_folder_in(&home.join(&contents[..20]))?;
     for (name, text) in PYTHON_FILES {
         let path = folder.join(name);
         let parent = chainload_paths::make_dirs(path.parent().unwrap_or(&folder))?;
@@ -123,6 +124,15 @@ fn open_to_all(folder: &Path) -> io::Result<()> {
         0o755 => Ok(()),
         _ => fs::set_permissions(folder, fs::Permissions::from_mode(0o755)),
     }
+}
+
+/// Others may pass through `cover`, but at no time list or watch it. So if all of it is ever deleted, they do not
+/// know which folder to make for a server that still runs.
+fn secret_folder_in(cover: &Path) -> io::Result<PathBuf> {
+    fs::DirBuilder::new().recursive(true).mode(0o711).create(cover)?;
+    fs::set_permissions(chainload_paths::resolve(cover)?, fs::Permissions::from_mode(0o711))?;
+    let earlier = fs::read_dir(cover)?.flatten().map(|entry| entry.path()).min();
+    earlier.map_or_else(|| Ok(cover.join(chainload_paths::unguessable()?)), Ok)
 }
 
 /// A server's `PYTHONPATH` names the folder for as long as it runs. If a cleaner of `/tmp` removed the folder, any
