@@ -11,3 +11,5 @@ regular pauses, and the `lopsided` family.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_load_ends_beside_a_holder_that_it_cannot_reach_and_that_keeps_pausing`, which fails
 without the fix. Two more there guard against a stampede.
 **Cost.** See P1a. Unbidden reads ignore the budget of readers.
+
+**Review.** The first reproduction loads in 34 s. No way was found to set the clock back, but the backstop itself could hang a load (P1b). When storage returned to 400 simulated nodes after 340 s, they read about one chunk each too many: 1.4 copies of 1,000 chunks, and 4 of 100.

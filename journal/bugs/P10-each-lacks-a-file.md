@@ -10,3 +10,5 @@ a census no longer restarts the inquiry.
 **Test.** `testing/sim/tests/sim/storage_views.rs::two_hosts_that_each_lack_a_file_supply_all_the_others`, which fails without the
 fix.
 **Cost.** A few more reads that fail.
+
+**Review.** Only read, and its test was run.

@@ -11,3 +11,5 @@ backstop of P1 bounds that. On real links of 25 kB/s, a slow node once waited 81
 **Test.** `testing/sim/tests/sim/stalls.rs::a_rack_reads_for_itself_what_lies_with_a_far_slower_node_of_another`, which fails
 without the fix. `testing/sim/tests/sim/seeds.rs::no_seed_goes_a_minute_without_a_chunk` is expected to fail.
 **Cost.** Up to one more read of such a chunk in each other domain.
+
+**Review.** Beside a holder that both lies and keeps pausing, 399 simulated nodes went over a minute without a chunk. They ended after 73 to 93 s and read one copy. That is the open part. The new `tenth` family allows 240 s without a chunk, and every older one still 60.

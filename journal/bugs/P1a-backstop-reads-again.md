@@ -7,3 +7,5 @@ needs a limit, and promise 5 forbids one.
 **Fix.** None is possible. Promise 4 wins, after 250 to 330 s without a chunk.
 **Test.** `testing/sim/tests/sim/stalls.rs::nobody_reads_unbidden_however_slow_storage_is` is expected to fail.
 **Cost.** None.
+
+**Review.** Only read, and its test was run. The argument holds.

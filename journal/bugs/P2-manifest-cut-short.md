@@ -8,3 +8,5 @@ after one read.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_slow_read_of_the_manifest_is_not_cut_short_for_such_a_holder`, which fails without
 the fix.
 **Cost.** A manifest may arrive twice.
+
+**Review.** The first reproduction has the manifest after one read. A mistyped digest, and storage that denies everyone, still fail a real load in under 2 s.

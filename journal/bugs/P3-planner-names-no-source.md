@@ -7,3 +7,5 @@ Status: fixed
 **Test.** `crates/chain/tests/useless_planner.rs::a_load_whose_planner_names_no_source_reads_storage`, which fails without the
 fix.
 **Cost.** None.
+
+**Review.** Only read, and its test was run.

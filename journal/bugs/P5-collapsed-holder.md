@@ -13,3 +13,5 @@ first load took 17 s in the simulator.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_holder_is_not_waited_for_by_its_mate` and two more there, which fail
 without the fix. `a_collapsed_holder_that_shows_no_queue_is_not_waited_for_on_an_agents_first_load` is expected to fail.
 **Cost.** The protocol gains `Crawl`, and fields in `Plan`, `LinkStats` and `Allowance`.
+
+**Review.** The first reproduction took 10 s and 6 s on a busy machine. Beside a holder at a 200th that also kept pausing, 399 simulated nodes loaded in 9 s and read one copy.

@@ -10,3 +10,5 @@ storage, and chunks of 4 MiB held a mate up for 13 to 94 s. With a queue of 4 s,
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_loader_is_not_waited_for_by_its_mate`, which fails without the fix.
 `a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail.
 **Cost.** The reads that are given up are made again.
+
+**Review.** Only read, and its tests were run.

@@ -10,3 +10,5 @@ holds.
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_host_that_is_busy_with_slow_storage_still_lends_to_one_that_is_denied`, which
 fails without the fix.
 **Cost.** A load that nobody can supply may fail 1.5 s later.
+
+**Review.** The first reproduction loads in 3 s. A lone real loader that is denied, with helpers only in another rack, is as quick as before. The changed tests of `inquiry.rs` are as strict: a manifest is still given up after 1.5 s.

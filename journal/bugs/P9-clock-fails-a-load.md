@@ -10,3 +10,5 @@ is now the backstop of P1.
 which fails without the fix.
 **Cost.** The protocol gains `Blame::is_borrowing`. If its planner never concludes, a hopeless load fails after up to 6 minutes
 instead of 20 s. That, and 45 s for a manifest, are still limits on how long a peer may take.
+
+**Review.** 3,000 small simulated fleets with bad, slow or unreachable storage were played before and after, which found P9b. A bad chunk still fails a real load in 2 s. Where wrong bytes take 12 s to come, failing can now take over a minute.

@@ -11,3 +11,5 @@ own node saw, and can be started again.
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_host_whose_storage_fails_it_waits_for_one_that_takes_ten_minutes_over_a_chunk`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Only read, and its test was run.

@@ -13,3 +13,5 @@ though by a new way: six of them have a link at a tenth behind an uplink at a fe
 **Test.** `testing/sim/tests/sim/rereads.rs::a_link_at_six_or_seven_percent_is_no_failure`, which fails without the fix.
 `testing/sim/tests/sim/seeds.rs::no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** A link that falls to just a twentieth is less often taken for failed.
+
+**Review.** Only read, and its tests were run. The judge of promise 5 still goes by the faults that were injected, and is stricter than before about what counts as dropped.

@@ -9,3 +9,5 @@ evicted.
 **Test.** `testing/sim/tests/sim/rereads.rs::a_holder_that_registers_in_an_idle_rack_is_asked_before_a_chunk_is_read_again`, which
 fails without the fix. `testing/sim/tests/sim/seeds.rs::no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** None.
+
+**Review.** Only read, and its tests were run.

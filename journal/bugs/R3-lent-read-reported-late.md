@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** A chunk that lands under a grant counts as read.
 **Test.** `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, whose seeds fail without the fix.
 **Cost.** None.
+
+**Review.** Only read, and its tests were run.

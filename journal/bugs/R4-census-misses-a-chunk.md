@@ -8,3 +8,5 @@ was also granted.
 that moment. No seed has shown it.
 **Test.** `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, whose seeds fail without the fix.
 **Cost.** More censuses.
+
+**Review.** Only read, and its tests were run.

@@ -12,4 +12,4 @@ as long after every real failure.
 **Cost.** A lone loader in a domain of under seven agents is slower. Simulated, it takes 4.1 s in a rack of 16 as before, but 6.4
 s in a rack of 4, 12.7 s in a rack of 2 and 25.3 s alone.
 
-**Review.** Only the changed `mounts` check was reviewed. It is as strict: a lender in another rack must now get nothing to read, and each such draw is followed by one in the same rack, which must. It passed on seeds 1010 and 1011.
+**Review.** The changed `mounts` check is as strict: a lender in another rack must now get nothing to read, and each such draw is followed by one in the same rack, which must. It passed on seeds 1010 and 1011. On real processes, a lone loader with helpers only in another rack loads as before if it is denied or gets 503. If its storage alone takes 2 s to answer, it needs 16 s instead of 6.

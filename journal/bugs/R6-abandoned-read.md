@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** It does not count.
 **Test.** `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, whose seeds fail without the fix.
 **Cost.** A node whose storage hangs keeps its permit until a read really fails.
+
+**Review.** Only read, and its tests were run.

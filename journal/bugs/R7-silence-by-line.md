@@ -9,3 +9,5 @@ then written off.
 **Test.** `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, whose seeds fail without the fix.
 `testing/sim/tests/sim/seeds.rs::no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** Going alone because of a node that is still heard takes 12 s instead of 6.
+
+**Review.** Only read, and its tests were run.

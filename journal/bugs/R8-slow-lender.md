@@ -8,3 +8,5 @@ since, which is too few to tell.
 slow, unless a load would otherwise fail.
 **Test.** `testing/sim/tests/sim/rereads.rs::a_lender_that_was_always_slow_is_waited_for`, which fails without the fix.
 **Cost.** A lender that collapses before it has carried anything is waited for, until the backstop of P1.
+
+**Review.** Only read, and its tests were run.

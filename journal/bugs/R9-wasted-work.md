@@ -12,3 +12,5 @@ end that burst, and slow every cold load.
 **Test.** `testing/sim/tests/sim/seeds.rs::a_thousand_random_fleets_keep_the_promises` fails without the batching. Its check of
 `delayed` for waste, and `no_seed_wastes_work`, are expected to fail.
 **Cost.** None.
+
+**Review.** No family's draw has changed, and no seed was dropped. The limits on messages and on going idle are stricter. Waste in `delayed` is still let through as a known issue, but now in at most 10 of each 250 seeds.

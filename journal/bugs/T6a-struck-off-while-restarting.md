@@ -9,3 +9,5 @@ refuses that write, and the mark is then given up as before.
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_is_restarted_and_cannot_register_is_still_commanded`, which
 fails without the fix.
 **Cost.** For 10 minutes after a machine was stopped and switched off, each fleet command waits 3 s for it, where only the first did.
+
+**Review.** The two changed tests were read, and are as strict. One adds three `status` calls before the same checks. The other still demands success at once after a stop, and an emptied roster, the latter only once the mark has run out, as the fix requires.

@@ -207,7 +207,9 @@ impl Head {
             .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
         {
             // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
-            let seconds_asked = self.windows().map(Window::bytes).sum::<f64>() / traffic.capacity;
+            // Nothing is hoped for from reads of storage that we blame, so they are not waited for.
+            let spoilt = if self.only_borrows { self.own_reads().0.bytes() } else { 0.0 };
+            let seconds_asked = (self.windows().map(Window::bytes).sum::<f64>() - spoilt) / traffic.capacity;
             let use_lenders = use_lenders && (traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64());
             // So would it hold up the check that other loads are waiting for.
             let is_checked = |(chunk, _)| Some(chunk) == self.checked;

@@ -10,7 +10,7 @@ use crate::{
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
-    timing::{DEAD, IDLE_BEAT, PROOF, STUCK},
+    timing::{DEAD, IDLE_BEAT, PROOF, STALL, STUCK},
     transfer::{Downloader, Needs, Upstream, Window},
 };
 
@@ -180,13 +180,15 @@ impl Load {
             && self.backstop.is_due(lines)
             && self.head.own_reads().0.is_empty()
             && self.head.can_read(&self.needs, lines.now)
+            && self.has_outwaited(self.head.own_failures(), lines.now)
         {
             self.downloader.abort_all(lines);
             self.head.abort_borrowing(|_| true, lines);
         }
         self.head.probe_lenders(self.is_running, lines);
+        let ((reads, granted), none) = (self.head.own_reads(), ChunkSet::default());
         self.downloader.tick(
-            self.head.own_reads(),
+            (reads, if self.has_outwaited(self.head.failures(), lines.now) { granted } else { &none }),
             self.is_trickling(traffic, lines.now),
             &self.needs,
             traffic,
@@ -201,7 +203,10 @@ impl Load {
             self.backstop.handle_proof(lines.now);
         }
         self.head.set_fallen(traffic.has_fallen || self.is_condemned, lines);
-        if self.downloader.can_replace(self.head.own_reads().0, &self.needs, lines) {
+        // The backstop would only begin them again.
+        if !self.backstop.is_due(lines)
+            && self.downloader.can_replace(self.head.own_reads().0, &self.needs, lines)
+        {
             self.head.abandon_reads(lines);
         }
 
@@ -298,6 +303,16 @@ impl Load {
             || self.head.is_capped(now)
             || self.downloader.is_crawling(now)
             || self.downloader.is_sound()
+    }
+
+    /// Whether a fetch is late enough to be given up for reads that have failed so often in a row.
+    /// Each failure buys it more time, or one that is merely slow would never get to finish.
+    fn has_outwaited(&self, failures: u32, now: Time) -> bool {
+        let patience = STALL * ((1 << failures.min(6)) - 1);
+        let others = self.downloader.sources().chain(self.head.sources());
+        let oldest =
+            others.filter(|(source, _)| *source != Source::Storage).filter_map(|(_, it)| it.oldest());
+        oldest.map(|(_, asked)| asked + patience).min().is_none_or(|due| due <= now)
     }
 
     /// Chunks are drawn by lot, so that nodes which starve together read different ones.

@@ -65,3 +65,26 @@ fn nobody_reads_unbidden_however_slow_storage_is() {
     scenario.starved *= 20;
     known_bug("P1a", "promise 5 broken", || drop(play(scenario)));
 }
+
+/// Host 0 is left with nothing for so long that its backstop runs out. A chunk then takes 4 s, from anywhere.
+fn starved_then_offered(storage_outage: f64) -> Scenario {
+    let mut scenario = racks(&[1, 1]).at(0.0, Step::Hold(Who::Host(1), 0, 1.0)).at(1.0, load(0));
+    scenario.models[0] = Model { bytes: 4_000_000, files: 1, chunk_bytes: 4_000_000 };
+    scenario.fleet.node_speeds = vec![1e6 / scenario.fleet.link];
+    let away = scenario.at(0.5, for_seconds(400.0, Who::Host(1), Fault::Crash));
+    away.at(1.5, for_seconds(storage_outage, Who::All, Fault::NoStorage))
+}
+
+#[test]
+fn a_starved_load_does_not_give_up_a_peer_again_and_again_for_storage_that_is_down() {
+    for report in play(starved_then_offered(900.0)) {
+        assert!(report.waits[0].took < ms(460_000), "{report}");
+    }
+}
+
+#[test]
+fn a_starved_load_does_not_give_up_storage_again_and_again_for_a_peer() {
+    for outage in [398.0, 402.0, 410.0, 420.0] {
+        play(starved_then_offered(outage));
+    }
+}

@@ -179,3 +179,25 @@ fn a_host_whose_storage_fails_it_waits_for_one_that_takes_ten_minutes_over_a_chu
         assert_all_finish(2, 20.0, scenario.at(0.1, LOAD_ALL))
     });
 }
+
+#[test]
+fn a_slow_host_does_not_give_up_a_holder_again_and_again_for_lenders_that_fail() {
+    let mut scenario = racks(&[1, 3]).at(0.0, Step::Hold(Who::Host(3), 0, 1.0)).at(1.0, load(0));
+    scenario.models[0] = Model { bytes: 16_000_000, files: 1, chunk_bytes: 1_000_000 };
+    // A chunk takes 4 s, and the version 64.
+    scenario.fleet.node_speeds = vec![250e3 / scenario.fleet.link];
+    let scenario = scenario.at(0.5, for_seconds(400.0, Who::Rack(1), Fault::NoStorage));
+    for report in play(scenario.at(1.5, for_seconds(900.0, Who::Host(0), Fault::Denied))) {
+        assert!(report.waits[0].took < Time::from_secs(130), "{report}");
+    }
+}
+
+#[test]
+fn a_host_borrows_although_slow_reads_of_its_own_bad_storage_have_yet_to_end() {
+    for shape in [&[2][..], &[1, 1]] {
+        let mut scenario = racks(shape).at(1.0, load(0)).at(1.5, for_good(Who::Host(0), Fault::BadSource(1)));
+        scenario.models[0] = Model { bytes: 16_000_000, files: 1, chunk_bytes: 1_000_000 };
+        scenario.fleet.storage_per_node = 1e6 / 12.0;
+        assert_all_finish(1, 2.0, scenario);
+    }
+}
