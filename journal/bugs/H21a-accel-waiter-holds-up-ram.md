@@ -6,5 +6,7 @@ queued for it. A `run --no-wait` of that 1 MB, for either tier, then exited with
 [promise 41](../../docs/promises.md). Without `--no-wait` it would have waited as long as the first load did.
 **Cause.** The two memory tiers have one queue. `Queue::check_turn` counts every earlier waiter as a rival, whichever tiers it can use.
 **Fix.** A reader passes those ahead if all are stuck and want only the accelerator, and is then kept to RAM.
-**Test.** `crates/cache/src/tests/places.rs::a_load_that_fits_in_ram_passes_one_that_waits_for_the_accelerator`, which fails without the fix.
+**Test.** `crates/cache/src/tests/passing.rs::a_load_that_fits_in_ram_passes_one_that_waits_for_the_accelerator`, which fails without the fix.
 **Cost.** It may take the room into which the accelerator's version would have been demoted, which is then evicted.
+
+**Review.** The other direction, two that pass at once, and a reader of two versions during a drain each broke it, which gave H21b.

@@ -187,8 +187,14 @@ impl Ticket {
         if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse);
         }
+        let is_behind_a_stuck_one = matches!(turn, Err((_, WaitKind::Blocked)));
+        let passing = is_behind_a_stuck_one.then(|| self.pass(ledger, &plan, &needs)).flatten();
+        if passing.is_some() {
+            ledger.queue.check_passing(self.place)?;
+            // Another of its versions may be what they wait for.
+            self.check_drain(ledger, now)?;
+        }
         // A load to disk takes nothing from one that cannot enter anyway, and goes on until it could.
-        let passing = turn.is_err().then(|| self.pass_into_ram(ledger, &plan, &needs)).flatten();
         let may_enter =
             || passing.is_some() || turn.is_ok() && plan.wait_for(&needs, self.placement).is_none();
         let mut rivalled = self
@@ -204,22 +210,18 @@ impl Ticket {
         self.take_step(ledger, &plan, passing.unwrap_or_else(|| plan.admit(&needs, self.placement)))
     }
 
-    /// A reader that fits in RAM need not wait behind loads that can use only the accelerator.
-    fn pass_into_ram<M: TierBackend>(
-        &self,
-        ledger: &Ledger<M>,
-        plan: &RoomPlan,
-        needs: &[Need],
-    ) -> Option<Step> {
-        let may_pass = self.priority == Priority::Reader && self.placement.tiers().contains(&Tier::Ram);
-        (may_pass && ledger.queue.leaves_ram_alone(self.place)).then_some(())?;
-        let keeps_off = |&(_, growth): &(ReplicaId, Space)| growth[Tier::Accel] == 0;
-        let in_ram = needs.iter().map(|it| Need {
+    /// A reader that fits in one memory tier need not wait behind loads that can use only the other.
+    fn pass<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan, needs: &[Need]) -> Option<Step> {
+        let tier = ledger.queue.tier_left_alone(self.place)?;
+        (self.priority == Priority::Reader && self.placement.tiers().contains(&tier)).then_some(())?;
+        let other = if tier == Tier::Ram { Tier::Accel } else { Tier::Ram };
+        let keeps_off = |&(_, growth): &(ReplicaId, Space)| growth[other] == 0;
+        let confined = needs.iter().map(|it| Need {
             cached: it.cached.filter(keeps_off),
             held: it.held.filter(keeps_off),
             ..*it
         });
-        Some(plan.admit(&Vec::from_iter(in_ram), Placement::Only(Tier::Ram)))
+        Some(plan.admit(&Vec::from_iter(confined), Placement::Only(tier)))
             .filter(|step| !matches!(step, Step::Wait { .. }))
     }
 

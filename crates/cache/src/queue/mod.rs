@@ -79,10 +79,19 @@ impl Queue {
         Err((WaitingFor::Turn { ahead: 1 + ahead.count(), first: first.models[0].clone() }, first.kind))
     }
 
-    /// Whether all that are ahead are stuck, and want only the accelerator.
-    pub fn leaves_ram_alone(&self, place: Place) -> bool {
-        self.ahead_of(place)
-            .all(|(_, it)| (it.placement, it.kind) == (Placement::Only(Tier::Accel), WaitKind::Blocked))
+    /// The memory tier that none of those who are stuck ahead can use.
+    pub fn tier_left_alone(&self, place: Place) -> Option<Tier> {
+        let stuck = || self.ahead_of(place).filter(|(_, it)| it.kind == WaitKind::Blocked);
+        let is_left_alone = |tier: &Tier| stuck().all(|(_, it)| !it.placement.tiers().contains(tier));
+        [Tier::Ram, Tier::Accel].into_iter().find(is_left_alone)
+    }
+
+    /// For a load that may pass those who are stuck. It still waits for the others, who will be in shortly.
+    pub fn check_passing(&self, place: Place) -> Result<(), Delay> {
+        match self.ahead_of(place).any(|(_, it)| it.kind == WaitKind::Moving) {
+            true => self.check_turn(place).map_err(|(reason, _)| (reason, WaitKind::Moving)),
+            false => Ok(()),
+        }
     }
 
     /// For a prefetch to disk, which has a line of its own. Or it would come straight back after it has yielded.

@@ -12,6 +12,7 @@ mod flags;
 mod last_look;
 mod leases;
 mod mishaps;
+mod passing;
 mod places;
 mod properties;
 mod race;

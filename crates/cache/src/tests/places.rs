@@ -113,21 +113,6 @@ async fn what_would_fit_is_never_said_to_never_fit() {
     assert!(!matches!(outcome, Err(AdmitError::NeverFits { .. })));
 }
 
-#[tokio::test]
-async fn a_load_that_fits_in_ram_passes_one_that_waits_for_the_accelerator() {
-    let (node, [held, late, next]) = (Node::new([2 * ONE, ONE, 0]), ["held", "late", "next"].map(Model::new));
-    let (cache, waiting) = (node.open(), Model::sized("waiting", &[4 * CHUNK; 8]));
-    let reader = held.load_in(&cache, ACCEL).await;
-    let (admission, _) = queue(&cache, waiting.request(ACCEL)).await;
-    let hurried = |model: &Model| cache.admit(Request { no_wait: true, ..model.request(Memory) }, |_| {});
-    let _in_ram = late.finish(hurried(&late).await.unwrap()).await;
-    assert_eq!(late.tiers(&cache), [Ram]);
-    // What is free in the accelerator is for the one that waits.
-    assert!(matches!(hurried(&next).await, Err(AdmitError::WouldWait(WaitingFor::Turn { .. }))));
-    drop(reader);
-    waiting.finish(admission.await.unwrap()).await;
-}
-
 #[test]
 fn what_would_only_just_fit_is_admitted() {
     chainload_abilities::known_bug("T18a", "no way was found", || {
