@@ -15,4 +15,4 @@ looks exactly like one that has closed its lock, and freeing that one would brea
 
 **Cost.** Each second, the agent lists each version's folder in memory, and reads one file in `/proc` for each reader.
 
-**Review.** Read, and reran the first reproduction, which says fixed. That found W12a. The keeper came after this review.
+**Review.** Read, and reran the first reproduction, which says fixed. That found W12a. The keeper came later, and was attacked as W12a tells.

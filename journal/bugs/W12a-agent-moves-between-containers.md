@@ -18,3 +18,7 @@ A keeper beside each reader was rejected: it leaves a zombie for each `run` wher
 **Cost.** One idle process of 2 MB for each agent that is not process 1, and one for each earlier agent whose readers still run. Where process 1 reaps
 nobody, each restart of the agent leaves a zombie. The systemd unit has
 `KillMode=process`, which has not been run under systemd. With the default mode, SIGTERM ends the keeper at once.
+
+**Review.** No keeper was left after five kills of the agent, it had 3 descriptors after 100 readers, and three restarts beside a reader left one, which
+ended with it. It held no port and no tier's lock, and a stopped or killed one held up no reader and no `evict`. Refusing `close_range` gave W12b.
+It keeps a file of the tier open, and so its mount busy, while the reader lives. Its effect on `systemctl stop` and on a container's exit was only read.

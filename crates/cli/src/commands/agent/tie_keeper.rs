@@ -6,7 +6,7 @@
 #![expect(unsafe_code, reason = "the standard library cannot close descriptors that it does not own")]
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
     os::{
@@ -64,8 +64,13 @@ fn hand_over(line: &Line, pid: u32, tie: &Tie) -> io::Result<()> {
 pub fn serve(line: Line) -> io::Result<()> {
     // Standard input is the same socket.
     drop(line);
-    // SAFETY: nothing here owns one of these. They are the agent's caller's, such as a lock that its successor needs.
-    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
+    // These are the agent's caller's, such as a lock that its successor needs. `close_range` needs Linux 5.9.
+    let open = fs::read_dir("/proc/self/fd")?.flatten();
+    let open: Vec<i32> = open.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
+    for descriptor in open.into_iter().filter(|&it| it > 2) {
+        // SAFETY: nothing here owns one.
+        unsafe { libc::close(descriptor) };
+    }
     // A service manager that ends all of the agent's processes must not have to wait for the readers.
     SigSet::from(SIGTERM).thread_unblock()?;
     let maximum = getrlimit(Resource::Nofile).maximum;

@@ -131,11 +131,34 @@ fn a_lease_ends_with_such_a_reader_although_its_keeper_was_killed() -> Result<()
     Ok(())
 }
 
+/// As before Linux 5.9, if filters are to be had.
+#[allow(unsafe_code, reason = "there is no safe form of these calls")]
+fn without_close_range(command: &mut Command) {
+    use nix::libc::*;
+    let step = |code: u32, jf, k| sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut steps = [
+        step(BPF_LD | BPF_W | BPF_ABS, 0, 0),
+        step(BPF_JMP | BPF_JEQ | BPF_K, 1, SYS_close_range as u32),
+        step(BPF_RET, 0, SECCOMP_RET_ERRNO | ENOSYS as u32),
+        step(BPF_RET, 0, SECCOMP_RET_ALLOW),
+    ];
+    // SAFETY: it allocates nothing, and the filter outlives the call.
+    unsafe {
+        std::os::unix::process::CommandExt::pre_exec(command, move || {
+            let filter = sock_fprog { len: 4, filter: steps.as_mut_ptr() };
+            prctl(PR_SET_NO_NEW_PRIVS, 1_u64, 0_u64, 0_u64, 0_u64);
+            prctl(PR_SET_SECCOMP, c_ulong::from(SECCOMP_MODE_FILTER), &raw const filter);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_keeper_holds_nothing_of_the_agents_and_ends_with_its_last_reader() -> Result<()> {
     let host = Host::new()?;
     let (model, mut agent) = (host.publish("a", &[10])?, host.program(None, "flock"));
     agent.args(["--no-fork", "home/lock", BINARY, "agent"]);
+    without_close_range(&mut agent);
     let agent = host.start(agent, "home/socket")?;
     let reader = host.reader(&model)?;
     let keeper = Command::new("pgrep").args(["-P", &agent.0.id().to_string()]).output()?.stdout;
