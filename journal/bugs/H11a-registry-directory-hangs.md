@@ -6,3 +6,5 @@ Status: fixed
 **Fix.** One thread of its own reads it. After 5 s the agent logs that, keeps its last view, and fleet commands are in doubt.
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::a_registry_directory_that_hangs_holds_up_no_load`, which fails without the fix.
 **Cost.** One more thread. While it hangs, a load that needs peers or storage starts 2 s late.
+
+**Review.** Loads and listings held with a directory that hung. `prefetch` did not, which gave H11b.

@@ -10,3 +10,5 @@ instant.
 **Test.** `crates/cli/tests/cluster/registry/logins.rs::no_login_is_added_to_those_of_an_etcd_that_answers_late`, which fails without the
 fix.
 **Cost.** One more round trip for each login. An agent whose round trip to etcd is over 0.5 s takes up to 4 minutes to log in.
+
+**Review.** Read, and ran its test. The wait for a lull is bounded, and a refusal counts as a prompt answer. The run of 2,400 was not repeated.

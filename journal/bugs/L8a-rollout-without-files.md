@@ -9,3 +9,5 @@ s without a verdict, refuses nothing. L8b is what that leaves.
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_version_whose_files_are_gone_replaces_no_rollout`, which fails without the fix.
 **Cost.** One request for each file, when a rollout replaces another. To roll out a version that only peers still have, cancel the other
 first.
+
+**Review.** Read, and ran its test. Found nothing beyond L8b.

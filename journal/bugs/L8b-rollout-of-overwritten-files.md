@@ -8,3 +8,6 @@ and no copy is removed for it; each target reports the failure, and a waiting `p
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_version_whose_files_were_overwritten_replaces_no_rollout`, which is expected to
 fail.
 **Cost.** None.
+
+**Review.** Only read, and ran the expected failure. No exact fix is possible without reading every byte. Checking a few chunks would catch whole files
+that were overwritten, but reads them twice, against promise 5. Keeping the old rollout until a target has staged the new one has not been tried.

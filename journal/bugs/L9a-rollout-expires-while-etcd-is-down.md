@@ -7,3 +7,5 @@ Status: fixed
 **Test.** `crates/registry/tests/registry/outages.rs::a_rollout_whose_time_ran_out_while_etcd_was_down_is_ended_once_it_is_back`, which
 fails without the fix.
 **Cost.** None.
+
+**Review.** Read, and ran its test. The count was lost with the agent, which L9b now mends.

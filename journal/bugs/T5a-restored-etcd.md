@@ -7,3 +7,5 @@ Status: fixed
 doubt for 30 s. A backup so fresh that others' writes have made up the difference goes unnoticed, which is T6b.
 **Test.** `crates/registry/tests/registry/outages.rs::an_etcd_that_has_gone_back_to_a_backup_is_doubted`, which fails without the fix.
 **Cost.** One more empty read for each reconnection and each listing.
+
+**Review.** Read, and ran its test. Probes that overlap cannot raise a false doubt. An agent that restarts along with etcd forgets the revision, which is T6b.

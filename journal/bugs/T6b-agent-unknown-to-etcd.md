@@ -9,3 +9,5 @@ agent itself logs, fails `doctor`, and has `registry_connected` at 0.
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_never_reached_etcd_is_commanded_or_missed_aloud`, which is
 expected to fail.
 **Cost.** None.
+
+**Review.** Only read, and ran the expected failure. The argument holds: no message ever passes between that agent and the others.

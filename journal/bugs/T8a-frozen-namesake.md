@@ -7,3 +7,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::either_of_two_agents_with_one_name_fails_a_command_while_it_is_frozen`, which
 fails without the fix.
 **Cost.** If one that has made way crashes and comes back at another address, fleet commands fail for 10 minutes.
+
+**Review.** Starting the namesake after the freeze, instead of before, gave T8b.

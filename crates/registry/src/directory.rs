@@ -41,7 +41,7 @@ const POLL_PER_ENTRY: Duration = Duration::from_millis(10);
 const SEAT_WATCHERS: usize = 3;
 /// The others read only this many of the most senior seats: enough to find the fleet's planner.
 const SEATS_FOR_JUNIORS: usize = 8;
-/// A poll that takes this long is logged, and the view counts as stale.
+/// A poll that takes this long is logged, and the view counts as stale. A request gives up.
 const HANG: Duration = Duration::from_secs(5);
 
 pub struct Directory {
@@ -120,15 +120,23 @@ impl Directory {
         answered.await.expect("the reader outlives its directory")
     }
 
+    async fn read<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, RegistryError> {
+        let outcome = timeout(HANG, self.on_reader(job)).await.unwrap_or_else(|late| Err(late.into()));
+        outcome.map_err(|cause| self.error(cause))
+    }
+
     pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
         let list = |root: &Path| -> io::Result<Vec<_>> {
             paths_in(&root.join("members"))?.iter().map(|domain| living(domain, usize::MAX)).collect()
         };
-        Ok(self.on_reader(list).await.map_err(|cause| self.error(cause))?.concat())
+        Ok(self.read(list).await?.concat())
     }
 
     pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
-        self.on_reader(live_rollouts).await.map_err(|cause| self.error(cause))
+        self.read(live_rollouts).await
     }
 
     pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {

@@ -5,6 +5,7 @@
 //! registry is down the last one stands for ever, across restarts too.
 
 pub mod council;
+mod deadline;
 mod directory;
 mod etcd;
 mod memory;
@@ -128,7 +129,16 @@ impl Registry {
             }
         };
         let membership = task.map(|task| task.abort_handle());
-        Ok(Self(Arc::new(Inner { me, service, reporter, view, refresher: Refresher(refresher), membership })))
+        let registry = Self(Arc::new(Inner {
+            me,
+            service,
+            reporter,
+            view,
+            refresher: Refresher(refresher),
+            membership,
+        }));
+        registry.resume_deadlines();
+        Ok(registry)
     }
 
     /// `None` only at the start, for at most 15 s.
@@ -201,6 +211,7 @@ impl Registry {
 
     pub async fn start_rollout(&self, new: NewRollout<'_>) -> Result<(), RegistryError> {
         check_label("a rollout's id", new.id)?;
+        let new = NewRollout { value: &deadline::stamp(new.value.clone(), new.lifetime), ..new };
         match &self.0.service {
             Service::Etcd(etcd) => etcd.start_rollout(&new).await?,
             Service::Directory(directory) => directory.start_rollout(&new).await?,
@@ -211,10 +222,30 @@ impl Registry {
                 self.0.reporter.set_rollouts(rollouts);
             }
         }
-        // An agent alone has no other way to end it, and etcd starts every lease afresh when it elects a leader.
-        let (inner, value, lifetime) = (Arc::downgrade(&self.0), new.value.clone(), new.lifetime);
+        self.end_after(new.lifetime, new.value.clone());
+        Ok(())
+    }
+
+    /// Takes up counting for the rollouts that an earlier agent on this machine started.
+    fn resume_deadlines(&self) {
+        let (inner, mut changes) = (Arc::downgrade(&self.0), self.watch_rollouts());
         tokio::spawn(async move {
-            tokio::time::sleep(lifetime).await;
+            let rollouts = changes.wait_for(Option::is_some).await.ok()?.clone()?;
+            let registry = Self(inner.upgrade()?);
+            for rollout in rollouts.into_values() {
+                if let Some(left) = deadline::time_left(&rollout) {
+                    registry.end_after(left, rollout);
+                }
+            }
+            Some(())
+        });
+    }
+
+    /// An agent alone has no other way to end it, and etcd starts every lease afresh when it elects a leader.
+    fn end_after(&self, time: Duration, value: serde_json::Value) {
+        let inner = Arc::downgrade(&self.0);
+        tokio::spawn(async move {
+            tokio::time::sleep(time).await;
             while let Some(registry) = inner.upgrade().map(Self)
                 && registry.watch_rollouts().borrow().iter().flatten().any(|(_, other)| *other == value)
                 && registry.cancel_rollouts(&|other| *other == value).await.is_err()
@@ -223,7 +254,6 @@ impl Registry {
                 tokio::time::sleep(END_RETRY).await;
             }
         });
-        Ok(())
     }
 
     /// Returns how many there were.

@@ -7,12 +7,12 @@ use std::{
 
 use serde_json::Value;
 
-use crate::RegistryError;
+use crate::{RegistryError, deadline};
 
 /// Wanted rollouts by id.
 pub type Rollouts = BTreeMap<String, Value>;
 
-/// Every agent lists them all as it registers. This is about 20,000 named nodes, or 4,000 plain rollouts.
+/// Every agent lists them all as it registers. This is about 20,000 named nodes, or 3,000 plain rollouts.
 const MAX_BYTES: usize = 1 << 20;
 
 /// Picks out some rollouts.
@@ -41,8 +41,11 @@ impl NewRollout<'_> {
     }
 }
 
-/// By this machine's clock, so only for a rollout that has no lease: one in a directory, or from before leases.
+/// By this machine's clocks, so only for a rollout that has no lease: one in a directory, or from before leases.
 pub fn has_expired(rollout: &Value) -> bool {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    rollout["expires_unix_seconds"].as_u64().is_some_and(|expiry| expiry <= now)
+    match deadline::time_left(rollout) {
+        Some(left) => left.is_zero(),
+        None => rollout["expires_unix_seconds"].as_u64().is_some_and(|expiry| expiry <= now),
+    }
 }

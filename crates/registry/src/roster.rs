@@ -14,6 +14,8 @@ pub struct Roster {
     pub lapsed: Vec<Peer>,
     /// Stopped, lapsed for longer, or succeeded by an agent with the same name or address. Gone, unless they answer.
     pub former: Vec<Peer>,
+    /// Those of `former` whose name another has taken within the ten minutes. That one may be a mere namesake.
+    pub succeeded: Vec<Peer>,
     pub rollouts: Rollouts,
     /// Why agents cannot register.
     pub alarm: Option<String>,

@@ -1,6 +1,6 @@
 //! Who the fleet is. Every request to many agents gets its answer here, along with any reason to doubt it.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, io::ErrorKind::*, time::Duration};
 
 use chainload_client::status::{Member, Rollout, Targets};
 use chainload_registry::{Peer, Registry, Roster};
@@ -39,7 +39,7 @@ impl Fleet {
         let unlisted = known.iter().filter(|peer| !listed.contains(peer));
         let mut unsure: HashSet<_> = roster.former.iter().chain(unlisted).collect();
         unsure.retain(|peer| targets.include(&member(peer)) && member(peer) != *me);
-        let alive = hail(relay, unsure.iter().copied().cloned().collect()).await;
+        let alive = hail(relay, unsure.iter().copied().cloned().collect(), &roster.succeeded).await;
 
         let is_lost = !roster.registered.iter().any(|peer| member(peer) == *me)
             || registry.was_lately_forgotten()
@@ -84,12 +84,19 @@ fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
     roster.alarm.clone().or(clash).or(returning)
 }
 
-/// Those who answer to their own name, at their address.
-async fn hail(relay: &Relay, peers: Vec<Peer>) -> HashSet<Peer> {
+/// Those who answer to their own name, at their address. The `suspects` count too if all is silent there.
+async fn hail(relay: &Relay, peers: Vec<Peer>, suspects: &[Peer]) -> HashSet<Peer> {
     let calls = stream::iter(peers).map(|peer| async move {
         let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
-        let answer = timeout(HAIL_TIMEOUT, call).await.ok()?.ok()?;
-        (serde_json::from_slice::<Member>(&answer).ok()? == member(&peer)).then_some(peer)
+        let counts = match timeout(HAIL_TIMEOUT, call).await {
+            Ok(Ok(answer)) => serde_json::from_slice::<Member>(&answer).is_ok_and(|it| it == member(&peer)),
+            // Where a machine would refuse the call, a proxy hangs up.
+            Ok(Err(error)) if !matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) => {
+                false
+            }
+            _ => suspects.contains(&peer),
+        };
+        counts.then_some(peer)
     });
     calls.buffer_unordered(MAX_QUESTIONS_AT_ONCE).filter_map(std::future::ready).collect().await
 }

@@ -55,17 +55,24 @@ impl Etcd {
         let addrs: HashSet<_> = registered.iter().map(|peer| peer.addr).collect();
         let names: HashSet<_> = members.iter().map(|entry| &*entry.key).collect();
         let absent = all.iter().filter_map(keys::on_roster).filter(|peer| !present.contains(peer));
-        let (lapsed, former) = absent.partition(|peer| {
-            let is_marked =
-                |mark: &str| marks.get(keys::on(keys::RECENT, peer).as_bytes()) == Some(&mark.as_bytes());
-            let has_heir = names.contains(keys::put_member(peer, 0).key.as_bytes());
-            !addrs.contains(&peer.addr)
-                && (is_marked(keys::NAMESAKE) || (is_marked(keys::RUNNING) && !has_heir))
-        });
+        let (mut lapsed, mut former, mut succeeded) = (Vec::new(), Vec::new(), Vec::new());
+        for peer in absent {
+            let is_marked = |mark: &str| {
+                !addrs.contains(&peer.addr)
+                    && marks.get(keys::on(keys::RECENT, &peer).as_bytes()) == Some(&mark.as_bytes())
+            };
+            let has_heir = names.contains(keys::put_member(&peer, 0).key.as_bytes());
+            if is_marked(keys::NAMESAKE) || (is_marked(keys::RUNNING) && !has_heir) {
+                lapsed.push(peer);
+            } else {
+                succeeded.extend(is_marked(keys::RUNNING).then(|| peer.clone()));
+                former.push(peer);
+            }
+        }
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
         });
-        Ok(Roster { registered, lapsed, former, rollouts: live(&rollouts), alarm })
+        Ok(Roster { registered, lapsed, former, succeeded, rollouts: live(&rollouts), alarm })
     }
 
     /// Takes these off the roster, unless they have been registered lately.

@@ -213,6 +213,24 @@ fn either_of_two_agents_with_one_name_fails_a_command_while_it_is_frozen() -> Re
 }
 
 #[test]
+fn a_frozen_agent_whose_name_is_then_taken_fails_a_command_until_it_is_gone() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
+    cluster.start_agents([0])?;
+    let first = start_with(&cluster, 1, &[])?;
+    await_keys(&cluster, "members", 2)?;
+    rustix::process::kill_process(rustix::process::Pid::from_child(&first.0), Signal::STOP)?;
+    await_keys(&cluster, "members", 1)?;
+    let _second = start_with(&cluster, 2, &[("--node", &cluster.nodes[1].name)])?;
+    await_keys(&cluster, "members", 2)?;
+    let (code, said) = evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?;
+    assert!(code == 1 && said.contains("node-1-0"), "{said}");
+    drop(first);
+    let (code, said) = evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?;
+    assert_eq!(code, 0, "{said}");
+    Ok(())
+}
+
+#[test]
 fn two_agents_at_one_address_are_both_counted_and_reported() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;

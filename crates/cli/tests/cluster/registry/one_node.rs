@@ -48,9 +48,35 @@ fn in_a_directory_a_rollout_outlasts_a_jump_of_the_clock() -> Result<()> {
     let model = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &model.reference])?;
     fs::write(cluster.log_dir.join("spy.log.later"), "")?;
+    assert_ne!(json(&cluster, 0, "status")?["rollouts"], json!([]));
+    Ok(())
+}
+
+#[test]
+fn in_a_directory_a_rollout_outlasts_a_reboot_with_a_wrong_clock() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
+    let _agent = start_spied(&cluster, &[])?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    for file in fs::read_dir(folder)?.flatten() {
+        fs::write(file.path(), fs::read_to_string(file.path())?.replace(boot.trim(), "earlier"))?;
+    }
+    assert_ne!(json(&cluster, 0, "status")?["rollouts"], json!([]));
+    fs::write(cluster.log_dir.join("spy.log.later"), "")?;
     let rollouts = json(&cluster, 0, "status")?["rollouts"].take();
     chainload_abilities::known_bug("L9c", "it is gone", || assert!(rollouts != json!([]), "it is gone"));
     Ok(())
+}
+
+#[test]
+fn in_a_directory_a_rollout_ends_on_time_without_the_agent_that_started_it() -> Result<()> {
+    let cluster = crate::rollouts::start_joined(Spec::new(BINARY, &[2]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=2"])?;
+    cluster.nodes[0].kill_agent();
+    wait_until("it has ended", || json(&cluster, 1, "status").is_ok_and(|it| it["rollouts"] == json!([])))
 }
 
 #[test]
@@ -64,6 +90,10 @@ fn a_registry_directory_that_hangs_holds_up_no_load() -> Result<()> {
     wait_until("it notices", || cluster.nodes[0].log().contains("the registry directory failed"))?;
     cluster.load(0, &model)?.served()?;
     assert!(printed(&cluster, 0, &["status"])?.contains("only part of the fleet"));
+    for flag in ["--detach", "--cancel"] {
+        let mut prefetch = command(&cluster, 0, &["prefetch", &model.reference, flag]);
+        assert_eq!(Background::start(&mut prefetch)?.exit_code()?, 1);
+    }
     Ok(())
 }
 

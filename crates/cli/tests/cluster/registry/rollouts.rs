@@ -115,7 +115,24 @@ fn a_rollout_lives_by_its_lease_and_not_by_any_clock() -> Result<()> {
 }
 
 #[test]
-fn a_rollout_gains_no_time_when_both_etcd_and_its_starter_restart() -> Result<()> {
+fn a_restarted_agent_ends_its_rollout_on_time_whatever_its_lease_has_left() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=20"])?;
+    cluster.nodes[0].kill_agent();
+    // As a restart of etcd would, but by far.
+    let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
+    let [key, end] = ["/chainload/rollouts/", "/chainload/rollouts0"].map(|key| STANDARD.encode(key));
+    let entries = || etcd(&cluster, "kv/range", &json!({"key": key, "range_end": end}));
+    for entry in entries()?["kvs"].as_array().into_iter().flatten() {
+        etcd(&cluster, "kv/put", &json!({"key": entry["key"], "value": entry["value"], "lease": lease}))?;
+    }
+    let _agent = start(&cluster, 0, &mut agent_with(&cluster, 0, &[]))?;
+    wait_until("it has ended", || entries().is_ok_and(|it| it["kvs"].is_null()))
+}
+
+#[test]
+fn a_rollout_gains_no_time_when_etcd_restarts_and_its_starter_is_gone() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=3600"])?;

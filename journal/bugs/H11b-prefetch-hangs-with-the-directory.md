@@ -1,0 +1,10 @@
+# H11b. `prefetch` hung for as long as the `--registry-dir` did
+Status: fixed
+
+**How it showed.** With a file in it that could not be opened in any time, `prefetch --detach` never returned. `--cancel` reads it in the same way.
+**Cause.** Only listings of the fleet gave up on the thread of [H11a](H11a-registry-directory-hangs.md).
+**Fix.** Every read of the directory that someone waits for fails after 5 s. A write is still waited for, since it may yet take effect.
+**Test.** `crates/cli/tests/cluster/registry/one_node.rs::a_registry_directory_that_hangs_holds_up_no_load`, whose added end fails without the fix.
+**Cost.** None.
+
+**Review.** Found and fixed in review. Nobody else has tried to break it.
