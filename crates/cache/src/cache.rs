@@ -63,9 +63,8 @@ impl Cache {
         let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let tiers = Tiers::open(config, parts.accel, watchdog.clone())?;
         let mut ledger = Ledger::new(tiers, parts.policy, first_id);
-        recover(&mut ledger).map_err(OpenError::Unreadable)?;
+        let found_pins = recover(&mut ledger).map_err(OpenError::Unreadable)?.into();
         let digests: Vec<_> = ledger.versions.keys().copied().collect();
-        let found_pins = ledger.pins.keys().copied().collect();
         let ledger = Arc::new(Mutex::new(ledger));
         let (disk, verifier) = (Disk::new(ledger.clone(), watchdog), Verifier { ledger: ledger.clone() });
         let copier = Copier { ledger: ledger.clone(), disk: disk.clone(), verifier: verifier.clone() };

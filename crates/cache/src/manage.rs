@@ -32,7 +32,7 @@ pub struct Manager {
     pub(crate) disk: Disk,
     /// Held while a tier's pins are written.
     pub(crate) pinning: Arc<[Mutex<()>; 3]>,
-    /// Those of an earlier agent, which may have had tiers that this one has not.
+    /// Those of earlier agents, undone or not. They may have had tiers that this one has not.
     pub(crate) found_pins: Arc<[Digest]>,
 }
 

@@ -57,9 +57,10 @@ struct DiskFolder {
     has_old_pin: bool,
 }
 
+/// Returns the versions that earlier agents pinned, also those unpinned since: a tier that is off may have their pins.
 /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
-pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<()> {
-    let mut found = Found::default();
+pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
+    let (mut found, mut once_pinned) = (Found::default(), Vec::new());
     match look_at_disk(&ledger.tiers) {
         Ok((names, folders)) => {
             found.note_pins(Tier::Disk, &names);
@@ -73,6 +74,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<()> {
         let Some(root) = ledger.tiers.root(tier) else { continue };
         let names = unless_shortage(root.names())?.unwrap_or_default();
         found.note_pins(tier, &names);
+        once_pinned.extend(names.iter().filter_map(|name| pins::parse_unpin(name)));
         for (key, dir) in replica_folders(root, &names).filter(|(_, dir)| is_folder(dir)) {
             ledger.next_id = ledger.next_id.max(key.0.saturating_add(1));
             in_memory.entry(key).or_default().push((tier, dir));
@@ -93,7 +95,8 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<()> {
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
     ledger.take_up(found.replicas, found.removals, pins);
-    Ok(())
+    once_pinned.extend(ledger.pins.keys());
+    Ok(once_pinned)
 }
 
 impl Found {

@@ -76,10 +76,37 @@ async fn an_unpin_does_not_undo_a_pin_that_was_made_while_its_own_tier_was_off()
 }
 
 #[tokio::test]
+async fn a_second_pin_and_unpin_with_the_tier_still_off_bring_no_pin_back() {
+    let (mut node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+    node.caps[Tier::Disk as usize] = 0;
+    let manager = node.open().manage();
+    manager.pin(model.digest()).unwrap();
+    manager.unpin(model.digest()).unwrap();
+    drop(manager);
+    node.caps = ALL_ON;
+    assert!(!is_pinned(&node, &model));
+}
+
+#[tokio::test]
 async fn an_unpin_with_the_disk_off_outlasts_a_reboot() {
     let (mut node, model) = unpin_with_a_tier_off(Tier::Disk).await;
     node.caps[Tier::Disk as usize] = 0;
     node.reboot(node.open());
+    node.caps = ALL_ON;
+    let is_pinned = is_pinned(&node, &model);
+    chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));
+}
+
+#[tokio::test]
+async fn an_unpin_with_no_memory_tier_holds() {
+    let (mut node, model) = (Node::new(ALL_ON), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    cache.manage().pin(model.digest()).unwrap();
+    settle(&cache);
+    drop(cache);
+    node.caps = [0, 0, 2 * ONE];
+    node.open().manage().unpin(model.digest()).unwrap();
     node.caps = ALL_ON;
     let is_pinned = is_pinned(&node, &model);
     chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));

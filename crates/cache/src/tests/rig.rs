@@ -1,6 +1,7 @@
 //! Small models, a node's directories, and a stand-in for the relay.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -207,6 +208,11 @@ impl Node {
 
     /// Evicts everything, after which nothing may be left.
     pub fn check_nothing_leaked(&self, cache: &Cache) {
+        self.check_only_unpins_are_left(cache, &BTreeSet::new());
+    }
+
+    /// The same, but each memory tier must keep an empty note for each of these, whose pins outlived an agent.
+    pub fn check_only_unpins_are_left(&self, cache: &Cache, undone: &BTreeSet<Digest>) {
         let evict = |status: VersionStatus| {
             cache.manage().unpin(status.model.digest).unwrap();
             cache.manage().evict(status.model.digest).unwrap();
@@ -218,10 +224,11 @@ impl Node {
         cache.manage().list().into_iter().for_each(evict);
         wait_until(|| cache.manage().usage().iter().all(|usage| usage.used_bytes == 0));
         for tier in Tier::ALL {
-            for left in fs::read_dir(self.root(tier)).into_iter().flatten().map(Result::unwrap) {
-                let is_unpin = tier != Tier::Disk && left.file_name().to_string_lossy().starts_with("unpin.");
-                assert!(is_unpin && left.metadata().unwrap().len() == 0, "{left:?} is left");
-            }
+            let left = fs::read_dir(self.root(tier)).into_iter().flatten().map(Result::unwrap);
+            let left = left.map(|it| (it.file_name().into_string().unwrap(), it.metadata().unwrap().len()));
+            let has_notes = tier != Tier::Disk && cache.ledger().tiers.root(tier).is_some();
+            let notes = undone.iter().filter(|_| has_notes).map(|digest| (format!("unpin.{digest}"), 0));
+            assert_eq!(BTreeSet::from_iter(left), notes.collect(), "in {tier}");
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::tiers::{
 };
 
 const PREFIX: &str = "pin.";
+const UNPIN_PREFIX: &str = "unpin.";
 /// Earlier builds keep a pin under this name in each replica's folder. It is written for them, in case of a rollback.
 pub(crate) const OLD_PIN: &str = "pinned";
 
@@ -25,6 +26,10 @@ pub(crate) const OLD_PIN: &str = "pinned";
 pub(crate) fn parse(name: &str) -> Option<ModelRef> {
     let (digest, name) = name.strip_prefix(PREFIX)?.split_once('.')?;
     Some(ModelRef { name: name.replace('+', "/"), digest: digest.parse().ok()? })
+}
+
+pub(crate) fn parse_unpin(name: &str) -> Option<Digest> {
+    name.strip_prefix(UNPIN_PREFIX)?.parse().ok()
 }
 
 pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
@@ -111,7 +116,7 @@ fn path(root: &TierPath, model: &ModelRef) -> TierPath {
 }
 
 fn unpin_path(root: &TierPath, digest: Digest) -> TierPath {
-    root.join(format!("unpin.{digest}"))
+    root.join(format!("{UNPIN_PREFIX}{digest}"))
 }
 
 fn touch(path: &TierPath) -> io::Result<()> {
