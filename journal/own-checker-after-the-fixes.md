@@ -12,9 +12,9 @@ Every run had seed 2872, `--apart` and a release build, on a machine that was bu
 
 ## What was wrong with the system
 
-- **Promise 5, in `stalls` (run 1). Not explained.** Three of seven nodes were 0.8 s away, with jitter, and agents were stopped for up to 0.81 s, about once a second.
+- **Promise 5, in `stalls` (run 1).** Three of seven nodes were 0.8 s away, with jitter, and agents were stopped for up to 0.81 s, about once a second.
   After 23 s of that, one logged "the planner's peers cannot be reached", and planned alone. Its rack read 30 chunks again.
-  The rig saw no stall of the machine, but the agents may have remembered another trial's peers (below). Run 3, after five changes to the chain, passed, which is too few runs to show a cure.
+  Run 3 passed by luck. The cause was found later, and is fixed: [R7a](bugs/R7a-short-pauses-send-a-node-alone.md).
 - **Agents sent `HEAD`** (run 3): [L8c](bugs/L8c-head-requests.md), which is fixed.
 
 ## What was wrong with the rig

@@ -16,7 +16,7 @@ use crate::{
     Action, Directory, Failure, Inventory, Note, Outcome, Source, Status, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
-    timing::{DEAD, PENALTY},
+    timing::{DEAD, IDLE_BEAT, PENALTY},
     transfer::Uploader,
 };
 
@@ -209,7 +209,10 @@ impl Member {
     pub fn handle_stop(&mut self, length: Time, now: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         if let Some(load) = &mut self.load {
-            load.stall_detector.handle_stop();
+            // A shorter one is no failure, so it must not be a reason to go alone and read again.
+            if length >= IDLE_BEAT {
+                load.stall_detector.handle_stop();
+            }
             load.backstop.handle_stop(length);
             load.downloader.handle_setback(now);
         }

@@ -88,3 +88,13 @@ fn a_starved_load_does_not_give_up_storage_again_and_again_for_a_peer() {
         play(starved_then_offered(outage));
     }
 }
+
+/// The only chunk takes 20 s to read.
+#[test]
+fn a_node_that_pauses_for_under_a_second_goes_on_waiting_for_its_rack() {
+    let mut scenario = racks(&[3]).at(0.0, LOAD_ALL);
+    scenario.models[0] = Model { bytes: 100_000, files: 1, chunk_bytes: 100_000 };
+    scenario.fleet.storage_per_node = 100_000.0 / 20.0;
+    let pause = |scenario: Scenario, at| scenario.at(at, for_seconds(0.8, Who::Host(2), Fault::Freeze));
+    assert_copies_at_most(1.0, [3.0, 6.0, 9.0].into_iter().fold(scenario, pause));
+}
