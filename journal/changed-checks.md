@@ -127,3 +127,15 @@ simulator changed, and it has no new excuse. **One failing seed was set aside, t
 | The three tests in `transfer/bypass.rs` | Deleted. | **Partly lost.** A node that is slow itself may now take from a standby, so that assertion went with its rule. A silent primary, having enough, and no second copy in a site are tested in `downloader.rs`, the last more strictly. No unit test has a primary that is only slow. |
 | Large sets beside leases | 6 to 11 versions, not 9 to 11. | Stricter. With 400 cases for 200, each old size is drawn as often as before. |
 | The other unit tests | They follow new names and messages. | The same assertions. Four new ones and two new scenarios only add. |
+
+## A review of the checker's rig and the cache's check for leaks
+
+By someone who wrote none of it, from 884cc11 on. The rig was only read. One check had lost something, and is restored.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| Tampering and bad memory | They also draw from `filling/`. | As strict as before those files moved. No way or target was dropped, but old seeds draw other files. |
+| Noise in holes | The same. | Stricter: it fails unless it finds a half-filled file. |
+| The intruder's judge | A read in `filling/` counts as one of weights. | As strict. Such a read must have the hash of a whole, right file. |
+| The scrub finds a changed byte | A file that goes as it is read means "look again". | As strict. That counts as not found, and the time limit is the same. |
+| Nothing is left after evicting all | Any empty `unpin.*` in memory passed, in every test. | **Weaker, and restored.** Nothing may be left, except in the one test that restarts with pins. That one demands exactly the notes that are due. |

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/store/src/backend/remote.rs::a_plain_server_is_asked_for_a_file_with_get_and_for_none_of_its_bytes`, which fails without the fix.
 
 **Cost.** Over plain HTTP, a file that was cut short passes, as one that was overwritten does ([L8b](L8b-rollout-of-overwritten-files.md)).
+
+**Review.** Only read. A server that ignores `Range`, or gives any answer but 404 or 416, leaves the file in doubt, which counts as sound. So no honest rollout is refused.

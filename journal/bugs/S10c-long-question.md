@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/greedy_peer/costly.rs::a_question_that_names_a_great_many_nodes_is_not_decoded`, which fails
 without the fix.
 **Cost.** None.
+**Review.** Only read. An honest question names at most 63 others, however large its domain, so none comes near the limit.

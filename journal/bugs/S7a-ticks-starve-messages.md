@@ -11,3 +11,4 @@ its own lag, and allows for it. Short ticks of a version that is loading here st
 a whole agent's share of its thread passed without the fix too, on a busy machine, and were not kept. By hand, such a build now hangs
 up on none of the 2,400, though it still suspects some. A full release build suspects none. And 4,000 silent connections take 50% of the thread, against 73%.
 **Cost.** A planner whose tick takes over 12 ms ticks less often than every 50 ms.
+**Review.** Only read; the 2,400 stand-ins were not run again. Ticks come at least twice a second, however much is owed, and hold back no message. The node allows for a lag of up to 500 ms, which is just enough. Nothing tests that a session uses the account.

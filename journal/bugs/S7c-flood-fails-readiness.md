@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** It allows 5 s too.
 **Test.** `python/tests/test_chart.py::test_probes_outlast_a_flood_of_the_metrics_port`, which fails without the fix.
 **Cost.** None.
+**Review.** Only read. The probe now has over twice the longest wait that was seen.
