@@ -1,0 +1,36 @@
+# P18. Other fixes slowed a restart of 400 servers beyond 90 s
+Status: partly fixed (the waste is gone, but the slow runs could not be repeated, and some cost stays)
+
+**How it showed.** The external judge's `larkspur-nightly`: 400 agents and engines on one machine of 32 cores, with 1,200 files.
+
+| build | serving, s | median wait, s | CPU-s a GB |
+| --- | --- | --- | --- |
+| first sighting: fe1f93d | 83.9, 85.6, 89.6 | 44.3-45.4 | 37.7-38.8 |
+| first sighting: c47193d | 87.6, 91.1, 92.5 | 47.1-49.1 | 42.9-44.4 |
+| later, in turns: fe1f93d | 84.6, 84.1 | 44.5, 44.4 | 34.4, 33.9 |
+| later, in turns: with this fix | 84.3, 86.1, 86.4 | 44.5, 45.5, 45.6 | 36.2, 35.4, 36.8 |
+| later: 961f24e, without this fix, and without link-time optimisation | 85.4 | 45.0 | 40.4 |
+| later: half of this fix, likewise, under `perf` | 85.5 | 44.9 | 38.6 |
+
+The machine was faster later, and even the build without the fix kept to 90 s. So these runs show less CPU, and do not prove a shorter time.
+With 48 nodes, side by side and built alike, fe1f93d took 36.2 CPU-s a GB, 961f24e 41.3, and half of this fix 39.7.
+`early`'s latecomers served after 20.9 s with fe1f93d and 20.7 s now, in one run each. `swap` from storage was not looked into.
+
+**Cause.** Probably CPU, of which the agents here take two thirds of the machine's, and 14% more than before. It is not the chains: the
+simulator's `restart` served after 84.2 and 83.2 s before, and 83.7 and 83.9 s after. The waste was this:
+- Each file now raises inotify events of our own, and each woke the watcher's thread, which then fought the agent's for their lock.
+- A session read its thread's CPU clock three times a turn, even with nobody to charge.
+- An early directory is opened twice, and each time took several calls for each link and each shut gate.
+- Every `run --early` wrote its eleven Python files again before it asked for the model.
+
+**Fix.** The watcher's thread rests between looks while events keep coming. Every check takes the events itself, and so does each close of
+our own, before and after. The clock is read only for a message or a tick. A folder is readied once for all its links, and gates are listed.
+Python files that are right, and under ten minutes old, are left alone.
+
+**Test.** `crates/cache/src/tiers/watcher.rs::the_thread_takes_every_event_but_does_not_wake_for_each` (202 looks without the fix) and
+`crates/cli/src/commands/run/early/mod.rs::a_second_run_writes_only_the_files_that_are_wrong_or_old`, which fail without the fix. Also
+`crates/relay/src/session/hearing.rs::a_turn_with_nothing_to_hear_reads_no_clock`. Nothing counts the early directory's calls.
+
+**Cost.** What stays is about 6% more CPU than fe1f93d here, and up to 2 s. Most is for W1 and the watch on each filling file: a placeholder, a rename
+and an inode's watch. It goes by files and not by bytes, and these files have 53 kB where real ones have 530 MB. Timing each peer's messages takes about 0.5%.
+A flood of over 16,384 events in half a second now overflows the queue, so that files are hashed again. With over 8,192 names watched, the rest is 10 ms.
