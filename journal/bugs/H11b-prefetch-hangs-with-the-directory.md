@@ -7,4 +7,4 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::a_registry_directory_that_hangs_holds_up_no_load`, whose added end fails without the fix.
 **Cost.** None.
 
-**Review.** Found and fixed in review. Nobody else has tried to break it.
+**Review.** Found and fixed in review. A second reviewer only read the fix. A directory that is sound, but takes over 5 s to list, now fails the request too.

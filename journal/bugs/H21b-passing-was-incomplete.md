@@ -9,4 +9,4 @@ a stream of those could starve it.
 **Test.** The last three in `crates/cache/src/tests/passing.rs`, which fail without the fix.
 **Cost.** One that passes into the accelerator may demote a version to RAM, where the stuck load can evict it.
 
-**Review.** Found and fixed in review. Nobody else has tried to break it.
+**Review.** Found and fixed in review. A second reviewer only read the fix, and found nothing.

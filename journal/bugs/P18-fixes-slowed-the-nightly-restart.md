@@ -37,3 +37,9 @@ Python files that are right, and under ten minutes old, are left alone.
 **Cost.** What stays is 6 to 11% more CPU than fe1f93d, and 2 to 3 s. Most is for W1 and the watch on each filling file: a placeholder, a rename
 and an inode's watch. It goes by files and not by bytes, and these files have 53 kB where real ones have 530 MB. Timing each peer's messages takes about 0.5%.
 A flood of over 16,384 events in half a second now overflows the queue, so that files are hashed again. With over 8,192 names watched, the rest is 10 ms.
+
+**Review.** 150 times, root wrote through a mapping to a real agent's file, filling or finished: by its name, a second link or `/proc`. It closed the file
+at once, just after the agent did, around a cancelled load, or behind 18,000 other events. Every reader got the right bytes, where fe1f93d gave wrong ones 9 times of 9
+with a link. By reading, every check catches up first, so only W8b's merged close is left. Folders of a loading version were swapped for links out of either tier: readers got
+the right bytes, and nothing was written outside. But `Linker` remembers a folder without its tier, so by reading such a link might get a placeholder put outside.
+The reuse of Python files was only read: their whole text is compared.

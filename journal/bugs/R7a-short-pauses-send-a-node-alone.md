@@ -10,4 +10,5 @@ It left both levels at once, which is what this rule does.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_node_that_pauses_for_under_a_second_goes_on_waiting_for_its_rack`. Its scenario went alone and read again without the fix.
 There slow storage causes the wait: 320 simulated copies of the checker's own case did not show it. The checker was not run again.
 **Cost.** If shorter stops alone keep a load from getting anywhere, it waits for [the backstop](P1a-backstop-reads-again.md). No seed in the tests does.
-**Review.** None: the reviewer who found it wrote the fix.
+
+**Review.** The reviewer who found it wrote the fix. A second only read it, and found nothing.

@@ -9,4 +9,4 @@ fails without the fix.
 **Cost.** If a machine dies and its name comes back at another address, fleet commands fail for the rest of the 10 minutes, as they do for any
 dead machine.
 
-**Review.** Found and fixed in review. Nobody else has tried to break it.
+**Review.** Found and fixed in review. A second reviewer only read the fix, and found nothing.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** One idle Python process for each lease that passes through such an exec.
 
-**Review.** Found and fixed in the review of W11a. Nobody else has tried to break it yet.
+**Review.** Found and fixed in the review of W11a. A second reviewer only read the fix, and found nothing.

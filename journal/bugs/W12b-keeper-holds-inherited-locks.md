@@ -9,4 +9,4 @@ agent could not have started while a reader lived.
 refused, which fails without the fix.
 **Cost.** None.
 
-**Review.** Found and fixed in review. Nobody else has tried to break it.
+**Review.** Found and fixed in review. A second reviewer only read the fix. The keeper now needs `/proc`, and ends at once without it.

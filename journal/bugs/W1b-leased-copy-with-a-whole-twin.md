@@ -13,4 +13,4 @@ without the fix.
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of W1a. Nobody else has tried to break it yet.
+**Review.** Found and fixed in the review of W1a. A second reviewer only read the fix, and found nothing.
