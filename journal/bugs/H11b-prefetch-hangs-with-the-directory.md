@@ -5,6 +5,6 @@ Status: fixed
 **Cause.** Only listings of the fleet gave up on the thread of [H11a](H11a-registry-directory-hangs.md).
 **Fix.** Every read of the directory that someone waits for fails after 5 s. A write is still waited for, since it may yet take effect.
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::a_registry_directory_that_hangs_holds_up_no_load`, whose added end fails without the fix.
-**Cost.** None.
+**Cost.** A sound directory that takes over 5 s to list fails the request.
 
 **Review.** Found and fixed in review. A second reviewer only read the fix. A directory that is sound, but takes over 5 s to list, now fails the request too.

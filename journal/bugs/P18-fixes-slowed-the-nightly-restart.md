@@ -41,5 +41,5 @@ A flood of over 16,384 events in half a second now overflows the queue, so that 
 **Review.** 150 times, root wrote through a mapping to a real agent's file, filling or finished: by its name, a second link or `/proc`. It closed the file
 at once, just after the agent did, around a cancelled load, or behind 18,000 other events. Every reader got the right bytes, where fe1f93d gave wrong ones 9 times of 9
 with a link. By reading, every check catches up first, so only W8b's merged close is left. Folders of a loading version were swapped for links out of either tier: readers got
-the right bytes, and nothing was written outside. But `Linker` remembers a folder without its tier, so by reading such a link might get a placeholder put outside.
+the right bytes, and nothing was written outside. But `Linker` remembers a folder without its tier, so by reading such a link might get a placeholder put outside: see [P18a](P18a-link-outside-the-tier.md).
 The reuse of Python files was only read: their whole text is compared.

@@ -274,6 +274,9 @@ OPENS_EARLY = f"""
 import chainload, contextlib, os, subprocess, sys
 from io import FileIO
 from os import stat as look
+class Derived(FileIO):
+    def __init__(self, path):
+        FileIO.__init__(self, path)
 model = chainload.open(sys.argv[1], socket=sys.argv[2], early=True)
 shard = model.path / "{SHARD}"
 """
@@ -305,6 +308,11 @@ print([it for it in os.environ.values() if model.ref in it])
 def test_what_was_imported_by_name_before_opening_early_sees_a_late_file_too(open_early):
     engine = open_early("import io; print(look(shard).st_size, FileIO is io.FileIO)")
     assert engine.stdout.read() == f"{len(WEIGHTS)} True\n"
+
+
+def test_a_class_that_was_derived_from_a_file_before_opening_early_still_opens(open_early):
+    engine = open_early("print(Derived(os.devnull).read())")
+    assert engine.stdout.read() == "b''\n"
 
 
 def test_an_engine_that_opened_early_cannot_swallow_the_failure_of_its_load(cluster, open_early, held):

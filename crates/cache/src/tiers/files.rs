@@ -4,7 +4,10 @@ use std::{
     cell::Cell,
     fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind, Read},
-    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    os::{
+        fd::{AsRawFd, RawFd},
+        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
 };
 
@@ -107,7 +110,7 @@ pub(crate) fn leads_to(link: &TierPath, target: &Path) -> bool {
 
 /// For many links in a row. It makes the way to a folder once, and again only after a failure.
 #[derive(Default)]
-pub(crate) struct Linker(Cell<Option<PathBuf>>);
+pub(crate) struct Linker(Cell<Option<(RawFd, PathBuf)>>);
 
 impl Linker {
     /// Replaces whatever else is there.
@@ -118,7 +121,10 @@ impl Linker {
             return Ok(());
         }
         let (is_free, link) = (found == Err(Errno::NOENT), || rustix::fs::symlinkat(target, root, path));
-        let ready = self.0.take().filter(|folder| is_free && path.parent() == Some(folder));
+        let ready = self
+            .0
+            .take()
+            .filter(|(tier, folder)| is_free && *tier == root.as_raw_fd() && path.parent() == Some(folder));
         if ready.is_none() || link().is_err() {
             make_way(place)?;
             if !is_free {
@@ -126,7 +132,7 @@ impl Linker {
             }
             link()?;
         }
-        self.0.set(ready.or_else(|| path.parent().map(Into::into)));
+        self.0.set(ready.or_else(|| path.parent().map(|it| (root.as_raw_fd(), it.into()))));
         Ok(())
     }
 }
@@ -243,4 +249,25 @@ pub(crate) fn open_for_mending(path: &TierPath, size: u64) -> io::Result<File> {
     let file = open_for_writing(path);
     set_mode(path, FILE_MODE)?;
     file.and_then(|file| file.set_len(size).map(|()| file))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tier;
+
+    #[test]
+    fn a_folder_that_is_ready_in_one_tier_is_not_trusted_in_the_other() {
+        let [dir, outside] = [(); 2].map(|()| tempfile::TempDir::new_in("/dev/shm").unwrap());
+        let [accel, ram] =
+            [Tier::Accel, Tier::Ram].map(|tier| TierPath::open_root(dir.path(), tier).unwrap());
+        for root in [&accel, &ram] {
+            fs::create_dir_all(root.shown().join("replica/model")).unwrap();
+        }
+        std::os::unix::fs::symlink(outside.path(), ram.shown().join("replica/model/sub")).unwrap();
+        let linker = Linker::default();
+        linker.make(Path::new("nowhere"), &accel.join("replica/model/sub/0")).unwrap();
+        linker.make(Path::new("nowhere"), &ram.join("replica/model/sub/1")).unwrap();
+        assert_eq!(fs::read_dir(outside.path()).unwrap().count(), 0);
+    }
 }

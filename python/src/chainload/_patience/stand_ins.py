@@ -237,7 +237,8 @@ def _patient_file_class(original: Any, awaited: Awaited) -> Any:
         __module__, __qualname__ = "io", "FileIO"
 
         def __init__(self, *args: Any, **kwargs: Any) -> None:
-            _Open(super().__init__, awaited)(*args, **kwargs)
+            # Not `super()`: a class that was derived from the original may call this by name.
+            _Open(original.__init__.__get__(self), awaited)(*args, **kwargs)
 
     return FileIO
 

@@ -1,0 +1,12 @@
+# W2f. After `open(early=True)`, a class that had been derived from `FileIO` could not open
+Status: fixed
+
+**How it showed.** Its call of `FileIO.__init__(self, ...)` raised `TypeError`. The fix of W2e brought this in.
+
+**Cause.** That name now meant our stand-in, whose `super()` takes only its own instances.
+
+**Fix.** The stand-in calls the original's `__init__` directly.
+
+**Test.** `python/tests/test_patience.py::test_a_class_that_was_derived_from_a_file_before_opening_early_still_opens`, which fails without the fix. No second person has tried the fix.
+
+**Cost.** None.
