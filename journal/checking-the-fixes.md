@@ -4,33 +4,37 @@ Someone who wrote none of the code ran the outside check and the first reproduct
 from the documents alone. It plays 26 stretches on fleets of up to 24 real agents, records every call, and judges the record against
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
-**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. Four promises were still broken in the last: 4, 6, 13 and 41.**
+**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. One promise was still broken in the last: 13.**
+Promises 4 and 6 broke in the run before it, and their bugs are still open.
 
 ## The outside check
 
 These are all the runs. Each build was a release build without link-time optimisation, on 32 cores that other work kept busy.
-The rig itself was never starved. One run of a build shows little about rare faults: 4, 6 and 41 held in the first run and broke in the second.
+The rig itself was never starved. One run of a build shows little about rare faults: 4, 6 and 41 held in the first run, broke in the second and held in the third,
+which had the quietest machine. Later commits were not checked in this way, among them the fixes of
+[P18a](bugs/P18a-link-outside-the-tier.md) and [W2f](bugs/W2f-derived-file-class.md).
 
-| | first run | second run |
-| --- | --- | --- |
-| build | 4a2b87a | 8bf6d1e, with the chain's fixes that end at 8da83f5 |
-| seed | 82962 | 965051 |
-| load average | 24 to 96 | 40 to 117 |
-| calls, and `run`s among them | 18,052 and 7,530 | 17,875 and 7,549 |
-| faults | 885 | 883 |
-| of those: misleading storage, crashes, reboots | 334, 173, 89 | 328, 181, 76 |
-| reads of storage | 30,905 | 31,869 |
-| promises held, broken, inconclusive | 43, 2, 1 | 41, 4, 1 |
+| | first run | second run | third run |
+| --- | --- | --- | --- |
+| build | 4a2b87a | 8bf6d1e, with the chain's fixes that end at 8da83f5 | e876be8 |
+| seed | 82962 | 965051 | 56034 |
+| load average | 24 to 96 | 40 to 117 | 4 to 31 |
+| calls, and `run`s among them | 18,052 and 7,530 | 17,875 and 7,549 | 19,616 and 8,025 |
+| faults | 885 | 883 | 893 |
+| of those: misleading storage, crashes, reboots | 334, 173, 89 | 328, 181, 76 | 334, 183, 91 |
+| reads of storage | 30,905 | 31,869 | 32,310 |
+| promises held, broken, inconclusive | 43, 2, 1 | 41, 4, 1 | 44, 1, 1 |
 
 | promise | run | verdict | what happened |
 | --- | --- | --- | --- |
 | 4. Loads finish | second | broken, 1 of 7,213 | In `calm-uneven`, a fast node got no chunk for 62.4 s, and took 100 s over 1 MB. Its rack's planner, on a link of 25 kB/s, had read some of the chunks. [P12](bugs/P12-a-minute-without-a-chunk.md), which is open. |
-| 5. One read for each domain | both | inconclusive, 1 of 51 and 1 of 47 | In `calm-uneven`, a rack read one chunk again, after 9 s and 11 s. A connection to storage had been silent, which counts as a failure. |
+| 5. One read for each domain | all | inconclusive, 1 of 51, 1 of 47 and 1 of 49 | In `calm-uneven`, a rack read one chunk again, after 9 s, 11 s and 6 s. A connection had been silent (storage's twice, then a rack mate's), which counts as a failure. |
 | 6. A slow node stalls nobody | second | broken, 1 of 152 | In `collapse`, the first loader fell to 1 Mbit/s behind a queue of 4 s, and held up its rack mate for 16.1 s. It was judged silent after 2 s, but written off only 14 s later. The rack then read 7 chunks again, and the load ended. [P6](bugs/P6-collapsed-loader.md), which is open. |
-| 12. One node's trouble is its own | first | broken, 1 of 354 | In `denied`, two nodes each lacked a file, and a third node's load exited with 65 after 4 s. That build lacked the fix of [P10](bugs/P10-each-lacks-a-file.md). The promise held in the second run. |
-| 13. A shared link | both | broken, 4 of 16 each time | In `flood`, behind queues of 1 s, loads got 20 to 65 kB/s where a plain download got 212 to 540. Once, with the holder's link flooded, it was 97 against 3,726. [P13](bugs/P13-flooded-link.md), which is open. |
+| 12. One node's trouble is its own | first | broken, 1 of 354 | In `denied`, two nodes each lacked a file, and a third node's load exited with 65 after 4 s. That build lacked the fix of [P10](bugs/P10-each-lacks-a-file.md). The promise held in the later runs. |
+| 13. A shared link | first, second | broken, 4 of 16 each time | In `flood`, behind queues of 1 s, loads got 20 to 65 kB/s where a plain download got 212 to 540. Once, with the holder's link flooded, it was 97 against 3,726. [P13](bugs/P13-flooded-link.md), which is open. |
+| 13. A shared link | third | broken, 2 of 16 | In `flood`, behind queues of 1 s, a load got 28 kB/s against 399 with its rack's link flooded, and 70 against 287 with its own. P13 again. The first is a fourteenth, a little worse than the twelfth that P13 states. |
 | 41. `--no-wait` | second | broken, 1 of 40 | In `storm`, 1 MB was refused with 20 MB of RAM free, behind a load that waited for the accelerator. New: [H21a](bugs/H21a-accel-waiter-holds-up-ram.md), since fixed. |
-| 10, 19, 20, 21, 26, 27, 34, 38, 47, 48, 54, 57, 58, 59 | both | not exercised | The list names what checks each of them here. |
+| 10, 19, 20, 21, 26, 27, 34, 38, 47, 48, 54, 57, 58, 59 | all | not exercised | The list names what checks each of them here. |
 
 Nothing checked the count of readers in promise 20, or a cap on storage that several nodes share. Both now have tests, and the first
 found [P7a](bugs/P7a-small-budget-of-readers.md), which is open.
@@ -50,3 +54,8 @@ on both builds.
 
 On the second build, the scripts for stalled loads ran again: 16 of 17 runs said fixed. The one for [P5](bugs/P5-collapsed-holder.md), which is open, ran twice.
 Once an agent's first load took 10 s, and once it was not done after 40 s.
+
+On the third build, 141 ran: all but the three with real engines. **139 said fixed, and none showed a bug.** The other two failed their controls,
+as on the first build: the writer to etcd, and W3. The mended copies of both say fixed, as do the other 16 scripts in the set with the mended
+test peer, and one that starts vLLM through a folder of links. That one ran twice, with an older Python package and with the current one, and said fixed
+both times. P5's first load took 9 s.
