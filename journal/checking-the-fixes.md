@@ -56,6 +56,6 @@ On the second build, the scripts for stalled loads ran again: 16 of 17 runs said
 Once an agent's first load took 10 s, and once it was not done after 40 s.
 
 On the third build, 141 ran: all but the three with real engines. **139 said fixed, and none showed a bug.** The other two failed their controls,
-as on the first build: the writer to etcd, and W3. The mended copies of both say fixed, as do the other 16 scripts in the set with the mended
+as on the first build: the writer to etcd, and W3. The mended copies of both say fixed, as do the other 15 scripts in the set with the mended
 test peer, and one that starts vLLM through a folder of links. That one ran twice, with an older Python package and with the current one, and said fixed
 both times. P5's first load took 9 s.
