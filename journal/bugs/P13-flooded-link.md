@@ -1,4 +1,4 @@
-# P13. Beside flows that fill a deep queue, a load gets as little as a twelfth of a plain download
+# P13. Beside flows that fill a deep queue, a load gets as little as a fourteenth of a plain download
 Status: open
 
 **How it showed.** Eight endless flows into a link of 4 MB/s with a queue of 1 s, and chunks of 32 KiB. Loads got 42 to 75 kB/s,
