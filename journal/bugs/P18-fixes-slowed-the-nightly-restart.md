@@ -1,5 +1,5 @@
 # P18. Other fixes slowed a restart of 400 servers beyond 90 s
-Status: fixed
+Status: partly fixed
 
 **How it showed.** The external judge's `larkspur-nightly`: 400 agents and engines on one machine of 32 cores, with 1,200 files.
 
@@ -14,7 +14,9 @@ Status: fixed
 | on a quiet machine like the first, in turns: fe1f93d | 85.6, 84.7, 85.1 | 44.4-44.9 | 37.6-39.4 |
 | the same: most of this fix (c714807) | 86.3, 88.2, 89.4 | 44.9-47.3 | 42.5-44.8 |
 
-All six runs with the fix kept to 90 s, the worst by only 0.6 s. In the last pair of rows the cost is 3 s and 11% more CPU, which is more than in the others.
+**With FP8 weights it is still open:** e876be8 served after 89.1, 90.2 and 90.8 s, against 88.5, 88.6 and 89.2 s for fe1f93d. No test in the suite shows
+that, since it takes 400 agents on a quiet machine: `scripts/reproduce` has the `fp8` scenario.
+All six nightly runs with the fix kept to 90 s, the worst by only 0.6 s. In the last pair of rows the cost is 3 s and 11% more CPU, which is more than in the others.
 For the middle rows the machine was faster, and even the build without the fix kept to 90 s. So those runs show less CPU, and do not prove a shorter time.
 With 48 nodes, side by side and built alike, fe1f93d took 36.2 CPU-s a GB, 961f24e 41.3, and half of this fix 39.7.
 `early`'s latecomers served after 20.9 s with fe1f93d and 20.7 s now, in one run each. `swap` from storage was not looked into.
