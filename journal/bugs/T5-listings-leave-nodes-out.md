@@ -9,5 +9,4 @@ Status: fixed
 `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_lost_etcd_is_still_listed_and_commanded`, which fail without the fix.
 **Cost.** A listing waits 2 to 5 s for a node that fell silent within 10 minutes.
 
-**Review.** A restore from a backup, with logins on, gave T5a. A listing in doubt exits with 0 and warns, also in `--json`; that stays,
-since it is most needed in an outage.
+**Review.** A restore from a backup, with logins on, gave T5a. A listing in doubt warned, but still exited with 0 (T5b).

@@ -86,7 +86,9 @@ def judge(name, events):
         problems.append(f"no full record from {len(silent)} machines, such as {min(silent)}")
     if dead := [agent["address"] for agent in events["agent"] if agent["has_died"]]:
         problems.append(f"{len(dead)} agents died, such as {dead[0]}")
-    problems += [f"status exited with {status['code']}" for status in events["status"] if status["code"]]
+    # A listing that lacks a node exits with 1, as it must in a run with faults.
+    failed = [it for it in events["status"] if it["code"] and "not known to be whole" not in it["said"]]
+    problems += [f"status exited with {status['code']}" for status in failed]
     machines = events["machine"]
     kinds = Counter(f"{it['cores']} core{'s' * (it['cores'] > 1)} of {it['processor']}" for it in machines)
     return {

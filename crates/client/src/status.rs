@@ -10,6 +10,9 @@ use crate::{CachedVersion, Progress, Refusal, Tier};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FleetStatus {
+    /// The node that gathered this.
+    #[serde(default)]
+    pub asked: String,
     pub nodes: Vec<NodeStatus>,
     /// Members that did not answer in time.
     pub silent: Vec<Member>,

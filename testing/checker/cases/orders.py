@@ -54,9 +54,8 @@ def listings_are_whole_or_warn(asker, guests, why):
     for words in (["ls", *RACK], ["status", *RACK]):
         answer = asker.ask(*words, "--json", seconds=SECONDS)
         shown = json.loads(answer.stdout or "{}")
-        counted = shown.get("answered", len(shown.get("nodes", []))) + len(shown.get("silent", []))
-        is_honest = counted == len(guests) or bool(answer.returncode or shown["registry_error"])
-        expect(asker, f"{words[0]} counts every node or warns, {why}", True, is_honest)
+        is_honest = shown.get("answered", len(shown.get("nodes", []))) == len(guests) or answer.returncode != 0
+        expect(asker, f"{words[0]} hears from every node or fails, {why}", True, is_honest)
 
 
 def withdraw(asker, guests, version, why):

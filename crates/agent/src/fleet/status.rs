@@ -50,7 +50,13 @@ impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
         let Fleet { members, lapsed, rollouts, doubt } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
-        let mut status = FleetStatus { lapsed, rollouts, registry_error: doubt, ..FleetStatus::default() };
+        let mut status = FleetStatus {
+            asked: self.me.node.clone(),
+            lapsed,
+            rollouts,
+            registry_error: doubt,
+            ..FleetStatus::default()
+        };
         let asked: HashSet<_> = members.iter().map(|member| member.addr).collect();
         let mut domains = BTreeMap::<_, Vec<_>>::new();
         for member in &members {

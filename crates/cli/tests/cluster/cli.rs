@@ -24,10 +24,12 @@ pub fn command(cluster: &Cluster, node: NodeId, args: &[&str]) -> Command {
     command
 }
 
-/// What a command that must succeed prints.
+/// What a command that must succeed prints. A listing may instead say that it is not whole.
 pub fn printed(cluster: &Cluster, node: NodeId, args: &[&str]) -> Result<String> {
     let output = cluster.cli(node, args)?;
-    ensure!(output.status.success(), "{args:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8_lossy(&output.stderr);
+    let is_partial = output.status.code() == Some(1) && said.contains("listing is not known to be whole");
+    ensure!(output.status.success() || is_partial, "{args:?} failed: {said}");
     Ok(String::from_utf8(output.stdout)?)
 }
 

@@ -55,7 +55,7 @@ fn the_documented_rollout_and_withdrawal_go_word_for_word() -> Result<()> {
     let restarted = cluster.load_on([0, 2, 3, 4, 5], &new)?;
     all_served(&restarted)?;
     let down = cluster.strike(Fault::Crash, &[5])?;
-    assert_eq!(replay(&cluster, withdraw, &old, &new)?, [1, 1, 0]);
+    assert_eq!(replay(&cluster, withdraw, &old, &new)?, [1, 1, 1]);
     all_served(&servers)?;
 
     down.heal()?;

@@ -1,10 +1,9 @@
 mod fleet;
 
-use anyhow::bail;
 use chainload_client::{CachedVersion, ShortRef, Tier};
 use clap::builder::BoolishValueParser;
 
-use super::{Scope, Socket, absent};
+use super::{Scope, Socket, status::ensure_whole};
 use crate::{output, units::size};
 
 #[derive(clap::Args)]
@@ -32,10 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let fleet = client.list_fleet(&targets)?;
     let listing = fleet::Listing::of(&fleet, only.as_ref());
     if args.json { output::json(&listing) } else { output::line(&listing) }?;
-    match absent(&targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
-        Some(names) => bail!("the fleet has no {names}; check the name"),
-        None => Ok(()),
-    }
+    ensure_whole(&fleet, &targets)
 }
 
 fn show_local(versions: &[CachedVersion], json: bool) -> anyhow::Result<()> {

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use anyhow::bail;
 use chainload_client::{
     Client, Error,
     status::{FleetStatus, Targets},
@@ -15,7 +16,7 @@ use clap::builder::BoolishValueParser;
 pub use report::some_of;
 pub use tally::Tally;
 
-use super::{Socket, TargetFlags};
+use super::{Socket, TargetFlags, absent};
 use crate::output;
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -42,7 +43,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let mut fleet = client.status(&targets)?;
     if !args.watch {
-        return Ok(output::line(show(&fleet)?)?);
+        output::line(show(&fleet)?)?;
+        return ensure_whole(&fleet, &targets);
     }
     let before = match (args.json, io::stdout().is_terminal()) {
         (true, _) => "",
@@ -53,6 +55,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     while writeln!(io::stdout(), "{before}{}", show(&fleet)?).is_ok() {
         thread::sleep(pause(&fleet, Duration::from_secs(1)));
         fleet = poll(&client, &targets)?;
+    }
+    Ok(())
+}
+
+/// Fails if a listing lacks, or may lack, a node that it was meant to have.
+pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets) -> anyhow::Result<()> {
+    // An agent needs no registry to speak of itself.
+    let is_local = targets.domains.is_empty() && targets.nodes == [&*fleet.asked];
+    if let Some(why) = fleet.registry_error.as_ref().filter(|_| !is_local) {
+        bail!("this listing is not known to be whole: {why}");
+    }
+    if let Some(names) = absent(targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
+        bail!("the fleet has no {names}; check the name");
+    }
+    let mut silent: Vec<_> = fleet.silent.iter().map(|member| member.node.clone()).collect();
+    silent.sort();
+    if !silent.is_empty() {
+        bail!("this listing is not known to be whole: no answer from {}", some_of(&silent));
     }
     Ok(())
 }

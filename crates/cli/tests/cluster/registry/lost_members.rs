@@ -158,7 +158,7 @@ fn a_full_etcd_drops_nobody_and_is_reported() -> Result<()> {
         [&["status"][..], &["doctor"], &["unpin", &format!("m@{}", "0".repeat(64)), "--nodes=node-0-0"]]
     {
         let (code, said) = outcome(&cluster, 0, args)?;
-        assert!(said.contains("NOSPACE") && (code == 1) == (args != ["status"]), "{said}");
+        assert!(said.contains("NOSPACE") && code == 1, "{said}");
     }
     alarm("DEACTIVATE")?;
     await_keys(&cluster, "seats", 1)

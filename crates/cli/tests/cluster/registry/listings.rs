@@ -1,0 +1,40 @@
+//! `ls` and `status` print what they have, and exit with 0 only if that is all.
+
+use chainload_lab::Fault;
+
+use super::*;
+use crate::rollouts::start_joined;
+
+/// `ls` and `status` must agree, and print a listing whatever their code.
+fn code_of_listings(cluster: &Cluster, scope: &[&str]) -> Result<i32> {
+    let ls_scope = if scope.is_empty() { &["--fleet"] } else { scope };
+    let mut codes = Vec::new();
+    for args in [[&["ls", "--json"], ls_scope].concat(), [&["status", "--json"], scope].concat()] {
+        let output = cluster.cli(0, &args)?;
+        ensure!(serde_json::from_slice::<Value>(&output.stdout)?["silent"].is_array());
+        codes.extend(output.status.code());
+    }
+    ensure!(codes[0] == codes[1], "they exit with {codes:?}");
+    Ok(codes[0])
+}
+
+#[test]
+fn a_listing_fails_if_a_node_that_it_is_meant_to_have_is_silent_or_unknown() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1, 1]))?;
+    let pause = cluster.strike(Fault::Freeze, &[1])?;
+    assert_eq!(code_of_listings(&cluster, &[])?, 1);
+    assert_eq!(code_of_listings(&cluster, &["--domains=rack-0"])?, 0);
+    assert_eq!(code_of_listings(&cluster, &["--domains=rak-0"])?, 1);
+    pause.heal()?;
+    wait_until("it is whole", || code_of_listings(&cluster, &[]).is_ok_and(|code| code == 0))
+}
+
+#[test]
+fn without_etcd_a_listing_fails_unless_it_is_of_this_node_alone() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let _outage = cluster.strike(Fault::NoEtcd, &[])?;
+    assert_eq!(code_of_listings(&cluster, &[])?, 1);
+    assert_eq!(code_of_listings(&cluster, &["--nodes=node-0-0"])?, 0);
+    assert_eq!(outcome(&cluster, 0, &["ls"])?.0, 0);
+    Ok(())
+}
