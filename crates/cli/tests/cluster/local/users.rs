@@ -115,8 +115,9 @@ fn another_users_agent_gets_nothing_over_loopback_but_the_same_users_does() -> R
         agent.args(["--socket", &socket, "--ram-dir", &ram]);
         let agent = host.start(agent, &socket)?;
         wait_until("it sees the holder", || {
-            let status = succeeds(host.command(&["status", "--json", "--socket", &socket]));
-            status.is_ok_and(|status| status.contains("\"home\""))
+            // It fails if the holder refuses to answer, but lists it all the same.
+            let status = host.command(&["status", "--json", "--socket", &socket]).output();
+            status.is_ok_and(|status| String::from_utf8_lossy(&status.stdout).contains("\"home\""))
         })?;
         anyhow::Ok(agent)
     };
