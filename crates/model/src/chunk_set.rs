@@ -36,6 +36,12 @@ impl ChunkSet {
         Self(&self.0 & &other.0)
     }
 
+    /// Quick if either is small, where `is_disjoint` walks through both.
+    pub fn meets(&self, other: &Self) -> bool {
+        let (few, many) = if self.len() <= other.len() { (self, other) } else { (other, self) };
+        if few.len() <= 16 { few.iter().any(|chunk| many.contains(chunk)) } else { !few.is_disjoint(many) }
+    }
+
     /// Removes and returns the lowest `count` chunks.
     pub fn take_first(&mut self, count: usize) -> Self {
         let taken = self.iter().take(count).collect();

@@ -8,7 +8,7 @@ use std::{
     convert::Infallible,
     future::pending,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use chainload_cache::{Arrivals, Fill, Placement, Priority, View};
@@ -27,8 +27,9 @@ use tracing::{info, warn};
 
 use super::{Load, Loader};
 
-/// The kernel announces no end of a lease.
-const BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
+/// The kernel announces no end of a lease. A load that has gone on for long is checked less often.
+const LEAST_BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
+const MOST_BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(500);
 
 /// The tasks that keep early loads going: one for each copy of a version, however many readers have come and gone.
 #[derive(Default)]
@@ -111,17 +112,19 @@ pub fn resume(loader: &Arc<Loader>) {
 
 pub async fn wait(load: &Arc<Load>, until: Until) -> Result<(), Refusal> {
     let manifest = load.manifest().await?;
-    let (file, count) = match until {
-        Until::Whole => (None, usize::MAX),
-        Until::File(path) => (Some(find(load, &manifest, &path)?), 0),
-        Until::Files(count) => (None, count),
+    let part = match until {
+        Until::Whole => None,
+        Until::File(path) => Some((Some(find(load, &manifest, &path)?), 0)),
+        Until::Files(count) => Some((None, count)),
     };
     // A whole copy in RAM is no use to a reader that is inside the accelerator's directory.
     let in_accel = load.loader.cache.is_awaited_in_accel(load.model.digest);
     let placement = if in_accel { Placement::Only(Tier::Accel) } else { Placement::Memory };
     let fill = load.admit(manifest, placement, false).await?;
-    let enough = |files: &BTreeSet<_>| files.len() >= count && file.is_none_or(|file| files.contains(&file));
-    EarlyLoad::begin(load.clone(), fill).await?.until(enough).await
+    let mut early = EarlyLoad::begin(load.clone(), fill).await?;
+    // One who waits for all of it need not wake for each file.
+    let Some((file, count)) = part else { return early.whole.await };
+    early.until(|files| files.len() >= count && file.is_none_or(|file| files.contains(&file))).await
 }
 
 pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
@@ -131,10 +134,10 @@ pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
 }
 
 pub(super) async fn while_leased(load: &Load, what: &str, whole: impl Future<Output = Result<(), Refusal>>) {
-    let model = &load.model;
+    let (model, began) = (&load.model, Instant::now());
     let abandoned = async {
         while load.loader.cache.is_leased(model.digest) {
-            sleep(BETWEEN_LEASE_CHECKS).await;
+            sleep((began.elapsed() / 20).clamp(LEAST_BETWEEN_LEASE_CHECKS, MOST_BETWEEN_LEASE_CHECKS)).await;
         }
     };
     tokio::select! {

@@ -1,6 +1,6 @@
 //! A process that a lease is tied to. It is dead only once the kernel has said so.
 
-use std::{fmt, fs, io, os::unix::fs::MetadataExt};
+use std::{fmt, fs, io, os::unix::fs::MetadataExt, sync::OnceLock};
 
 use rustix::{
     io::Errno,
@@ -96,8 +96,13 @@ pub fn command_of(pid: u32) -> String {
     }
 }
 
+/// A process never leaves it, and every look at a lease asks.
 fn our_namespace() -> Option<u64> {
-    fs::metadata("/proc/self/ns/pid").ok().map(|namespace| namespace.ino())
+    static KNOWN: OnceLock<u64> = OnceLock::new();
+    KNOWN.get().copied().or_else(|| {
+        let namespace = fs::metadata("/proc/self/ns/pid").ok()?;
+        Some(*KNOWN.get_or_init(|| namespace.ino()))
+    })
 }
 
 /// `None` if it has exited, and is only waiting to be reaped.

@@ -116,23 +116,25 @@ impl Linker {
     /// Replaces whatever else is there.
     pub fn make(&self, target: &Path, place: &TierPath) -> io::Result<()> {
         let (root, path) = place.at();
+        let link = || rustix::fs::symlinkat(target, root, path);
+        let is_here =
+            |(tier, folder): &(RawFd, PathBuf)| *tier == root.as_raw_fd() && path.parent() == Some(folder);
+        if let Some(ready) = self.0.take().filter(is_here)
+            && link().is_ok()
+        {
+            self.0.set(Some(ready));
+            return Ok(());
+        }
         let found = rustix::fs::readlinkat(root, path, Vec::new());
         if found.as_ref().is_ok_and(|it| it.as_bytes() == target.as_os_str().as_encoded_bytes()) {
             return Ok(());
         }
-        let (is_free, link) = (found == Err(Errno::NOENT), || rustix::fs::symlinkat(target, root, path));
-        let ready = self
-            .0
-            .take()
-            .filter(|(tier, folder)| is_free && *tier == root.as_raw_fd() && path.parent() == Some(folder));
-        if ready.is_none() || link().is_err() {
-            make_way(place)?;
-            if !is_free {
-                remove_tree(place)?;
-            }
-            link()?;
+        make_way(place)?;
+        if found != Err(Errno::NOENT) {
+            remove_tree(place)?;
         }
-        self.0.set(ready.or_else(|| path.parent().map(|it| (root.as_raw_fd(), it.into()))));
+        link()?;
+        self.0.set(path.parent().map(|it| (root.as_raw_fd(), it.into())));
         Ok(())
     }
 }

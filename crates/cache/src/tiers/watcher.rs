@@ -39,6 +39,8 @@ const REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000_000 };
 /// Beyond this many watched names an eviction alone might fill the queue, so the thread rests less.
 const FEW_NAMES: usize = 8192;
 const SHORT_REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+/// Watches are given back this many at a time. One alone wakes two of the kernel's threads, and costs as much as all.
+const RETIRED_AT_ONCE: usize = 64;
 
 /// One inotify instance, made when it is first needed.
 #[derive(Default)]
@@ -48,6 +50,8 @@ struct Inotify {
     events: Arc<OwnedFd>,
     /// By the watch descriptor, and the name in that folder. The empty name is the watched inode itself.
     watches: HashMap<i32, HashMap<OsString, Weak<FileWatch>>>,
+    /// Nobody listens to these any more, unless their files have been watched again.
+    retired: Vec<i32>,
     taken: u64,
     /// By the thread.
     #[cfg(test)]
@@ -89,7 +93,7 @@ impl FileWatcher {
         if let Some(inotify) = &mut *self.0.lock() {
             inotify.read_events();
             if inotify.watches.remove(&inode).is_some() {
-                _ = inotify::remove_watch(&inotify.events, inode);
+                inotify.retire(inode);
             }
         }
     }
@@ -179,6 +183,7 @@ impl FileWatcher {
         Ok(Inotify {
             events,
             watches: HashMap::new(),
+            retired: Vec::new(),
             taken: 0,
             #[cfg(test)]
             looks: 0,
@@ -188,6 +193,15 @@ impl FileWatcher {
 }
 
 impl Inotify {
+    fn retire(&mut self, watched: i32) {
+        self.retired.push(watched);
+        if self.retired.len() >= RETIRED_AT_ONCE {
+            for watched in self.retired.drain(..).filter(|it| !self.watches.contains_key(it)) {
+                _ = inotify::remove_watch(&self.events, watched);
+            }
+        }
+    }
+
     fn read_events(&mut self) {
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
@@ -270,6 +284,28 @@ pub(crate) fn may_have_writer(file: &File, grace: Duration) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn retired_watches_are_given_back_but_not_one_whose_file_is_watched_again() {
+        let (folder, watcher) = (tempfile::tempdir().unwrap(), Arc::<FileWatcher>::default());
+        let watch = |file: usize| {
+            let (path, watch) = (folder.path().join(file.to_string()), Arc::<FileWatch>::default());
+            File::create(&path).unwrap();
+            watcher.watch_inode(&path, &watch);
+            watch
+        };
+        watcher.unwatch_inode(&watch(0));
+        let again = watch(0);
+        (1..RETIRED_AT_ONCE).for_each(|file| watcher.unwatch_inode(&watch(file)));
+        let events = watcher.0.lock().as_ref().unwrap().events.as_raw_fd();
+        let listed = std::fs::read_to_string(format!("/proc/self/fdinfo/{events}")).unwrap();
+        assert_eq!(listed.matches("inotify wd:").count(), 1);
+        watcher.catch_up();
+        assert!(!again.has_fired());
+        std::fs::hard_link(folder.path().join("0"), folder.path().join("link")).unwrap();
+        watcher.catch_up();
+        assert!(again.has_fired());
+    }
 
     #[test]
     fn the_thread_takes_every_event_but_does_not_wake_for_each() {

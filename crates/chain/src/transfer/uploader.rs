@@ -110,7 +110,7 @@ impl Uploader {
     /// `left` is `None` once we have stopped loading. Even standbys that may take nothing hear of `first`.
     pub fn flush(&mut self, left: Option<u32>, first: Option<&ChunkSet>, lines: &mut Lines) {
         for (&conn, subscriber) in &mut self.subscribers {
-            let has_first = first.is_some_and(|first| !first.is_disjoint(&subscriber.unsent));
+            let has_first = first.is_some_and(|first| first.meets(&subscriber.unsent));
             if has_first || subscriber.has_news(left.is_some(), self.offers > PROMPT_OFFERS, lines.now) {
                 self.offers += 1;
                 subscriber.told = Some((lines.now, subscriber.allowance));

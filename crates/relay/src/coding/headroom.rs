@@ -27,6 +27,8 @@ const CHANCE_QUEUEING: f64 = 0.15;
 const DWARFS_CODING: f64 = 3e-9;
 /// A reading costs about 10 µs.
 const INTERVAL: Duration = Duration::from_millis(10);
+/// Until this much has moved, little is at stake, and a recent reading will do.
+const WORTH_A_READING: usize = 256 << 10;
 /// Long enough that one late wake-up does not pass for a shortage.
 const MEMORY: Duration = Duration::from_millis(100);
 
@@ -75,7 +77,9 @@ impl Gauge {
     }
 
     fn may_code(&mut self, bytes: usize, now: Instant, read: impl FnOnce() -> Clocks) -> bool {
-        self.update(now, read);
+        if self.bytes + bytes >= WORTH_A_READING || now - self.last.0 >= MEMORY {
+            self.update(now, read);
+        }
         self.bytes += bytes;
         self.pace.queueing < self.pace.running.max(CHANCE_QUEUEING) || self.is_coding_negligible()
     }
@@ -153,6 +157,19 @@ mod tests {
     #[test]
     fn a_starved_thread_goes_on_coding_for_a_slow_link() {
         assert_eq!(verdicts(1250, [(1000, 0.03, 0.95)]), [(true, true)]);
+    }
+
+    #[test]
+    fn a_trickle_of_small_chunks_takes_few_readings() {
+        let (began, readings) = (Instant::now(), std::cell::Cell::new(0));
+        let mut gauge = Gauge::new(began, Clocks::default());
+        for chunk in 1..=40 {
+            gauge.may_code(32 << 10, began + MEMORY / 4 * chunk, || {
+                readings.set(readings.get() + 1);
+                Clocks::default()
+            });
+        }
+        assert_eq!(readings.get(), 10);
     }
 
     #[test]
