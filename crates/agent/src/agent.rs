@@ -144,6 +144,7 @@ impl Agent {
             registry: registry.clone(),
             relay: relay.clone(),
             manager: manager.clone(),
+            surveyor: surveyor.clone(),
         };
         let doctor = Doctor {
             me: me.clone(),

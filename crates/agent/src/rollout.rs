@@ -1,8 +1,11 @@
 //! Rollouts. The registry holds only the wish; each agent stages what concerns it, and is asked how far
 //! it has come. An agent stages a rollout once in its life, so it never fights a later eviction.
+//!
+//! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
+//! some target has staged its replacement. A target on which that fails takes the earlier one up again.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -17,7 +20,7 @@ use chainload_store::{Store, StoreError};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
@@ -41,11 +44,12 @@ pub struct Rollouts {
     loader: Arc<Loader>,
     /// How far this node has come with each rollout that concerns it.
     staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
+    failed: Notify,
 }
 
 impl Rollouts {
     pub fn new(me: Member, registry: Registry, store: Store, cache: Cache, loader: Arc<Loader>) -> Self {
-        Self { me, registry, store, cache, loader, staging: Mutex::default() }
+        Self { me, registry, store, cache, loader, staging: Mutex::default(), failed: Notify::new() }
     }
 
     /// A copy counts as staged only while it is there.
@@ -69,6 +73,9 @@ impl Rollouts {
         let mut tasks = HashMap::new();
         loop {
             let wanted = changes.borrow_and_update().as_ref().map(decode).unwrap_or_default();
+            let has_failed =
+                |it: &Rollout| matches!(self.staging.lock().get(&it.id), Some((_, Staging::Failed(_))));
+            let wanted = in_force(wanted, has_failed);
             let mut earlier = std::mem::take(&mut tasks);
             for rollout in wanted.into_iter().filter(|it| it.targets.include(&self.me)) {
                 let id = rollout.id.clone();
@@ -80,7 +87,10 @@ impl Rollouts {
             }
             drop(earlier);
             self.staging.lock().retain(|id, _| tasks.contains_key(id));
-            changes.changed().await.expect("the agent keeps its registry");
+            tokio::select! {
+                changed = changes.changed() => changed.expect("the agent keeps its registry"),
+                () = self.failed.notified() => {}
+            }
         }
     }
 
@@ -90,6 +100,7 @@ impl Rollouts {
         let staging = match load.ahead_of_readers(placement).await {
             Ok(()) => {
                 info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
+                self.registry.end_rollouts_soon(&rollout.replaces);
                 Staging::Staged
             }
             Err(refusal) => {
@@ -97,7 +108,11 @@ impl Rollouts {
                 Staging::Failed(refusal)
             }
         };
+        let has_failed = matches!(staging, Staging::Failed(_));
         self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
+        if has_failed {
+            self.failed.notify_one();
+        }
     }
 
     pub async fn start(
@@ -121,15 +136,14 @@ impl Rollouts {
         drop(lookup);
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
-        let new = Rollout { id, model, tier, targets, expires_unix_seconds };
-        let replaces = |old: &Rollout| {
-            (&old.model.name, old.tier, &old.targets) == (&new.model.name, new.tier, &new.targets)
-        };
+        let mut new = Rollout { id, model, tier, targets, expires_unix_seconds, replaces: Vec::new() };
         let refuse = |error| self.registry_refusal(&new.model, &error);
         let storage_trouble = self.check_published(&new.model).await?;
-        let earlier = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
+        let mut earlier = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
+        earlier.retain(|old| has_same_place(old, &new) && old.model != new.model);
+        new.replaces = earlier.iter().map(|old| old.id.clone()).collect();
         // Where it would do no harm, it is left to each target to try.
-        if let Some(old) = earlier.iter().find(|old| replaces(old) && old.model != new.model) {
+        if let Some(old) = earlier.first() {
             let keep_old = |kind, why: String| {
                 let cause = format!(
                     "{why}, so it does not replace the rollout of {}; cancel that to insist",
@@ -164,7 +178,10 @@ impl Rollouts {
             id: &new.id,
             value: &serde_json::json!(new),
             lifetime: Duration::from_secs(lifetime_seconds),
-            replaces: &|old| Rollout::deserialize(old).is_ok_and(|old| replaces(&old)),
+            replaces: &|old| {
+                Rollout::deserialize(old)
+                    .is_ok_and(|old| has_same_place(&old, &new) && !new.replaces.contains(&old.id))
+            },
         };
         self.registry.start_rollout(wish).await.map_err(refuse)?;
         Ok(new)
@@ -183,7 +200,22 @@ impl Rollouts {
         }
     }
 
-    pub async fn cancel(&self, model: &ModelRef) -> Result<(), Refusal> {
+    /// What a rollout has replaced ends with it, unless that has been taken up again.
+    pub async fn cancel(&self, model: &ModelRef, surveyor: &Surveyor) -> Result<(), Refusal> {
+        let refuse = |error| self.registry_refusal(model, &error);
+        let all = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
+        let mut replaced = Vec::new();
+        for rollout in all.iter().filter(|it| it.model == *model) {
+            if all.iter().any(|old| rollout.replaces.contains(&old.id)) {
+                let nodes = surveyor.survey(&rollout.targets, false).await.nodes;
+                replaced.extend(rollout.replaces.iter().filter(|_| !has_failed(rollout, &nodes)));
+            }
+        }
+        // First, so that no target finds them released.
+        if !replaced.is_empty() {
+            let is_replaced = |value: &Value| replaced.iter().any(|&id| value["id"] == *id);
+            self.registry.cancel_rollouts(&is_replaced).await.map_err(refuse)?;
+        }
         let is_meant = |value: &Value| Rollout::deserialize(value).is_ok_and(|it| it.model == *model);
         match self.registry.cancel_rollouts(&is_meant).await {
             Ok(0) => {
@@ -191,13 +223,32 @@ impl Rollouts {
                 Err(refusal(&self.me, RefusalKind::BadRequest, model, cause))
             }
             Ok(_) => Ok(()),
-            Err(error) => Err(self.registry_refusal(model, &error)),
+            Err(error) => Err(refuse(error)),
         }
     }
 
     fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {
         refusal(&self.me, RefusalKind::Failed, model, format_args!("rollouts need the registry, but {error}"))
     }
+}
+
+fn has_same_place(a: &Rollout, b: &Rollout) -> bool {
+    (&a.model.name, a.tier, &a.targets) == (&b.model.name, b.tier, &b.targets)
+}
+
+/// Leaves out those that are on hold.
+pub fn in_force(mut rollouts: Vec<Rollout>, has_failed: impl Fn(&Rollout) -> bool) -> Vec<Rollout> {
+    let holding = rollouts.iter().filter(|it| !it.replaces.is_empty() && !has_failed(it));
+    let on_hold: HashSet<_> = holding.flat_map(|it| it.replaces.clone()).collect();
+    rollouts.retain(|it| !on_hold.contains(&it.id));
+    rollouts
+}
+
+/// On one of these nodes, and none has staged it.
+pub fn has_failed(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
+    let mut stagings = nodes.iter().filter_map(|node| node.staging(rollout));
+    stagings.clone().any(|it| matches!(it, Staging::Failed(_)))
+        && !stagings.any(|it| matches!(it, Staging::Staged))
 }
 
 fn capacity(node: &NodeStatus, tier: Option<Tier>) -> u64 {

@@ -128,6 +128,9 @@ pub struct Rollout {
     pub targets: Targets,
     /// By the clock of the agent that started it. etcd ends it by a lease instead.
     pub expires_unix_seconds: u64,
+    /// The ids of earlier rollouts, which end once a target has staged this one, and go on if it fails.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<String>,
 }
 
 /// The nodes that are named, and those of the named domains and sites. If both are empty, the whole fleet.

@@ -7,6 +7,7 @@
 pub mod council;
 mod deadline;
 mod directory;
+mod endings;
 mod etcd;
 mod memory;
 mod publisher;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::AbortHandle,
+    time::sleep,
 };
 
 use crate::{
@@ -30,8 +32,6 @@ use crate::{
     publisher::{Reporter, Term},
 };
 
-/// Between tries to end a rollout whose time has run out.
-const END_RETRY: Duration = Duration::from_secs(5);
 /// A directory on a sound disk is read well within this.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -138,6 +138,7 @@ impl Registry {
             membership,
         }));
         registry.resume_deadlines();
+        registry.follow_leases();
         Ok(registry)
     }
 
@@ -211,7 +212,8 @@ impl Registry {
 
     pub async fn start_rollout(&self, new: NewRollout<'_>) -> Result<(), RegistryError> {
         check_label("a rollout's id", new.id)?;
-        let new = NewRollout { value: &deadline::stamp(new.value.clone(), new.lifetime), ..new };
+        let new =
+            NewRollout { value: &deadline::stamp(new.value.clone(), new.lifetime, &self.0.me.node), ..new };
         match &self.0.service {
             Service::Etcd(etcd) => etcd.start_rollout(&new).await?,
             Service::Directory(directory) => directory.start_rollout(&new).await?,
@@ -222,38 +224,8 @@ impl Registry {
                 self.0.reporter.set_rollouts(rollouts);
             }
         }
-        self.end_after(new.lifetime, new.value.clone());
+        self.end_after(sleep(new.lifetime), new.value.clone());
         Ok(())
-    }
-
-    /// Takes up counting for the rollouts that an earlier agent on this machine started.
-    fn resume_deadlines(&self) {
-        let (inner, mut changes) = (Arc::downgrade(&self.0), self.watch_rollouts());
-        tokio::spawn(async move {
-            let rollouts = changes.wait_for(Option::is_some).await.ok()?.clone()?;
-            let registry = Self(inner.upgrade()?);
-            for rollout in rollouts.into_values() {
-                if let Some(left) = deadline::time_left(&rollout) {
-                    registry.end_after(left, rollout);
-                }
-            }
-            Some(())
-        });
-    }
-
-    /// An agent alone has no other way to end it, and etcd starts every lease afresh when it elects a leader.
-    fn end_after(&self, time: Duration, value: serde_json::Value) {
-        let inner = Arc::downgrade(&self.0);
-        tokio::spawn(async move {
-            tokio::time::sleep(time).await;
-            while let Some(registry) = inner.upgrade().map(Self)
-                && registry.watch_rollouts().borrow().iter().flatten().any(|(_, other)| *other == value)
-                && registry.cancel_rollouts(&|other| *other == value).await.is_err()
-            {
-                drop(registry);
-                tokio::time::sleep(END_RETRY).await;
-            }
-        });
     }
 
     /// Returns how many there were.

@@ -8,7 +8,7 @@ use chainload_cache::ManageError;
 use chainload_client::{
     ModelRef,
     command::{Action, Outcome, Report},
-    status::{Member, Targets},
+    status::{Member, Rollout, Targets},
 };
 use chainload_registry::Registry;
 use chainload_relay::Relay;
@@ -17,6 +17,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{
+    Surveyor,
     members::Fleet,
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
@@ -34,14 +35,21 @@ pub struct Commander {
     pub registry: Registry,
     pub relay: Relay,
     pub manager: Manager,
+    pub surveyor: Surveyor,
 }
 
 impl Commander {
     pub async fn command(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
         let mut fleet = Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
-        fleet.rollouts.retain(|rollout| {
+        let is_meant = |rollout: &Rollout| {
             rollout.model.digest == model.digest && fleet.members.iter().any(|it| rollout.targets.include(it))
-        });
+        };
+        // Only the targets know whether a replaced rollout has been taken up again.
+        let replaced = Vec::from_iter(fleet.rollouts.iter().flat_map(|it| &it.replaces));
+        if fleet.rollouts.iter().any(|it| is_meant(it) && replaced.contains(&&it.id)) {
+            fleet.rollouts = self.surveyor.survey(targets, false).await.rollouts;
+        }
+        fleet.rollouts.retain(is_meant);
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
         let commands = stream::iter(fleet.members).map(|member| async move {
             let outcome = self.tell(&member, action, model).await;

@@ -24,7 +24,10 @@ use super::{
     packing::{Ration, pack, unpack},
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
-use crate::report::Reporter;
+use crate::{
+    report::Reporter,
+    rollout::{has_failed, in_force},
+};
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,7 +56,6 @@ impl Surveyor {
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
             lapsed,
-            rollouts,
             registry_error: doubt,
             ..FleetStatus::default()
         };
@@ -70,6 +72,7 @@ impl Surveyor {
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
         status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
+        status.rollouts = in_force(rollouts, |it| has_failed(it, &status.nodes));
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();

@@ -145,7 +145,7 @@ impl Session<'_> {
                     agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor).await?,
                 ));
             }
-            Request::CancelPrefetch { model } => agent.rollouts.cancel(&model).await?,
+            Request::CancelPrefetch { model } => agent.rollouts.cancel(&model, &agent.surveyor).await?,
         }
         Ok(Reply::Done { until_reboot: false })
     }

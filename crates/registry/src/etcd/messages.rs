@@ -197,14 +197,14 @@ pub struct Grant {
     pub ttl_seconds: i64,
 }
 
-/// Asks to renew or to revoke.
+/// Asks to renew, to revoke, or for the time to live.
 #[derive(Clone, Message)]
 pub struct LeaseId {
     #[prost(int64, tag = "1")]
     pub id: i64,
 }
 
-/// Answers a grant or a renewal. A lease that is gone has no time to live.
+/// Answers a grant, a renewal or a question. A lease that is gone has no time to live.
 #[derive(Clone, Message)]
 pub struct Lease {
     #[prost(int64, tag = "2")]

@@ -12,7 +12,7 @@ use tonic::{Code, Status};
 
 use super::{
     Etcd, PATIENCE,
-    client::{Client, DELETE, GRANT, PUT, REVOKE, STATUS, TXN, describe, is_silence},
+    client::{Client, DELETE, GRANT, PUT, REVOKE, STATUS, TIME_TO_LIVE, TXN, describe, is_silence},
     keys,
     messages::*,
 };
@@ -106,6 +106,25 @@ impl Etcd {
     pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
         let [entries] = self.ask(async |client| list(&client, [keys::ROLLOUTS]).await).await?;
         Ok(live(&entries))
+    }
+
+    /// At most how long a rollout's lease has left. `None` if it has none.
+    pub async fn time_left(&self, id: &str) -> Result<Option<Duration>, RegistryError> {
+        let key = &keys::of_rollout(id);
+        let ask = async |client: Client| {
+            let [entries] = list(&client, [key]).await?;
+            let Some(entry) = entries.iter().find(|it| it.key == key.as_bytes() && it.lease != 0) else {
+                return Ok(None);
+            };
+            let lease: Lease = client.call(TIME_TO_LIVE, LeaseId { id: entry.lease }).await?;
+            match u64::try_from(lease.ttl_seconds) {
+                // A member that has just ceased to lead says that every lease lasts for ever.
+                Ok(seconds) if seconds > MAX_LEASE_SECONDS => Err(Status::unavailable("no leader")),
+                // etcd rounds down.
+                seconds => Ok(seconds.ok().map(|seconds| Duration::from_secs(seconds + 1))),
+            }
+        };
+        self.ask(ask).await
     }
 
     /// In one transaction, which holds only if no rollout has been started or cancelled since we looked.

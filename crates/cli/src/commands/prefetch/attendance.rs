@@ -62,7 +62,14 @@ mod tests {
     fn poll(attendance: &mut Attendance, now: Instant, silent: &[Member], doubt: bool) -> (usize, String) {
         let model = format!("m@{}", "0".repeat(64)).parse().unwrap();
         let targets = Targets::default();
-        let rollout = Rollout { id: "id".into(), model, tier: None, targets, expires_unix_seconds: 0 };
+        let rollout = Rollout {
+            id: "id".into(),
+            model,
+            tier: None,
+            targets,
+            expires_unix_seconds: 0,
+            replaces: Vec::new(),
+        };
         let registry_error = doubt.then(String::new);
         let mut fleet = FleetStatus { silent: silent.into(), registry_error, ..FleetStatus::default() };
         attendance.take(&mut fleet, &rollout, now);

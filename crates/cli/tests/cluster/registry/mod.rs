@@ -5,6 +5,7 @@ mod listings;
 mod logins;
 mod lost_members;
 mod one_node;
+mod replacements;
 mod rollouts;
 
 use std::{

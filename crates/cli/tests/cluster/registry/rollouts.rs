@@ -13,7 +13,7 @@ use crate::{
     rollouts::start_joined,
 };
 
-fn wanted(cluster: &Cluster, node: NodeId) -> Vec<String> {
+pub fn wanted(cluster: &Cluster, node: NodeId) -> Vec<String> {
     let mut status = Value::Null;
     let is_whole = || {
         status = json(cluster, node, "status").unwrap();
@@ -27,6 +27,23 @@ fn wanted(cluster: &Cluster, node: NodeId) -> Vec<String> {
 fn put_rollout(cluster: &Cluster, id: &str, model: &Model, expiry: u64, lease: &Value) -> Result<()> {
     let rollout = json!({"id": id, "model": model.reference, "tier": null, "targets": {}, "expires_unix_seconds": expiry});
     put(cluster, &format!("/chainload/rollouts/{id}"), &rollout, lease)
+}
+
+fn rollout_entries(cluster: &Cluster) -> Result<Vec<Value>> {
+    let [key, end] = ["/chainload/rollouts/", "/chainload/rollouts0"].map(|key| STANDARD.encode(key));
+    let found = etcd(cluster, "kv/range", &json!({"key": key, "range_end": end}))?;
+    Ok(found["kvs"].as_array().cloned().unwrap_or_default())
+}
+
+/// As a restart of etcd would, but by far.
+fn lengthen_leases(cluster: &Cluster) -> Result<()> {
+    let lease = etcd(cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
+    for entry in rollout_entries(cluster)? {
+        let put = json!({"request_put": {"key": entry["key"], "value": entry["value"], "lease": lease}});
+        let is_there = json!({"key": entry["key"], "target": "VERSION", "result": "GREATER", "version": 0});
+        etcd(cluster, "kv/txn", &json!({"compare": [is_there], "success": [put]}))?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -75,21 +92,6 @@ fn a_version_whose_files_are_gone_replaces_no_rollout() -> Result<()> {
 }
 
 #[test]
-fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
-    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
-    let good = cluster.publish("llama", Shape::of(1000))?;
-    printed(&cluster, 0, &["prefetch", &good.reference])?;
-    let spoilt = cluster.publish("llama", Shape::of(1000))?;
-    for file in fs::read_dir(spoilt.source.join("experts"))?.flatten() {
-        fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
-    }
-    outcome(&cluster, 0, &["prefetch", &spoilt.reference, "--detach"])?;
-    let is_kept = wanted(&cluster, 0) == [good.reference];
-    chainload_abilities::known_bug("L8b", "it was replaced", || assert!(is_kept, "it was replaced"));
-    Ok(())
-}
-
-#[test]
 fn a_version_that_fits_no_target_replaces_no_rollout() -> Result<()> {
     let tiers = chainload_lab::Tiers { ram: 1_000_000, ..Default::default() };
     let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
@@ -120,26 +122,60 @@ fn a_restarted_agent_ends_its_rollout_on_time_whatever_its_lease_has_left() -> R
     let model = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=20"])?;
     cluster.nodes[0].kill_agent();
-    // As a restart of etcd would, but by far.
-    let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
-    let [key, end] = ["/chainload/rollouts/", "/chainload/rollouts0"].map(|key| STANDARD.encode(key));
-    let entries = || etcd(&cluster, "kv/range", &json!({"key": key, "range_end": end}));
-    for entry in entries()?["kvs"].as_array().into_iter().flatten() {
-        etcd(&cluster, "kv/put", &json!({"key": entry["key"], "value": entry["value"], "lease": lease}))?;
-    }
+    lengthen_leases(&cluster)?;
     let _agent = start(&cluster, 0, &mut agent_with(&cluster, 0, &[]))?;
-    wait_until("it has ended", || entries().is_ok_and(|it| it["kvs"].is_null()))
+    await_keys(&cluster, "rollouts", 0)
 }
 
 #[test]
-fn a_rollout_gains_no_time_when_etcd_restarts_and_its_starter_is_gone() -> Result<()> {
+fn the_council_ends_a_rollout_on_time_when_its_starter_is_gone() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
+    cluster.start_agents([0])?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    let started = Instant::now();
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=25"])?;
+    cluster.nodes[0].kill_agent();
+    // It comes too late to see the rollout begin. On a very busy machine, it may be too late to see it at all.
+    cluster.start_agents([1])?;
+    let has_ended = || rollout_entries(&cluster).is_ok_and(|entries| entries.is_empty());
+    wait_until("it counts", || cluster.nodes[1].log().contains("counting a rollout's time") || has_ended())?;
+    lengthen_leases(&cluster)?;
+    await_keys(&cluster, "rollouts", 0)?;
+    assert!(started.elapsed() >= Duration::from_secs(25), "it ended early");
+    Ok(())
+}
+
+#[test]
+fn a_copy_of_the_starters_machine_does_not_end_a_rollout_by_its_own_time_since_boot() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let [model, later] = ["llama", "later"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    // As it looks from a machine with the same boot's id, which has been up for longer.
+    let entry = rollout_entries(&cluster)?.remove(0);
+    let mut rollout: Value = serde_json::from_slice(&STANDARD.decode(entry["value"].as_str().unwrap())?)?;
+    rollout["deadline"]["at"]["secs"] = 0.into();
+    put(
+        &cluster,
+        &format!("/chainload/rollouts/{}", rollout["id"].as_str().unwrap()),
+        &rollout,
+        &entry["lease"],
+    )?;
+    cluster.start_agents([1])?;
+    await_keys(&cluster, "members", 2)?;
+    printed(&cluster, 1, &["prefetch", &later.reference])?;
+    assert!(wanted(&cluster, 1).contains(&model.reference));
+    Ok(())
+}
+
+#[test]
+fn a_rollout_gains_no_time_when_etcd_restarts_and_every_agent_is_gone() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=3600"])?;
     let started = Instant::now();
     cluster.nodes[0].kill_agent();
-    let [key, end] = ["/chainload/rollouts/", "/chainload/rollouts0"].map(|key| STANDARD.encode(key));
-    let lease = etcd(&cluster, "kv/range", &json!({"key": key, "range_end": end}))?["kvs"][0]["lease"].take();
+    let lease = rollout_entries(&cluster)?[0]["lease"].take();
     let left = || -> Option<u64> {
         etcd(&cluster, "lease/timetolive", &json!({"ID": lease})).ok()?["TTL"].as_str()?.parse().ok()
     };

@@ -1,0 +1,65 @@
+//! A rollout that cannot work replaces nothing, and one that works replaces for good.
+
+use std::fs;
+
+use chainload_lab::{Fault, Model, Shape, Tiers};
+
+use super::{rollouts::wanted, *};
+use crate::cli::{cached, printed};
+
+/// Node 0 has staged a version. Node 1 has yet to start.
+fn rolled_out(tiers: Tiers) -> Result<(Cluster, Model)> {
+    let cluster = Cluster::without_agents(Spec { tiers, ..with_etcd(&[2]) })?;
+    cluster.start_agents([0])?;
+    let good = cluster.publish("llama", Shape::of(2_000_000))?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    Ok((cluster, good))
+}
+
+#[test]
+fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
+    let (cluster, good) = rolled_out(Tiers::default())?;
+    let spoilt = cluster.publish("llama", Shape::of(1000))?;
+    for file in fs::read_dir(spoilt.source.join("experts"))?.flatten() {
+        fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
+    }
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference])?.0, 65);
+    assert!(wanted(&cluster, 0).contains(&good.reference), "it was replaced");
+    cluster.start_agents([1])?;
+    wait_until("a latecomer stages it", || cached(&cluster, 1, &good)["ready"] == true)?;
+    let warns = || outcome(&cluster, 0, &["evict", &good.reference, "--fleet", "--dry-run"]);
+    wait_until("evict warns of it", || {
+        warns().is_ok_and(|it| it.1.contains("A rollout would bring it back"))
+    })?;
+    printed(&cluster, 0, &["prefetch", &spoilt.reference, "--cancel"])?;
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_replaced_rollout_ends_for_good_once_a_target_has_staged_the_next() -> Result<()> {
+    let (cluster, _) = rolled_out(Tiers::default())?;
+    let next = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &next.reference])?;
+    await_keys(&cluster, "rollouts", 1)?;
+    assert_eq!(wanted(&cluster, 0), [next.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_replaced_rollout_is_on_hold_while_the_next_waits_and_ends_if_that_is_cancelled() -> Result<()> {
+    let (cluster, old) = rolled_out(Tiers { ram: 3_000_000, ..Tiers::default() })?;
+    let server = cluster.load(0, &old)?;
+    server.served()?;
+    let next = cluster.publish("llama", Shape::of(2_000_000))?;
+    printed(&cluster, 0, &["prefetch", &next.reference, "--detach"])?;
+    let _outage = cluster.strike(Fault::NoStorage, &[])?;
+    cluster.start_agents([1])?;
+    let staging = || crate::cli::json(&cluster, 1, "status").unwrap()["nodes"][1]["staging"].take();
+    wait_until("a latecomer begins", || !staging()[0].is_null())?;
+    assert_eq!(wanted(&cluster, 0), [&*next.reference]);
+    printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
+    await_keys(&cluster, "rollouts", 0)?;
+    assert!(cached(&cluster, 1, &old).is_null());
+    Ok(())
+}
