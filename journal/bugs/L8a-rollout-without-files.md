@@ -5,7 +5,7 @@ Status: fixed
 **Cause.** Only the record was checked.
 **Fix.** Before a rollout replaces another version's, each file is looked for in the version's places. One that is missing or too short in
 all of them refuses it. A bucket is asked with `HEAD`, and a plain server [only whether it has the file](L8c-head-requests.md). A hub or registry is not asked, and doubt, or 10
-s without a verdict, refuses nothing. L8b is what that leaves.
+s without a verdict, refuses nothing. L8b covers what that leaves.
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_version_whose_files_are_gone_replaces_no_rollout`, which fails without the fix.
 **Cost.** One request for each file, when a rollout replaces another. To roll out a version that only peers still have, cancel the other
 first.

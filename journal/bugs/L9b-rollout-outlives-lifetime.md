@@ -1,15 +1,17 @@
-# L9b. A rollout outlives `--lifetime` if both etcd and the agent that started it restart
+# L9b. A rollout outlives `--lifetime` if etcd restarts, and all who counted its time do too
 Status: partly fixed
 
 **How it showed.** After a restart of etcd, the rollout's lease had its whole lifetime left.
 **Cause.** etcd 3.4 starts every lease afresh when it restarts or elects a leader. Only the starting agent kept the true time, in memory.
-**Fix.** The record has a deadline by the starting machine's time since boot, and the next agent there takes up the count. **Still open** if
-that machine has rebooted or has no agent. Other agents could count too, from when they first saw it; that was not built, since a whole fleet
-would then cancel at once. Once all that has counted has restarted, only the time of day is left, and trusting that was L9. A rollout that
-lives too long is the lesser harm: `status` shows it, and `--cancel` ends it.
-**Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_restarted_agent_ends_its_rollout_on_time_whatever_its_lease_has_left`, which fails
-without the fix. `a_rollout_gains_no_time_when_etcd_restarts_and_its_starter_is_gone` is expected to fail.
-**Cost.** About 120 more bytes in a rollout's record, which earlier builds pass over.
+**Fix.** The record has a deadline by the starting machine's time since boot, and the next agent there takes up the count. Each member of a council
+also asks etcd, within 5 s, what the lease has left, and ends the rollout then. It counts by the raw oscillator, which no time service bends.
+**Still open** if the starter's machine has rebooted or has no agent, and no agent that asked before etcd's restart is left: in practice, a power cut.
+No fix is possible there. All that is left is what was on disk, which is the same after a cut of a minute and of a week. Only the time of day
+tells them apart, and trusting that was L9. A rollout that lives too long is the lesser harm: `status` shows it, and `--cancel` ends it.
+**Test.** In `crates/cli/tests/cluster/registry/rollouts.rs`, `a_restarted_agent_ends_its_rollout_on_time_whatever_its_lease_has_left` and
+`the_council_ends_a_rollout_on_time_when_its_starter_is_gone`, each of which fails without its half of the fix.
+`a_rollout_gains_no_time_when_etcd_restarts_and_every_agent_is_gone` is expected to fail.
+**Cost.** About 120 more bytes in a rollout's record, which earlier builds pass over. Two requests to etcd for each rollout from each councillor.
+A councillor ends it up to 1 s and a thousandth late.
 
-**Review.** It was listed as having no fix, and the review made this one, which nobody else has tried to break. The expected failure was only
-renamed, since it never restarted its agent.
+**Review.** Other clocks under the starter's boot id gave L9d. The council's count came after that.

@@ -4,10 +4,10 @@ Status: partly fixed
 **How it showed.** The clock jumped two days ahead, and the rollout was gone.
 **Cause.** A directory has no leases, so the rollout held only the time of day at which it ends.
 **Fix.** Within one boot it goes by the deadline of [L9b](L9b-rollout-outlives-lifetime.md). **Still open** after a reboot, where no fix is
-possible: a rollout must outlast one, and only the time of day tells how long the machine was off. An agent in another time namespace goes by
+possible: a rollout must outlast one, and only the time of day tells how long the machine was off. An agent in a time namespace with another offset goes by
 that too.
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::in_a_directory_a_rollout_outlasts_a_jump_of_the_clock`, which fails without the fix.
 `in_a_directory_a_rollout_outlasts_a_reboot_with_a_wrong_clock` is expected to fail.
 **Cost.** That of L9b.
 
-**Review.** No fix had been tried. The review made this one, which nobody else has tried to break.
+**Review.** No fix had been tried. The review made this one. A second reviewer tried time namespaces, which gave L9d.

@@ -36,3 +36,9 @@ def test_systemd_never_gives_up_on_an_agent_that_fails_at_boot():
     unit = configparser.ConfigParser(interpolation=None, strict=False)
     unit.read(ROOT / "deploy/systemd/chainload.service")
     assert (unit["Service"]["Restart"], unit["Unit"].get("StartLimitIntervalSec")) == ("always", "0")
+
+
+def test_the_unit_lets_the_agent_write_to_a_disk_tier_that_is_mounted_elsewhere():
+    unit = configparser.ConfigParser(interpolation=None, strict=False)
+    unit.read(ROOT / "deploy/systemd/chainload.service")
+    assert unit["Service"]["ProtectSystem"] == "full"

@@ -53,13 +53,8 @@ impl Registry {
                 };
                 for (id, value) in unknown {
                     let Ok(left) = etcd.time_left(&id).await else { break };
-                    counted.insert(id.clone());
+                    counted.insert(id);
                     if let Some((left, inner)) = left.zip(inner.upgrade()) {
-                        tracing::info!(
-                            rollout = id,
-                            seconds_left = left.as_secs(),
-                            "counting a rollout's time"
-                        );
                         Self(inner).end_after(deadline::sleep_at_least(left), value);
                     }
                 }

@@ -3,10 +3,11 @@
 //! A model's files stay where they lie. All that Chainload adds to a store is:
 //!
 //! ```text
-//! .chainload/manifests/DIGEST           the manifest
-//! .chainload/versions/NAME@DIGEST       the record: which folders hold the files
-//! .chainload/versions/NAME@DIGEST.HASH  a note of one such folder
-//! .chainload/tags/NAME@TAG              the digest that a tag points to
+//! .chainload/manifests/DIGEST            the manifest
+//! .chainload/versions/NAME@DIGEST        the record: which folders hold the files
+//! .chainload/versions/NAME@DIGEST.HASH   a note of one such folder
+//! .chainload/trails/NAME@DIGEST.tDIGITS  markers that lead to the notes without a listing
+//! .chainload/tags/NAME@TAG               the digest that a tag points to
 //! ```
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
@@ -22,6 +23,7 @@ mod retry;
 mod selection;
 mod source;
 mod threads;
+mod trail;
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 

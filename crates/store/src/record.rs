@@ -1,7 +1,7 @@
 //! A version's record: the places where its files lie. Publishing adds a place, and forgets none.
 //!
 //! Beside the record, each place has a note of its own, which no publisher overwrites with another. The record is all
-//! that an agent needs, and the only thing that it can find over HTTP. The notes mend a record that has lost a place.
+//! that an agent needs as a rule. The notes mend a record that has lost a place.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -116,7 +116,10 @@ impl Store {
             }
         }
         // An agent's store need not offer listings, and may refuse them in any way.
-        let notes = self.notes(model).await.unwrap_or_default();
+        let notes = match self.notes(model).await {
+            Ok(notes) => notes,
+            Err(_) => self.follow_trails(model).await?,
+        };
         for note in record.lacks(model, &notes) {
             let Some(place) = self.read_note(note).await? else { continue };
             if let found @ Some(_) = try_at(place).await {

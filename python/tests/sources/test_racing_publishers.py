@@ -10,7 +10,7 @@ from contextlib import contextmanager
 import pytest
 from bucket import Bucket
 from checks import load
-from conftest import BINARY, known_bug, wait_until
+from conftest import BINARY, wait_until
 
 FILES = {"w": b"weights"}
 
@@ -64,11 +64,20 @@ def test_a_folder_outlives_a_publisher_that_overwrites_its_record_and_is_killed(
 def test_such_a_folder_is_found_over_http_too(cluster):
     with overtaken(cluster, "killed") as (bucket, ref):
         del bucket.objects["late/w"]
-        ended = cluster.add_agent(store=f"{bucket.url}/bucket").command(
-            "run", ref, "--", "true", stderr=subprocess.PIPE
-        )
-    with known_bug("L7a", "late/w is missing"):
-        assert ended.returncode == 0, ended.stderr
+        assert load(cluster.add_agent(store=f"{bucket.url}/bucket"), ref) == FILES
+
+
+@pytest.mark.parametrize("kept", ["first", "second", "third"])
+def test_each_folder_that_a_record_has_lost_is_found_over_http(cluster, kept):
+    folders = ["first", "second", "third", "last"]
+    with Bucket({f"{it}/w": FILES["w"] for it in folders}) as bucket:
+        [ref] = {cluster.index(it, store=bucket.store) for it in folders}
+        # As an earlier build, or a loser of a race, leaves it.
+        path = f".chainload/versions/{ref}"
+        bucket.objects[path] = json.dumps(json.loads(bucket.objects[path]) | {"fallbacks": []}).encode()
+        for folder in set(folders) - {kept}:
+            del bucket.objects[f"{folder}/w"]
+        assert load(cluster.add_agent(store=f"{bucket.url}/bucket"), ref) == FILES
 
 
 @pytest.mark.parametrize("has_conditions", [False, True], ids=["without conditions", "with conditions"])

@@ -44,6 +44,10 @@ impl Store {
         for (path, bytes) in own.places().map(|place| place.note(&model)) {
             self.write(&path, bytes).await?;
         }
+        let notes = retrying(|| self.notes(&model)).await?;
+        for place in own.places() {
+            self.lay_trail(&model, &place.note(&model).0, &notes).await?;
+        }
         let has_had_turn = AtomicBool::new(false);
         loop {
             let seen = retrying(|| async {

@@ -8,7 +8,8 @@ use super::{rollouts::wanted, *};
 use crate::cli::{cached, printed};
 
 /// Node 0 has staged a version. Node 1 has yet to start.
-fn rolled_out(tiers: Tiers) -> Result<(Cluster, Model)> {
+fn rolled_out() -> Result<(Cluster, Model)> {
+    let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
     let cluster = Cluster::without_agents(Spec { tiers, ..with_etcd(&[2]) })?;
     cluster.start_agents([0])?;
     let good = cluster.publish("llama", Shape::of(2_000_000))?;
@@ -18,7 +19,7 @@ fn rolled_out(tiers: Tiers) -> Result<(Cluster, Model)> {
 
 #[test]
 fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
-    let (cluster, good) = rolled_out(Tiers::default())?;
+    let (cluster, good) = rolled_out()?;
     let spoilt = cluster.publish("llama", Shape::of(1000))?;
     for file in fs::read_dir(spoilt.source.join("experts"))?.flatten() {
         fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
@@ -38,7 +39,7 @@ fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
 
 #[test]
 fn a_replaced_rollout_ends_for_good_once_a_target_has_staged_the_next() -> Result<()> {
-    let (cluster, _) = rolled_out(Tiers::default())?;
+    let (cluster, _) = rolled_out()?;
     let next = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &next.reference])?;
     await_keys(&cluster, "rollouts", 1)?;
@@ -48,7 +49,7 @@ fn a_replaced_rollout_ends_for_good_once_a_target_has_staged_the_next() -> Resul
 
 #[test]
 fn a_replaced_rollout_is_on_hold_while_the_next_waits_and_ends_if_that_is_cancelled() -> Result<()> {
-    let (cluster, old) = rolled_out(Tiers { ram: 3_000_000, ..Tiers::default() })?;
+    let (cluster, old) = rolled_out()?;
     let server = cluster.load(0, &old)?;
     server.served()?;
     let next = cluster.publish("llama", Shape::of(2_000_000))?;

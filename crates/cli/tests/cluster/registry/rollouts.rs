@@ -129,19 +129,19 @@ fn a_restarted_agent_ends_its_rollout_on_time_whatever_its_lease_has_left() -> R
 
 #[test]
 fn the_council_ends_a_rollout_on_time_when_its_starter_is_gone() -> Result<()> {
-    let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
-    cluster.start_agents([0])?;
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;
+    cluster.start_agents([0])?;
+    await_keys(&cluster, "members", 1)?;
     let started = Instant::now();
-    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=25"])?;
-    cluster.nodes[0].kill_agent();
-    // It comes too late to see the rollout begin. On a very busy machine, it may be too late to see it at all.
-    cluster.start_agents([1])?;
-    let has_ended = || rollout_entries(&cluster).is_ok_and(|entries| entries.is_empty());
-    wait_until("it counts", || cluster.nodes[1].log().contains("counting a rollout's time") || has_ended())?;
-    lengthen_leases(&cluster)?;
-    await_keys(&cluster, "rollouts", 0)?;
-    assert!(started.elapsed() >= Duration::from_secs(25), "it ended early");
+    let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 10}))?["ID"].take();
+    put_rollout(&cluster, "orphan", &model, u64::MAX, &lease)?;
+    wait_until("it has ended", || {
+        // As each restart of etcd does.
+        etcd(&cluster, "lease/keepalive", &json!({"ID": lease})).unwrap();
+        rollout_entries(&cluster).is_ok_and(|entries| entries.is_empty())
+    })?;
+    assert!(started.elapsed() >= Duration::from_secs(10), "it ended early");
     Ok(())
 }
 
