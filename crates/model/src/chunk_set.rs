@@ -20,12 +20,20 @@ impl ChunkSet {
         Self(set)
     }
 
+    /// The most memory that a set of so many chunks' version takes, however it was decoded, added to and taken from.
+    pub fn most_bytes(count: u32) -> usize {
+        // A bitmap and a header for each 65,536.
+        count.div_ceil(1 << 16).max(1) as usize * ((8 << 10) + 32)
+    }
+
     pub fn add_all(&mut self, other: &Self) {
         self.0 |= &other.0;
+        self.compact();
     }
 
     pub fn remove_all(&mut self, other: &Self) {
         self.0 -= &other.0;
+        self.compact();
     }
 
     pub fn without(&self, other: &Self) -> Self {
@@ -54,6 +62,15 @@ impl ChunkSet {
         let taken = self.iter().rev().take(count).collect();
         self.remove_all(&taken);
         taken
+    }
+
+    /// Kept as runs, every other chunk would take sixteen times as much as in a bitmap.
+    fn compact(&mut self) {
+        if self.max().is_some_and(|last| self.serialized_size() > Self::most_bytes(last.saturating_add(1))) {
+            // Copied, since a list that has shrunk keeps its room.
+            self.optimize();
+            self.0 = self.0.clone();
+        }
     }
 }
 
@@ -116,7 +133,9 @@ impl<'de> Deserialize<'de> for ChunkSet {
             }
             set.insert_range(start..next);
         }
-        Ok(Self(set))
+        let mut set = Self(set);
+        set.compact();
+        Ok(set)
     }
 }
 
@@ -138,6 +157,20 @@ mod tests {
         let set: ChunkSet = (5..200_000).chain((200_001..260_000).step_by(2)).collect();
         let runs = [vec![(5u32, 199_995u32)], vec![(1, 1); 30_000]].concat();
         assert_eq!(postcard::to_stdvec(&set).unwrap(), postcard::to_stdvec(&runs).unwrap());
+    }
+
+    #[test]
+    fn a_ragged_set_takes_no_more_than_a_bitmap() {
+        let (ragged, most) = (ChunkSet::from_iter((0..160_000).step_by(2)), ChunkSet::most_bytes(160_000));
+        let runs = postcard::to_stdvec(&vec![(1u32, 3u32); 40_000]).unwrap();
+        let (decoded, mut left) = (postcard::from_bytes::<ChunkSet>(&runs).unwrap(), ChunkSet::all(160_000));
+        let mut gathered = ChunkSet::all(3);
+        for few in Vec::from_iter(ragged.iter()).chunks(1000).map(|few| few.iter().copied().collect()) {
+            left.remove_all(&few);
+            gathered.add_all(&few);
+        }
+        assert_eq!([decoded.len(), left.len(), gathered.len()], [120_000, 80_000, 80_001]);
+        assert_eq!([decoded, left, gathered].map(|set| set.serialized_size() <= most), [true; 3]);
     }
 
     #[test]

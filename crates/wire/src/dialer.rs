@@ -3,6 +3,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use tokio::net::{TcpSocket, TcpStream};
 
+use crate::route::Machine;
 use crate::{Connection, Security, WireError, handshake};
 
 /// Opens authenticated connections to other agents.
@@ -10,12 +11,13 @@ use crate::{Connection, Security, WireError, handshake};
 pub struct Dialer {
     security: Security,
     source: Option<IpAddr>,
+    machine: Machine,
 }
 
 impl Dialer {
     /// Connections leave from `source`, if it is given.
     pub fn new(security: Security, source: Option<IpAddr>) -> Self {
-        Self { security, source }
+        Self { security, source, machine: Machine::here() }
     }
 
     pub fn encrypts(&self) -> bool {
@@ -38,7 +40,7 @@ impl Dialer {
 
     /// The second half, which its agent must answer.
     pub async fn introduce(&self, tcp: TcpStream) -> Result<Connection, WireError> {
-        handshake::introduce(tcp, &self.security).await
+        handshake::introduce(tcp, &self.security, self.machine).await
     }
 }
 

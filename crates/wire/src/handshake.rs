@@ -30,7 +30,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::route::{Advertised, Path, Route};
+use crate::route::{Advertised, Machine, Path, Route};
 use crate::security::{Credentials, Key};
 use crate::tls::{Ends, channel_binding};
 use crate::{Connection, PROTOCOL_VERSION, Security, WireError, throwaway, version};
@@ -39,10 +39,14 @@ const MAGIC: [u8; 6] = *b"CHAINL";
 const NO_PROOF: [u8; 32] = [0; 32];
 
 /// The dialer's whole part.
-pub(crate) async fn introduce(mut tcp: TcpStream, security: &Security) -> Result<Connection, WireError> {
+pub(crate) async fn introduce(
+    mut tcp: TcpStream,
+    security: &Security,
+    machine: Machine,
+) -> Result<Connection, WireError> {
     let credentials = security.current();
     let (ours, keys) = (Greeting::new(Mode::of(&credentials))?, credentials.keys());
-    let opening = [ours.bytes(), Route::of_dialer(&tcp)?.bytes()].concat();
+    let opening = [ours.bytes(), Route::new(tcp.local_addr()?, tcp.peer_addr()?, machine).bytes()].concat();
     let halves = keys.map(|key| client_hello(&opening, &key).to_le_bytes());
     tcp.write_all(&[&opening, halves.as_flattened()].concat()).await?;
     let (theirs, answer) = (Greeting::receive(&mut tcp).await?, read_array::<32>(&mut tcp).await?);
@@ -83,6 +87,7 @@ impl Caller {
     pub async fn answer(
         mut tcp: TcpStream,
         security: &Security,
+        machine: Machine,
         advertised: Option<Advertised>,
     ) -> Result<Self, WireError> {
         let heard = async {
@@ -102,7 +107,7 @@ impl Caller {
             let halves = proof.as_chunks().0.iter().map(|&half| u128::from_le_bytes(half));
             let is_shared = |key: &Key| halves.clone().any(|half| half == client_hello(&opening, key));
             let key = credentials.keys().into_iter().find(is_shared).ok_or(WireError::WrongSecret)?;
-            match route.judge(tcp.peer_addr()?, tcp.local_addr()?, advertised) {
+            match route.judge(tcp.peer_addr()?, tcp.local_addr()?, machine, advertised) {
                 Path::Misdirected => {
                     ours.mode = Mode::Misdirected;
                     return Err(WireError::Misdirected);
@@ -251,9 +256,13 @@ mod tests {
         let (proxy, door) =
             (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
         let advertised = Advertised { addr: proxy.local_addr()?, trusts_proxy: false };
-        let dial = async { introduce(TcpStream::connect(advertised.addr).await?, &security).await };
+        let dial =
+            async { introduce(TcpStream::connect(advertised.addr).await?, &security, Machine::here()).await };
         let admit = async {
-            Caller::answer(door.accept().await?.0, &security, Some(advertised)).await?.admit().await
+            Caller::answer(door.accept().await?.0, &security, Machine::here(), Some(advertised))
+                .await?
+                .admit()
+                .await
         };
         let attack = async {
             let (mut near, mut far) =

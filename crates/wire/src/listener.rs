@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::dialer::socket_for;
 use crate::handshake::Caller;
+use crate::route::Machine;
 use crate::{Advertised, Connection, Crowd, Security, WireError};
 
 /// A whole fleet may dial one planner at once. The kernel lowers this to `net.core.somaxconn`.
@@ -40,6 +41,7 @@ pub struct Listener {
     socket: TcpListener,
     local_addr: SocketAddr,
     security: Security,
+    machine: Machine,
     advertised: Option<Advertised>,
     has_met_proxy: bool,
     capacity: usize,
@@ -77,6 +79,7 @@ impl Listener {
             local_addr: socket.local_addr()?,
             socket,
             security,
+            machine: Machine::here(),
             advertised: None,
             has_met_proxy: false,
             capacity,
@@ -170,9 +173,9 @@ impl Listener {
     }
 
     fn greet(&mut self, tcp: TcpStream, peer: SocketAddr) {
-        let (security, advertised) = (self.security.clone(), self.advertised);
+        let (security, machine, advertised) = (self.security.clone(), self.machine, self.advertised);
         let task = self.strangers.spawn(step(peer, async move {
-            let caller = Caller::answer(tcp, &security, advertised).await?;
+            let caller = Caller::answer(tcp, &security, machine, advertised).await?;
             match security.secret_count() {
                 // Anyone can send a client hello, so one earns nothing.
                 0 => Box::pin(caller.admit()).await.map(Progress::Admitted),

@@ -3,11 +3,15 @@
 //! A program that passes a connection on holds two connections, and no two have the same pair of addresses. So if
 //! both agents see the same pair, nobody is in between, short of the network itself. If they do not, it may be an
 //! honest proxy or NAT. Nobody can tell, so the agents encrypt.
+//!
+//! Every machine has a 127.0.0.1, though, and many a 172.17.0.2. So the dialer of a call that never leaves its machine
+//! names the machine too.
 
-use std::io;
+use std::fs;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::MetadataExt;
 
-use tokio::net::TcpStream;
+use rustix::rand::{GetRandomFlags, getrandom};
 
 const ADDRESS_BYTES: usize = 16 + 2;
 
@@ -16,6 +20,10 @@ pub(crate) struct Route {
     from: [u8; ADDRESS_BYTES],
     to: [u8; ADDRESS_BYTES],
 }
+
+/// One network namespace of one running kernel.
+#[derive(Clone, Copy)]
+pub(crate) struct Machine([u8; 32]);
 
 /// Where peers are told to call a listener.
 #[derive(Clone, Copy)]
@@ -33,11 +41,34 @@ pub(crate) enum Path {
     Misdirected,
 }
 
+impl Machine {
+    /// The calling thread's. Without `/proc` it is like no other, so calls within it are encrypted.
+    pub fn here() -> Self {
+        let known = fs::read("/proc/sys/kernel/random/boot_id").and_then(|boot| {
+            Ok([boot, fs::metadata("/proc/thread-self/ns/net")?.ino().to_be_bytes().into()].concat())
+        });
+        let name = known.unwrap_or_else(|_| {
+            let mut random = vec![0; 32];
+            getrandom(&mut random[..], GetRandomFlags::empty()).expect("the kernel has random bytes");
+            random
+        });
+        Self(blake3::hash(&name).into())
+    }
+
+    /// How a route shows the dialer's end. An agent that expects the bare address takes it for NAT, and encrypts.
+    fn origin(self, from: SocketAddr, to: SocketAddr) -> [u8; ADDRESS_BYTES] {
+        if !stays_on_machine(from, to) {
+            return encode(from);
+        }
+        blake3::keyed_hash(&self.0, &encode(from)).as_bytes().as_chunks().0[0]
+    }
+}
+
 impl Route {
     pub const BYTES: usize = 2 * ADDRESS_BYTES;
 
-    pub fn of_dialer(tcp: &TcpStream) -> io::Result<Self> {
-        Ok(Self { from: encode(tcp.local_addr()?), to: encode(tcp.peer_addr()?) })
+    pub fn new(from: SocketAddr, to: SocketAddr, machine: Machine) -> Self {
+        Self { from: machine.origin(from, to), to: encode(to) }
     }
 
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
@@ -50,19 +81,30 @@ impl Route {
     }
 
     /// For a listener whose own end of the connection runs from `peer` to `local`.
-    pub fn judge(&self, peer: SocketAddr, local: SocketAddr, advertised: Option<Advertised>) -> Path {
+    pub fn judge(
+        &self,
+        peer: SocketAddr,
+        local: SocketAddr,
+        machine: Machine,
+        advertised: Option<Advertised>,
+    ) -> Path {
         let Advertised { addr, trusts_proxy } =
             advertised.unwrap_or(Advertised { addr: local, trusts_proxy: false });
+        let is_same = self.from == machine.origin(peer, local);
         match (self.to == encode(addr), self.to == encode(local)) {
             (false, false) => Path::Misdirected,
             (true, _) if trusts_proxy => Path::Direct,
-            // Only the advertised address is ours alone: every machine has a 127.0.0.1.
-            (is_advertised, true) if (is_advertised || trusts_proxy) && self.from == encode(peer) => {
-                Path::Direct
-            }
+            (true, true) if is_same => Path::Direct,
+            // Beyond this machine, only the advertised address is ours alone.
+            (false, true) if is_same && stays_on_machine(peer, local) => Path::Direct,
             _ => Path::Indirect,
         }
     }
+}
+
+fn stays_on_machine(from: SocketAddr, to: SocketAddr) -> bool {
+    let [from, to] = [from, to].map(|addr| addr.ip().to_canonical());
+    from == to || to.is_loopback()
 }
 
 /// A socket of both families shows an IPv4 address in this form too.
@@ -81,35 +123,48 @@ fn encode(addr: SocketAddr) -> [u8; ADDRESS_BYTES] {
 mod tests {
     use super::*;
 
-    fn judge(dialer: [&str; 2], listener: [&str; 2], advertised: &str) -> Path {
+    /// The two are on different machines.
+    fn judge(dialer: [&str; 2], listener: [&str; 2], advertised: &str, trusts_proxy: bool) -> Path {
         let addr = |text: &str| text.parse::<SocketAddr>().unwrap();
-        let route = Route { from: encode(addr(dialer[0])), to: encode(addr(dialer[1])) };
-        let advertised = Advertised { addr: addr(advertised), trusts_proxy: false };
-        route.judge(addr(listener[0]), addr(listener[1]), Some(advertised))
+        let route = Route::new(addr(dialer[0]), addr(dialer[1]), Machine([1; 32]));
+        let advertised = Advertised { addr: addr(advertised), trusts_proxy };
+        route.judge(addr(listener[0]), addr(listener[1]), Machine([2; 32]), Some(advertised))
     }
 
     #[test]
     fn only_the_same_connection_to_the_advertised_address_is_direct() {
         let (call, me) = (["10.0.0.1:5", "10.0.0.2:7"], "10.0.0.2:7");
-        assert_eq!(judge(call, call, me), Path::Direct);
-        assert_eq!(judge(call, ["[::ffff:10.0.0.1]:5", "[::ffff:10.0.0.2]:7"], me), Path::Direct);
-        assert_eq!(judge(call, ["10.0.0.1:6", me], me), Path::Indirect);
-        assert_eq!(judge(call, ["10.0.0.1:5", "172.17.0.2:7"], me), Path::Indirect);
-        assert_eq!(judge(["10.0.0.1:5", "10.0.0.3:7"], call, me), Path::Misdirected);
+        let judge = |dialer, listener| judge(dialer, listener, me, false);
+        assert_eq!(judge(call, call), Path::Direct);
+        assert_eq!(judge(call, ["[::ffff:10.0.0.1]:5", "[::ffff:10.0.0.2]:7"]), Path::Direct);
+        assert_eq!(judge(call, ["10.0.0.1:6", me]), Path::Indirect);
+        assert_eq!(judge(call, ["10.0.0.1:5", "172.17.0.2:7"]), Path::Indirect);
+        assert_eq!(judge(["10.0.0.1:5", "10.0.0.3:7"], call), Path::Misdirected);
         let on_any_machine = ["127.0.0.1:5", "127.0.0.1:7"];
-        assert_eq!(judge(on_any_machine, on_any_machine, me), Path::Indirect);
+        assert_eq!(judge(on_any_machine, on_any_machine), Path::Indirect);
     }
 
     /// A user of both machines catches a call on one, and makes it again from the same port on the other.
     #[test]
     fn a_call_is_not_taken_for_its_twin_on_another_machine() {
-        let on_any_machine = ["127.0.0.1:5", "127.0.0.1:7"];
+        for call in [
+            ["127.0.0.1:5", "127.0.0.1:7"],
+            ["10.0.0.1:5", "127.0.0.2:7"],
+            ["[::1]:5", "[::1]:7"],
+            ["172.17.0.2:5", "172.17.0.2:7"],
+        ] {
+            assert_eq!(judge(call, call, call[1], false), Path::Indirect, "{call:?}");
+        }
+        let behind_a_proxy = ["172.17.0.3:5", "172.17.0.2:7"];
+        assert_eq!(judge(behind_a_proxy, behind_a_proxy, "10.0.0.2:7", true), Path::Indirect);
+    }
+
+    /// In each of two networks, the attacker has a machine at the address that an agent has in the other.
+    #[test]
+    fn a_call_is_not_taken_for_its_twin_in_another_network() {
+        let call = ["10.0.0.1:5", "10.0.0.2:7"];
         chainload_abilities::known_bug("S1b", "taken for direct", || {
-            assert_ne!(
-                judge(on_any_machine, on_any_machine, "127.0.0.1:7"),
-                Path::Direct,
-                "taken for direct"
-            );
+            assert_ne!(judge(call, call, call[1], false), Path::Direct, "taken for direct");
         });
     }
 }

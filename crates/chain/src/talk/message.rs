@@ -107,6 +107,21 @@ impl Message {
         sets.extend(state.into_iter().flat_map(|it| [&it.restoring, &it.first, &it.trapped, &it.forgone]));
         (sets, state.and_then(|state| state.chunk_count))
     }
+
+    /// How many addresses and sites it lists.
+    pub fn listed(&self) -> usize {
+        let of = |it: &FollowerState| it.site.len() + it.lenders.len() + it.deposed.len() + it.accused.len();
+        match self {
+            Self::Join { state, .. } => of(state),
+            Self::Report(report) => report.state.as_ref().map_or(0, of),
+            Self::Exits(exits) => exits.len(),
+            Self::Command(Command::Plan(it)) => it.feeds.len() + it.fallen.len() + it.permit.lenders.len(),
+            Self::Command(Command::Route(it)) => {
+                it.primaries.len() + it.standbys.len() + it.crossings.len() + it.permit.lenders.len()
+            }
+            _ => 0,
+        }
+    }
 }
 
 /// From upstream.

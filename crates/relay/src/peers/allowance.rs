@@ -43,6 +43,8 @@ pub enum Use {
     Sessions,
     /// The sizes that its connections have claimed for versions, where no manifest of ours agrees. One that claims more is closed.
     ClaimedChunks,
+    /// The sets and lists that its connections have sent, which sessions may have kept. One that sends more is closed.
+    KeptBytes,
     /// For its bulk streams. One more is served on the agent's own thread.
     Threads,
     /// Those being answered. One more waits, as with all the uses below.
@@ -92,6 +94,8 @@ impl Use {
             Self::Questions => one_in(256, 64),
             Self::Manifests => 64,
             Self::MessageBytes | Self::UnsentBytes => 2 * MAX_MESSAGE_BYTES,
+            // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.
+            Self::KeptBytes => 256 << 20,
             Self::Decodings => 1,
             Self::LentBytes => lending::BUFFER_BYTES as usize,
             Self::DiskBytes => MAX_DISK_BYTES as usize,

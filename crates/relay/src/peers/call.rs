@@ -7,7 +7,10 @@ use std::{future::pending, io, net::SocketAddr, time::Duration};
 
 use chainload_chain::Node;
 use chainload_wire::{Connection, WireError, frame};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Shared,
@@ -16,6 +19,8 @@ use crate::{
 
 /// Promise 5 calls a process failed once it has not run for this long.
 const STOPPED: Duration = Duration::from_secs(1);
+/// A first packet is late when it is lost, which seldom happens three times in a row.
+const REDIALS: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sign {
@@ -54,7 +59,7 @@ impl Shared {
         };
         let introduced = tokio::select! {
             biased;
-            introduced = timeout(Node::STALL + allowance, self.dialer.introduce(tcp)) => introduced?,
+            introduced = timeout(Node::STALL + allowance, self.introduce(tcp, peer)) => introduced?,
             never = watch => never,
         };
         let mut connection = introduced.map_err(|error| match error {
@@ -68,6 +73,17 @@ impl Shared {
         self.troubles.handle_good_call(peer);
         frame::write(&mut connection, hello).await?;
         Ok(connection)
+    }
+
+    /// Until our first packet comes, a listener cannot tell us from a flood, and may drop us. That says nothing of its health.
+    async fn introduce(&self, mut tcp: TcpStream, peer: SocketAddr) -> Result<Connection, WireError> {
+        for _ in 0..REDIALS {
+            match self.dialer.introduce(tcp).await {
+                Err(WireError::Io(_)) => tcp = self.dialer.connect(peer).await?,
+                outcome => return outcome,
+            }
+        }
+        self.dialer.introduce(tcp).await
     }
 }
 

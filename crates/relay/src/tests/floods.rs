@@ -188,3 +188,23 @@ async fn a_peer_that_keeps_naming_made_up_chunks_has_to_wait() {
     assert!(may_gain(&mut line, MAX_CHUNKS).await);
     assert!(began.elapsed() >= Duration::from_secs(2));
 }
+
+#[tokio::test]
+async fn what_a_peer_says_of_a_real_version_counts_against_it_even_after_it_has_hung_up() {
+    let dir = TempDir::new().unwrap();
+    let (relay, fill) = holder(&dir).await;
+    let (real, room) =
+        (fill.manifest().digest(), relay.allowances.at([127, 0, 0, 66].into(), Use::KeptBytes));
+    let mut taken = room.try_take_up_to(|| usize::MAX).unwrap();
+    drop(taken.split(3 * ChunkSet::all(1).serialized_size()));
+    let mut lines = Vec::new();
+    for (host, is_heard) in [(66, true), (66, true), (66, true), (66, false), (67, true)] {
+        let mut line = follow(&relay, host, real).await;
+        assert_eq!(may_gain(&mut line, 1).await, is_heard);
+        lines.push(line);
+    }
+    let hung_up = Instant::now();
+    lines.clear();
+    drop(timeout(MINUTE, room.take(1)).await.unwrap());
+    assert!(hung_up.elapsed() > Duration::from_secs(5));
+}

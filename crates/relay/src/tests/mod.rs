@@ -3,6 +3,7 @@
 mod background;
 mod coding;
 mod floods;
+mod late_calls;
 mod lenders;
 
 use std::{path::Path, sync::Arc};

@@ -33,24 +33,6 @@ async fn a_flood_displaces_itself_and_not_a_slow_member() {
     Dialer::new(secret("s"), Some([127, 0, 0, 66].into())).dial(server.addr).await.unwrap();
 }
 
-#[test]
-fn a_flood_from_many_addresses_does_not_displace_a_slow_member() {
-    allow_many_descriptors();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let is_displaced = runtime.block_on(async {
-        let mut server = Server::start(secret("s"));
-        let (mut held_up, mut flood) = (TcpStream::connect(server.addr).await.unwrap(), Vec::new());
-        for host in 0..MAX_STRANGERS as u16 {
-            let (socket, [high, low]) = (TcpSocket::new_v4().unwrap(), host.to_be_bytes());
-            socket.bind(([127, 66, high, low], 0).into()).unwrap();
-            flood.push(socket.connect(server.addr).await.unwrap());
-        }
-        server.connect(secret("s")).await.unwrap();
-        timeout(PATIENCE, held_up.read_u8()).await.is_ok()
-    });
-    chainload_abilities::known_bug("S7b", "displaced", || assert!(!is_displaced, "the member was displaced"));
-}
-
 #[tokio::test]
 async fn a_member_that_has_sent_its_client_hello_outlasts_a_flood_from_its_own_address() {
     allow_many_descriptors();

@@ -7,6 +7,7 @@ mod frames;
 mod middleman;
 mod streams;
 mod throttle;
+mod twins;
 
 use std::fs;
 use std::net::SocketAddr;

@@ -22,8 +22,11 @@ async fn dial(addr: SocketAddr) -> Result<Connection, WireError> {
 }
 
 /// Passes the handshake on, drops its dialer, and speaks in its place. Returns whether it was admitted.
-async fn take_over(mut dialer: TcpStream, server: &mut Server) -> bool {
-    let mut victim = TcpStream::connect(server.addr).await.unwrap();
+async fn take_over(dialer: TcpStream, server: &mut Server) -> bool {
+    take_over_on(TcpStream::connect(server.addr).await.unwrap(), dialer, server).await
+}
+
+pub async fn take_over_on(mut victim: TcpStream, mut dialer: TcpStream, server: &mut Server) -> bool {
     pass_on(&mut dialer, &mut victim, OPENING_BYTES).await;
     pass_on(&mut victim, &mut dialer, ANSWER_BYTES).await;
     let mut third = vec![0; 1 << 16];

@@ -82,35 +82,6 @@ fn a_ragged_census_of_many_followers_takes_little_memory() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn what_many_connections_say_of_a_real_version_counts_against_their_address() -> Result<()> {
-    const CHUNKS: u32 = 40_000;
-    let cluster = pair()?;
-    let shape = Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * u64::from(CHUNKS)) };
-    let model = cluster.publish("many", shape)?;
-    cluster.load(0, &model)?.served()?;
-    let (version, peer) = (model.reference.parse::<ModelRef>()?.digest, Peer::at(66, &cluster)?);
-    let ragged = ChunkSet::from_iter((0..CHUNKS).step_by(97).chain([CHUNKS - 1]));
-    // For a made-up version, this would be more than an address may claim.
-    let count = (4 * MAX_CHUNKS / CHUNKS + 1) as usize;
-    let claim = async || {
-        let mut line = peer.call(Some(Hello::Control(version))).await?;
-        let (follower, have) = (line.tcp().local_addr()?, ragged.clone());
-        let (level, (state, permit, spent)) = (Level::Domain, Default::default());
-        frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await?;
-        frame::write(&mut line, &Message::Join { level, follower, state, have, permit, spent }).await?;
-        frame::write(&mut line, &Message::Ping).await?;
-        while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Pong) {}
-        io::Result::Ok(line)
-    };
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    // On a busy machine a few may fail for other reasons.
-    let lines = Vec::from_iter((0..2 * count).filter_map(|_| runtime.block_on(claim()).ok()).take(count));
-    let is_refused = lines.len() < count;
-    chainload_abilities::known_bug("S8a", "all were kept", || assert!(is_refused, "all were kept"));
-    Ok(())
-}
-
 /// Has the victim plan for its domain, becomes its fleet's planner, and names this many upstream domains.
 async fn route(peer: Peer, domains: u32) -> io::Result<()> {
     let version = made_up();

@@ -1,0 +1,50 @@
+//! Many connections, each of which says as much as a planner will keep.
+
+use super::*;
+
+/// Joins with this, and returns once the planner has heard it.
+async fn join(peer: &Peer, version: Digest, state: &FollowerState, set: &ChunkSet) -> io::Result<Connection> {
+    let mut line = peer.call(Some(Hello::Control(version))).await?;
+    let (level, follower, state) = (Level::Domain, line.tcp().local_addr()?, state.clone().into());
+    let [have, permit, spent] = [set; 3].map(ChunkSet::clone);
+    frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await?;
+    frame::write(&mut line, &Message::Join { level, follower, state, have, permit, spent }).await?;
+    frame::write(&mut line, &Message::Ping).await?;
+    while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Pong) {}
+    Ok(line)
+}
+
+/// Says whether so many such followers are all kept at once, for a version of which the victim has the manifest.
+fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) -> Result<bool> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let cluster = pair()?;
+    let shape = Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * u64::from(chunks)) };
+    let model = cluster.publish("many", shape)?;
+    cluster.load(0, &model)?.served()?;
+    let (version, peer) = (model.reference.parse::<ModelRef>()?.digest, Peer::at(66, &cluster)?);
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let join = |peer| runtime.block_on(join(peer, version, state, set)).ok();
+    // On a busy machine a few may fail for other reasons.
+    let lines = Vec::from_iter((0..count + 20).filter_map(|_| join(&peer)).take(count));
+    let other = Peer::at(67, &cluster)?;
+    ensure!((0..20).any(|_| join(&other).is_some()), "another address is refused too");
+    Ok(lines.len() == count)
+}
+
+#[test]
+fn the_lists_of_many_followers_count_against_their_address() -> Result<()> {
+    let nobody = Vec::from_iter((1..=1024).map(|port| SocketAddr::from(([127, 0, 0, 66], port))));
+    let state = FollowerState { deposed: nobody.clone(), accused: nobody, ..FollowerState::default() };
+    ensure!(!are_kept(200, 16, &state, &ChunkSet::default())?, "all were kept");
+    Ok(())
+}
+
+/// It would be more than an address may claim of a made-up version.
+#[test]
+fn an_honest_fleet_at_one_address_is_kept() -> Result<()> {
+    const CHUNKS: u32 = 40_000;
+    let ragged = ChunkSet::from_iter((0..CHUNKS).step_by(97).chain([CHUNKS - 1]));
+    ensure!(are_kept((4 * MAX_CHUNKS / CHUNKS + 1) as usize, CHUNKS, &FollowerState::default(), &ragged)?);
+    Ok(())
+}
