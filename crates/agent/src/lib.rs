@@ -27,7 +27,7 @@ pub use chainload_cache::Tie;
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 pub use chainload_relay::RelayConfig;
 pub use config::{Config, TieKeeper};
-pub use start::run;
+pub use start::{run, serve_peers};
 pub use state_dir::lasting_state_dir;
 
 /// Out of descriptors, accepting again at once would spin.

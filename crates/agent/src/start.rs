@@ -48,6 +48,13 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     outcome
 }
 
+/// Only the part of an agent that faces other agents, on the current runtime, for a fuzzer. Returns its address.
+pub fn serve_peers(config: &Config) -> anyhow::Result<SocketAddr> {
+    let Agent { relay, surveyor, commander, me, .. } = Agent::assemble(config)?;
+    fleet::answer_peers(&relay, surveyor, commander);
+    Ok(me.addr)
+}
+
 async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     reload::start(config.clone())?;

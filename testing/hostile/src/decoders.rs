@@ -109,7 +109,7 @@ fn socket_seeds() -> Vec<Vec<u8>> {
     lines.map(|line| line.to_string().into_bytes()).into()
 }
 
-fn status_seeds() -> Vec<Vec<u8>> {
+pub fn status_seeds() -> Vec<Vec<u8>> {
     let seeds = blanks::<NodeStatus>().into_iter().map(|node| json!([node]).to_string().into_bytes());
     seeds.collect()
 }

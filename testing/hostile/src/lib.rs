@@ -8,6 +8,7 @@ mod bounds;
 mod codec;
 mod decoders;
 mod fleet;
+mod questions;
 mod sample;
 mod sockets;
 mod sorts;
@@ -28,7 +29,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 13] = [
     codec::CODEC,
     decoders::MANIFEST,
     decoders::FRAMES,
@@ -38,6 +39,7 @@ pub const TARGETS: [Target; 12] = [
     decoders::PEERS,
     sockets::HANDSHAKE,
     sockets::RELAY,
+    questions::QUESTIONS,
     fleet::FLEET,
     fleet::LATE_LENDERS,
     tiers::TIERS,

@@ -4,6 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use chainload_cache::{Cache, Config, Placement, Priority, Request, Tier, TierConfig};
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_relay::RelayConfig;
 
 pub const CHUNK_BYTES: usize = 4;
 pub const FILES: [(&str, &[u8]); 3] = [
@@ -28,10 +29,25 @@ pub fn chunks() -> impl Iterator<Item = &'static [u8]> {
     FILES.iter().flat_map(|(_, bytes)| bytes.chunks(CHUNK_BYTES))
 }
 
-pub fn open_cache(root: &Path) -> Cache {
+pub fn relay_config() -> RelayConfig {
+    RelayConfig {
+        max_send_rate: None,
+        max_storage_rate: None,
+        storage_readers: 32,
+        stealing: true,
+        coding: true,
+        cross_domain: true,
+    }
+}
+
+pub fn tiers(root: &Path) -> Config {
     let [accel, ram, disk] =
         Tier::ALL.map(|tier| Some(TierConfig { dir: root.join(tier.name()), cap_bytes: 1 << 30 }));
-    Cache::open(Config { accel, ram, disk }).expect("the cache opens, whatever it finds")
+    Config { accel, ram, disk }
+}
+
+pub fn open_cache(root: &Path) -> Cache {
+    Cache::open(tiers(root)).expect("the cache opens, whatever it finds")
 }
 
 /// Loads the sample and checks what a reader would see. Returns how many chunks had to be supplied.

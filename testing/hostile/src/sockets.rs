@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use chainload_cache::{Placement, Tier};
 use chainload_model::Digest;
 use chainload_registry::View;
-use chainload_relay::{Hello, Relay, RelayConfig};
+use chainload_relay::{Hello, Relay};
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener, Secret, Security};
 use tempfile::TempDir;
@@ -22,7 +22,7 @@ pub const HANDSHAKE: Target = Target { name: "handshake", seeds: handshake_seeds
 pub const RELAY: Target = Target { name: "relay", seeds: relay_seeds, run: relay };
 
 /// Once we have hung up, nobody has a reason to keep us waiting.
-const HANG: Duration = Duration::from_secs(30);
+pub const HANG: Duration = Duration::from_secs(30);
 
 thread_local! {
     static RIG: Rig = Rig::new();
@@ -63,17 +63,9 @@ impl Rig {
             store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.expect("a writable store");
             let listener = bind();
             let relay = listener.local_addr();
-            let config = RelayConfig {
-                max_send_rate: None,
-                max_storage_rate: None,
-                storage_readers: 32,
-                stealing: true,
-                coding: true,
-                cross_domain: true,
-            };
             // Without a view it makes no plans, so it never calls an address that the bytes name.
             let (views, view) = watch::channel(None);
-            Relay::start(relay, config, listener, dialer.clone(), cache, store, view)
+            Relay::start(relay, sample::relay_config(), listener, dialer.clone(), cache, store, view)
                 .answer_with(|question| Box::pin(async { question }));
             (guarded, TcpListener::bind(anywhere).await.expect("a port"), relay, views)
         });

@@ -6,7 +6,7 @@ mod kept;
 use std::{
     fs, io,
     net::{SocketAddr, TcpListener},
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -72,10 +72,14 @@ impl Peer {
     }
 }
 
-fn security(cluster: &Cluster) -> Result<Security> {
+/// The path that the victim was given for this.
+fn flag(cluster: &Cluster, name: &str) -> Result<PathBuf> {
     let command = cluster.agent_command(0);
-    let secret = command.get_args().skip_while(|&arg| arg != "--secret-file").nth(1).context("a secret")?;
-    Ok(Security::new(Some(Secret::read(Path::new(secret))?), None)?)
+    Ok(command.get_args().skip_while(|&arg| arg != name).nth(1).context("no such flag")?.into())
+}
+
+fn security(cluster: &Cluster) -> Result<Security> {
+    Ok(Security::new(Some(Secret::read(&flag(cluster, "--secret-file")?)?), None)?)
 }
 
 fn made_up() -> Digest {
@@ -132,6 +136,18 @@ where
     let centiseconds: u64 = stat.split(' ').nth(13).context("its user time")?.parse()?;
     ensure!(centiseconds < 1000, "it worked for {} s", centiseconds / 100);
     Ok(())
+}
+
+/// How much of the next five seconds the victim works.
+fn share_of_thread(cluster: &Cluster) -> Result<f64> {
+    let pid = cluster.nodes[0].pid().context("the agent runs")?;
+    let busy = || -> Result<u64> {
+        let text = fs::read_to_string(format!("/proc/{0}/task/{0}/stat", pid.as_raw_nonzero()))?;
+        Ok(text.split(' ').nth(13).context("its user time")?.parse()?)
+    };
+    let (before, began) = (busy()?, std::time::Instant::now());
+    std::thread::sleep(Duration::from_secs(5));
+    Ok((busy()? - before) as f64 / 100.0 / began.elapsed().as_secs_f64())
 }
 
 fn pair() -> Result<Cluster> {

@@ -48,3 +48,31 @@ fn an_honest_fleet_at_one_address_is_kept() -> Result<()> {
     ensure!(are_kept((4 * MAX_CHUNKS / CHUNKS + 1) as usize, CHUNKS, &FollowerState::default(), &ragged)?);
     Ok(())
 }
+
+/// Each tick goes through what every loader holds against others.
+#[test]
+fn costly_ticks_take_a_share_of_the_thread_and_hold_up_no_message() -> Result<()> {
+    let (cluster, version) = (pair()?, made_up());
+    let (peer, pid) = (Peer::at(66, &cluster)?, cluster.nodes[0].pid().context("the agent runs")?);
+    // Otherwise a busy machine would hold it to its share, whatever it did.
+    _ = rustix::process::setpriority_process(Some(pid), -15);
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let mut lines = Vec::new();
+    for host in 0..240 {
+        let accused = (1..=1024).map(|port| SocketAddr::from(([127, 0, 66, host], port))).collect();
+        let state = FollowerState { want: Want::Chunks, accused, ..FollowerState::default() };
+        let mut line = runtime.block_on(async {
+            timeout(Duration::from_secs(60), join(&peer, version, &state, &ChunkSet::default())).await?
+        })?;
+        lines.push(runtime.spawn(async move {
+            while frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await.is_ok() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        }));
+    }
+    let share = share_of_thread(&cluster)?;
+    eprintln!("SHARE {share}");
+    ensure!(share < 0.7, "the ticks take {share:.2} of the agent's thread");
+    ensure!(!lines.iter().any(|line| line.is_finished()), "it took a follower for silent");
+    Ok(())
+}
