@@ -1,7 +1,7 @@
 //! Questions from a member to a live agent, and that member's answers when the agent passes one on.
 //!
-//! An input is a question, and then the answer. If that begins as JSON does it is deflated first, since a fuzzer
-//! would seldom get past the inflating.
+//! An input is a question, and then the answer. If that begins as JSON does it is deflated first, and the address
+//! `0.0.0.0:0` in it becomes the member's, since a fuzzer would seldom get past either check.
 
 use std::{cell::RefCell, net::SocketAddr};
 
@@ -78,6 +78,13 @@ impl Rig {
     }
 
     fn ask(&mut self, question: Vec<u8>, answer: &[u8]) -> Vec<u8> {
+        let answer = &match str::from_utf8(answer) {
+            Ok(json) if json.starts_with('[') => compress_to_vec(
+                json.replace("0.0.0.0:0", &self.member.local_addr().to_string()).as_bytes(),
+                1,
+            ),
+            _ => answer.to_vec(),
+        };
         let ask = async {
             let mut connection = self.dialer.dial(self.agent).await?;
             frame::write(&mut connection, &Hello::Ask(question)).await?;
@@ -101,7 +108,6 @@ impl Rig {
 
 fn run(bytes: &[u8]) -> bool {
     let Ok((mut question, answer)) = postcard::take_from_bytes::<Vec<u8>>(bytes) else { return false };
-    let answer = if answer.starts_with(b"[") { compress_to_vec(answer, 1) } else { answer.to_vec() };
     let kind = postcard::from_bytes::<u32>(&question);
     let said = RIG.with_borrow_mut(|rig| {
         // The agent must call nobody but us, whatever addresses the bytes name.
@@ -109,7 +115,7 @@ fn run(bytes: &[u8]) -> bool {
             let others = vec![rig.member.local_addr(); others.len().min(MAX_OTHERS)];
             question = [&encode(&(STATUS, others)), rest].concat();
         }
-        rig.ask(question, &answer)
+        rig.ask(question, answer)
     });
     match kind {
         _ if said.is_empty() => return false,
@@ -148,9 +154,11 @@ fn seeds() -> Vec<Vec<u8>> {
 
 #[test]
 fn the_agent_passes_on_what_it_is_told_and_knows_no_other_question() {
+    let is_ours = |seed: &Vec<u8>| String::from_utf8_lossy(seed).contains("0.0.0.0:0");
+    let seed = status_seeds().into_iter().find(is_ours).unwrap();
     RIG.with_borrow_mut(|rig| {
         let question = encode(&(STATUS, vec![rig.member.local_addr()], false));
-        assert_eq!(unpack(&rig.ask(question, &compress_to_vec(&status_seeds()[0], 1))).len(), 2);
+        assert_eq!(unpack(&rig.ask(question, &seed)).len(), 2);
         assert_eq!(rig.ask([encode(&(IDENTITY + 1)), vec![0; 64]].concat(), b""), b"");
     });
 }

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     members::Fleet,
-    packing::{Ration, pack, unpack},
+    packing::{Quotas, Ration, pack},
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
 use crate::{
@@ -65,7 +65,8 @@ impl Surveyor {
             domains.entry(&member.domain).or_default().push(member.addr);
         }
         let groups = domains.values().flat_map(|addrs| addrs.chunks(MAX_NODES_PER_DELEGATE));
-        let questions: Vec<_> = groups.map(|group| self.ask_group(group, with_versions)).collect();
+        let quotas = Quotas::default();
+        let questions: Vec<_> = groups.map(|group| self.ask_group(group, with_versions, &quotas)).collect();
         status.nodes = stream::iter(questions).buffer_unordered(MAX_QUESTIONS_AT_ONCE).concat().await;
         // An address may lead to another node than the one that registered it.
         let mut unheard: HashSet<_> = members.iter().collect();
@@ -80,10 +81,11 @@ impl Surveyor {
     }
 
     pub(super) async fn answer_peer(&self, others: Vec<SocketAddr>, with_versions: bool) -> Vec<u8> {
-        pack(&self.speak_for(others, with_versions, |answer| self.ration.unpack(answer)).await)
+        pack(&self.speak_for(others, with_versions, |_, answer| self.ration.unpack(answer)).await)
     }
 
-    async fn ask_group(&self, group: &[SocketAddr], with_versions: bool) -> Vec<NodeStatus> {
+    async fn ask_group(&self, group: &[SocketAddr], with_versions: bool, quotas: &Quotas) -> Vec<NodeStatus> {
+        let unpack = |from, answer: &[u8]| quotas.unpack(from, answer);
         let others = |delegate| group.iter().copied().filter(|&it| it != delegate).collect();
         if group.contains(&self.me.addr) {
             return self.speak_for(others(self.me.addr), with_versions, unpack).await;
@@ -99,8 +101,9 @@ impl Surveyor {
             let first = select_ok(calls).map_ok(|(first, _others)| first);
             let Ok(Ok((turn, answer))) = timeout(DOMAIN_TIMEOUT, first).await else { break };
             if let Ok(Ok(answer)) = timeout(DOMAIN_TIMEOUT, answer).await
-                && let Some(nodes) = unpack(&answer)
+                && let Some(mut nodes) = unpack(delegates[turn], &answer)
             {
+                nodes.retain(|node| group.contains(&node.member.addr));
                 return nodes;
             }
             delegates = &delegates[turn + 1..];
@@ -112,15 +115,17 @@ impl Surveyor {
         &self,
         others: Vec<SocketAddr>,
         with_versions: bool,
-        unpack: impl Fn(&[u8]) -> Option<Vec<NodeStatus>>,
+        unpack: impl Fn(SocketAddr, &[u8]) -> Option<Vec<NodeStatus>>,
     ) -> Vec<NodeStatus> {
         let unpack = &unpack;
-        let ask =
-            |addr| async move { unpack(&self.ask(addr, Vec::new(), with_versions).await.ok()?.await.ok()?) };
+        let ask = |addr| async move {
+            let answer = self.ask(addr, Vec::new(), with_versions).await.ok()?.await.ok()?;
+            unpack(addr, &answer)?.into_iter().find(|node| node.member.addr == addr)
+        };
         let others = others.into_iter().take(MAX_NODES_PER_DELEGATE);
         let answers = join_all(others.map(|addr| timeout(NODE_TIMEOUT, ask(addr)))).await;
         let own = if with_versions { self.reporter.status_with_versions() } else { self.reporter.status() };
-        answers.into_iter().flatten().flatten().flatten().chain([own]).collect()
+        answers.into_iter().flatten().flatten().chain([own]).collect()
     }
 
     /// Returns once the peer has picked up, with its answer still to come.

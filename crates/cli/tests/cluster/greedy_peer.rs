@@ -2,6 +2,7 @@
 
 mod costly;
 mod kept;
+mod statuses;
 
 use std::{
     fs, io,

@@ -4,7 +4,7 @@ use chainload_chain::Command;
 
 use super::*;
 
-fn framed(message: &impl serde::Serialize) -> Vec<u8> {
+pub fn framed(message: &impl serde::Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     frame::encode(message, &mut bytes);
     bytes
@@ -150,64 +150,5 @@ fn a_question_that_names_a_great_many_nodes_is_not_decoded() -> Result<()> {
         let ask = async { frame::read::<Vec<u8>>(&mut peer.call(Some(question)).await?, 1 << 20).await };
         assert_eq!(!runtime.block_on(ask)?.is_empty(), is_answered, "{nodes} nodes");
     }
-    Ok(())
-}
-
-/// Listens as a member, and answers every call with a status of 15 MiB.
-fn answer_at_length(cluster: &Cluster, runtime: &Runtime, ports: usize) -> Result<Vec<SocketAddr>> {
-    let fleet: serde_json::Value = serde_json::from_slice(&cluster.cli(0, &["status", "--json"])?.stdout)?;
-    let mut status = fleet["nodes"][0].clone();
-    status["refusals"] = serde_json::json!([["127.0.0.1:1", "x".repeat(15 << 20)]]);
-    let plain = serde_json::to_vec(&[status])?;
-    let bomb: &[u8] = framed(&miniz_oxide::deflate::compress_to_vec(&plain, 1)).leak();
-    let _entered = runtime.enter();
-    let listen = |_| {
-        let mut listener = chainload_wire::Listener::bind(([127, 0, 0, 66], 0).into(), security(cluster)?)?;
-        let addr = listener.local_addr();
-        runtime.spawn(async move {
-            loop {
-                let mut line = listener.accept().await;
-                tokio::spawn(async move { line.write_all(bomb).await.and(until_hung_up_on(line).await) });
-            }
-        });
-        Ok(addr)
-    };
-    (0..ports).map(listen).collect()
-}
-
-fn peak_megabytes(cluster: &Cluster) -> Result<usize> {
-    let (mut peak, pid) = (Peak::default(), cluster.nodes[0].pid().context("the agent runs")?);
-    peak.note(Path::new(&format!("/proc/{}", pid.as_raw_nonzero())))?;
-    Ok(peak.megabytes)
-}
-
-/// It asks for the status of 64 nodes that are all itself.
-#[test]
-fn answers_that_unpack_to_a_thousand_times_their_size_take_little_memory() -> Result<()> {
-    let (cluster, runtime) = (pair()?, Builder::new_multi_thread().worker_threads(1).enable_all().build()?);
-    let question = postcard::to_stdvec(&(0u8, answer_at_length(&cluster, &runtime, 1)?.repeat(64), false))?;
-    let peer = Peer::at(66, &cluster)?;
-    runtime.block_on(async { until_hung_up_on(peer.call(Some(Hello::Ask(question))).await?).await })?;
-    let megabytes = peak_megabytes(&cluster)?;
-    ensure!(megabytes < 300, "{megabytes} MB");
-    Ok(())
-}
-
-/// It has registered 40 domains that are all itself, and an operator asks them.
-#[test]
-fn such_answers_to_an_operators_question_take_little_memory() -> Result<()> {
-    let (cluster, runtime) = (pair()?, Builder::new_multi_thread().worker_threads(1).enable_all().build()?);
-    let (folder, mut entries) = (flag(&cluster, "--registry-dir")?.join("members"), Vec::new());
-    for (domain, addr) in answer_at_length(&cluster, &runtime, 40)?.into_iter().enumerate() {
-        let (domain, path) = (domain.to_string(), folder.join(domain.to_string()).join("1"));
-        fs::create_dir(folder.join(&domain))?;
-        fs::write(&path, serde_json::json!({"node": domain, "domain": domain, "addr": addr}).to_string())?;
-        entries.push(fs::File::open(path)?);
-    }
-    entries.iter().try_for_each(fs::File::lock)?;
-    let fleet: serde_json::Value = serde_json::from_slice(&cluster.cli(0, &["status", "--json"])?.stdout)?;
-    ensure!(fleet["silent"].as_array().is_some_and(|silent| silent.len() >= 40), "they were not asked");
-    let megabytes = peak_megabytes(&cluster)?;
-    ensure!(megabytes < 300, "{megabytes} MB");
     Ok(())
 }

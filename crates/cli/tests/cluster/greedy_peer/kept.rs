@@ -71,7 +71,6 @@ fn costly_ticks_take_a_share_of_the_thread_and_hold_up_no_message() -> Result<()
         }));
     }
     let share = share_of_thread(&cluster)?;
-    eprintln!("SHARE {share}");
     ensure!(share < 0.7, "the ticks take {share:.2} of the agent's thread");
     ensure!(!lines.iter().any(|line| line.is_finished()), "it took a follower for silent");
     Ok(())
