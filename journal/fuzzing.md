@@ -50,6 +50,6 @@ The decoders themselves gave nothing. All three findings were in code that belie
 - `fleet` runs about 70 inputs a second, and its coverage was still growing. Members are trusted not to lie: a forged
   plan can delay a load until its backstop, though never alter a byte. A node that talks to itself without end [is a finding](bugs/S6-one-message-freezes-agent.md).
 - Floods are left to `crates/relay/src/tests/floods.rs`. They are bounded for each connection, and a member may open many.
-- A lender's replies are only decoded, not sent to a live borrower. The agent's status question, and the compression of its answer, are not fuzzed.
+- A lender's replies are only decoded, not sent to a live borrower.
 - TLS, HTTP and gRPC parsing belong to libraries, and were not fuzzed. There was no address sanitizer.
 - Saved findings are in today's encoding. After a message changes, they may no longer reach the code that they broke.

@@ -1,12 +1,14 @@
-# S1b. A call can be passed on between two machines that have the same addresses
-Status: open
+# S1b. A call can be passed on between two places that have the same addresses
+Status: partly fixed
 
-**How it showed.** Found by reading, and not tried on real agents. It takes an agent that has the fleet's secret and advertises an
-address that is not its alone, such as 127.0.0.1. One with `--trust-proxy` need only listen at such an address. The attacker must be a
-user both of that machine and of another, where it can get an agent to call the address. It catches the call there, and makes it again
-from the same port on the first.
-**Cause.** A connection stays plain if both ends see the same pair of addresses, and two networks can each have that pair.
-**Why it is open.** Only encrypting every call closes it for all addresses, and [that is](../tls-cost.md) what mutual TLS offers.
-For loopback alone, the handshake could name the network namespace. That was not tried.
-**Test.** `crates/wire` `route::tests::a_call_is_not_taken_for_its_twin_on_another_machine`, expected to fail.
-**Cost.** None.
+**How it showed.** An agent with the fleet's secret advertised 127.0.0.1. A user of two machines got an agent on the other to call that address,
+caught the call, and made it again from the same port on the first. It was admitted.
+**Cause.** A connection stays plain if both ends see the same pair of addresses, and two machines can each have that pair.
+**Fix.** A call to loopback, or to the caller's own address, stays plain only within one network namespace of one boot: the dialer hashes those into its
+end of the route. `--trust-proxy` no longer vouches for calls from elsewhere to the address behind the proxy.
+**What is left.** Two separate networks with one secret, where the attacker has a machine in each, at the very address that an agent has in the other.
+It then does what a router between them would do: each agent sees the same addresses and bytes as in an honest call, so no handshake can tell. Only
+protecting every later byte can. That is built, for proxies and as mutual TLS, and [adds 0.6 to 0.9 CPU-s a GB to each hop](../tls-cost.md), so it is not the default.
+**Test.** `crates/wire/tests/wire/twins.rs`, with two network namespaces, and `route::tests::a_call_is_not_taken_for_its_twin_on_another_machine` fail without the fix.
+`a_call_is_not_taken_for_its_twin_in_another_network` is expected to fail.
+**Cost.** No new format. Calls within a machine are encrypted if one end is an earlier build, or has no `/proc`.

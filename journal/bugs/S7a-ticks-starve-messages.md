@@ -7,8 +7,8 @@ That was a build without link-time optimisation, whose ticks cost twice as much.
 while the ticks went on and found it silent. Shorter ticks were charged to nobody.
 **Fix.** Ticks have an account of their own, that of whoever called first, and are paid for by coming less often. The node sees that as
 its own lag, and allows for it. Short ticks of a version that is loading here stay free.
-**Test.** `crates/relay` `hearing::tests::ticks_that_add_up_come_less_often_but_still_come` covers only the new account. Three tests of
-a whole agent's share of its thread passed without the fix too, on a busy machine, and were not kept. By hand, such a build now hangs
+**Test.** `crates/cli/tests/cluster/greedy_peer/kept.rs::costly_ticks_take_a_share_of_the_thread_and_hold_up_no_message`, which fails if a session ignores the
+account: ticks then take 0.99 of a whole agent's thread, against 0.23. By hand, such a build now hangs
 up on none of the 2,400, though it still suspects some. A full release build suspects none. And 4,000 silent connections take 50% of the thread, against 73%.
 **Cost.** A planner whose tick takes over 12 ms ticks less often than every 50 ms.
 **Review.** Only read; the 2,400 stand-ins were not run again. Ticks come at least twice a second, however much is owed, and hold back no message. The node allows for a lag of up to 500 ms, which is just enough. Nothing tests that a session uses the account.
