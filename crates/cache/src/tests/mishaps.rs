@@ -1,12 +1,19 @@
 //! What root does to a memory tier neither kills the agent nor costs it the tier.
 
-use std::{ffi::CString, fs};
+use std::{
+    ffi::CString,
+    fs, io,
+    path::Path,
+    sync::{Arc, Weak},
+};
 
 use chainload_model::{Digest, Manifest};
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
 
 use super::{
     rig::*,
-    tampering::{complete, first_file, own_descriptor, writable},
+    tampering::{complete, first_file, flip, map, own_descriptor, writable},
 };
 use crate::{tiers::files::remove_tree, *};
 
@@ -63,16 +70,92 @@ async fn a_file_that_is_cut_short_through_the_agents_descriptor_without_being_op
     }
 }
 
-#[test]
-fn so_is_one_that_root_at_once_gives_its_size_back() {
-    let test = async {
-        let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
-        let fill = model.admit(&node.open()).await;
+#[tokio::test]
+async fn so_is_one_that_root_at_once_gives_its_size_back() {
+    let orders: [(&[u32], &[u32]); 4] = [(&[0], &[1, 2]), (&[2], &[0, 1]), (&[1, 0], &[2]), (&[0, 2], &[1])];
+    for (chunk_bytes, is_resumed) in [CHUNK, 1 << 20].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for ((before, after), is_all_cut) in orders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let size = 2 * chunk_bytes + 100;
+            let (node, mut model) = (Node::new([0, 8 << 20, 0]), Model::sized("a", &[size]));
+            model.files[0].iter_mut().for_each(|byte| *byte |= 1);
+            let hashes = model.files[0].chunks(chunk_bytes).map(Digest::of).collect();
+            let files = model.manifest.files().to_vec();
+            model.manifest = Manifest::new(chunk_bytes as u32, files, hashes).unwrap().into();
+            let cache = node.open();
+            if is_resumed {
+                model.write(&*model.admit(&cache).await, before.iter().copied());
+            }
+            let fill = model.admit(&cache).await;
+            if is_resumed {
+                fill.slot(after[0]).unwrap().spare().unwrap();
+            } else {
+                model.write(&fill, before.iter().copied());
+            }
+            let last = model.manifest.chunk(*before.iter().max().unwrap());
+            let cut_to = if is_all_cut { 0 } else { last.offset as usize + last.len as usize - 1 };
+            [cut_to, size].into_iter().for_each(|size| truncate_through_proc(&node, size));
+            model.write(&fill, after.iter().copied());
+            complete(&model, fill).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_cut_through_a_handle_that_outlasts_the_agents_descriptor_is_fetched_again() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    model.write(&fill, [0]);
+    let _handle = rustix::fs::open(own_descriptor(&first_file(&node)), OFlags::PATH, Mode::empty()).unwrap();
+    drop(fill);
+    cache.tidy();
+    [0, 4 * CHUNK].into_iter().for_each(|size| truncate_through_proc(&node, size));
+    complete(&model, model.admit(&cache).await).await;
+}
+
+/// The kernel reports two closes in a row as one, so nothing may rest on hearing this one.
+#[tokio::test]
+async fn a_writer_that_comes_through_proc_is_noticed_though_it_closes_together_with_the_agent() {
+    struct Shadowed(Arc<dyn Region>, Mutex<Option<memmap2::MmapMut>>);
+    impl Region for Shadowed {
+        fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
+            self.1.lock().iter_mut().filter(|_| offset == 3 * CHUNK as u64).for_each(|it| flip(it));
+            self.0.clone().window(offset, len)
+        }
+
+        fn is_heard(&self) -> bool {
+            self.0.is_heard()
+        }
+
+        fn can_vouch(&self) -> bool {
+            self.0.can_vouch()
+        }
+    }
+    struct Intruder(Mutex<Weak<Shadowed>>, bool);
+    impl Device for Intruder {
+        fn allocate(&self, path: &Path, size: u64, chunk_bytes: u32) -> io::Result<Arc<dyn Region>> {
+            let region = SharedMemory.allocate(path, size, chunk_bytes)?;
+            let mut first = self.0.lock();
+            if !first.ptr_eq(&Weak::new()) {
+                return Ok(region);
+            }
+            let region = Arc::new(Shadowed(region, self.1.then(|| map(&own_descriptor(path))).into()));
+            *first = Arc::downgrade(&region);
+            Ok(region)
+        }
+    }
+    for comes_at_once in [false, true] {
+        let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+        let accel = Arc::new(Intruder(Mutex::default(), comes_at_once));
+        let cache = Cache::open_with(node.config(), Parts { accel: accel.clone(), ..Parts::default() });
+        let fill = model.admit(&cache.unwrap()).await;
         model.write(&fill, [0]);
-        [0, 4 * CHUNK].into_iter().for_each(|size| truncate_through_proc(&node, size));
+        if !comes_at_once {
+            let region = accel.0.lock().upgrade().unwrap();
+            *region.1.lock() = Some(map(&own_descriptor(&first_file(&node))));
+        }
         complete(&model, fill).await;
-    };
-    chainload_abilities::known_bug("W8b", "differs", || super::rot::block_on(test));
+    }
 }
 
 #[test]

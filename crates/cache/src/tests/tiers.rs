@@ -186,7 +186,7 @@ fn a_tier_folder_that_someone_else_could_have_planted_is_refused() {
 async fn a_device_out_of_memory_fails_the_load_and_leaks_nothing() {
     struct Exhausted;
     impl Device for Exhausted {
-        fn allocate(&self, _: &Path, _: u64) -> io::Result<Arc<dyn Region>> {
+        fn allocate(&self, _: &Path, _: u64, _: u32) -> io::Result<Arc<dyn Region>> {
             Err(io::ErrorKind::OutOfMemory.into())
         }
     }
@@ -202,8 +202,10 @@ async fn a_device_out_of_memory_fails_the_load_and_leaks_nothing() {
 async fn a_file_that_is_deleted_as_it_is_opened_fails_no_load() {
     struct Unlucky(std::sync::Once);
     impl Device for Unlucky {
-        fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>> {
-            SharedMemory.allocate(path, size).inspect(|_| self.0.call_once(|| fs::remove_file(path).unwrap()))
+        fn allocate(&self, path: &Path, size: u64, chunk_bytes: u32) -> io::Result<Arc<dyn Region>> {
+            SharedMemory
+                .allocate(path, size, chunk_bytes)
+                .inspect(|_| self.0.call_once(|| fs::remove_file(path).unwrap()))
         }
     }
     let (node, accel) = (Node::new([ONE, 0, 0]), Arc::new(Unlucky(std::sync::Once::new())));

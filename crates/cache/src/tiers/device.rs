@@ -10,31 +10,44 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
 use parking_lot::Mutex;
 use rustix::{
-    fs::{FallocateFlags, Timespec, Timestamps, UTIME_NOW, fstat, ftruncate, futimens},
+    fs::{Timespec, Timestamps, UTIME_NOW, fstat, ftruncate, futimens},
     io::Errno,
 };
 
-use super::mapping::{HUGE_PAGE_BYTES, Mapping};
+use super::{
+    mapping::{HUGE_PAGE_BYTES, Mapping},
+    watcher::is_only_opener,
+};
 
 /// Up to here, a second copy costs less than mapping pages and zeroing them, as it stays in the CPU's cache.
-const STAGED_BYTES: u32 = 512 << 10;
+const STAGED_BYTES: u64 = 512 << 10;
 
 pub trait Device: Send + Sync {
     /// Creates a private file, or reopens it with what it holds. It is then given another name. Reading
     /// that gives what was flushed, and unlinking it frees the memory once nobody maps it.
-    fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>>;
+    fn allocate(&self, path: &Path, size: u64, chunk_bytes: u32) -> io::Result<Arc<dyn Region>>;
 }
 
 /// One file, open for writing.
 pub trait Region: Send + Sync {
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>>;
+
+    /// Whether the kernel reports its writes. If so, it must itself notice a cut, and then change the file's times.
+    fn is_heard(&self) -> bool {
+        false
+    }
+
+    /// Whether nobody else has the file open, and any cut from now on would be noticed.
+    fn can_vouch(&self) -> bool {
+        false
+    }
 }
 
 /// Where one chunk is received.
@@ -51,19 +64,27 @@ pub trait Window: Send {
     fn flush(&mut self) -> io::Result<()>;
 }
 
-/// Files in a tmpfs, where large chunks are written through a mapping: host RAM, and the accelerator's stand-in.
+/// Files in a tmpfs: host RAM, and the accelerator's stand-in.
+///
+/// Root can cut a file through `/proc` and give it its size back, which the kernel reports just as it does a write.
+/// Writes through a mapping are not reported, so there the watch hears the cut. Elsewhere a [`Witness`] shows it.
 pub struct SharedMemory;
 
 struct SharedFile {
     file: File,
     size: usize,
+    was_empty: bool,
     /// Its mount gives small pages, and the kernel may be able to make huge ones of them.
     should_collapse: AtomicBool,
-    /// Made for the first large chunk.
-    map: OnceLock<Arc<Mapping>>,
+    /// Unless it is a new file of small chunks, or no mapping can be had.
+    map: Option<Arc<Mapping>>,
     /// Never overlap.
     lent: Mutex<Vec<Range<usize>>>,
+    witness: Mutex<Witness>,
 }
+
+/// The place of the last byte so far that is not zero. A cut that loses anything loses that too.
+type Witness = Option<u64>;
 
 struct MappedWindow {
     region: Arc<SharedFile>,
@@ -100,33 +121,43 @@ impl Region for ExposedFile {
 }
 
 impl Device for SharedMemory {
-    fn allocate(&self, path: &Path, size: u64) -> io::Result<Arc<dyn Region>> {
+    fn allocate(&self, path: &Path, size: u64, chunk_bytes: u32) -> io::Result<Arc<dyn Region>> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        let found = file.metadata()?;
         // The whole size at once, or `huge=within_size` would give small pages.
-        file.set_len(size)?;
-        let should_collapse = (file.metadata()?.blksize() < HUGE_PAGE_BYTES as u64).into();
+        if found.len() != size {
+            file.set_len(size)?;
+        }
+        let (was_empty, is_small) = (found.len() == 0, size.min(chunk_bytes.into()) <= STAGED_BYTES);
+        let map = match (!was_empty || !is_small).then(|| Mapping::new(&file, size as usize)).transpose() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => None,
+            // Before Linux 5.14, pages cannot be readied.
+            map => map?.filter(|map| map.populate(&(0..0)).is_ok()),
+        };
         Ok(Arc::new(SharedFile {
             file,
             size: size as usize,
-            should_collapse,
-            map: OnceLock::new(),
+            was_empty,
+            should_collapse: (found.blksize() < HUGE_PAGE_BYTES as u64).into(),
+            map: map.map(Arc::new),
             lent: Mutex::default(),
+            witness: Mutex::default(),
         }))
     }
 }
 
 impl Region for SharedFile {
+    fn is_heard(&self) -> bool {
+        self.map.is_none()
+    }
+
+    fn can_vouch(&self) -> bool {
+        (self.was_empty || !self.is_heard()) && is_only_opener(&self.file)
+    }
+
     fn window(self: Arc<Self>, offset: u64, len: u32) -> io::Result<Box<dyn Window>> {
-        if len <= STAGED_BYTES {
-            return Ok(StagedWindow::open(self, offset, len));
-        }
-        let map = match self.map() {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                return Ok(StagedWindow::open(self, offset, len));
-            }
-            map => map?,
-        };
+        let Some(map) = self.map.clone() else { return Ok(StagedWindow::open(self, offset, len)) };
         let range = offset as usize..offset as usize + len as usize;
         let mut lent = self.lent.lock();
         assert!(lent.iter().all(|other| other.end <= range.start || range.end <= other.start));
@@ -138,36 +169,43 @@ impl Region for SharedFile {
 
 impl Target for SharedFile {
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.undo_cut()?;
-        self.file.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)?;
+        let last = bytes.iter().rposition(|&byte| byte != 0).map(|at| offset + at as u64);
+        let mut witness = self.witness.lock();
+        let relieved = last.min(*witness);
+        *witness = last.max(*witness);
+        Ok(self.hear_out(relieved)?)
     }
 }
 
 impl Drop for SharedFile {
     fn drop(&mut self) {
+        _ = self.hear_out(*self.witness.lock());
         _ = self.undo_cut();
     }
 }
 
 impl SharedFile {
-    /// Gives it back its size, and returns whether root had changed that. A `truncate` through `/proc` is heard
-    /// by no watch, as if it were one of our own writes. So this changes the times, which is heard.
+    fn hear_out(&self, witness: Witness) -> rustix::io::Result<()> {
+        let mut byte = [0];
+        let is_lost =
+            witness.is_some_and(|at| self.file.read_exact_at(&mut byte, at).is_err() || byte == [0]);
+        if is_lost { self.fire_watch() } else { Ok(()) }
+    }
+
+    /// Gives it back its size, and returns whether root had changed that.
     fn undo_cut(&self) -> rustix::io::Result<bool> {
         let is_cut = fstat(&self.file)?.st_size != self.size as i64;
         if is_cut {
-            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-            futimens(&self.file, &Timestamps { last_access: now, last_modification: now })?;
+            self.fire_watch()?;
             ftruncate(&self.file, self.size as u64)?;
         }
         Ok(is_cut)
     }
 
-    fn map(&self) -> io::Result<Arc<Mapping>> {
-        if let Some(map) = self.map.get() {
-            return Ok(map.clone());
-        }
-        let map = Mapping::new(&self.file, self.size)?;
-        Ok(self.map.get_or_init(|| map.into()).clone())
+    fn fire_watch(&self) -> rustix::io::Result<()> {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        futimens(&self.file, &Timestamps { last_access: now, last_modification: now })
     }
 
     /// Small pages cost twice the CPU to fill, and over ten times as much to free. If this fails, they will do.
@@ -183,13 +221,6 @@ impl SharedFile {
         match map.populate(range) {
             Err(Errno::FAULT) if self.undo_cut()? => self.populate(map, range),
             Err(Errno::FAULT) => Err(Errno::NOSPC),
-            // Only before Linux 5.14, since some kernels zero the pages here, under the file's lock.
-            Err(Errno::INVAL) => rustix::fs::fallocate(
-                &self.file,
-                FallocateFlags::KEEP_SIZE,
-                range.start as u64,
-                range.len() as u64,
-            ),
             outcome => outcome,
         }
     }

@@ -8,7 +8,7 @@ use crate::{
     Tier,
     ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, links::MODEL},
     tiers::{
-        files::{make_dirs, set_mode, stat},
+        files::{make_dirs, make_way, set_mode, stat},
         open::Tiers,
         root::TierPath,
     },
@@ -18,6 +18,8 @@ use crate::{
 pub(crate) const DATA: &str = "data";
 /// In memory, the files that readers must not have yet, by their places in the manifest.
 pub(crate) const FILLING: &str = "filling";
+/// Where each of those has a second name, for the moment in which it is opened for writing.
+pub(crate) const OPENING: &str = "opening";
 const FILLING_MODE: u32 = 0o700;
 
 pub(crate) struct Folders {
@@ -78,6 +80,12 @@ impl Folders {
         open(if is_in_model[file] { self.in_model(file) } else { self.in_filling(file) }, 0)
     }
 
+    /// Keeps the agent's own threads from opening any file meanwhile.
+    pub fn without_openers<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _all = self.is_in_model.write();
+        work()
+    }
+
     pub fn is_in_model(&self, file: usize) -> bool {
         self.is_in_model.read()[file]
     }
@@ -106,6 +114,12 @@ impl Folders {
         let folder = self.beside(file).join(FILLING);
         make_dirs(&folder)?;
         if stat(&folder)?.st_mode & 0o777 == FILLING_MODE { Ok(()) } else { set_mode(&folder, FILLING_MODE) }
+    }
+
+    /// Makes [`OPENING`], and returns the file's name there.
+    pub fn make_opening(&self, file: usize) -> io::Result<TierPath> {
+        let name = self.beside(file).join(OPENING).join(file.to_string());
+        make_way(&name).map(|()| name)
     }
 
     fn beside(&self, file: usize) -> &TierPath {

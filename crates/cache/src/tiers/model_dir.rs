@@ -15,7 +15,7 @@ use super::{
         FILE_MODE, Linker, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way,
         open_for_mending, open_for_writing, own_file, remove, remove_tree, set_mode, stamp, stat,
     },
-    folders::Folders,
+    folders::{Folders, OPENING},
     model_tree::{ModelTree, placeholder},
     root::TierPath,
     stable_path::View,
@@ -26,8 +26,8 @@ use crate::ledger::{contents::Contents, links::MODEL};
 /// A child that the agent is starting has copies of its descriptors until it runs its program, and so looks
 /// like a writer. That takes a millisecond, or on a crowded machine far longer.
 const SPAWN_GRACE: Duration = Duration::from_millis(500);
-/// A second name for a file, for the moment in which it is opened.
-const SCRATCH: &str = "scratch";
+/// Where earlier builds gave a file its second name.
+const OLD_SCRATCH: &str = "scratch";
 
 pub(crate) struct ModelDir {
     contents: Arc<Contents>,
@@ -54,7 +54,8 @@ impl ModelDir {
 
     /// Finds an earlier agent's files, and trusts none. Returns those that have been deleted or cut short.
     pub fn adopt(&self) -> Vec<usize> {
-        self.folders.all().for_each(|dir| _ = fs::remove_file(dir.join(SCRATCH)));
+        self.folders.all().for_each(|dir| _ = fs::remove_file(dir.join(OLD_SCRATCH)));
+        self.folders.all().for_each(|dir| _ = remove_tree(&dir.join(OPENING)));
         self.tree.adopt();
         let is_lost = |&file: &usize| {
             if stat(&self.folders.in_model(file)).is_ok_and(|found| kind(&found).is_file()) {
@@ -96,18 +97,26 @@ impl ModelDir {
             self.tracker.abandon(file);
             return Ok(Arc::new(ExposedFile(open_for_mending(&place, size)?)));
         }
-        // Opened by a name outside the watched folders, so that our own writes go unreported.
-        let scratch = self.folders.of(self.contents.layout.files[file]).join(SCRATCH);
-        self.tracker.open_for_filling(file, &place, || {
-            remove(&scratch)?;
+        // Opened by a name of its own, so that our writes are not taken for another's.
+        let own = self.folders.make_opening(file)?;
+        let allocate = || device.allocate(&own, size, self.contents.manifest.chunk_bytes());
+        let region = self.tracker.open_for_filling(file, [&place, &own], || {
+            remove(&own)?;
             let region = match found {
-                Some(_) => hard_link(&place, &scratch).and_then(|()| device.allocate(&scratch, size)),
-                None => {
-                    device.allocate(&scratch, size).and_then(|it| hard_link(&scratch, &place).map(|()| it))
-                }
+                Some(_) => hard_link(&place, &own).and_then(|()| allocate()),
+                None => allocate().and_then(|it| hard_link(&own, &place).map(|()| it)),
             };
-            remove(&scratch).and(region)
-        })
+            remove(&own).and(region)
+        })?;
+        // Whoever opens it from now on is heard.
+        if !self.folders.without_openers(|| region.can_vouch()) {
+            self.tracker.abandon(file);
+        }
+        Ok(region)
+    }
+
+    pub fn close_region(&self, file: usize, region: Arc<dyn Region>) {
+        self.tracker.close(file, &self.place(file), region);
     }
 
     /// Gives a file that nobody is filling its proper shape, ready to be hashed. `None` if it has gone.

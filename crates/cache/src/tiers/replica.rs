@@ -5,7 +5,7 @@
 //! - `record`: the manifest and the layout;
 //! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
 //! - in memory, the leases and `model/`, where files in the other tier appear as links;
-//! - in each memory tier, `filling/`: the files that are not whole and verified yet;
+//! - in each memory tier, `filling/`: the files that are not whole and verified yet, and `opening/`;
 //! - if a reader has started early, the links of [`super::early`];
 //! - on disk, `data`: all the files end to end.
 //!
@@ -216,7 +216,9 @@ impl Replica {
         if regions.len() >= KEPT_REGIONS {
             // One that is being written would be closed later, by its writer.
             let idle = regions.iter().find(|(_, it)| Arc::strong_count(it) == 1).map(|(&file, _)| file);
-            self.model_dir.tracker.watcher.close(idle.and_then(|file| regions.remove(&file)));
+            if let Some((file, region)) = idle.and_then(|file| regions.remove_entry(&file)) {
+                self.model_dir.close_region(file, region);
+            }
         }
         regions.insert(file, region.clone());
         Ok(region)
@@ -252,7 +254,7 @@ impl Replica {
         drop(marks);
         // Unmapped outside both locks.
         let region = self.regions.lock().remove(&file);
-        self.model_dir.tracker.watcher.close(region);
+        region.into_iter().for_each(|region| self.model_dir.close_region(file, region));
         let is_finished =
             self.model_dir.is_intact_once_closed(file) && self.model_dir.finish(file).unwrap_or(false);
         self.set_held(id, true);
@@ -382,7 +384,7 @@ impl StoredReplica for Replica {
     fn close(&self) {
         *self.marks.lock() = None;
         let regions = std::mem::take(&mut *self.regions.lock());
-        self.model_dir.tracker.watcher.close(regions);
+        regions.into_iter().for_each(|(file, region)| self.model_dir.close_region(file, region));
     }
 
     fn remove(&self, charge: Space) -> Removal {

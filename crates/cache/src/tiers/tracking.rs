@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Stat, fstat};
 
 use crate::tiers::{
+    device::Region,
     files::{open_for_reading, stat, unless_shortage},
     root::TierPath,
     watcher::{FileWatch, FileWatcher, may_have_writer},
@@ -51,29 +52,42 @@ impl Tracker {
         Self { watcher, states: Mutex::new(vec![State::Unopened; files]) }
     }
 
-    /// `open` opens the file for writing, once, by a name that is not watched.
-    pub fn open_for_filling<T>(
+    /// `open` opens the file for writing, once, by the name `own`, which is of no other file.
+    pub fn open_for_filling(
         &self,
         file: usize,
-        path: &TierPath,
-        open: impl FnOnce() -> io::Result<T>,
-    ) -> io::Result<T> {
-        let opened = match self.get(file) {
+        [path, own]: [&TierPath; 2],
+        open: impl FnOnce() -> io::Result<Arc<dyn Region>>,
+    ) -> io::Result<Arc<dyn Region>> {
+        let region = match self.get(file) {
             State::Filling(Observed { watch, .. }) => self.watcher.excuse(&watch, open)?,
             _ => open()?,
         };
         if matches!(self.get(file), State::Unopened) {
-            self.begin(file, self.observe(path)?);
+            self.begin(file, self.observe(path, !region.is_heard())?);
         }
         if let State::Filling(Observed { watch, .. }) = self.get(file) {
+            self.watcher.watch_opening(own, &watch);
             watch.expect_own_close();
         }
-        Ok(opened)
+        Ok(region)
+    }
+
+    /// From here on the watch hears of cuts, and as it is dropped the region looks for earlier ones.
+    pub fn close(&self, file: usize, path: &TierPath, region: Arc<dyn Region>) {
+        match self.get(file) {
+            State::Filling(Observed { watch, .. }) if region.is_heard() => {
+                self.watcher.watch_inode(path, &watch, true)
+            }
+            _ => self.watcher.catch_up(),
+        }
+        drop(region);
+        self.watcher.catch_up();
     }
 
     /// Due before a file is hashed. A writer that is there already may have come by a name that nobody watches.
     pub fn observe_closed(&self, path: &TierPath) -> io::Result<Observed> {
-        let (observed, opened) = (self.observe(path)?, open_for_reading(path)?);
+        let (observed, opened) = (self.observe(path, true)?, open_for_reading(path)?);
         if fstat(&opened)?.st_nlink != 1 || may_have_writer(&opened, Duration::ZERO) {
             observed.watch.blind();
         }
@@ -100,8 +114,12 @@ impl Tracker {
             return Ok(());
         }
         self.watcher.excuse(&watch, install)?;
-        let found = stat(path)?;
-        self.watcher.unwatch_inode(&watch);
+        let opened = open_for_reading(path)?;
+        let found = fstat(&opened)?;
+        // A writer may have come by a link that was made and removed just now. Only the inode would tell of its end.
+        if !may_have_writer(&opened, Duration::ZERO) {
+            self.watcher.unwatch_inode(&watch);
+        }
         let fingerprint = fingerprint([found]);
         self.set(
             file,
@@ -147,10 +165,10 @@ impl Tracker {
         if watch.is_blind() { Err(Doubt::Unwatchable) } else { Ok(()) }
     }
 
-    fn observe(&self, path: &TierPath) -> io::Result<Observed> {
+    fn observe(&self, path: &TierPath, writes: bool) -> io::Result<Observed> {
         let watch = Arc::default();
         self.watcher.watch_name(path, &watch);
-        self.watcher.watch_inode(path, &watch);
+        self.watcher.watch_inode(path, &watch, writes);
         Ok(Observed { watch, inode: stat(path)?.st_ino })
     }
 

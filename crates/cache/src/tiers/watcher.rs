@@ -65,7 +65,7 @@ struct Inotify {
 pub(crate) struct FileWatch {
     has_fired: AtomicBool,
     is_blind: AtomicBool,
-    /// The agent itself is linking, moving or stamping the file.
+    /// The agent itself is opening, linking, moving or stamping the file.
     is_excused: AtomicBool,
     /// How often the agent has the file open for writing. Any further close is another writer's.
     own_writers: AtomicI32,
@@ -82,9 +82,17 @@ impl FileWatcher {
         self.add(folder, name, changes, watch);
     }
 
-    /// Hears of new names, and of writers that came by any name or through `/proc`.
-    pub fn watch_inode(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) {
-        let changes = WatchFlags::ATTRIB | WatchFlags::CLOSE_WRITE | WatchFlags::DONT_FOLLOW;
+    /// Hears of whoever opens the file by this name, even once that is unlinked: as through `/proc`, if the agent
+    /// has it open by that name. Its close would not do, since the kernel may report that as one with the agent's.
+    pub fn watch_opening(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) {
+        let (folder, name) = path.parent().zip(path.file_name()).expect("it is in a tier");
+        self.add(folder, name, WatchFlags::OPEN, watch);
+    }
+
+    /// Hears of new names, and of writers that came by any name. With `writes`, also of each write and cut.
+    pub fn watch_inode(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>, writes: bool) {
+        let mut changes = WatchFlags::ATTRIB | WatchFlags::CLOSE_WRITE | WatchFlags::DONT_FOLLOW;
+        changes.set(WatchFlags::MODIFY, writes);
         watch.inode.store(self.add(path, "".as_ref(), changes, watch).unwrap_or(0), SeqCst);
     }
 
@@ -111,14 +119,6 @@ impl FileWatcher {
     /// Fires the watches on all that has happened until now.
     pub fn catch_up(&self) {
         self.0.lock().iter_mut().for_each(Inotify::read_events);
-    }
-
-    /// Closes files that the agent has written. The kernel reports two closes in a row as one, so ours must not
-    /// lie in the queue beside another writer's.
-    pub fn close<T>(&self, files: T) {
-        self.catch_up();
-        drop(files);
-        self.catch_up();
     }
 
     fn add(
@@ -245,10 +245,10 @@ impl FileWatch {
     }
 
     fn hear(&self, what: ReadFlags, is_from_inode: bool) {
-        let is_own = if what.intersects(ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE) {
+        let is_own = if what.contains(ReadFlags::CLOSE_WRITE) {
             is_from_inode && self.own_writers.fetch_sub(1, SeqCst) > 0
         } else {
-            self.is_excused.load(SeqCst)
+            self.is_excused.load(SeqCst) && !what.contains(ReadFlags::MODIFY)
         };
         if !is_own {
             self.fire();
@@ -262,8 +262,17 @@ impl FileWatch {
 
 /// Whether some process has the file open for writing, or has a mapping that was made that way. The kernel
 /// grants the file's owner a read lease only if none has. A writer has `grace` to close it.
-#[allow(unsafe_code, reason = "rustix has no file leases")]
 pub(crate) fn may_have_writer(file: &File, grace: Duration) -> bool {
+    is_refused_lease(file, libc::F_RDLCK, grace)
+}
+
+/// Whether nobody else has it open at all. For that instant, nobody else can open it.
+pub(crate) fn is_only_opener(file: &File) -> bool {
+    !is_refused_lease(file, libc::F_WRLCK, Duration::ZERO)
+}
+
+#[allow(unsafe_code, reason = "rustix has no file leases")]
+fn is_refused_lease(file: &File, kind: libc::c_int, grace: Duration) -> bool {
     // SAFETY: these commands take a number, and touch no memory of ours.
     let succeeds =
         |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
@@ -272,7 +281,7 @@ pub(crate) fn may_have_writer(file: &File, grace: Duration) -> bool {
         return true;
     }
     let deadline = Instant::now() + grace;
-    while !succeeds(libc::F_SETLEASE, libc::F_RDLCK) {
+    while !succeeds(libc::F_SETLEASE, kind) {
         if io::Error::last_os_error().kind() != io::ErrorKind::WouldBlock || Instant::now() >= deadline {
             return true;
         }
