@@ -53,7 +53,7 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn assemble(config: &Config) -> anyhow::Result<Self> {
+    pub fn assemble(config: &Config, has_dead_holder: bool) -> anyhow::Result<Self> {
         let access = Access::new(config.admin_group.as_deref())?;
         let mut store = Store::open(&config.store)?;
         if let Some(prefixes) = &config.sources {
@@ -64,6 +64,10 @@ impl Agent {
         let listener = match Listener::bind(config.listen, config.security.clone()) {
             Err(error) if is_taken_by_another_user(config.listen, &error) => {
                 warn!(addr = %config.listen, "another user has taken --listen; using another port, which firewalls may block");
+                Listener::bind(SocketAddr::new(config.listen.ip(), 0), config.security.clone())
+            }
+            Err(error) if has_dead_holder && error.kind() == std::io::ErrorKind::AddrInUse => {
+                warn!(addr = %config.listen, "a killed agent that is stuck in the kernel keeps --listen; using another port, which firewalls may block");
                 Listener::bind(SocketAddr::new(config.listen.ip(), 0), config.security.clone())
             }
             bound => bound,

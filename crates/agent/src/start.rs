@@ -64,13 +64,17 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
         config.listen
     );
     let socket = Socket::claim(&config.socket)?;
-    let agent = Arc::new(Agent::assemble(&config)?);
+    let agent = Arc::new(Agent::assemble(&config, socket.has_dead_holder)?);
     *tier_locks = Some(agent.cache.tier_locks());
     agent.relay.refresh_view_with(agent.registry.refresher());
     if let Some(addr) = config.metrics_listen {
         match http::bind(addr) {
             Err(error) if is_taken_by_another_user(addr, &error) => {
                 warn!(%addr, "another user has taken --metrics-listen; there are no metrics until it lets go");
+                tokio::spawn(serve_metrics_once_free(agent.clone(), addr));
+            }
+            Err(error) if socket.has_dead_holder && error.kind() == io::ErrorKind::AddrInUse => {
+                warn!(%addr, "a killed agent that is stuck in the kernel keeps --metrics-listen; there are no metrics until it ends");
                 tokio::spawn(serve_metrics_once_free(agent.clone(), addr));
             }
             listener => {

@@ -1,6 +1,9 @@
 use std::{
     io::{self, BufRead, BufReader, ErrorKind, Write},
-    os::{fd::AsRawFd, unix::net::UnixStream},
+    os::{
+        fd::AsRawFd,
+        unix::{fs::MetadataExt, net::UnixStream},
+    },
     path::Path,
     time::{Duration, Instant},
 };
@@ -16,15 +19,21 @@ use crate::{
     protocol::{Envelope, PROTOCOL, Reply, Request},
 };
 
+/// An agent that is killed while its disk hangs never hangs up. So a silent one's socket is looked at this often.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+
 /// One connection to one life of an agent. Any loss of it is [`Error::NoAgent`].
 pub(crate) struct Connection<'a> {
     socket: &'a Path,
+    /// Of the socket's file, as it was when this connected.
+    inode: Option<u64>,
     stream: BufReader<UnixStream>,
 }
 
 impl<'a> Connection<'a> {
     /// Whoever answers decides which bytes the reader gets, so it must be someone with that right.
     pub fn open(socket: &'a Path, deadline: Option<Instant>) -> Result<Self, Error> {
+        let inode = inode_of(socket);
         let (stream, user) = connect(socket, deadline).map_err(|source| match source.kind() {
             ErrorKind::NotFound
             | ErrorKind::ConnectionRefused
@@ -35,7 +44,7 @@ impl<'a> Connection<'a> {
         })?;
         let is_named = std::env::var(AGENT_UID).is_ok_and(|named| named.parse() == Ok(user));
         match is_named || chainload_paths::is_entrusted_to(socket, user) {
-            true => Ok(Self { socket, stream: BufReader::new(stream) }),
+            true => Ok(Self { socket, inode, stream: BufReader::new(stream) }),
             false if socket.exists() => Err(Error::Impostor { socket: socket.into(), user }),
             false => Err(lost(socket, ErrorKind::NotFound.into())),
         }
@@ -50,23 +59,36 @@ impl<'a> Connection<'a> {
 
     /// The next reply, or `None` at the deadline. A refusal is an error.
     pub fn receive(&mut self, deadline: Option<Instant>) -> Result<Option<Reply>, Error> {
-        let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-        if left == Some(Duration::ZERO) {
-            return Ok(None);
-        }
         let mut line = Vec::new();
-        let timed = self.stream.get_ref().set_read_timeout(left);
-        match timed.and_then(|()| self.stream.read_until(b'\n', &mut line)) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-            Err(error) => Err(lost(self.socket, error)),
-            Ok(_) if !line.ends_with(b"\n") => Err(lost(self.socket, ErrorKind::UnexpectedEof.into())),
-            Ok(_) => match parse(&line) {
-                Ok(Reply::Error(refusal)) => Err(refusal.into()),
-                Ok(reply) => Ok(Some(reply)),
-                Err(error) => Err(Error::Protocol(error.to_string())),
-            },
+        loop {
+            let left = deadline.map_or(BETWEEN_LOOKS, |it| it.saturating_duration_since(Instant::now()));
+            if left.is_zero() {
+                return Ok(None);
+            }
+            let timed = self.stream.get_ref().set_read_timeout(Some(left.min(BETWEEN_LOOKS)));
+            return match timed.and_then(|()| self.stream.read_until(b'\n', &mut line)) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock && !self.has_successor() => continue,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    Err(lost(self.socket, ErrorKind::UnexpectedEof.into()))
+                }
+                Err(error) => Err(lost(self.socket, error)),
+                Ok(_) if !line.ends_with(b"\n") => Err(lost(self.socket, ErrorKind::UnexpectedEof.into())),
+                Ok(_) => match parse(&line) {
+                    Ok(Reply::Error(refusal)) => Err(refusal.into()),
+                    Ok(reply) => Ok(Some(reply)),
+                    Err(error) => Err(Error::Protocol(error.to_string())),
+                },
+            };
         }
     }
+
+    fn has_successor(&self) -> bool {
+        self.inode.zip(inode_of(self.socket)).is_some_and(|(then, now)| then != now)
+    }
+}
+
+fn inode_of(socket: &Path) -> Option<u64> {
+    socket.metadata().ok().map(|found| found.ino())
 }
 
 /// A fleet's status is megabytes, and serde copies all of a tagged enum before it looks at the tag.

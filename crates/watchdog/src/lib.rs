@@ -5,6 +5,7 @@
 //! ones fail at once, and the caller gets its bytes elsewhere.
 
 mod errand;
+mod lock;
 
 use std::{
     sync::mpsc::{self, RecvTimeoutError, TryRecvError},
@@ -13,6 +14,7 @@ use std::{
 };
 
 pub use errand::{Errand, look_up};
+pub use lock::MortalLock;
 use parking_lot::Mutex;
 
 /// An irreplaceable device that is only slow gets up to this many times the usual patience.

@@ -15,23 +15,34 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
-use rustix::{fs::OFlags, process::geteuid};
+use chainload_watchdog::{MortalLock, Patience};
+use rustix::{
+    fs::OFlags,
+    io::Errno,
+    net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
+    process::geteuid,
+};
 use tokio::net::{UnixListener, UnixSocket};
 
 use self::{clients::Clients, fairness::Users};
 use crate::{ACCEPT_RETRY, access::find_group, agent::Agent};
 
 const BACKLOG: u32 = 4096;
+/// For an agent that has just been killed to end, which takes long if it has much memory to unmap.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The sole right to a socket's path. Dropping it removes the socket.
 pub struct Socket {
     path: PathBuf,
     /// Where the socket is until it is ready.
     draft: PathBuf,
-    _lock: File,
+    /// An agent that was killed still has its sockets and ports, as when a thread of it is stuck on a disk.
+    pub has_dead_holder: bool,
+    _lock: MortalLock,
 }
 
 impl Socket {
@@ -58,12 +69,13 @@ impl Socket {
             "{} belongs to another user; remove it, or choose another --socket",
             lock_path.display()
         );
-        match lock.try_lock() {
+        let lock = match MortalLock::take(lock) {
             Err(TryLockError::WouldBlock) => {
                 bail!("another agent is serving {}; stop it, or choose another --socket", path.display())
             }
             locked => locked.with_context(unusable)?,
-        }
+        };
+        let has_dead_holder = !is_closed_soon(path);
         let draft = path.with_added_extension("new");
         for path in [path, &draft] {
             let Ok(stale) = fs::symlink_metadata(path) else { continue };
@@ -71,7 +83,7 @@ impl Socket {
             ensure!(is_disposable, "{} exists and is not a socket; choose another --socket", path.display());
             fs::remove_file(path).with_context(unusable)?;
         }
-        Ok(Self { path: path.into(), draft, _lock: lock })
+        Ok(Self { path: path.into(), draft, has_dead_holder, _lock: lock })
     }
 
     /// The socket reaches its path with its permissions in place, since a client that is denied gives up.
@@ -110,6 +122,19 @@ impl Socket {
             clients.admit(user, serve).await;
         }
     }
+}
+
+/// Waits until nobody listens there, unless that is another user, who could thus delay every start.
+fn is_closed_soon(path: &Path) -> bool {
+    let is_open = || {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let called = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)
+            .and_then(|caller| rustix::net::connect(caller, &SocketAddrUnix::new(path)?));
+        matches!(called, Ok(()) | Err(Errno::AGAIN))
+    };
+    let is_ours = fs::symlink_metadata(path).is_ok_and(|it| it.uid() == geteuid().as_raw());
+    Patience::of(EXIT_TIMEOUT).take_while(|_| is_ours && is_open()).for_each(std::thread::sleep);
+    !(is_ours && is_open())
 }
 
 impl Drop for Socket {

@@ -20,6 +20,7 @@ use std::{
 };
 
 use chainload_model::{Digest, Tier};
+use chainload_watchdog::MortalLock;
 use parking_lot::Mutex;
 use rustix::{
     fs::{Mode, OFlags},
@@ -53,7 +54,7 @@ struct State {
     /// Its number never changes.
     handle: OwnedFd,
     /// Apart from the handle, which a thread that hangs on the disk may keep for ever.
-    lock: Option<File>,
+    lock: Option<MortalLock>,
     readers: Readers,
 }
 
@@ -167,8 +168,8 @@ impl TierPath {
 
     /// Lets the next agent in.
     pub(crate) fn unlock_root(&self) {
-        // Closing would not do if a fork has just copied the descriptor.
-        self.root.state.lock().lock.take().inspect(|lock| _ = lock.unlock());
+        let lock = self.root.state.lock().lock.take();
+        drop(lock);
     }
 }
 
@@ -211,9 +212,9 @@ fn may_hang() -> bool {
     )
 }
 
-fn open_locked(path: &Path) -> Result<(OwnedFd, File), TryLockError> {
+fn open_locked(path: &Path) -> Result<(OwnedFd, MortalLock), TryLockError> {
     let (handle, lock) = open_own(path).map_err(TryLockError::Error)?;
-    lock.try_lock().map(|()| (handle, lock))
+    MortalLock::take(lock).map(|lock| (handle, lock))
 }
 
 /// In a shared directory, someone else may have made the folder first, with false marks on its chunks.

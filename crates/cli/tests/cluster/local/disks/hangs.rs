@@ -25,6 +25,12 @@ fn is_stuck(agent: &Background, thread: &str) -> bool {
     })
 }
 
+fn has_exited(agent: &Background) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", agent.0.id())).into_iter().flatten().flatten();
+    let states = Vec::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("stat"))));
+    states.iter().any(|it| it.contains(") Z")) && !states.iter().any(|it| it.contains("(lock)"))
+}
+
 fn replace_agent_on_a_frozen_disk(signal: Signal) -> Result<()> {
     let host = Host::new()?;
     let Some(volume) = Volume::on(&host)? else { return Ok(()) };
@@ -36,9 +42,7 @@ fn replace_agent_on_a_frozen_disk(signal: Signal) -> Result<()> {
     host.load(&model)?;
     wait_until("its backup is stuck", || is_stuck(&first, "cache-backup"))?;
     kill_process(Pid::from_child(&first.0), signal)?;
-    let has_exited =
-        || fs::read_to_string(format!("/proc/{}/stat", first.0.id())).is_ok_and(|it| it.contains(") Z"));
-    wait_until("all else of it has ended", has_exited)?;
+    wait_until("all else of it has ended", || has_exited(&first))?;
 
     let log = File::options().append(true).open(host.path("log"))?;
     second = Background(host.disk_agent(&flags).stderr(log).spawn()?);
@@ -54,11 +58,41 @@ fn an_agent_that_is_stuck_on_its_disk_lets_its_successor_in() -> Result<()> {
 }
 
 #[test]
-fn an_agent_that_is_stuck_on_its_disk_lets_its_successor_in_even_if_it_is_killed() {
-    if chainload_abilities::can_mount_images() {
-        let test = || replace_agent_on_a_frozen_disk(Signal::KILL).unwrap();
-        chainload_abilities::known_bug("H7a", "another agent is serving", test);
-    }
+fn an_agent_that_is_stuck_on_its_disk_lets_its_successor_in_even_if_it_is_killed() -> Result<()> {
+    replace_agent_on_a_frozen_disk(Signal::KILL)
+}
+
+#[test]
+fn the_successor_of_one_that_was_killed_does_without_its_ports_and_takes_over_its_waiting_reader()
+-> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (leased, queued) = (host.publish("m", &[30 * CHUNK])?, host.publish("queued", &[30 * CHUNK])?);
+    // Dropped after the thaw, since neither can end before it.
+    let (mut first, mut second);
+    first = host.boot(&["--state-dir", "home/state"])?;
+    let log = host.log();
+    let addr = log.split_whitespace().find_map(|word| word.strip_prefix("addr=")).expect("it is logged");
+    let _frozen = volume.freeze()?;
+    let holder = Background::start(&mut host.command(&["run", &leased, "--", "cat"]))?;
+    wait_until("its backup is stuck", || is_stuck(&first, "cache-backup"))?;
+    let mut reader = host.command(&["run", &queued, "--timeout", "100s", "--", "true"]);
+    let mut reader = Background(reader.stderr(File::create(host.path("said"))?).spawn()?);
+    wait_until("it is queued", || {
+        fs::read_to_string(host.path("said")).is_ok_and(|it| it.contains("lease"))
+    })?;
+    first.0.kill()?;
+    wait_until("all else of it has ended", || has_exited(&first))?;
+
+    let mut agent =
+        host.disk_agent(&["--state-dir", "home/state", "--listen", addr, "--metrics-listen", addr]);
+    second = Background(agent.stderr(File::options().append(true).open(host.path("log"))?).spawn()?);
+    let mut has_ended = || second.0.try_wait().is_ok_and(|status| status.is_some());
+    wait_until("it serves or ends", || host.log().matches("INFO serving ").count() == 2 || has_ended())?;
+    assert!(!has_ended(), "{}", host.log());
+    drop(holder);
+    assert_eq!(reader.exit_code()?, 0);
+    Ok(())
 }
 
 #[test]
