@@ -1,7 +1,7 @@
 //! Whether a set of versions fits in some room, and where each file goes. No I/O.
 //!
 //! This is a subset sum, so the search is bounded. It is exact for up to four versions and eleven files, and
-//! beyond that starts from the largest files first, which wastes little when there are many.
+//! beyond that starts from the largest files, tries equal ones together, and leaves hopeless branches early.
 
 use std::{cmp::Reverse, iter};
 
@@ -16,7 +16,7 @@ use crate::{
 const EXHAUSTIVE_VERSIONS: usize = 4;
 /// And of more, if the subsets times the files come to no more than this.
 const EXHAUSTIVE_WORK: usize = 1 << 12;
-/// For the search, beyond one for each file. A tree of eleven files has fewer.
+/// For the search, beyond two for each file. A tree of eleven files has fewer.
 const SPARE_STEPS: usize = 1 << 13;
 
 /// Why there is no layout.
@@ -107,7 +107,64 @@ struct File {
     in_ram: Space,
 }
 
-/// With their homes in RAM. A depth-first search, which puts each file in the accelerator if it can.
+impl File {
+    /// What RAM is spared if it lies in the accelerator. A small file's link takes as much as the file would.
+    fn relief(&self) -> u64 {
+        self.in_ram[Ram].saturating_sub(self.in_accel[Ram])
+    }
+
+    fn rank(&self) -> impl Ord + use<> {
+        (Reverse((self.in_ram[Ram], self.in_accel[Accel])), self.version)
+    }
+}
+
+/// Running totals over files in order of rank, by which the search leaves a branch that cannot end well.
+struct Totals {
+    in_ram: Vec<u64>,
+    in_accel: Vec<u64>,
+    relief: Vec<u64>,
+    /// The least by which a file takes more of the accelerator than it spares RAM.
+    waste: u64,
+}
+
+impl Totals {
+    fn of(files: &[File]) -> Self {
+        let totals = |of: fn(&File) -> u64| {
+            let sums = files.iter().scan(0, |sum, file| {
+                *sum += of(file);
+                Some(*sum)
+            });
+            Vec::from_iter(iter::once(0).chain(sums))
+        };
+        let movable = files.iter().filter(|file| file.relief() > 0);
+        Self {
+            in_ram: totals(|file| file.in_ram[Ram]),
+            in_accel: totals(|file| if file.relief() > 0 { file.in_accel[Accel] } else { 0 }),
+            relief: totals(File::relief),
+            waste: movable.map(|file| file.in_accel[Accel] - file.relief()).min().unwrap_or(0),
+        }
+    }
+
+    /// Whether RAM would do if all the files from `next` on could move.
+    fn may_be_relieved(&self, next: usize, used: u64, room: u64) -> bool {
+        let rest = |sums: &[u64]| sums[sums.len() - 1] - sums[next];
+        used + rest(&self.in_ram) - rest(&self.relief) <= room
+    }
+
+    /// False only if the files from `next` on cannot fit. Enough of them must move, and so many must have room.
+    fn may_fit(&self, next: usize, room: Space) -> bool {
+        let total = |sums: &[u64]| sums[sums.len() - 1];
+        let excess = (total(&self.in_ram) - self.in_ram[next]).saturating_sub(room[Ram]);
+        let fewest = self.relief[next..].partition_point(|&sum| sum - self.relief[next] < excess);
+        let movable_end = self.relief.partition_point(|&sum| sum < total(&self.relief));
+        fewest == 0
+            || next + fewest <= movable_end
+                && total(&self.in_accel) - self.in_accel[movable_end - fewest] <= room[Accel]
+                && excess + fewest as u64 * self.waste <= room[Accel]
+    }
+}
+
+/// With their homes in RAM. A depth-first search, which puts as many files of each size in the accelerator as it can.
 fn spread(versions: &[&Sizes], room: Space) -> Result<Vec<Layout>, Miss> {
     let files_of = |(version, &sizes): (usize, &&Sizes)| {
         let file = |index| File {
@@ -119,33 +176,46 @@ fn spread(versions: &[&Sizes], room: Space) -> Result<Vec<Layout>, Miss> {
         (0..sizes.file_count()).map(file).collect::<Vec<_>>()
     };
     let mut files: Vec<_> = versions.iter().enumerate().flat_map(files_of).collect();
-    files.sort_by_key(|file| Reverse(file.in_ram[Ram]));
-    // For each file placed so far: its tier, and what was used before it.
+    files.sort_by_key(File::rank);
+    let (totals, groups) = (Totals::of(&files), Vec::from_iter(files.chunk_by(|a, b| a.rank() == b.rank())));
+    // For each group placed so far: how many of it are in the accelerator, and what was used before it.
     let mut placed = Vec::new();
     let mut away_counts = vec![0; versions.len()];
     let mut used: Space = versions.iter().map(|sizes| sizes.bookkeeping(Ram)).sum();
-    let (mut may_use_accel, mut steps) = (true, 0..files.len() + SPARE_STEPS);
+    let (mut files_placed, mut most, mut steps) = (0, usize::MAX, 0..2 * files.len() + SPARE_STEPS);
     used.fits_in(room).then_some(()).ok_or(Miss::NoWay)?;
-    while let Some(file) = files.get(placed.len()) {
+    while let Some(&group @ [file, ..]) = groups.get(placed.len()) {
         steps.next().ok_or(Miss::GaveUp)?;
-        let first = versions[file.version].away(Accel);
-        let in_accel =
-            used + file.in_accel + if away_counts[file.version] == 0 { first } else { Space::default() };
-        // A small file's link takes as much of RAM as the file would.
-        if may_use_accel && file.in_accel[Ram] < file.in_ram[Ram] && in_accel.fits_in(room) {
-            placed.push((Accel, std::mem::replace(&mut used, in_accel)));
-            away_counts[file.version] += 1;
-        } else if (used + file.in_ram).fits_in(room) {
-            placed.push((Ram, used));
-            (used, may_use_accel) = (used + file.in_ram, true);
+        let is_first = away_counts[file.version] == 0;
+        let first = if is_first { versions[file.version].away(Accel) } else { Space::default() };
+        let places = if file.relief() > 0 { (room - used - first)[Accel] / file.in_accel[Accel] } else { 0 };
+        let moved = group.len().min(most).min(places as usize);
+        let times = |space: Space, count: usize| Space(space.0.map(|bytes| bytes * count as u64));
+        let after = used
+            + times(first, moved.min(1))
+            + times(file.in_accel, moved)
+            + times(file.in_ram, group.len() - moved);
+        if after.fits_in(room) && totals.may_fit(files_placed + group.len(), room - after) {
+            placed.push((moved, std::mem::replace(&mut used, after)));
+            (files_placed, most) = (files_placed + group.len(), usize::MAX);
+            away_counts[file.version] += moved;
+        } else if moved > 0 && totals.may_be_relieved(files_placed + group.len(), after[Ram], room[Ram]) {
+            most = moved - 1;
         } else {
-            let last = placed.iter().rposition(|&(tier, _)| tier == Accel).ok_or(Miss::NoWay)?;
-            (used, may_use_accel) = (placed[last].1, false);
-            away_counts[files[last].version] -= 1;
-            placed.truncate(last);
+            loop {
+                let (moved, before) = placed.pop().ok_or(Miss::NoWay)?;
+                let group = groups[placed.len()];
+                away_counts[group[0].version] -= moved;
+                files_placed -= group.len();
+                if moved > 0 {
+                    (used, most) = (before, moved - 1);
+                    break;
+                }
+            }
         }
     }
     let mut tiers: Vec<_> = versions.iter().map(|sizes| vec![Ram; sizes.file_count()]).collect();
-    files.iter().zip(placed).for_each(|(file, (tier, _))| tiers[file.version][file.index] = tier);
+    let moved = groups.iter().zip(placed).flat_map(|(group, (moved, _))| &group[..moved]);
+    moved.for_each(|file| tiers[file.version][file.index] = Accel);
     Ok(versions.iter().zip(tiers).map(|(sizes, tiers)| sizes.layout(Ram, tiers)).collect())
 }

@@ -1,7 +1,8 @@
 //! What stays where it is, what moves, and what is said to fit.
 
-use std::{fs::File, time::Duration};
+use std::{fs::File, ops::Range, time::Duration};
 
+use chainload_model::{Digest, FileEntry, Manifest};
 use rustix::fs::{IFlags, ioctl_setflags};
 
 use super::rig::*;
@@ -10,7 +11,7 @@ use crate::{
     Tier::{Accel, Ram},
     ledger::{
         layout::Sizes,
-        packing::rules_out,
+        packing::{pack, rules_out},
         plan::{Candidate, Hold, Need, RoomPlan, Spot, Step},
     },
     space::Space,
@@ -98,7 +99,7 @@ async fn a_load_that_needs_the_room_of_such_a_victim_lets_others_pass() {
     assert!(has_passed);
 }
 
-/// Fits only with the small files in the accelerator and the large ones in RAM, which the search tries last.
+/// Fits only with the small files in the accelerator and the large ones in RAM, or a few mixtures, which a plain search tries last.
 fn tight_fit() -> (Model, [u64; 3]) {
     let model = Model::sized("tight", &[[110 * PAGE; 20], [100 * PAGE; 20]].concat());
     let sizes = Sizes::new(&model.manifest, Space([PAGE as u64; 3]));
@@ -113,14 +114,70 @@ async fn what_would_fit_is_never_said_to_never_fit() {
     assert!(!matches!(outcome, Err(AdmitError::NeverFits { .. })));
 }
 
+#[tokio::test]
+async fn what_would_only_just_fit_is_admitted() {
+    let (model, caps) = tight_fit();
+    let node = Node::new(caps);
+    model.load(&node.open()).await;
+}
+
+/// Files of these many pages, with no bytes behind them.
+fn sizes_of(pages: &[u64], granules: Space) -> Sizes {
+    let entry =
+        |(at, pages): (usize, &u64)| FileEntry { path: format!("{at:04}"), size: pages * PAGE as u64 };
+    let files = Vec::from_iter(pages.iter().enumerate().map(entry));
+    let chunks: u64 = files.iter().map(|file| file.size.div_ceil(64 << 20)).sum();
+    let manifest = Manifest::new(64 << 20, files, vec![Digest::of(b""); chunks as usize]);
+    Sizes::new(&manifest.unwrap().into(), granules)
+}
+
+/// With the room that a random sharing of them takes.
+fn shards(
+    random: &mut fastrand::Rng,
+    count: usize,
+    kinds: usize,
+    pages: Range<u64>,
+    granules: Space,
+) -> (Sizes, Space) {
+    let kinds = Vec::from_iter((0..kinds).map(|_| random.u64(pages.clone())));
+    let sizes = sizes_of(&Vec::from_iter(kinds.into_iter().cycle().take(count)), granules);
+    let room = sizes.layout(Ram, (0..count).map(|_| [Ram, Accel][random.usize(..2)]).collect()).space;
+    (sizes, room)
+}
+
+const PAGES: Space = Space([PAGE as u64; 3]);
+
 #[test]
-fn what_would_only_just_fit_is_admitted() {
-    chainload_abilities::known_bug("T18a", "no way was found", || {
-        let ((model, caps), runtime) =
-            (tight_fit(), tokio::runtime::Builder::new_current_thread().enable_time().build());
-        let outcome = runtime.unwrap().block_on(Node::new(caps).open().admit(model.request(Memory), |_| {}));
-        outcome.unwrap_or_else(|error| panic!("{error}"));
-    });
+fn shards_of_few_sizes_or_like_ones_are_shared_out_with_a_megabyte_to_spare() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for (count, kinds) in [40, 200, 1200].into_iter().flat_map(|it| [(it, 3), (it, it)]).cycle().take(30) {
+        let (sizes, room) = shards(&mut random, count, kinds, 100_000..130_000, PAGES);
+        let room = room + Space::only(Ram, 1 << 20);
+        assert!(
+            pack(&[&sizes], Memory, room).is_some_and(|it| it[0].space.fits_in(room)),
+            "{count}, {kinds}"
+        );
+    }
+}
+
+#[test]
+fn the_search_leaves_no_branch_in_which_eleven_files_would_fit() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..2000 {
+        let (count, kinds) = (random.usize(1..=11), random.usize(1..=11));
+        let granules = Space([0; 3].map(|_| [PAGE as u64, 8 * PAGE as u64][random.usize(..2)]));
+        let (sizes, room) = shards(&mut random, count, kinds, 0..40, granules);
+        assert!(pack(&[&sizes], Memory, room).is_some_and(|it| it[0].space.fits_in(room)));
+    }
+}
+
+#[test]
+fn files_of_unlike_sizes_are_shared_out_with_no_page_to_spare() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let all = Vec::from_iter((0..50).map(|_| shards(&mut random, 30, 30, 1..1_000_000, PAGES)));
+    assert!(!all.iter().any(|(sizes, room)| rules_out(&[sizes], Memory, *room)));
+    let are_placed = all.iter().all(|(sizes, room)| pack(&[sizes], Memory, *room).is_some());
+    chainload_abilities::known_bug("T18a", "no way was found", || assert!(are_placed, "no way was found"));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! chunks are verified, and moved out again as soon as one is found rotten. In `model/` it is read-only. That
 //! stops every accident but root's, and [`super::tracking`] notices those.
 
-use std::{fs, io, sync::Arc, time::Duration};
+use std::{fs, io, sync::Arc};
 
 use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, Stat};
@@ -13,7 +13,7 @@ use super::{
     device::{Device, ExposedFile, Region},
     files::{
         FILE_MODE, Linker, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way,
-        open_for_mending, open_for_writing, own_file, remove, remove_tree, set_mode, stamp, stat,
+        open_for_mending, open_for_writing, own_file, remove, remove_tree, set_mode, stat,
     },
     folders::{Folders, OPENING},
     model_tree::{ModelTree, placeholder},
@@ -23,9 +23,6 @@ use super::{
 };
 use crate::ledger::{contents::Contents, links::MODEL};
 
-/// A child that the agent is starting has copies of its descriptors until it runs its program, and so looks
-/// like a writer. That takes a millisecond, or on a crowded machine far longer.
-const SPAWN_GRACE: Duration = Duration::from_millis(500);
 /// Where earlier builds gave a file its second name.
 const OLD_SCRATCH: &str = "scratch";
 
@@ -75,12 +72,7 @@ impl ModelDir {
 
     /// Passes if nobody else has changed the file, or still can.
     pub fn check(&self, file: usize) -> Result<(), Doubt> {
-        self.tracker.check(file, &self.place(file), Duration::ZERO)
-    }
-
-    /// The same, for a file that the agent has only just closed.
-    pub fn is_intact_once_closed(&self, file: usize) -> bool {
-        self.tracker.check(file, &self.place(file), SPAWN_GRACE).is_ok()
+        self.tracker.check(file, &self.place(file))
     }
 
     /// Opens a file to be filled. One thread at a time.
@@ -158,11 +150,7 @@ impl ModelDir {
                     if stat(&to).is_ok_and(|it| kind(&it).is_dir()) { remove_tree(&to) } else { Ok(()) }
                 })?;
             }
-            self.tracker.finish(file, &to, || {
-                if stat(&from)?.st_nlink == 1 {
-                    stamp(&from, FILE_MODE)?;
-                }
-                crate::crash::point("file made read-only");
+            self.tracker.finish(file, [&from, &to], || {
                 if must_move { self.folders.relocate(file, true, || rename(&from, &to)) } else { Ok(()) }
             })?;
         }

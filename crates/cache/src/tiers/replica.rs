@@ -256,7 +256,7 @@ impl Replica {
         let region = self.regions.lock().remove(&file);
         region.into_iter().for_each(|region| self.model_dir.close_region(file, region));
         let is_finished =
-            self.model_dir.is_intact_once_closed(file) && self.model_dir.finish(file).unwrap_or(false);
+            self.model_dir.tracker.is_watched(file) && self.model_dir.finish(file).unwrap_or(false);
         self.set_held(id, true);
         let is_ready = is_finished && self.update_gate(file).is_ok();
         Ok((!is_ready).then_some(file))

@@ -7,14 +7,18 @@
 use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rustix::fs::{Stat, fstat};
+use rustix::fs::{Stat, fstat, inotify::ReadFlags};
 
 use crate::tiers::{
     device::Region,
-    files::{open_for_reading, stat, unless_shortage},
+    files::{FILE_MODE, open_for_reading, stamp, stat, unless_shortage},
     root::TierPath,
     watcher::{FileWatch, FileWatcher, may_have_writer},
 };
+
+/// A child that the agent is starting has copies of its descriptors until it runs its program, and so looks
+/// like a writer. That takes a millisecond, or on a crowded machine far longer.
+const SPAWN_GRACE: Duration = Duration::from_millis(500);
 
 /// For the files of one replica, by their places in the manifest.
 pub(crate) struct Tracker {
@@ -60,7 +64,10 @@ impl Tracker {
         open: impl FnOnce() -> io::Result<Arc<dyn Region>>,
     ) -> io::Result<Arc<dyn Region>> {
         let region = match self.get(file) {
-            State::Filling(Observed { watch, .. }) => self.watcher.excuse(&watch, open)?,
+            State::Filling(Observed { watch, .. }) => {
+                self.watcher.catch_up();
+                self.watcher.excuse(&watch, ReadFlags::ATTRIB | ReadFlags::OPEN, open)?
+            }
             _ => open()?,
         };
         if matches!(self.get(file), State::Unopened) {
@@ -100,26 +107,39 @@ impl Tracker {
         self.set(file, if observed.watch.has_fired() { State::Untracked } else { State::Filling(observed) });
     }
 
-    /// Unless the file has been changed, has `install` give it its mode and its last name, `path`. Any change
-    /// after that, even to its times or its links, is someone else's.
+    /// Unless the file has been changed, or someone still can, gives it its mode and has `rename` give it its last
+    /// name. Any change after that, even to its times or its links, is someone else's.
     pub fn finish(
         &self,
         file: usize,
-        path: &TierPath,
-        install: impl FnOnce() -> io::Result<()>,
+        [from, to]: [&TierPath; 2],
+        rename: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let State::Filling(Observed { watch, inode }) = self.get(file) else { return Ok(()) };
-        self.watcher.watch_name(path, &watch);
+        self.watcher.watch_name(to, &watch);
         if watch.has_fired() {
             return Ok(());
         }
-        self.watcher.excuse(&watch, install)?;
-        let opened = open_for_reading(path)?;
+        let Some(opened) = unless_shortage(open_for_reading(from))? else { return Ok(()) };
         let found = fstat(&opened)?;
-        // A writer may have come by a link that was made and removed just now. Only the inode would tell of its end.
-        if !may_have_writer(&opened, Duration::ZERO) {
-            self.watcher.unwatch_inode(&watch);
+        if found.st_ino != inode || found.st_nlink != 1 && !watch.is_blind() {
+            return Ok(());
         }
+        if found.st_nlink == 1 {
+            self.watcher.excuse(&watch, ReadFlags::ATTRIB, || stamp(from, FILE_MODE))?;
+        }
+        crate::crash::point("file made read-only");
+        // Only now, since a link that was made during the stamp went unheard. A writer that has gone left its event.
+        if !watch.is_blind() && may_have_writer(&opened, SPAWN_GRACE) {
+            return Ok(());
+        }
+        self.watcher.catch_up();
+        if watch.has_fired() {
+            return Ok(());
+        }
+        self.watcher.excuse(&watch, ReadFlags::MOVED_FROM, rename)?;
+        let found = stat(to)?;
+        self.watcher.unwatch_inode(&watch);
         let fingerprint = fingerprint([found]);
         self.set(
             file,
@@ -132,12 +152,17 @@ impl Tracker {
         self.set(file, State::Untracked);
     }
 
+    /// Whether every write to it since it was empty, or was hashed, would have been heard.
+    pub fn is_watched(&self, file: usize) -> bool {
+        matches!(self.get(file), State::Filling(Observed { watch, .. }) if !watch.is_blind())
+    }
+
     pub fn is_finished(&self, file: usize) -> bool {
         matches!(self.get(file), State::Finished { .. })
     }
 
     /// Passes if nobody else has changed the file, or still can. The agent must have closed it for writing.
-    pub fn check(&self, file: usize, path: &TierPath, grace: Duration) -> Result<(), Doubt> {
+    pub fn check(&self, file: usize, path: &TierPath) -> Result<(), Doubt> {
         let state = self.get(file);
         let (State::Filling(Observed { watch, .. }) | State::Finished { watch, .. }) = &state else {
             return Err(Doubt::Untracked);
@@ -158,7 +183,7 @@ impl Tracker {
         // In this order: a writer that has gone by now has left its event.
         if !watch.is_blind() {
             require(found.st_nlink == 1, "it has another name")?;
-            require(!may_have_writer(&opened, grace), "it is open for writing")?;
+            require(!may_have_writer(&opened, Duration::ZERO), "it is open for writing")?;
         }
         self.watcher.catch_up();
         require(!watch.has_fired(), "it was written, linked, moved or deleted")?;

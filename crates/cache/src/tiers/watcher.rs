@@ -19,7 +19,7 @@ use std::{
     path::Path,
     sync::{
         Arc, Once, Weak,
-        atomic::{AtomicBool, AtomicI32, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst},
     },
     thread,
     time::{Duration, Instant},
@@ -65,8 +65,8 @@ struct Inotify {
 pub(crate) struct FileWatch {
     has_fired: AtomicBool,
     is_blind: AtomicBool,
-    /// The agent itself is opening, linking, moving or stamping the file.
-    is_excused: AtomicBool,
+    /// The events that the agent itself is causing.
+    excused: AtomicU32,
     /// How often the agent has the file open for writing. Any further close is another writer's.
     own_writers: AtomicI32,
     /// The watch descriptor of the inode, or 0.
@@ -106,13 +106,12 @@ impl FileWatcher {
         }
     }
 
-    /// While the agent does `work` to the file, only writers fire its watch.
-    pub fn excuse<T>(&self, watch: &FileWatch, work: impl FnOnce() -> T) -> T {
-        self.catch_up();
-        watch.is_excused.store(true, SeqCst);
+    /// While the agent does `work` to the file, such events do not fire its watch. It must just have caught up.
+    pub fn excuse<T>(&self, watch: &FileWatch, events: ReadFlags, work: impl FnOnce() -> T) -> T {
+        watch.excused.store(events.bits(), SeqCst);
         let outcome = work();
         self.catch_up();
-        watch.is_excused.store(false, SeqCst);
+        watch.excused.store(0, SeqCst);
         outcome
     }
 
@@ -248,7 +247,7 @@ impl FileWatch {
         let is_own = if what.contains(ReadFlags::CLOSE_WRITE) {
             is_from_inode && self.own_writers.fetch_sub(1, SeqCst) > 0
         } else {
-            self.is_excused.load(SeqCst) && !what.contains(ReadFlags::MODIFY)
+            what.bits() & self.excused.load(SeqCst) != 0
         };
         if !is_own {
             self.fire();
