@@ -23,8 +23,8 @@ agent that was killed while filling it.
 
 The trouble with inotify is that it does not say who wrote, and we write these files ourselves. But a folder's watch reports only what
 is done through a name in that folder. So the agent opens a file by a second name, elsewhere, and unlinks that at once. Its own writes then
-go unreported, and every event is someone else's. The price is that root can do the same to a half-filled file. For a finished file
-the change time gives that away. [Security](../docs/security.md#on-the-node) lists this and the one other gap.
+go unreported, and every event is someone else's. Root can do the same to a half-filled file, by a link or through `/proc`, which [W8](bugs/W8-write-through-second-link.md) and
+[W8b](bugs/W8b-root-inside-the-agent.md) close. For a finished file the change time gives that away.
 
 Mending now starts by making every level of the path a real folder of ours, and the file a plain one with no other name.
 

@@ -1,15 +1,15 @@
-# H7a. An agent that is killed while its disk hangs keeps its successor out
-Status: open
+# H7a. An agent that was killed while its disk hung kept its successor out
+Status: fixed
 
-**How it showed.** After SIGKILL on a frozen disk, the next agent says "another agent is serving", until the disk answers. Nothing is lost, and running readers go on.
+**How it showed.** After SIGKILL on a frozen disk, the next agent said "another agent is serving", until the disk answered. Readers that were waiting waited on.
 
-**Cause.** The stuck thread keeps the table of descriptors, and with it the socket's lock, the tiers' locks and the port.
+**Cause.** The stuck thread keeps the table of descriptors, and with it the socket's lock, the tiers' locks, the ports and the readers' connections.
 
-**Fix.** None yet. Each thread that touches the disk would need a table of its own. But those threads share open files with others, and wake the agent's runtime
-through a descriptor. A separate process for the disk would do it.
+**Fix.** Each lock is held by an idle thread with a table of its own, which dies at once (`MortalLock`). A successor that gets the lock, and finds the old socket still open after 5 s,
+does without the ports as it does when another user has them. A client whose agent is silent looks every 2 s whether the socket has been replaced, and then calls the new one.
 
-**Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::an_agent_that_is_stuck_on_its_disk_lets_its_successor_in_even_if_it_is_killed`, which is expected to fail.
+**Test.** In `crates/cli/tests/cluster/local/disks/hangs.rs`: `an_agent_that_is_stuck_on_its_disk_lets_its_successor_in_even_if_it_is_killed`, which was expected to fail before the fix, and
+`the_successor_of_one_that_was_killed_does_without_its_ports_and_takes_over_its_waiting_reader`.
 
-**Cost.** None.
-
-**Review.** Only read. A thread with its own table of descriptors could hold the locks, and would die at once. But the port, and the connections of waiting readers, would still stay open.
+**Cost.** Up to four idle threads. Such a successor starts 5 s late, and keeps another port, which firewalls may block, until it is restarted. It has no metrics or probes until the disk answers.
+To peers, the dead agent looks frozen. It needs `close_range` (Linux 5.9); without that, a killed agent keeps its locks as before.

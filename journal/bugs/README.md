@@ -17,7 +17,7 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - **Fixes that are named and untried:** W2a (a preloaded library), W2d.
-  H7a, P4a, P7a, P7b, P9a and T18a have been reasoned about, but no fix was built.
+  P4a, P7a, P7b, P9a have been reasoned about, but no fix was built.
 - **The 90 s with FP8 weights (P18).** The fixes still cost 6 to 11% more CPU.
 - **Promise 5:** proofs of failure are not yet types that only the holder of the evidence can make. 151,600 fresh seeds were played, and not a million,
   and before P1b, P1c, P9b and R7a were fixed. The `delayed` family may still waste work in up to 10 seeds of 250 (R9).

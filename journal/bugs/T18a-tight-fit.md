@@ -1,14 +1,23 @@
 # T18a. A set that would only just fit over both memory tiers may be refused
-Status: open
+Status: partly fixed
 
-**How it showed.** Twenty files of 110 pages and twenty of 100, with caps that leave no page to spare.
+**How it showed.** Twenty files of 110 pages and twenty of 100, with caps that leave no page to spare. It proved far more common than that: see the table.
 
-**Cause.** Placement is a subset sum, and the search stops after 8,192 spare steps, as it runs under the cache's lock. It is exact up to eleven files and four versions.
+**Cause.** Placement is a subset sum, and the search stops after 8,192 spare steps, as it runs under the cache's lock. It spent them on equal files, and on branches that could not end well.
 
-**Fix.** None. An exact table would have a bit for each page of the accelerator and each file: 2 × 10¹¹ for 640 GB in 1,200 files. The refusal is at once, and says what to change.
+**Fix.** Equal files are tried together, and a branch is left once the files that must move cannot have room. Of 200 versions of each kind (16, 40, 200 and 1,200 files), in the room that a random sharing of their files takes,
+these many were refused:
 
-**Test.** `crates/cache/src/tests/places.rs::what_would_only_just_fit_is_admitted`, which is expected to fail.
+| files | no page to spare | 1 MiB to spare | 64 MiB to spare |
+| --- | --- | --- | --- |
+| of three sizes | 153, now 15 | 158, now 0 | 114, now 0 |
+| within 8% of each other | 161, now 0 | 140, now 0 | 121, now 0 |
+| of any size up to 1 GB | 16, now 9 | 0 | 0 |
 
-**Cost.** None.
+**Still open.** No bounded search can be exact: with no page to spare this is the partition problem, which is NP-complete. A table of sums would have 2 × 10¹¹ bits for 640 GB in 1,200 files.
+Of many versions, not every choice of those that lie wholly in the accelerator is tried. The refusal is at once, and says what to change.
 
-**Review.** Only read.
+**Test.** In `crates/cache/src/tests/places.rs`: `what_would_only_just_fit_is_admitted`, which was expected to fail before the fix, `shards_of_few_sizes_or_like_ones_are_shared_out_with_a_megabyte_to_spare`,
+and `the_search_leaves_no_branch_in_which_eleven_files_would_fit`. `files_of_unlike_sizes_are_shared_out_with_no_page_to_spare` is expected to fail.
+
+**Cost.** The longest search took 13 ms in a debug build, and 6 ms before.

@@ -7,7 +7,7 @@ Status: fixed
 
 **Fix.** Until a file is finished its inode is watched too. A new link fires that watch, and so does any close by a writer beyond the
 agent's own, which covers the agent's descriptors in `/proc`. The kernel would merge such a close with the agent's if both came within the
-same microseconds. Root would have to aim for that, and root that aims can as well write to the agent's memory (W8b).
+same microseconds. That is closed by [W8b](W8b-root-inside-the-agent.md).
 
 **Test.** `crates/cache/src/tests/tampering.rs::nothing_that_is_done_to_a_file_reaches_the_next_reader_or_leaves_the_tier`,
 `crates/cache/src/tests/last_look.rs::a_write_through_the_agents_own_descriptor_while_a_file_fills_is_noticed`, which fail without the fix.

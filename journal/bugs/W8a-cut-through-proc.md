@@ -8,7 +8,7 @@ succeeded, and every reader got zeros where the earlier chunks had been.
 write grew the file again.
 
 **Fix.** The agent looks at the file's size before each write, when a mapped page is missing, and when it closes the file. If that is wrong it
-changes the file's times, which fires the watch. The file is then hashed, and what was lost is fetched again. [W8b](W8b-root-inside-the-agent.md) remains.
+changes the file's times, which fires the watch. The file is then hashed, and what was lost is fetched again. [W8b](W8b-root-inside-the-agent.md) has since replaced the look before each write.
 
 **Test.** `crates/cache/src/tests/mishaps.rs::a_file_that_is_cut_short_through_the_agents_descriptor_without_being_opened_is_fetched_again`,
 which fails without the fix.

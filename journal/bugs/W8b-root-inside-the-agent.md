@@ -1,12 +1,23 @@
-# W8b. Root that reaches into the agent through `/proc` can change a file that is filling unseen
-Status: open
+# W8b. Root could change a filling file unseen, through the agent's descriptor in `/proc`
+Status: fixed
 
-**How it showed.** Root cuts such a file through `/proc/AGENT/fd/N` and gives it its size back before the agent's next write. Readers get
-zeros until a peer or the scrub meets them. A close by another writer that the kernel merges with the agent's own would be missed too.
+**How it showed.** Root cut such a file through `/proc/AGENT/fd/N`, and gave it its size back before the agent's next write. Later readers got zeros.
+They also got what root wrote through a mapping that it closed together with the agent, and a cut through a handle that it had kept on that descriptor.
 
-**Cause.** The kernel's events do not say who wrote, and the agent is writing too.
+**Cause.** The kernel's events do not say who wrote, the agent is writing too, and two like events in a row are reported as one.
 
-**Why it stays.** No accident does this, and root that means to can write to `/proc/AGENT/mem` instead, which no check survives. Writing small
-chunks through a mapping too would let the agent watch for this one way, at a cost to every load, and would leave that one.
+**Fix.** Nothing rests on telling two like events apart.
+- A file with large chunks, or one that is opened again, is written only through a mapping. That raises no event, so every write or cut that is heard is another's.
+- A new file of small chunks has a witness: its last byte so far that is not zero. Any cut that loses something loses that. It is read when a later one relieves it, and at the close,
+  by when the watch hears of cuts.
+- The agent opens each file by a name of its own, `opening/N`, and an opening through `/proc` is reported under that name. A write lease, taken for an instant, shows that nobody came before the watch.
+- The look for a writer comes after the agent has stamped the file, since a link that is made during the stamp goes unheard.
 
-**Test.** `crates/cache/src/tests/mishaps.rs::so_is_one_that_root_at_once_gives_its_size_back`, which is expected to fail.
+Root that rewrites the agent's own memory, or its program, is running another agent. No check in this one can survive that, and security.md does not claim it.
+
+**Test.** In `crates/cache/src/tests/mishaps.rs`: `so_is_one_that_root_at_once_gives_its_size_back`, `a_file_that_is_cut_through_a_handle_that_outlasts_the_agents_descriptor_is_fetched_again`
+and `a_writer_that_comes_through_proc_is_noticed_though_it_closes_together_with_the_agent`. Each fails without the fix. The last point has no test: its window is a few microseconds.
+
+**Cost.** Ten more system calls for each file, of 92 in a load from storage, and none more for each chunk. For 9,000 files of 53 kB on a busy machine, the kernel's time rose
+from 2.54 to 2.63 s (medians of 7, which ranged from 2.2 to 3.0): about 10 µs a file, or 0.5% of what the nightly restart spends on one. That restart was not run again.
+A file that is opened again while a peer is reading it is hashed once more. Before Linux 5.14, every chunk is copied once more. `Device::allocate` is told the chunks' size.

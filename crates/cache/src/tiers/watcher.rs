@@ -299,7 +299,7 @@ mod tests {
         let watch = |file: usize| {
             let (path, watch) = (folder.path().join(file.to_string()), Arc::<FileWatch>::default());
             File::create(&path).unwrap();
-            watcher.watch_inode(&path, &watch);
+            watcher.watch_inode(&path, &watch, true);
             watch
         };
         watcher.unwatch_inode(&watch(0));
