@@ -50,7 +50,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 /// Only the part of an agent that faces other agents, on the current runtime, for a fuzzer. Returns its address.
 pub fn serve_peers(config: &Config) -> anyhow::Result<SocketAddr> {
-    let Agent { relay, surveyor, commander, me, .. } = Agent::assemble(config)?;
+    let Agent { relay, surveyor, commander, me, .. } = Agent::assemble(config, false)?;
     fleet::answer_peers(&relay, surveyor, commander);
     Ok(me.addr)
 }
