@@ -7,12 +7,15 @@ and the command never got the signal.
 
 **Cause.** `run` cannot learn what another process has been sent. It can only guess from what its witness gets.
 
-**Fix.** A build without glibc's loader starts no witness, so it loses no signal, but passes on one that went to the group, unless it came
-from a terminal. That was checked by hand on a static build, before and after. The rest stays: to guess more would lose signals.
+**Fix.** `run` wipes the command's words from its own command line, so a pattern finds the command alone, as it does after a plain `run`. A build without glibc's loader starts no witness, so it loses no signal, but passes on one that went to the group, unless it came
+from a terminal. That was checked by hand on a static build, before and after.
+**Still open** for a sender that lists both pids, or whose pattern fits both, and that cannot be fixed by `run`. Whether or not the command is then sent a signal too,
+`run` has seen the same, and must pass its own on, or it would lose those that are for it alone. Only a tracer could take the second away, and that [slows every system call](../reaching-native-engines.md).
 Signal only `run`, as `KillMode=mixed` does, or only its group.
 
-**Test.** `crates/cli/tests/cluster/local/signals.rs::a_signal_that_is_sent_to_run_and_to_its_command_arrives_once`, which is expected to fail.
+**Test.** `crates/cli/tests/cluster/local/signals.rs::a_signal_that_is_sent_by_the_commands_words_arrives_once` fails without the fix.
+`a_signal_that_is_sent_to_run_and_to_its_command_arrives_once` is expected to fail.
 
-**Cost.** None.
+**Cost.** `ps` shows `run` without its command. A pattern that spans the words of both finds nothing, as after a plain `run`.
 
-**Review.** Only read. To hide the command's words from `run`'s own command line would spare `pkill -f`, but lose a signal whose pattern spans both, and do nothing for a list of pids.
+**Review.** A second person added the wiping, and tried it with empty words, words that are not UTF-8, and a start through the loader. Nobody else has tried that.

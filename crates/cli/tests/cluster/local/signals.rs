@@ -59,6 +59,20 @@ fn a_signal_arrives_once_whether_it_is_sent_to_run_to_its_group_or_by_name() -> 
 }
 
 #[test]
+fn a_signal_that_is_sent_by_the_commands_words_arrives_once() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = slow(&host)?;
+    let mut run = Background::start(&mut early(&host, &model, &["python3", "-c", COUNTER, "{}", "serve"]))?;
+    let (mut lines, mut sender) = (run.lines(), host.program(None, "bash"));
+    lines.next();
+    let send = r#"pkill -RTMIN -g $0 -f 'python3|serve' && pkill -RTMIN+1 -g $0 -f "run $1 --early""#;
+    sender.args(["-c", send, &run.0.id().to_string(), &model]);
+    succeeds(sender)?;
+    assert_eq!(lines.count(), 1);
+    Ok(())
+}
+
+#[test]
 fn a_signal_that_is_sent_to_run_and_to_its_command_arrives_once() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = slow(&host)?;

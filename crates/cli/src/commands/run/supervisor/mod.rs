@@ -7,6 +7,7 @@ mod child;
 mod descendants;
 pub mod helper;
 mod keeper;
+mod title;
 mod witness;
 
 use std::{
@@ -36,6 +37,7 @@ const FOR_THE_LOG: Duration = Duration::from_millis(250);
 /// Returns only if the command cannot be started.
 pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<Duration>) -> anyhow::Error {
     let descendants = Descendants::from_now_on();
+    _ = title::drop_the_commands_words(1 + command.get_args().len());
     let mut child = match Child::spawn(&mut command) {
         Ok(child) => child,
         Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
