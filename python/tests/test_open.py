@@ -199,7 +199,20 @@ os.execl(sys.executable, "python", "-uc", "import os; os.closerange(3, 999); pri
     wait_until(lambda: agent.command("evict", ref).returncode == 0)
 
 
-def test_a_lease_lasts_through_an_exec_that_the_agent_cannot_see(cluster):
+ENGINE = "import os; os.closerange(3, 999); print('started'); os.read(0, 1)"
+# It says that it has started once its first thread has been gone for long enough to be missed.
+WITHOUT_ITS_FIRST_THREAD = """
+import ctypes, os, threading, time
+def serve():
+    while ") Z " not in open("/proc/self/stat").read():
+        time.sleep(0.01)
+    time.sleep(1); print("started"); os.read(0, 1); os._exit(0)
+os.closerange(3, 999); threading.Thread(target=serve).start(); ctypes.CDLL(None).pthread_exit(0)
+"""
+
+
+@pytest.mark.parametrize("script", [ENGINE, WITHOUT_ITS_FIRST_THREAD], ids=["plain", "first thread ends"])
+def test_a_lease_lasts_through_an_exec_that_the_agent_cannot_see(cluster, script):
     container = ["unshare", "--pid", "--kill-child", "--mount-proc"]
     require("mount", subprocess.run([*container, "true"]).returncode == 0)
     ref, agent = cluster.publish("m", FILES), cluster.add_agent()
@@ -209,10 +222,10 @@ def test_a_lease_lasts_through_an_exec_that_the_agent_cannot_see(cluster):
     launcher = """
 import chainload, os, sys
 chainload.open(sys.argv[1], socket=sys.argv[2])
-os.execl(sys.executable, "python", "-uc", "import os; os.closerange(3, 999); print('started'); os.read(0, 1)")
+os.execl(sys.executable, sys.executable, "-uc", sys.argv[3])
 """
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([sys.executable, "-c", launcher, ref, agent.socket], **pipes) as engine:
+    with subprocess.Popen([sys.executable, "-c", launcher, ref, agent.socket, script], **pipes) as engine:
         assert engine.stdout.readline() == b"started\n"
         assert agent.command("evict", ref).returncode == IN_USE
     wait_until(lambda: agent.command("evict", ref).returncode == 0)

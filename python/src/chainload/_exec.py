@@ -18,14 +18,18 @@ from ._errors import Error
 
 # If the agent is away for longer, is still checking its files, or cannot see us, a keeper holds the lease.
 TIE_SECONDS = 5
-# It has the lease's descriptor, and ends when the process does whose `/proc/PID/stat` is its input.
+# It has the lease's descriptor, and ends when the process does whose `/proc/PID/stat` is its input. A process
+# whose first thread has ended looks like a zombie too, but has more threads than that one.
 KEEPER = """
 import contextlib, os, signal, time
 for it in signal.SIGTERM, signal.SIGHUP:
     signal.signal(it, signal.SIG_IGN)
+def has_ended():
+    fields = os.pread(0, 4096, 0).rpartition(b")")[2].split()
+    return (fields[0], fields[17]) == (b"Z", b"1")
 if not os.fork():
     with contextlib.suppress(OSError):
-        while b") Z " not in os.pread(0, 100, 0):
+        while not has_ended():
             time.sleep(0.2)
 """
 
