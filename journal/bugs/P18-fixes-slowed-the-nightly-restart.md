@@ -33,7 +33,7 @@ our own, before and after. The clock is read only for a message or a tick. A fol
 Python files that are right, and under ten minutes old, are left alone.
 
 **Test.** `crates/cache/src/tiers/watcher.rs::the_thread_takes_every_event_but_does_not_wake_for_each` (202 looks without the fix) and
-`crates/cli/src/commands/run/early/mod.rs::a_second_run_writes_only_the_files_that_are_wrong_or_old`, which fail without the fix. Also
+`crates/cli/src/commands/run/early/python.rs::a_second_run_writes_only_the_files_that_are_wrong_or_old`, which fail without the fix. Also
 `crates/relay/src/session/hearing.rs::a_turn_with_nothing_to_hear_reads_no_clock`. Nothing counts the early directory's calls.
 
 **Cost.** What stays is 6 to 11% more CPU than fe1f93d, and 2 to 3 s. Most is for W1 and the watch on each filling file: a placeholder, a rename

@@ -15,7 +15,7 @@ engines swallow errors. Native engines, and a Python that is cut off from both w
 fail without the fix. `test_wheel.py` covers the `.pth` file.
 
 **Cost.** While weights are due, each Python process starts some tens of milliseconds later, and a failed `stat` or a listing also
-resolves its path. `run` leaves 30 kB in `chainload-python`, under `/run` or `/tmp`. A Python before 3.10 waits for all the weights,
+resolves its path. `run` leaves 30 kB in `chainload-python`, under `/run`, `~/.cache` or `/tmp`. A Python before 3.10 waits for all the weights,
 and so does a `run` that has nowhere to write.
 
 **Review.** Tried Python 2.7, 3.6 and 3.9 to 3.13, Debian's own `sitecustomize`, a squatted folder, and CPython's tests of its

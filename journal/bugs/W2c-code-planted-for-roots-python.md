@@ -7,13 +7,11 @@ could write. And once a cleaner had removed `/tmp/chainload-python`, another use
 
 **Cause.** `run` left `__pycache__` to Python, and relied on a name in a shared folder for longer than it held that name.
 
-**Fix.** `run` makes `__pycache__` itself. Root uses `/run`, where nobody else can make a name. Everywhere, the folder holds a file
-that is dated ten years ahead, so a cleaner that goes by age never empties it. Deleting it by hand from a shared place still frees
-the name: see W2d.
+**Fix.** `run` makes `__pycache__` itself. Root uses `/run`, where nobody else can make a name. A file that was dated ten years ahead
+kept cleaners away elsewhere, until W2d's fix made the name of no use to others.
 
-**Test.** `python/tests/test_patience.py::test_no_umask_lets_another_user_plant_compiled_code`,
-`test_root_keeps_its_code_where_no_other_user_can_make_it_anew` and `test_a_cleaner_never_frees_the_name_of_a_folder_in_tmp`,
-which fail without the fix. The test with nowhere to write now closes `/run` too.
+**Test.** `python/tests/test_python_folder.py::test_no_umask_lets_another_user_plant_compiled_code`, which fails without the fix. W2d's test has taken the place of
+two more, of `/run` and of cleaners.
 
 **Cost.** None.
 

@@ -1,19 +1,19 @@
-# W2d. Another user can take the name of `run`'s Python folder in `/tmp`, once that is gone
-Status: partly fixed
+# W2d. Another user could take the name of `run`'s Python folder in `/tmp`, once that was gone
+Status: fixed
 
-**How it showed.** The folder was deleted by hand, and another user made it anew. A Python that the server starts after that would
-run their `sitecustomize`. The same goes for a `PYTHONPATH` that is passed on to another machine.
+**How it showed.** The folder was deleted by hand, and another user made it anew. A Python that the server started after that ran
+their `sitecustomize`. The same went for a `PYTHONPATH` that was passed on to another machine.
 
-**Cause.** A name in a shared folder is anybody's once it is free, and a running server's environment cannot be changed.
+**Cause.** A name in a shared folder is anybody's once it is free, and a running server's environment cannot be changed. A first fix made the name secret, which a log gives away.
 
-**Fix.** The path now ends in 128 random bits, in a folder that others can at no time list or watch. So they must also learn it, as
-from a log or a command line. W2c covers root, and cleaners. Three ways to avoid a shared folder were weighed, and not built. A path
-through `/proc/PID/fd` is closed to a command that changes its user, and is a stranger's once the pid is reused. A home or runtime folder
-is missing in most containers. And code that the agent kept beside its socket would let the agent's user run code as every server.
+**Fix.** `PYTHONPATH` never has such a name. Root uses `/run`, or else `/dev`, and others use `~/.cache`. A user with no home of their own still writes to `/tmp`, but the path is then
+`/proc/PID/fd/900`, through `run`'s descriptor. That stays with the deleted folder, and the kernel refuses it if the pid is later a stranger's. It would not refuse root, so root
+never does this. The secret name, and the file that kept cleaners away, are gone.
 
-**Test.** `python/tests/test_patience.py::test_another_user_cannot_find_out_which_folder_in_tmp_to_make_anew` fails without the fix.
-`test_a_folder_in_tmp_that_was_deleted_cannot_be_made_anew` gives the path away, and is expected to fail.
+**Test.** `python/tests/test_python_folder.py::test_a_user_who_knows_its_path_cannot_make_it_anew_once_it_is_deleted`, which fails without the fix in four of its five cases, and
+`test_a_stranger_who_has_runs_pid_later_cannot_stand_in_for_it`. The first replaces the tests of the secret name, of cleaners and of `/run`: it deletes everything, and gives the path away.
 
-**Cost.** None.
+**Cost.** A root that can write to neither place warns, and waits for all the weights. A path through `/proc` does not reach into a new user or pid namespace. So with no home,
+a Python in such a sandbox needs our package, as in W2a.
 
-**Review.** Found in the review of W2, and narrowed in that of W2c. Nobody else has tried to break the secret name yet.
+**Review.** The first fix fell to a user who was given the path, in every place but `/run`. The second's author ran it as process 1, under an outer `/proc`, nested four deep, and with 200 descriptors. Nobody else has tried it.

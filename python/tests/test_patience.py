@@ -8,7 +8,7 @@ import venv
 
 import numpy
 import pytest
-from conftest import BINARY, known_bug, require
+from conftest import BINARY, known_bug
 from safetensors.numpy import save
 
 SHARD, DEEP = "w.safetensors", "dense/d.safetensors"
@@ -61,8 +61,6 @@ READS = [
     f"list(beside.glob('dense/*')) == [beside / '{DEEP}']",
     "os.path.getsize(Path(shutil.copytree(folder, mine / 'copy'), shard.name)) == size",
 ]
-DELETE = 'rm -rf /run/chainload-python "$TMPDIR/chainload-python"; '
-PLANT = 'setpriv --reuid=65534 mkdir -p "$PYTHONPATH/x" && echo planted || echo refused'
 
 
 @pytest.fixture(scope="module")
@@ -149,75 +147,6 @@ def test_the_commands_own_sitecustomize_and_path_still_count(start, bare, tmp_pa
     assert engine.stdout.read() == f"theirs True {tmp_path}\n"
 
 
-def test_no_umask_lets_another_user_plant_compiled_code(start, bare):
-    script = f"""
-{bare} -c pass
-find "${{PYTHONPATH%%:*}}" -name '*.pyc' -printf 'compiled\\n' -quit
-find "${{PYTHONPATH%%:*}}" -perm /022
-"""
-    engine = start("env", "-u", "PYTHONDONTWRITEBYTECODE", "sh", "-c", script, umask=0, launcher=afresh())
-    assert engine.stdout.read() == "compiled\n"
-
-
-def test_root_keeps_its_code_where_no_other_user_can_make_it_anew(start):
-    assert start("sh", "-c", DELETE + PLANT, launcher=afresh()).stdout.read() == "refused\n"
-
-
-@pytest.mark.parametrize("age", ["-atime", "-mtime"])
-def test_a_cleaner_never_frees_the_name_of_a_folder_in_tmp(start, age):
-    # Everything that was last used before tomorrow is old.
-    script = f"""
-find "$TMPDIR/chainload-python" -type f ! -newer{age[1]}t tomorrow -delete
-find "$TMPDIR/chainload-python" -type d -empty -delete
-"""
-    assert start("sh", "-c", script + PLANT, launcher=afresh("/run")).stdout.read() == "refused\n"
-
-
-def test_another_user_cannot_find_out_which_folder_in_tmp_to_make_anew(start):
-    script = f"""
-other="setpriv --reuid=65534 --regid=65534 --clear-groups env -i"
-seen=$($other find "$TMPDIR" -type d; $other grep -ahos "$TMPDIR/[^:]*" /proc/$$/environ /proc/$$/cmdline)
-$other test -r "$PYTHONPATH/sitecustomize.py" || echo unreadable
-{DELETE} $other mkdir -p $seen
-test -e "$PYTHONPATH" && echo planted || echo refused
-"""
-    assert start("sh", "-c", script, launcher=afresh("/run")).stdout.read() == "refused\n"
-
-
-def test_one_users_runs_share_a_folder(start):
-    launcher = [*afresh("/run"), "sh", "-c", '"$@" && "$@"', "sh"]
-    first, second = start("sh", "-c", "echo $PYTHONPATH", launcher=launcher).stdout
-    assert first == second
-
-
-def test_a_folder_in_tmp_that_was_deleted_cannot_be_made_anew(start):
-    """By a user who has learnt its path, as from a log."""
-    said = start("sh", "-c", DELETE + PLANT, launcher=afresh("/run")).stdout.read()
-    with known_bug("W2d", "planted"):
-        assert said == "refused\n"
-
-
-def afresh(read_only=""):
-    """A launcher with a `/run` and a `$TMPDIR` that no other test has used, and no other place to write."""
-    require("root", os.geteuid() == 0)
-    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
-    script = f"""
-mount -t tmpfs -o mode=755 run /run; mkdir /run/tmp; mount -t tmpfs tmp /run/tmp
-for it in /tmp /dev/shm {read_only}; do mount --rbind $it $it; mount -o remount,ro,bind $it; done
-TMPDIR=/run/tmp exec env "$@"
-"""
-    return ["unshare", "--mount", "sh", "-ec", script, "sh"]
-
-
-def test_a_command_that_changes_its_user_can_read_what_makes_it_wait(start):
-    require("root", os.geteuid() == 0)
-    read = 'find "${PYTHONPATH%%:*}" -type f -name "*.py" -exec cat {{}} + | grep -c "^def start("'
-    engine = start(
-        "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "sh", "-c", read, umask=0o77
-    )
-    assert engine.stdout.read() == "2\n"
-
-
 def test_an_engine_that_swallows_errors_is_ended_before_it_can_go_on_without_a_file(
     cluster, start, bare, held
 ):
@@ -254,22 +183,6 @@ def test_a_native_engine_sees_a_late_file(start):
         assert engine.stdout.read() == "whole\n"
 
 
-def test_with_nowhere_to_write_run_waits_for_the_weights_itself(cluster, agent, held):
-    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
-    script = """
-for it in /run /tmp /dev/shm; do mount --rbind $it $it; mount -o remount,ro,bind $it; done
-exec "$@"
-"""
-    launcher = ["env", "-u", "TMPDIR", "unshare", "--mount", "sh", "-ec", script, "sh"]
-    command = ["--early", "--", "test", "-f", f"{{}}/{SHARD}"]
-    engine = agent.spawn(
-        "run", cluster.publish("m", FILES), *command, launcher=launcher, stderr=subprocess.PIPE
-    )
-    assert any("waiting for all the weights" in line for line in engine.stderr)
-    held.release_all()
-    assert engine.wait() == 0
-
-
 OPENS_EARLY = f"""
 import chainload, contextlib, os, subprocess, sys
 from io import FileIO
@@ -277,6 +190,8 @@ from os import stat as look
 class Derived(FileIO):
     def __init__(self, path):
         FileIO.__init__(self, path)
+class Inheriting(FileIO):
+    pass
 model = chainload.open(sys.argv[1], socket=sys.argv[2], early=True)
 shard = model.path / "{SHARD}"
 """
@@ -313,6 +228,26 @@ def test_what_was_imported_by_name_before_opening_early_sees_a_late_file_too(ope
 def test_a_class_that_was_derived_from_a_file_before_opening_early_still_opens(open_early):
     engine = open_early("print(Derived(os.devnull).read())")
     assert engine.stdout.read() == "b''\n"
+
+
+def test_such_a_class_waits_for_a_late_file(open_early, held):
+    engine = open_early("""
+sys.addaudithook(lambda event, _: event == 'socket.connect' and print())
+assert Inheriting(shard).read()
+""")
+    assert engine.stdout.readline() == "\n"
+    held.release_all()
+    assert engine.wait() == 0
+
+
+def test_a_file_class_may_have_an_abstract_metaclass_of_its_own(open_early):
+    engine = open_early("""
+import abc
+class Own(FileIO, metaclass=type("Meta", (abc.ABCMeta,), {})):
+    pass
+print(isinstance(Own(os.devnull), FileIO), isinstance(FileIO(os.devnull), Own))
+""")
+    assert engine.stdout.read() == "True False\n"
 
 
 def test_an_engine_that_opened_early_cannot_swallow_the_failure_of_its_load(cluster, open_early, held):

@@ -81,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         client.resolve_retrying(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
-    let python_folder = args.early.then(early::python_folder).flatten();
+    let python_folder = args.early.then(early::PythonFolder::write).flatten();
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
@@ -119,7 +119,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
         early::announce(&mut command, &arriving)?;
         if let Some(folder) = python_folder.filter(|_| !arriving.iter().all(Arriving::is_whole)) {
-            early::make_python_wait(&mut command, folder);
+            folder.put_on_path(&mut command);
             return Err(supervisor::supervise(command, arriving, time_left()));
         }
     }

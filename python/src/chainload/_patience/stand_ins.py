@@ -10,6 +10,7 @@ import stat
 import sys
 from abc import ABCMeta
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from types import ModuleType
 from typing import Any
 
@@ -229,17 +230,22 @@ class _DanglingEntry:
 def _patient_file_class(original: Any, awaited: Awaited) -> Any:
     """`io.FileIO`. Programs derive from it, and expect what `open` makes to be one."""
 
-    class Meta(ABCMeta):
-        def __subclasscheck__(cls, it: type) -> bool:
-            return issubclass(it, original) if cls is FileIO else super().__subclasscheck__(it)
+    derived = original.__subclasses__()
 
-    class FileIO(original, metaclass=Meta):  # type: ignore[misc]
+    class FileIO(original, metaclass=ABCMeta):  # type: ignore[misc]
         __module__, __qualname__ = "io", "FileIO"
+
+        @classmethod
+        def __subclasshook__(cls, it: type) -> Any:
+            return issubclass(it, original) if cls is FileIO else NotImplemented
 
         def __init__(self, *args: Any, **kwargs: Any) -> None:
             # Not `super()`: a class that was derived from the original may call this by name.
             _Open(original.__init__.__get__(self), awaited)(*args, **kwargs)
 
+    for it in derived:
+        with suppress(TypeError):  # A native class cannot change.
+            it.__bases__ = tuple(FileIO if base is original else base for base in it.__bases__)
     return FileIO
 
 
