@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Read, and reran the first reproduction, which says fixed.
+**Review.** Twenty commands signalled `run` as a late compile cache was given up, and each got its signal. With such a cache, the command's blocked and ignored signals were its caller's.

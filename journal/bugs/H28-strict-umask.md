@@ -12,4 +12,4 @@ the fix.
 
 **Cost.** None.
 
-**Review.** Only read.
+**Review.** Started an agent with umask 077 on a tier two missing folders deep. Another user loaded from it, plainly and early.

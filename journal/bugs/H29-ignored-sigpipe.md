@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Read, and reran the first reproduction, which says fixed.
+**Review.** Compared the command's blocked and ignored signals with those of a direct start, with none, all and some set, plainly and under `--early`. They were the same.

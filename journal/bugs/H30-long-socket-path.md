@@ -13,4 +13,4 @@ tests in `python/tests/test_sockets.py`, which fail without the fix.
 
 **Cost.** None.
 
-**Review.** Only reran the first reproduction, which says fixed.
+**Review.** With a relative socket in a folder 400 bytes deep, an early Python that had changed its folder still reached the agent. So did `chainload.open` by the long path.

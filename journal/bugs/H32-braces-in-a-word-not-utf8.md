@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Only reran the first reproduction, which says fixed.
+**Review.** Tried `{}`, a label, `{{}}` and a lone brace in one word that is not UTF-8, such a byte between braces, and an empty word. All came out right.

@@ -16,13 +16,12 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 
 ## What is left to do
 
-- **Fixes that are named and untried:** W2a (a preloaded library), W2d.
-  P4a, P7a, P7b, P9a have been reasoned about, but no fix was built.
+- P4a, P7a, P7b, P9a have been reasoned about, but no fix was built.
 - **The 90 s with FP8 weights (P18).** The fixes still cost 6 to 11% more CPU.
 - **Promise 5:** proofs of failure are not yet types that only the holder of the evidence can make. 151,600 fresh seeds were played, and not a million,
   and before P1b, P1c, P9b and R7a were fixed. The `delayed` family may still waste work in up to 10 seeds of 250 (R9).
 - **Checks that are still weaker than they were:** the deleted unit tests of bypass and of jams are not back, and `scripts/test` does not run the checker's `crawl`.
 - **Not yet run:** the whole suite on two cores, or ten times beside a heavy load; the outside check and the project's checker on three seeds of one final build;
   the external judge's plain restart, its restart with faults, and `swap`.
-- **Many second and third fixes were only read by a second person,** and W2f and P18a by nobody. Each file's last line says which.
+- **Many second and third fixes were only read by a second person,** and P18a by nobody. Each file's last line says which.
 - **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times.

@@ -18,4 +18,4 @@ the fix.
 **Cost.** Such a client needs `CHAINLOAD_AGENT_UID` for a real agent whose socket is anywhere below `/tmp`. An agent in such a namespace
 refuses a tier below a shared folder unless it owns the folders there under a number other than 65534.
 
-**Review.** Only read, and reran the first reproduction, which says fixed.
+**Review.** Tried both clients in six kinds of user namespace, nested and without `/proc` too, against an impostor in a shared folder, in its own folder there, and behind its link and root's. All 48 were refused.

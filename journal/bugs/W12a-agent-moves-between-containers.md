@@ -12,6 +12,14 @@ Its pid namespace cannot end before its readers', so an agent that cannot see th
 that could tell can be killed. To take such a tie for alive would keep a model for ever after each ordinary restart of a container.
 A keeper beside each reader was rejected: it leaves a zombie for each `run` wherever process 1 reaps nobody.
 
+**Attempts at the rest.** No agent can fix it. With the lock closed and the keeper dead, no process holds anything in the tier, and an agent cannot look into another pid namespace. So it sees the same for
+a live reader and a dead one, and must be wrong about one. Both other ways were built, and run against the tests of leases:
+
+| attempt | what came of it |
+| --- | --- |
+| Take such a tie for alive. | This test passed. But when a container simply ended, with its agent and its reader, the model could not be evicted: the test of that waited its two minutes, and failed. |
+| Make no ties: `run` always stays as the parent, and holds the lock. | This test passed, and H23 cannot arise. But no `run` becomes its command any more. SIGSTOP left the command running, and H26a then holds for all. Each reader is four processes, and a cached start took 33 ms for 17, in a debug build. |
+
 **Test.** `crates/cli/tests/cluster/local/leases.rs::a_lease_outlasts_the_agents_move_from_its_readers_container_to_another`, which fails without the fix.
 `a_lease_outlasts_such_a_move_although_its_keeper_was_killed` is expected to fail.
 

@@ -12,4 +12,4 @@ absent.
 
 **Cost.** None.
 
-**Review.** Read it, and reran its tests. Nothing was found.
+**Review.** Nested four runs, three of them early and one version twice, as root and as another user. Python saw the outermost late file, and each version was listed once.
