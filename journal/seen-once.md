@@ -11,7 +11,7 @@ The reviews of fe1f93d listed faults that had no reproduction, and hangs that on
 | A file 1,000 folders deep took 10 s. | fixed | [S12](bugs/S12-deep-paths.md) |
 | The accelerator was 0.7% over its cap for a moment. | gone | Likely [W15](bugs/W15-scrub-holds-evicted-file.md). In those 1,914 commands, with scrubs and kills, 153,000 looks at each memory tier found at most 99.4%. |
 | A restart with the accelerator off lost a pin, and the part in RAM. | fixed | L5 and [L6a](bugs/L6a-tier-turned-off-deletes-other-part.md) |
-| An `unpin` with the disk tier off was undone. | known issue | [L5b](bugs/L5b-unpinned-version-is-pinned-again.md) |
+| An `unpin` with the disk tier off was undone. | fixed | [L5b](bugs/L5b-unpinned-version-is-pinned-again.md) |
 | A pin was lost in a reboot after the disk had dropped its version. | fixed | L5 and [L13](bugs/L13-skipped-disk-copy.md) |
 | Moving `--ram-dir` with its contents leaked a spread version's space. | fixed | [H18](bugs/H18-wiped-ram-tier.md). Repeated by hand: the space came back. |
 | `prefetch` exited with 0 when a target was stopped. | fixed | [T1](bugs/T1-prefetch-succeeds-without-its-targets.md) |

@@ -1,13 +1,17 @@
-# W14a. A file that root deletes or replaces under a reader is charged to nobody
-Status: open
+# W14a. A file that root deleted or replaced under a reader was charged to nobody
+Status: fixed
 
-**How it showed.** Root deletes a file that a reader has open or mapped, and the agent fetches it again. The tier then holds both, and may
-pass its cap by that file until the reader lets go. The same goes for what is left of one that root cuts short.
+**How it showed.** Root deleted a file that a reader had open or mapped, and the agent fetched it again. The tier then held both, and could
+pass its cap by that file until the reader let go. The same went for what was left of one that root cut short.
 
-**Cause.** The old file has no name left, so the agent cannot measure it.
+**Cause.** The old file has no name left, so the agent could not measure it.
 
-**Why it stays.** The agent cannot see whether another user's process has it open. To charge it for as long as the version is leased would
-refuse to mend a version that fills its tier, though most readers have closed its files by then. That is worse. No bytes are wrong.
+**Fix.** The agent remembers which inode it gave to readers, and charges one that loses its place (`tiers/orphans.rs`). The kernel ends an inode's watch only when the last
+holder lets go, so finished files keep theirs: those of 1 MiB or more, and all of a version of up to 256 files, within 2,048 watches. With no watch, as after a restart,
+the charge lasts until the leases of that time have ended. Other versions are evicted to make room. If that is not enough, the load fails and says to restart the readers.
 
-**Test.** `crates/cache/src/tests/mishaps.rs::a_file_that_root_deletes_is_charged_for_as_long_as_a_reader_has_it_open`, which is expected to
-fail.
+**Test.** In `crates/cache/src/tests/mishaps.rs`: `a_file_that_root_deletes_or_replaces_is_charged_for_as_long_as_a_reader_has_it_open`, whose first case was expected to fail before the fix,
+`the_next_agent_charges_it_until_the_readers_of_that_time_have_ended` and `it_is_not_fetched_again_past_the_cap_but_is_once_its_reader_lets_go`.
+
+**Cost.** Availability: a version that fills its tier is not mended while a reader holds the old file, or with no watch, while one from that time runs. Format: an empty file `orphan.FILE.INODE`,
+which earlier builds ignore. One `statx` and one `stat` for each file at a restart, and no call in a load. Before Linux 5.18, a copy that is put in a file's place while no agent runs is taken for that file.

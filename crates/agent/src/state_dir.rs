@@ -20,7 +20,7 @@ pub fn lasting_state_dir(socket: &Path) -> PathBuf {
     if !is_under_run(&socket) {
         return beside;
     }
-    let name = &Digest::of(socket.as_os_str().as_encoded_bytes()).to_string()[..12];
+    let name = &name_for(&socket);
     let users = env::var_os("XDG_STATE_HOME")
         .map(PathBuf::from)
         .or(env::home_dir().map(|it| it.join(".local/state")));
@@ -31,6 +31,16 @@ pub fn lasting_state_dir(socket: &Path) -> PathBuf {
             && access(dir, Access::WRITE_OK).is_ok()
     };
     places.map(|place| place.join("chainload/state").join(name)).find(is_usable).unwrap_or(beside)
+}
+
+/// Not under `--disk-dir` unless `--state-dir` is, since it is for when that tier is off.
+pub fn unpins_dir(state_dir: Option<&Path>, socket: &Path) -> PathBuf {
+    let name = name_for(&std::path::absolute(socket).unwrap_or_else(|_| socket.into()));
+    state_dir.map_or_else(|| lasting_state_dir(socket), Into::into).join(format!("unpins-{name}"))
+}
+
+fn name_for(socket: &Path) -> String {
+    Digest::of(socket.as_os_str().as_encoded_bytes()).to_string()[..12].into()
 }
 
 /// The folder need not exist yet. `/run` and `/tmp` are emptied at boot even where they are on a disk.

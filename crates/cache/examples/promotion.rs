@@ -32,6 +32,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     let tier = |dir: &Path| Some(TierConfig { dir: dir.into(), cap_bytes: 2 * manifest.total_bytes() });
     let cache = Cache::open(Config {
+        unpins_dir: None,
         accel: tier(memory.path()),
         ram: tier(memory.path()),
         disk: tier(disk.path()),

@@ -1,6 +1,11 @@
 //! What an operator can see and do.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    sync::Arc,
+    thread,
+    time::{Duration, SystemTime},
+};
 
 use chainload_model::{Digest, ModelRef};
 use chainload_watchdog::Patience;
@@ -95,15 +100,26 @@ impl Manager {
     pub fn pin(&self, digest: Digest) -> Result<PinLasts, ManageError> {
         self.ledger.lock().set_pinned(digest, true).ok_or(ManageError::NotCached)?;
         self.record_pin(digest)?;
+        self.note_for_other_tiers(digest, None);
         let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
         Ok(if has_disk { PinLasts::ForEver } else { PinLasts::UntilReboot })
     }
 
     /// Blocks, but not for long. The tiers are told even if the ledger knows of no pin: an earlier try may have failed.
     pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
+        let began = SystemTime::now();
         let is_known = self.ledger.lock().set_pinned(digest, false).is_some();
         let was_recorded = self.record_pin(digest)?;
-        if is_known || was_recorded { Ok(()) } else { Err(ManageError::NotCached) }
+        if !is_known && !was_recorded {
+            return Err(ManageError::NotCached);
+        }
+        let ledger = self.ledger.lock();
+        let reached_enough = ledger.tiers.root(Tier::Disk).is_some() && ledger.tiers.links().is_some();
+        drop(ledger);
+        if !reached_enough {
+            self.note_for_other_tiers(digest, Some(began));
+        }
+        Ok(())
     }
 
     /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
@@ -182,6 +198,16 @@ impl Manager {
         });
         let on_disk = self.on_disk(move |root| record(Tier::Disk, root));
         in_memory.into_iter().try_fold(on_disk?, |any, was_removed| Ok(any | was_removed?))
+    }
+
+    /// Most nodes never had the tiers that are off, so a failure fails no command. A pin overrules an older note.
+    fn note_for_other_tiers(&self, digest: Digest, unpinned_at: Option<SystemTime>) {
+        let unpins = self.ledger.lock().tiers.unpins.clone();
+        if let (Err(error), Some(_)) = (unpins.record(digest, unpinned_at), unpinned_at) {
+            let advice =
+                "cannot note an unpin, so a tier that is off may bring the pin back; see --state-dir";
+            tracing::warn!(dir = ?unpins.0, %error, "{advice}");
+        }
     }
 
     /// With no disk tier, the answer is false.

@@ -47,7 +47,8 @@ pub trait StoredReplica: Deref<Target = Contents> {
     /// What it really occupies. `None` if that cannot be told just now.
     fn measure(&self) -> Option<Space>;
 
-    /// What it occupies beyond its layout and its measure: files that root has put beyond the agent's removing.
+    /// What it occupies beyond its layout and its measure: files that root has put beyond the agent's removing,
+    /// or has deleted while readers hold them.
     fn set_aside(&self) -> Space {
         Space::default()
     }

@@ -177,9 +177,15 @@ impl Writer {
     }
 
     fn require_room(&self) -> io::Result<()> {
-        let folders = self.claim.0.model_dir.tree.folders_set_aside();
-        if folders.is_empty() || !self.verifier.ledger.lock().is_crowded_out(self.claim.0.id) {
+        let replica = &self.claim.0;
+        let folders = replica.model_dir.tree.folders_set_aside();
+        let has_extras = !folders.is_empty() || replica.model_dir.orphans.may_exist();
+        if !has_extras || !self.verifier.ledger.lock().is_crowded_out(replica.id) {
             return Ok(());
+        }
+        if folders.is_empty() {
+            let cause = "it is full of files that were deleted or replaced under the version's readers, so restart those";
+            return Err(io::Error::other(cause));
         }
         let folders = crate::request::join(&folders, " ", |folder| folder.display().to_string());
         Err(io::Error::other(format!(

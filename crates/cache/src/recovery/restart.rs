@@ -6,6 +6,7 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     sync::Arc,
+    time::SystemTime,
 };
 
 use chainload_model::{Digest, Manifest, ModelRef};
@@ -91,7 +92,10 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
-    found.pins.retain(|&digest, _| !finish_unpin(&ledger.tiers, digest));
+    if !found.pins.is_empty() {
+        let noted = BTreeMap::from_iter(ledger.tiers.unpins.times(found.pins.keys().copied().collect()));
+        found.pins.retain(|digest, _| !finish_unpin(&ledger.tiers, *digest, noted.get(digest).copied()));
+    }
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
     ledger.take_up(found.replicas, found.removals, pins);
@@ -240,9 +244,9 @@ impl Found {
 }
 
 /// Removes the pins that an `unpin` did not reach, unless any may be later than it. Returns whether it is unpinned.
-fn finish_unpin(tiers: &Tiers, digest: Digest) -> bool {
+fn finish_unpin(tiers: &Tiers, digest: Digest, noted: Option<SystemTime>) -> bool {
     let unpins = Tier::MEMORY.into_iter().filter_map(|tier| pins::unpinned_at(tiers.root(tier)?, digest));
-    let Some(unpinned) = unpins.max() else { return false };
+    let Some(unpinned) = unpins.chain(noted).max() else { return false };
     let look = |tier| in_root(tiers, tier, move |root| pins::was_pinned_since(root, digest, unpinned));
     if Tier::ALL.into_iter().filter_map(look).any(|is_later| is_later.unwrap_or(true)) {
         return false;

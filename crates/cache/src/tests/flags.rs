@@ -93,8 +93,7 @@ async fn an_unpin_with_the_disk_off_outlasts_a_reboot() {
     node.caps[Tier::Disk as usize] = 0;
     node.reboot(node.open());
     node.caps = ALL_ON;
-    let is_pinned = is_pinned(&node, &model);
-    chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));
+    assert!(!is_pinned(&node, &model), "the pin is back");
 }
 
 #[tokio::test]
@@ -108,6 +107,27 @@ async fn an_unpin_with_no_memory_tier_holds() {
     node.caps = [0, 0, 2 * ONE];
     node.open().manage().unpin(model.digest()).unwrap();
     node.caps = ALL_ON;
+    assert!(!is_pinned(&node, &model), "the pin is back");
+}
+
+#[tokio::test]
+async fn a_later_pin_is_not_undone_by_that_note_even_if_the_clock_was_set_back() {
+    let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+    let note = std::fs::File::open(node.disk.path().join(format!("unpins/{}", model.digest()))).unwrap();
+    note.set_modified(std::time::SystemTime::now() + std::time::Duration::from_secs(3600)).unwrap();
+    let cache = node.open();
+    cache.manage().pin(model.digest()).unwrap();
+    assert!(model.status(&node.reboot(cache)).unwrap().pinned);
+}
+
+#[tokio::test]
+async fn an_unpin_by_an_earlier_build_outlasts_an_upgrade() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let dir = model.load(&cache).await.dir.canonicalize().unwrap();
+    cache.manage().pin(model.digest()).unwrap();
+    drop(cache);
+    std::fs::remove_file(dir.with_file_name("pinned")).unwrap();
     let is_pinned = is_pinned(&node, &model);
     chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));
 }

@@ -158,17 +158,76 @@ async fn a_writer_that_comes_through_proc_is_noticed_though_it_closes_together_w
     }
 }
 
-#[test]
-fn a_file_that_root_deletes_is_charged_for_as_long_as_a_reader_has_it_open() {
-    let test = async {
+#[tokio::test]
+async fn a_file_that_root_deletes_or_replaces_is_charged_for_as_long_as_a_reader_has_it_open() {
+    let accidents: [fn(&Path); 3] = [
+        |file| fs::remove_file(file).unwrap(),
+        |file| writable(file).set_len(4 * CHUNK as u64 - 1).unwrap(),
+        |file| {
+            fs::copy(file, file.with_extension("new"))
+                .and_then(|_| fs::rename(file.with_extension("new"), file))
+                .unwrap()
+        },
+    ];
+    for accident in accidents {
         let (node, model) = (Node::new([0, 2 * ONE, 0]), Model::new("a"));
         let cache = node.open();
         let (_reader, file) = (model.load(&cache).await, first_file(&node));
-        let (opened, before) = (fs::File::open(&file).unwrap(), cache.ledger().used()[Tier::Ram]);
-        fs::remove_file(file).unwrap();
+        let (opened, before) = (fs::File::open(&file).unwrap(), used(&cache));
+        accident(&file);
         complete(&model, model.admit(&cache).await).await;
-        let is_charged = cache.ledger().used()[Tier::Ram] >= before + opened.metadata().unwrap().len();
-        assert!(is_charged, "it is charged to nobody");
-    };
-    chainload_abilities::known_bug("W14a", "charged to nobody", || super::rot::block_on(test));
+        assert_eq!(used(&cache), before + 4 * CHUNK as u64);
+        drop(opened);
+        wait_until(|| used(&cache) == before);
+    }
+}
+
+fn used(cache: &Cache) -> u64 {
+    cache.manage().usage()[0].used_bytes
+}
+
+#[tokio::test]
+async fn the_next_agent_charges_it_until_the_readers_of_that_time_have_ended() {
+    for (is_in_between, is_replaced) in [(false, false), (true, false), (true, true)] {
+        let (node, model) = (Node::new([0, 2 * ONE, 0]), Model::new("a"));
+        let cache = node.open();
+        let (reader, file) = (model.load(&cache).await, first_file(&node));
+        let (_opened, before) = (fs::File::open(&file).unwrap(), used(&cache));
+        fs::remove_file(&file).unwrap();
+        if is_replaced {
+            // The kernel's clock for files may tick only every 10 ms.
+            std::thread::sleep(std::time::Duration::from_millis(30));
+            fs::write(&file, &model.files[0]).unwrap();
+            if file.metadata().unwrap().created().is_err() {
+                continue;
+            }
+        }
+        if !is_in_between {
+            complete(&model, model.admit(&cache).await).await;
+        }
+        drop(cache);
+        let cache = node.open();
+        let later = complete(&model, model.admit(&cache).await).await;
+        assert_eq!(used(&cache), before + 4 * CHUNK as u64);
+        drop(reader);
+        wait_until(|| used(&cache) == before);
+        drop(later);
+        node.check_nothing_leaked(&cache);
+    }
+}
+
+#[tokio::test]
+async fn it_is_not_fetched_again_past_the_cap_but_is_once_its_reader_lets_go() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let (_reader, file) = (model.load(&cache).await, first_file(&node));
+    let opened = fs::File::open(&file).unwrap();
+    fs::remove_file(file).unwrap();
+    let fill = model.admit(&cache).await;
+    assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
+    let refusal = fill.slot(0).unwrap().spare().unwrap_err();
+    assert!(refusal.to_string().contains("restart those"), "{refusal}");
+    drop(opened);
+    wait_until(|| used(&cache) <= ONE);
+    complete(&model, fill).await;
 }

@@ -235,7 +235,12 @@ impl Node {
 
 pub fn config(memory: &Path, disk: &Path, caps: [u64; 3]) -> Config {
     let tier = |dir: &Path, cap_bytes| Some(TierConfig { dir: dir.into(), cap_bytes });
-    Config { accel: tier(memory, caps[0]), ram: tier(memory, caps[1]), disk: tier(disk, caps[2]) }
+    Config {
+        accel: tier(memory, caps[0]),
+        ram: tier(memory, caps[1]),
+        disk: tier(disk, caps[2]),
+        unpins_dir: Some(disk.join("unpins")),
+    }
 }
 
 pub fn files_under(dir: &Path) -> Vec<PathBuf> {

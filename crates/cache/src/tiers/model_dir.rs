@@ -17,12 +17,17 @@ use super::{
     },
     folders::{Folders, OPENING},
     model_tree::{ModelTree, placeholder},
+    open::Tiers,
+    orphans::Orphans,
     root::TierPath,
     stable_path::View,
     tracking::{Doubt, Observed, Tracker},
 };
 use crate::ledger::{contents::Contents, links::MODEL};
 
+/// Such files stay watched by inode, so that [`Orphans`] hears when they go. A watch takes a kilobyte.
+const LARGE_BYTES: u64 = 1 << 20;
+const FEW_FILES: usize = 256;
 /// Where earlier builds gave a file its second name.
 const OLD_SCRATCH: &str = "scratch";
 
@@ -31,14 +36,17 @@ pub(crate) struct ModelDir {
     folders: Arc<Folders>,
     pub tree: ModelTree,
     pub tracker: Tracker,
+    pub orphans: Orphans,
     /// Held from deciding that a file belongs in `model/`, or does not, until it has been moved.
     moving: Mutex<()>,
 }
 
 impl ModelDir {
-    pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, tracker: Tracker) -> Self {
+    pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, tiers: &Tiers) -> Self {
+        let tracker = Tracker::new(tiers.watcher.clone(), contents.layout.files.len());
+        let orphans = Orphans::new(contents.clone(), folders.clone(), tiers.watcher.clone(), tiers.granules);
         let tree = ModelTree::new(contents.clone(), folders.clone());
-        Self { contents, folders, tree, tracker, moving: Mutex::default() }
+        Self { contents, folders, tree, tracker, orphans, moving: Mutex::default() }
     }
 
     pub fn path(&self) -> TierPath {
@@ -54,6 +62,7 @@ impl ModelDir {
         self.folders.all().for_each(|dir| _ = fs::remove_file(dir.join(OLD_SCRATCH)));
         self.folders.all().for_each(|dir| _ = remove_tree(&dir.join(OPENING)));
         self.tree.adopt();
+        self.orphans.adopt();
         let is_lost = |&file: &usize| {
             if stat(&self.folders.in_model(file)).is_ok_and(|found| kind(&found).is_file()) {
                 _ = self.folders.relocate(file, true, || remove(&self.folders.in_filling(file)));
@@ -85,6 +94,7 @@ impl ModelDir {
             self.stand_in_for(file, &Linker::default())?;
         }
         let (size, place, found) = (self.size(file), self.place(file), self.reclaim(file)?);
+        self.orphans.look_for(file);
         if found.as_ref().is_some_and(is_exposed) {
             self.tracker.abandon(file);
             return Ok(Arc::new(ExposedFile(open_for_mending(&place, size)?)));
@@ -150,9 +160,14 @@ impl ModelDir {
                     if stat(&to).is_ok_and(|it| kind(&it).is_dir()) { remove_tree(&to) } else { Ok(()) }
                 })?;
             }
-            self.tracker.finish(file, [&from, &to], || {
+            let is_worth_a_watch =
+                self.size(file) >= LARGE_BYTES || self.contents.layout.files.len() <= FEW_FILES;
+            self.tracker.finish(file, is_worth_a_watch, [&from, &to], || {
                 if must_move { self.folders.relocate(file, true, || rename(&from, &to)) } else { Ok(()) }
             })?;
+            if let Some((inode, watch)) = self.tracker.finished(file) {
+                self.orphans.give(file, inode, watch);
+            }
         }
         Ok(self.tracker.is_finished(file))
     }
@@ -162,6 +177,7 @@ impl ModelDir {
     pub fn withdraw(&self, file: usize) -> io::Result<()> {
         let _moving = self.moving.lock();
         self.tracker.abandon(file);
+        self.orphans.look_for(file);
         if !self.folders.is_in_model(file) {
             return Ok(());
         }

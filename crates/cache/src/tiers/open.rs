@@ -18,6 +18,7 @@ use crate::{
         device::Device,
         files::{is_shortage, occupied, open_for_writing},
         root::TierPath,
+        unpins::LastingUnpins,
         watcher::FileWatcher,
     },
 };
@@ -31,6 +32,8 @@ pub struct Config {
     pub accel: Option<TierConfig>,
     pub ram: Option<TierConfig>,
     pub disk: Option<TierConfig>,
+    /// Made if need be, for notes of unpins. It should outlast a reboot, and be the same whichever tiers are on.
+    pub unpins_dir: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
@@ -61,6 +64,7 @@ pub struct Tiers {
     /// Why the disk tier is off, though it was asked for. It may hold versions and pins that we cannot see.
     pub(crate) disk_trouble: Option<String>,
     pub(crate) watcher: Arc<FileWatcher>,
+    pub(crate) unpins: LastingUnpins,
 }
 
 impl Tiers {
@@ -78,6 +82,7 @@ impl Tiers {
             watchdog,
             disk_trouble: None,
             watcher: Arc::default(),
+            unpins: LastingUnpins(config.unpins_dir),
         };
         for (tier, config) in Tier::ALL.into_iter().zip([config.accel, config.ram, config.disk]) {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {

@@ -47,7 +47,6 @@ use crate::{
         removal::Removal,
         root::TierPath,
         stable_path::StablePath,
-        tracking::Tracker,
     },
 };
 
@@ -100,9 +99,8 @@ impl Replica {
     pub fn new(contents: Contents, tiers: &Tiers) -> Self {
         let contents = Arc::new(contents);
         let folders = Arc::new(Folders::new(contents.clone(), tiers));
-        let tracker = Tracker::new(tiers.watcher.clone(), contents.layout.files.len());
         Self {
-            model_dir: ModelDir::new(contents.clone(), folders.clone(), tracker),
+            model_dir: ModelDir::new(contents.clone(), folders.clone(), tiers),
             early_dir: EarlyDir::new(contents.manifest.clone(), folders.home().clone()),
             on_disk: contents
                 .is_on_disk()
@@ -374,11 +372,11 @@ impl StoredReplica for Replica {
             return Some(Space::only(Tier::Disk, occupied? + extent_list_bytes(&self.manifest)));
         }
         let in_tier = |tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))?));
-        Some(self.layout.tiers().map(in_tier).sum::<Option<Space>>()? - self.set_aside())
+        Some(self.layout.tiers().map(in_tier).sum::<Option<Space>>()? - self.model_dir.tree.space_set_aside())
     }
 
     fn set_aside(&self) -> Space {
-        self.model_dir.tree.space_set_aside()
+        self.model_dir.tree.space_set_aside() + self.model_dir.orphans.space()
     }
 
     fn close(&self) {

@@ -47,7 +47,7 @@ pub(crate) enum Doubt {
 enum State {
     Unopened,
     Filling(Observed),
-    Finished { watch: Arc<FileWatch>, fingerprint: u64 },
+    Finished { watch: Arc<FileWatch>, inode: u64, fingerprint: u64 },
     Untracked,
 }
 
@@ -108,10 +108,12 @@ impl Tracker {
     }
 
     /// Unless the file has been changed, or someone still can, gives it its mode and has `rename` give it its last
-    /// name. Any change after that, even to its times or its links, is someone else's.
+    /// name. Any change after that, even to its times or its links, is someone else's. With `is_worth_a_watch`,
+    /// its inode stays watched.
     pub fn finish(
         &self,
         file: usize,
+        is_worth_a_watch: bool,
         [from, to]: [&TierPath; 2],
         rename: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
@@ -139,11 +141,17 @@ impl Tracker {
         }
         self.watcher.excuse(&watch, ReadFlags::MOVED_FROM, rename)?;
         let found = stat(to)?;
-        self.watcher.unwatch_inode(&watch);
+        if !(is_worth_a_watch && self.watcher.has_watches_to_spare()) {
+            self.watcher.unwatch_inode(&watch);
+        }
         let fingerprint = fingerprint([found]);
         self.set(
             file,
-            if found.st_ino == inode { State::Finished { watch, fingerprint } } else { State::Untracked },
+            if found.st_ino == inode {
+                State::Finished { watch, inode, fingerprint }
+            } else {
+                State::Untracked
+            },
         );
         Ok(())
     }
@@ -155,6 +163,12 @@ impl Tracker {
     /// Whether every write to it since it was empty, or was hashed, would have been heard.
     pub fn is_watched(&self, file: usize) -> bool {
         matches!(self.get(file), State::Filling(Observed { watch, .. }) if !watch.is_blind())
+    }
+
+    /// Its inode and its watch.
+    pub fn finished(&self, file: usize) -> Option<(u64, Arc<FileWatch>)> {
+        let State::Finished { inode, watch, .. } = self.get(file) else { return None };
+        Some((inode, watch))
     }
 
     pub fn is_finished(&self, file: usize) -> bool {

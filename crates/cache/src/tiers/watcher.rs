@@ -38,6 +38,8 @@ const F_SETSIG: libc::c_int = 10;
 const REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000_000 };
 /// Beyond this many watched names an eviction alone might fill the queue, so the thread rests less.
 const FEW_NAMES: usize = 8192;
+/// A quarter of what an old kernel gives a user.
+const FEW_WATCHES: usize = 2048;
 const SHORT_REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 /// Watches are given back this many at a time. One alone wakes two of the kernel's threads, and costs as much as all.
 const RETIRED_AT_ONCE: usize = 64;
@@ -69,6 +71,8 @@ pub(crate) struct FileWatch {
     excused: AtomicU32,
     /// How often the agent has the file open for writing. Any further close is another writer's.
     own_writers: AtomicI32,
+    /// The watched inode has no name, and nobody has it open or mapped.
+    has_lost_inode: AtomicBool,
     /// The watch descriptor of the inode, or 0.
     inode: AtomicI32,
 }
@@ -94,6 +98,10 @@ impl FileWatcher {
         let mut changes = WatchFlags::ATTRIB | WatchFlags::CLOSE_WRITE | WatchFlags::DONT_FOLLOW;
         changes.set(WatchFlags::MODIFY, writes);
         watch.inode.store(self.add(path, "".as_ref(), changes, watch).unwrap_or(0), SeqCst);
+    }
+
+    pub fn has_watches_to_spare(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|inotify| inotify.watches.len() < FEW_WATCHES)
     }
 
     pub fn unwatch_inode(&self, watch: &FileWatch) {
@@ -211,7 +219,10 @@ impl Inotify {
                 self.watches.drain().flat_map(|(_, all)| all.into_values()).collect()
             } else if what.contains(ReadFlags::IGNORED) {
                 // The folder or the file has gone.
-                self.watches.remove(&watched).unwrap_or_default().into_values().collect()
+                let all = self.watches.remove(&watched).unwrap_or_default();
+                let on_inode = all.get(OsStr::new("")).and_then(Weak::upgrade);
+                on_inode.inspect(|watch| watch.has_lost_inode.store(true, SeqCst));
+                all.into_values().collect()
             } else {
                 let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
                 if let Some(watch) = self.watches.get(&watched).and_then(|all| all.get(name)?.upgrade()) {
@@ -227,6 +238,10 @@ impl Inotify {
 impl FileWatch {
     pub fn has_fired(&self) -> bool {
         self.has_fired.load(SeqCst)
+    }
+
+    pub fn has_lost_inode(&self) -> bool {
+        self.has_lost_inode.load(SeqCst)
     }
 
     /// Whether a write may fail to fire it.

@@ -204,6 +204,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { tiers, transfers, access, monitoring, .. } = args;
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let unpins_dir = chainload_agent::unpins_dir(args.state_dir.as_deref(), &args.socket);
     let state_dir = args.state_dir.unwrap_or_else(|| match tiers.disk_size {
         0 if args.membership.etcd.is_empty() => args.socket.with_added_extension("state"),
         0 => chainload_agent::lasting_state_dir(&args.socket),
@@ -236,7 +237,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         sources: args.sources,
         registry,
         state_dir,
-        tiers: tiers.config()?,
+        tiers: chainload_cache::Config { unpins_dir: Some(unpins_dir), ..tiers.config()? },
         tie_keeper: tie_keeper::start(),
         scrub_period: tiers.scrub_every,
         restore_from_peers: transfers.restore_from_peers,
@@ -267,6 +268,7 @@ impl Tiers {
             accel: tier(self.accel_dir.as_ref(), "accel", self.accel_size)?.map(nameable).transpose()?,
             ram: tier(self.ram_dir.as_ref(), "ram", ram_size)?.map(nameable).transpose()?,
             disk: tier(Some(&self.disk_dir), "disk", self.disk_size)?,
+            unpins_dir: None,
         })
     }
 }

@@ -1,0 +1,138 @@
+//! Files that readers were given, and that root has since deleted or replaced. One stays in memory for as long as
+//! a reader has it open or mapped, so it is charged beside the file that takes its place.
+//!
+//! The watch on its inode tells when it has really gone. Without one, it is charged until the leases of that time
+//! have ended. An empty file `orphan.FILE.INODE` in the home folder tells the next agent.
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use rustix::fs::Stat;
+
+use super::{
+    files::{kind, open_for_writing, remove, stat},
+    folders::Folders,
+    replica::MARKS,
+    root::TierPath,
+    watcher::{FileWatch, FileWatcher},
+};
+use crate::{
+    leases::Leases,
+    ledger::{backend::LeaseId, contents::Contents},
+    space::Space,
+};
+
+const PREFIX: &str = "orphan.";
+
+pub(crate) struct Orphans {
+    contents: Arc<Contents>,
+    folders: Arc<Folders>,
+    watcher: Arc<FileWatcher>,
+    granules: Space,
+    /// What readers were last given for each file.
+    given: Mutex<HashMap<usize, Given>>,
+    orphans: Mutex<Vec<Orphan>>,
+}
+
+struct Given {
+    inode: u64,
+    /// Less than the file's size if it was seen cut short.
+    bytes: u64,
+    watch: Arc<FileWatch>,
+}
+
+struct Orphan {
+    note: TierPath,
+    space: Space,
+    watch: Arc<FileWatch>,
+    /// Those that were alive at the first look after it lost its place.
+    leases: Option<Vec<LeaseId>>,
+}
+
+impl Orphans {
+    pub fn new(
+        contents: Arc<Contents>,
+        folders: Arc<Folders>,
+        watcher: Arc<FileWatcher>,
+        granules: Space,
+    ) -> Self {
+        Self { contents, folders, watcher, granules, given: Mutex::default(), orphans: Mutex::default() }
+    }
+
+    /// Whatever an earlier agent had whole, it may have given to readers.
+    pub fn adopt(&self) {
+        let (home, files) = (self.folders.home(), 0..self.contents.layout.files.len());
+        let parse = |name: &String| {
+            let (file, inode) = name.strip_prefix(PREFIX)?.split_once('.')?;
+            Some((file.parse().ok().filter(|it| files.contains(it))?, inode.parse().ok()?))
+        };
+        for (file, inode) in home.names().unwrap_or_default().iter().filter_map(parse) {
+            self.charge(file, Given { inode, bytes: self.size(file), watch: Arc::default() });
+        }
+        // One that was made after the last mark has replaced the one that readers have.
+        let marked = home.join(MARKS).metadata().and_then(|it| it.modified()).ok();
+        let is_newer = |file| {
+            let made = self.folders.in_model(file).symlink_metadata().and_then(|it| it.created());
+            made.ok().zip(marked).is_some_and(|(made, marked)| made > marked)
+        };
+        for file in files.filter(|&file| self.contents.holds_file(file)) {
+            let found = self.found_for(file).next().filter(|_| !is_newer(file));
+            self.give(file, found.map_or(0, |it| it.st_ino), Arc::default());
+        }
+    }
+
+    pub fn give(&self, file: usize, inode: u64, watch: Arc<FileWatch>) {
+        let earlier = self.given.lock().insert(file, Given { inode, bytes: self.size(file), watch });
+        earlier.filter(|it| it.inode != inode).into_iter().for_each(|it| self.charge(file, it));
+    }
+
+    /// Due whenever the file may have lost its place, or be about to.
+    pub fn look_for(&self, file: usize) {
+        let mut all = self.given.lock();
+        let Entry::Occupied(mut given) = all.entry(file) else { return };
+        match self.found_for(file).find(|it| it.st_ino == given.get().inode) {
+            Some(found) => given.get_mut().bytes = found.st_size as u64,
+            None => self.charge(file, given.remove()),
+        }
+    }
+
+    pub fn may_exist(&self) -> bool {
+        !self.orphans.lock().is_empty()
+    }
+
+    /// Of those that readers may still have. It checks leases, so it needs the ledger's lock.
+    pub fn space(&self) -> Space {
+        let mut orphans = self.orphans.lock();
+        if !orphans.is_empty() {
+            self.watcher.catch_up();
+            let alive = Leases(self.folders.home()).ids();
+            let has_gone = |it: &mut Orphan| {
+                let then = it.leases.get_or_insert_with(|| alive.clone());
+                let may_hold_it = |id: &LeaseId| *id == 0 || then.contains(&0) || then.contains(id);
+                it.watch.has_lost_inode() || !alive.iter().any(may_hold_it)
+            };
+            orphans.extract_if(.., has_gone).for_each(|it| _ = remove(&it.note));
+        }
+        orphans.iter().map(|it| it.space).sum()
+    }
+
+    fn charge(&self, file: usize, Given { inode, bytes, watch }: Given) {
+        let tier = self.contents.layout.files[file];
+        let space = Space::only(tier, bytes.next_multiple_of(self.granules[tier]));
+        let note = self.folders.home().join(format!("{PREFIX}{file}.{inode}"));
+        _ = open_for_writing(&note);
+        self.orphans.lock().push(Orphan { note, space, watch, leases: None });
+    }
+
+    fn found_for(&self, file: usize) -> impl Iterator<Item = Stat> {
+        let places = [self.folders.in_model(file), self.folders.in_filling(file)];
+        places.into_iter().flat_map(|it| stat(&it)).filter(|it| kind(it).is_file())
+    }
+
+    fn size(&self, file: usize) -> u64 {
+        self.contents.manifest.files()[file].size
+    }
+}
