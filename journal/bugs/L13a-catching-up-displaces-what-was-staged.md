@@ -11,7 +11,7 @@ The served one then took the room back.
 **Test.** `crates/cache/src/tests/disk_prefetch.rs::a_version_that_catches_up_displaces_what_is_idle_but_not_what_was_staged`, which fails without the fix.
 The test of L13 now fills the disk with a load, where it used a prefetch.
 
-**Cost.** The served version stays off the disk, and is reported so. As before, its next load, or a restart of the agent, may displace the staged one unless that is pinned.
+**Cost.** The served version stays off the disk, and is reported so. A restart or another reader still displaced the staged one, until [L13b](L13b-restart-displaces-disk-copies.md).
 
 **Review.** On a real agent the staged copy stayed beside a served version. One more reader of the served one displaced it, as the cost says, though that
 reader fetched nothing. A cancelled prefetch still keeps the served version off the disk, until its next load.

@@ -148,7 +148,7 @@ impl Load {
     }
 
     async fn complete(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
-        // More than one transfer only if the one that we joined was into another tier, or chunks have rotted.
+        // More than one transfer only if the one that we joined was into another tier or has lost its reader, or chunks have rotted.
         loop {
             match self.seal(fill).await {
                 Ok(()) => return Ok(()),

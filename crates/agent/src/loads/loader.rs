@@ -77,14 +77,24 @@ impl Loader {
         self.share(&self.manifests, model, asked, fetch).await
     }
 
-    /// The transfer that this joins may be into another tier, and leave `fill` as it was.
+    /// The transfer that this joins may be into another tier, or end with its reader, and leave `fill` unfinished.
     pub(super) async fn fill(
         self: &Arc<Self>,
         model: &ModelRef,
         asked: Instant,
         fill: Arc<Fill>,
     ) -> Result<(), Refusal> {
-        self.share(&self.transfers, model, asked, |loader, model| loader.transfer(model, fill)).await
+        let transfer = |loader: Arc<Self>, model: ModelRef| async move {
+            let (table, digest, is_for_a_reader) =
+                (loader.table.clone(), model.digest, fill.is_for_a_reader());
+            tokio::select! {
+                biased;
+                outcome = loader.transfer(model, fill) => outcome,
+                // A reader's fill yields to nobody. So the prefetches that have joined begin anew, with their own.
+                () = table.no_reader_fills(digest), if is_for_a_reader => Ok(()),
+            }
+        };
+        self.share(&self.transfers, model, asked, transfer).await
     }
 
     /// Storage is searched by name, so a failure under another name is no answer to a load. Nor is one from

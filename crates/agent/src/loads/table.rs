@@ -57,6 +57,15 @@ impl LoadTable {
         self.0.subscribe()
     }
 
+    /// Ends once no reader waits for chunks of the version.
+    pub(super) async fn no_reader_fills(&self, version: Digest) {
+        let fills = |load: &LoadState| {
+            let is_readers = load.priority == Priority::Reader && load.model.digest == version;
+            is_readers && matches!(load.step, Step::Filling(_))
+        };
+        _ = self.watch().wait_for(|all| !all.values().any(fills)).await;
+    }
+
     pub(super) fn state(&self, id: u64) -> LoadState {
         self.0.borrow()[&id].clone()
     }

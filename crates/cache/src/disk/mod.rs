@@ -25,9 +25,9 @@ use crate::{
     shared::SharedLedger,
     tiers::{
         coded::{Unpacked, Unpacker, read_place},
-        files::is_shortage,
+        files::{is_shortage, open_for_writing},
         open::probe_granule,
-        replica::Replica,
+        replica::{PREFETCHED, Replica},
     },
 };
 
@@ -210,11 +210,11 @@ impl Disk {
         });
     }
 
-    /// Blocks.
+    /// Blocks. For a prefetch.
     pub fn create(&self, replica: Arc<Replica>) -> io::Result<()> {
         let (ledger, made) = (self.ledger.clone(), replica.clone());
         let create = move || {
-            let created = made.create();
+            let created = made.create().inspect(|()| _ = open_for_writing(&made.home().join(PREFETCHED)));
             // It was given up on, and removed before it was made.
             let is_removed = ledger.lock().find(made.id).is_none();
             if is_removed {

@@ -51,7 +51,7 @@ pub(crate) struct Entry<R: StoredReplica> {
     pub demoted_bytes: Option<u64>,
     /// The accelerator has failed to take a copy of it, so it is served from where it is.
     pub stays_put: bool,
-    /// A prefetch has asked for it, in this agent's time.
+    /// A prefetch has asked for it.
     pub was_prefetched: bool,
     claims: [Weak<Claim<R>>; 4],
 }

@@ -65,13 +65,16 @@ impl Backups {
     }
 
     /// Keeps the disk's copy of a version up with memory's, until that stops growing.
+    /// Only one that is being loaded displaces others freely. Otherwise it goes by the rules of [`Self::catch_up`].
     pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
         let Some(version) = ledger.versions.get(&digest) else { return };
-        if is_behind(version) || version.in_memory().any(Entry::is_loading) {
-            // A version that is waiting for memory is about to be read from its disk replica.
-            let unless_queued: MayDisplace = |ledger, version, _| !ledger.queue.wants(version.model.digest);
-            self.start(ledger, digest, move |backups| backups.run_backup(digest, unless_queued));
-        }
+        let may_displace: MayDisplace = match version.in_memory().any(Entry::is_loading) {
+            true => is_not_queued,
+            false if !is_behind(version) => return,
+            false if is_in_use(ledger, version) => is_spare,
+            false => |_, _, _| false,
+        };
+        self.start(ledger, digest, move |backups| backups.run_backup(digest, may_displace));
     }
 
     /// Due every second. Syncs what was left unsynced, and writes the versions that the disk has room for by now.
@@ -148,8 +151,8 @@ impl Backups {
         else {
             return false;
         };
-        if backup == Backup::Idle {
-            self.back_up(ledger, digest);
+        if backup == Backup::Idle && is_behind(&ledger.versions[&digest]) {
+            self.start(ledger, digest, move |backups| backups.run_backup(digest, is_not_queued));
         }
         ledger.versions[&digest].backup == Backup::Running && is_behind(&ledger.versions[&digest])
     }
@@ -236,6 +239,11 @@ fn is_in_use(ledger: &Ledger, version: &Version) -> bool {
     version.pinned
         || version.in_memory().any(|it| it.is_leased() || it.is_claimed())
         || ledger.queue.wants(version.model.digest)
+}
+
+/// A version that is waiting for memory is about to be read from its disk replica.
+fn is_not_queued(ledger: &Ledger, version: &Version, _: &Entry) -> bool {
+    !ledger.queue.wants(version.model.digest)
 }
 
 /// What a version that catches up may displace. A prefetch may just have displaced that version, and said "staged".

@@ -68,6 +68,10 @@ impl Fill {
         self.replica().is_on_disk()
     }
 
+    pub fn is_for_a_reader(&self) -> bool {
+        self.preempted.is_none()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.replica().is_complete()
     }
@@ -170,7 +174,8 @@ impl Fill {
                 tokio::task::spawn_blocking(seal).await.map_err(io::Error::other)??;
             }
         }
-        if !self.is_complete() {
+        // Another load may have fetched what the seal found rotten, but that file does not open until it is hashed.
+        if !self.is_complete() || !self.replica().folders.are_all_in_model() {
             return Err(SealError::Incomplete);
         }
         // Drops the replica that this one was promoted from.

@@ -16,6 +16,7 @@ use crate::{
     disk::{DiskThread, SYNC_TIMEOUT, hangs},
     leases::Leases,
     ledger::{
+        backend::StoredReplica,
         contents::{Contents, ReplicaId},
         layout::Sizes,
     },
@@ -28,7 +29,7 @@ use crate::{
         pins::{self, OLD_PIN},
         record::{BOOT, RECORD, Record},
         removal::Removal,
-        replica::{MARKS, Replica},
+        replica::{MARKS, PREFETCHED, Replica},
         root::{TierPath, parse_replica_name},
     },
 };
@@ -42,6 +43,7 @@ const PART_IS_OFF: &str = "a part is in a tier that is off";
 struct Found {
     replicas: Vec<Replica>,
     removals: Vec<Removal>,
+    prefetched: Vec<ReplicaId>,
     /// With the tiers that have each.
     pins: BTreeMap<Digest, (Option<String>, Vec<Tier>)>,
 }
@@ -56,6 +58,7 @@ struct DiskFolder {
     data_bytes: u64,
     occupied: u64,
     has_old_pin: bool,
+    was_prefetched: bool,
 }
 
 /// Returns the versions that earlier agents pinned, also those unpinned since: a tier that is off may have their pins.
@@ -99,6 +102,9 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
     ledger.take_up(found.replicas, found.removals, pins);
+    for id in found.prefetched {
+        ledger.entry_mut(id).into_iter().for_each(|entry| entry.was_prefetched = true);
+    }
     once_pinned.extend(ledger.pins.keys());
     Ok(once_pinned)
 }
@@ -113,7 +119,9 @@ impl Found {
     }
 
     fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
-        let DiskFolder { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin } = folder;
+        let DiskFolder { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin, was_prefetched } =
+            folder;
+        self.prefetched.extend(was_prefetched.then_some(id));
         ledger.next_id = ledger.next_id.max(id.saturating_add(1));
         if has_old_pin {
             self.pins.entry(digest).or_default();
@@ -124,6 +132,7 @@ impl Found {
             Ok(replica) => {
                 replica.adopt_on_disk(marks.as_deref(), data_bytes, occupied);
                 self.replicas.push(replica);
+                self.keep_one_on_disk(digest);
             }
             Err(cause) if is_certain(&cause) => {
                 tracing::warn!(?dir, %cause, "removing a copy that has no usable record");
@@ -135,6 +144,19 @@ impl Found {
                 ledger.counters.disk_errors += 1;
                 ledger.unread.push((digest, removal()));
             }
+        }
+    }
+
+    /// A version is written anew beside a copy that could not be read, or not be removed. Of the two, the one with more
+    /// chunks stays, or else the later.
+    fn keep_one_on_disk(&mut self, digest: Digest) {
+        let twins = || self.replicas.iter().enumerate().filter(|(_, it)| it.manifest.digest() == digest);
+        if let Some((at, _)) = twins().min_by_key(|(_, it)| (it.held().len(), it.id))
+            && twins().count() > 1
+        {
+            let worse = self.replicas.remove(at);
+            tracing::warn!(dir = ?worse.home(), "removing a copy that repeats another");
+            self.removals.push(worse.remove(worse.measure().unwrap_or(worse.layout.space)));
         }
     }
 
@@ -204,8 +226,7 @@ impl Found {
     ) -> io::Result<Replica> {
         let unusable = |why: &str| io::Error::new(ErrorKind::InvalidData, why);
         let ensure = |holds: bool, why| if holds { Ok(()) } else { Err(unusable(why)) };
-        let siblings = || self.replicas.iter().filter(|other| other.manifest.digest() == record.digest);
-        let manifest = match siblings().next() {
+        let manifest = match self.replicas.iter().find(|other| other.manifest.digest() == record.digest) {
             Some(sibling) => sibling.manifest.clone(),
             None => Manifest::decode(&record.manifest, record.digest)
                 .map(Arc::new)
@@ -215,9 +236,7 @@ impl Found {
         let fits_manifest = record.files.len() == manifest.files().len()
             && record.files.iter().all(|&tier| (tier == Tier::Disk) == is_on_disk);
         ensure(fits_manifest, "it does not fit its manifest")?;
-        let is_twin = self.replicas.iter().any(|other| other.id == id)
-            || is_on_disk && siblings().any(|sibling| sibling.is_on_disk());
-        ensure(!is_twin, "it repeats another")?;
+        ensure(self.replicas.iter().all(|other| other.id != id), "it repeats another")?;
         ensure(is_on_disk || record.boot == *BOOT, "it is from before the last boot")?;
         ensure(record.files.iter().all(|&tier| tiers.root(tier).is_some()), PART_IS_OFF)?;
         let layout = Sizes::new(&manifest, tiers.granules).layout(home, record.files);
@@ -302,7 +321,8 @@ impl DiskFolder {
         let marks = unless_shortage(twice(|| files::read(&dir.join(MARKS))))?;
         let data_bytes = unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX);
         let (occupied, has_old_pin) = (measure(&dir)?, twice(|| files::stat(&dir.join(OLD_PIN))).is_ok());
-        Ok(Some(Self { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin }))
+        let was_prefetched = files::stat(&dir.join(PREFETCHED)).is_ok();
+        Ok(Some(Self { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin, was_prefetched }))
     }
 }
 

@@ -75,3 +75,42 @@ async fn a_version_that_catches_up_displaces_what_is_idle_but_not_what_was_stage
     cache.manage().unpin(idle.digest()).unwrap();
     assert_eq!(on_disk(), [true, true, false]);
 }
+
+#[tokio::test]
+async fn neither_a_restart_nor_a_reader_of_a_cached_version_displaces_what_was_staged() {
+    let (node, [served, staged]) =
+        (Node::new([3 * ONE, 0, 3 * ONE / 2]), ["served", "staged"].map(Model::new));
+    let cache = node.open();
+    let _reader = served.load(&cache).await;
+    settle(&cache);
+    let prefetch = cache.admit(to_disk(&staged), |_| {}).await.unwrap();
+    staged.write(&prefetch, prefetch.missing().iter());
+    prefetch.seal().await.unwrap();
+    drop((prefetch, cache));
+
+    let cache = node.open();
+    let is_staged = || {
+        for _ in 0..2 {
+            settle(&cache);
+            cache.tidy();
+        }
+        staged.tiers(&cache) == [Tier::Disk]
+    };
+    assert!(is_staged(), "after a restart");
+    served.load(&cache).await;
+    assert!(is_staged(), "after another reader");
+}
+
+#[tokio::test]
+async fn idle_versions_do_not_take_turns_on_the_disk_at_each_restart() {
+    let (node, [earlier, later]) = (Node::new([3 * ONE, 0, 3 * ONE / 2]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    for model in [&earlier, &later] {
+        model.load(&cache).await;
+        settle(&cache);
+    }
+    drop(cache);
+    let cache = node.open();
+    settle(&cache);
+    assert_eq!([&earlier, &later].map(|it| it.tiers(&cache).contains(&Tier::Disk)), [false, true]);
+}

@@ -152,3 +152,26 @@ async fn a_load_that_writes_to_a_file_while_that_is_hashed_is_not_taken_for_an_i
     assert!(replica.model_dir.check(0) == Err(Doubt::Untracked), "the log would say that it was changed");
     complete(&model, fill).await;
 }
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "it holds up another thread")]
+async fn a_file_that_is_mended_as_a_seal_ends_is_not_handed_over_before_it_opens() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    let (fill, mending) = (model.admit(&cache).await, model.admit(&cache).await);
+    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    writable(&first_file(&node)).write_all(b"spoilt").unwrap();
+    let (mut seal, before) = (Box::pin(fill.seal()), replica.checking.lock());
+    assert!(poll_once(&mut seal).await.is_pending());
+    drop(before);
+    wait_until(|| !fill.is_complete() && replica.turn.try_lock().is_ok());
+    // The mended file has yet to be hashed and put back.
+    let hashing = replica.checking.lock();
+    model.write(&mending, mending.missing().iter());
+    if let Ok(dir) = seal.await {
+        model.check(&dir.unwrap());
+    }
+    drop(hashing);
+    complete(&model, fill).await;
+}

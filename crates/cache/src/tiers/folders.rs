@@ -90,6 +90,10 @@ impl Folders {
         self.is_in_model.read()[file]
     }
 
+    pub fn are_all_in_model(&self) -> bool {
+        !self.is_in_model.read().contains(&false)
+    }
+
     /// `work` moves the file.
     pub fn relocate(
         &self,

@@ -58,3 +58,22 @@ fn an_early_reader_in_the_accelerator_gets_its_files_from_the_next_agent() -> Re
     assert_eq!(engine.exit_code()?, 0);
     Ok(())
 }
+
+#[test]
+fn a_prefetch_that_has_joined_a_cancelled_readers_load_still_yields() -> Result<()> {
+    let host = Host::new()?;
+    let [a, b] = ["a", "b"].map(|name| host.publish(name, &[2_000_000]).unwrap());
+    let disk = ["--disk-dir", "home/disk", "--disk-size", "9MB"];
+    let agent = host.agent(&disk)?;
+    // With its manifest at hand, its reader goes straight to the queue.
+    succeeds(host.command(&["prefetch", &b, "--tier", "disk"]))?;
+    drop(agent);
+    let _agent = host.agent(&[&disk[..], &["--max-storage-rate", "10kB"]].concat())?;
+    let cancelled = Background::start(&mut host.run(&a, "true"))?;
+    wait_until("it is fetching", || host.log().contains("fetching model=a@"))?;
+    succeeds(host.command(&["prefetch", &a, "--detach"]))?;
+    let has_joined = || succeeds(host.command(&["status", "--json"])).unwrap().contains(r#""running""#);
+    wait_until("the prefetch has joined", has_joined)?;
+    drop(cancelled);
+    host.load(&b).map(drop)
+}

@@ -173,3 +173,27 @@ fn evict_fails_for_as_long_as_the_disk_keeps_the_version() -> Result<()> {
     let _agent = host.boot(&[])?;
     host.must(&["evict", &model]).map(drop)
 }
+
+#[test]
+fn of_two_copies_on_disk_the_next_agent_keeps_the_better_whichever_is_older() -> Result<()> {
+    for is_older_better in [false, true] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("m", &MODEL)?, host.boot(&[])?);
+        host.stage(&model)?;
+        drop(agent);
+        let (older, sound) = (host.disk_folder(&model)?, host.path("record"));
+        fs::rename(older.join("record"), &sound).and_then(|()| fs::create_dir(older.join("record")))?;
+        let agent = host.boot(&[])?;
+        host.stage(&model)?;
+        host.power_off(agent)?;
+
+        fs::remove_dir(older.join("record")).and_then(|()| fs::rename(&sound, older.join("record")))?;
+        let folders = fs::read_dir(host.path("disk/cache/chainload-disk"))?.flatten().map(|it| it.path());
+        let worse = Vec::from_iter(folders.filter(|it| it.is_dir() && (*it == older) != is_older_better));
+        File::options().write(true).open(worse[0].join("data"))?.set_len(CHUNK as u64)?;
+        let _agent = host.boot_without_storage(&[])?;
+        host.load(&model)?;
+        wait_until("the other has gone", || !worse[0].exists())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,13 @@
+# W1c. A reader could be given a version one of whose files did not open yet
+Status: fixed
+
+**How it showed.** Found by reading, and shown by holding up the agent's threads. A reader's seal found a rotten chunk, and another load fetched it
+before that reader was answered. The reader was then served, while the mended file still waited to be hashed, and its name led nowhere.
+
+**Cause.** A seal that found rot was told from one that succeeded only by whether chunks were missing afterwards.
+
+**Fix.** A seal succeeds only if every file is also in its place. Otherwise it is repeated.
+
+**Test.** `crates/cache/src/tests/last_look.rs::a_file_that_is_mended_as_a_seal_ends_is_not_handed_over_before_it_opens`, which fails without the fix.
+
+**Cost.** None.
