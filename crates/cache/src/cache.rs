@@ -183,9 +183,14 @@ impl Cache {
 
     /// Blocks. The copies that lack files under their readers, and that a load would only add to, with their homes.
     pub fn leased_with_gaps(&self) -> Vec<(ModelRef, Tier)> {
-        let replicas: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
-        let has_gaps = |it: &&Arc<Replica>| !it.is_complete() && it.is_leased() && it.model_dir.is_all_ours();
-        replicas.iter().filter(has_gaps).map(|it| (it.model(), it.layout.home)).collect()
+        let has_gaps = |it: &&Arc<Replica>| !it.is_complete() && it.is_leased();
+        let replicas: Vec<_> =
+            self.ledger().entries().map(|(_, it)| &it.replica).filter(has_gaps).cloned().collect();
+        replicas
+            .iter()
+            .filter(|it| it.model_dir.is_all_ours())
+            .map(|it| (it.model(), it.layout.home))
+            .collect()
     }
 
     /// Whether an early reader waits for a copy that lies wholly in the accelerator.

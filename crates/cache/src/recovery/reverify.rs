@@ -75,8 +75,11 @@ impl Verifier {
 
     /// Hashes what an earlier agent left in memory, on another thread, so that readers wait as little as they can.
     pub fn verify_adopted(&self) {
-        let mut replicas: Vec<_> = self.ledger.lock().entries().map(|(_, it)| it.replica.clone()).collect();
+        let ledger = self.ledger.lock();
+        let mut replicas: Vec<_> = ledger.entries().map(|(_, it)| it.replica.clone()).collect();
         replicas.retain(|replica| !replica.is_on_disk());
+        replicas.sort_by_cached_key(|replica| (!replica.is_leased(), std::cmp::Reverse(replica.id)));
+        drop(ledger);
         if replicas.is_empty() {
             return;
         }
@@ -84,7 +87,6 @@ impl Verifier {
         let verifier = self.clone();
         // If this fails, each is verified for its next reader.
         _ = thread::Builder::new().name("cache-check".into()).spawn(move || {
-            replicas.sort_by_cached_key(|replica| (!replica.is_leased(), std::cmp::Reverse(replica.id)));
             for replica in replicas {
                 let began = Instant::now();
                 if verifier.verify_within_reach(&replica).is_ok() {

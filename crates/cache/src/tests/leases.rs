@@ -128,3 +128,17 @@ async fn leases_are_swept_less_often_the_more_there_are_but_the_dead_never_pile_
     let sweeps = counts.windows(2).filter(|pair| pair[1] <= pair[0]).count();
     assert!((4..=6).contains(&sweeps), "{sweeps}");
 }
+
+#[tokio::test]
+async fn looking_for_what_to_mend_does_not_clear_away_a_lease_that_is_being_offered() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    let offers = std::thread::spawn(move || {
+        (0..20_000).for_each(|_| assert!(fill.offer_lease().unwrap().path.exists()));
+    });
+    while !offers.is_finished() {
+        cache.leased_with_gaps();
+    }
+    offers.join().unwrap();
+}
