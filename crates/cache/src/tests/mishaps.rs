@@ -231,3 +231,34 @@ async fn it_is_not_fetched_again_past_the_cap_but_is_once_its_reader_lets_go() {
     wait_until(|| used(&cache) <= ONE);
     complete(&model, fill).await;
 }
+
+#[tokio::test]
+async fn nothing_is_removed_or_made_through_a_link_in_the_place_of_one_of_a_replicas_folders() {
+    let folders = ["early", "arrived", "filling", "opening", "model"];
+    for (folder, is_restarted) in folders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (node, model) = (Node::new([0, 2 * ONE, 0]), Model::new("a"));
+        let outside = node.memory.path().join("outside");
+        fs::create_dir(&outside).unwrap();
+        (0..4).for_each(|name| fs::write(outside.join(name.to_string()), "theirs").unwrap());
+        let mut cache = node.open();
+        let fill = model.admit(&cache).await;
+        fill.open_early().await.unwrap();
+        model.write(&fill, 0..8);
+        let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+        let place = replica.home().join(folder).shown();
+        remove_tree(&place).and_then(|()| std::os::unix::fs::symlink(&outside, &place)).unwrap();
+        if !is_restarted {
+            replica.forget(4);
+        }
+        drop((replica, fill));
+        if is_restarted {
+            drop(cache);
+            cache = node.open();
+        }
+        let fill = model.admit(&cache).await;
+        fill.open_early().await.unwrap();
+        complete(&model, fill).await;
+        let left = files_under(&outside).into_iter().map(|it| fs::read(it).unwrap());
+        assert_eq!(Vec::from_iter(left), [b"theirs"; 4], "through {folder}, restarted: {is_restarted}");
+    }
+}

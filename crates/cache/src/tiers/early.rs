@@ -14,7 +14,7 @@ use chainload_model::Manifest;
 use tokio::sync::watch;
 
 use super::{
-    files::{Linker, leads_to, make_dirs, make_link, remove, remove_tree, set_mode},
+    files::{Linker, leads_to, make_dirs, make_link, remove_in_tier, remove_tree, set_mode},
     root::TierPath,
 };
 use crate::{
@@ -59,6 +59,7 @@ impl EarlyDir {
         let (top, files) = (self.home.join(EARLY), self.manifest.files());
         let folders: BTreeSet<_> =
             files.iter().flat_map(|it| Path::new(&it.path).ancestors().skip(1)).collect();
+        make_dirs(&top)?;
         let (linker, mut is_listed) = (Linker::default(), vec![false; files.len()]);
         folders.iter().try_for_each(|folder| self.remove_strays(folder, &folders, &mut is_listed))?;
         for (file, entry) in files.iter().enumerate().filter(|&(file, _)| !is_listed[file]) {
@@ -89,7 +90,7 @@ impl EarlyDir {
         self.arrivals.send_if_modified(|arrivals| {
             let Some(arrived) = arrivals else { return false };
             if !is_ready(file) {
-                outcome = remove(&self.gate(file));
+                outcome = remove_in_tier(&self.gate(file));
                 return arrived.remove(&file);
             }
             outcome = make_link(&to_file(&self.manifest.files()[file].path), &self.gate(file));

@@ -36,13 +36,17 @@ pub(crate) fn open_existing(path: &TierPath) -> io::Result<File> {
 
 /// A link in the file's place is removed, and one in a folder's place is an error.
 fn open_unlinked(path: &TierPath, flags: OFlags) -> io::Result<File> {
-    if path.folders_above().any(|folder| stat(&folder).is_ok_and(|it| kind(&it).is_symlink())) {
+    if is_behind_link(path) {
         return Err(ErrorKind::NotADirectory.into());
     }
     if stat(path).is_ok_and(|it| kind(&it).is_symlink() || kind(&it).is_file() && it.st_nlink > 1) {
         fs::remove_file(path)?;
     }
     open_at(path, flags)
+}
+
+fn is_behind_link(path: &TierPath) -> bool {
+    path.folders_above().any(|folder| stat(&folder).is_ok_and(|it| kind(&it).is_symlink()))
 }
 
 pub(crate) fn open_for_reading(path: &TierPath) -> io::Result<File> {
@@ -151,6 +155,11 @@ pub(crate) fn remove(path: &TierPath) -> io::Result<()> {
         Ok(()) | Err(Errno::NOENT) => Ok(()),
         Err(_) => remove_tree(path),
     }
+}
+
+/// The same, where the way to it has not just been made. What lies behind a link is not ours.
+pub(crate) fn remove_in_tier(path: &TierPath) -> io::Result<()> {
+    if is_behind_link(path) { Ok(()) } else { remove(path) }
 }
 
 pub(crate) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {

@@ -13,7 +13,7 @@ use super::{
     device::{Device, ExposedFile, Region},
     files::{
         FILE_MODE, Linker, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way,
-        open_for_mending, open_for_writing, own_file, remove, remove_tree, set_mode, stat,
+        open_for_mending, open_for_writing, own_file, remove, remove_in_tier, remove_tree, set_mode, stat,
     },
     folders::{Folders, OPENING},
     model_tree::{ModelTree, placeholder},
@@ -65,7 +65,7 @@ impl ModelDir {
         self.orphans.adopt();
         let is_lost = |&file: &usize| {
             if stat(&self.folders.in_model(file)).is_ok_and(|found| kind(&found).is_file()) {
-                _ = self.folders.relocate(file, true, || remove(&self.folders.in_filling(file)));
+                _ = self.folders.relocate(file, true, || remove_in_tier(&self.folders.in_filling(file)));
                 // Agents before 0.2 filled files there.
                 if !self.contents.holds_file(file) {
                     _ = self.withdraw(file);
