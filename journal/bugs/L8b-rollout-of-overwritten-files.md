@@ -5,7 +5,7 @@ Status: fixed
 **Cause.** Only reading the whole version shows that it cannot be staged, and the old rollout was deleted before that.
 **Fix.** The new rollout names those that it replaces. They stay in the registry, on hold: nobody stages or lists them. A target on which the new one
 fails, for whatever cause, takes them up again. The first target that stages it deletes them, after a random wait of up to 7 s, drawn so that few of
-a fleet ask. `--cancel` of the new one ends them too, unless it has failed somewhere and is staged nowhere.
+a fleet ask: one of 60 agents did, in each of three rounds. `--cancel` of the new one ends them too, unless it has failed somewhere and is staged nowhere.
 **Test.** `crates/cli/tests/cluster/registry/replacements.rs::a_version_whose_files_were_overwritten_replaces_no_rollout`, which fails without the fix.
 The other two tests there hold that a replaced rollout still stays ended.
 **Cost.** A new field, `replaces`. An earlier build passes it over, and stages both meanwhile. Rollouts on hold count towards the 1 MiB.

@@ -7,10 +7,10 @@ use std::sync::{
 
 use glob::Pattern;
 
-use crate::StoreError;
+use crate::{StoreError, backend::OWN_FOLDER};
 
-/// What downloaders leave beside a model. It differs from one download to the next.
-const LEFTOVERS: [&str; 2] = [".cache", ".git"];
+/// What downloaders leave beside a model. It differs from one download to the next. Ours is never taken.
+const LEFTOVERS: [&str; 3] = [".cache", ".git", OWN_FOLDER];
 
 /// Patterns are matched as `hf download` matches them: against the path within the checkpoint, where `*`
 /// crosses folders. One that matches a folder covers all that is in it.
@@ -46,8 +46,10 @@ impl Selection {
 
     /// Whether nothing at or under `path` is taken, so that a walk need not look there.
     pub fn rules_out(&self, path: &str) -> bool {
-        let is_asked_for =
-            |name| self.include.iter().any(|it| it.as_str().split('/').any(|part| part == name));
+        let is_asked_for = |name| {
+            name != OWN_FOLDER
+                && self.include.iter().any(|it| it.as_str().split('/').any(|part| part == name))
+        };
         let matching = self.exclude.iter().filter(|(pattern, _)| covers(std::slice::from_ref(pattern), path));
         let is_excluded = matching.map(|(_, is_used)| is_used.store(true, Ordering::Relaxed)).count() > 0;
         let is_leftover = |name| path.split('/').any(|part| part == name) && !is_asked_for(name);
@@ -55,10 +57,12 @@ impl Selection {
         is_excluded || leftover().inspect(|&at| self.left_out[at].store(true, Ordering::Relaxed)).is_some()
     }
 
-    /// What has been left out so far without an `exclude`.
-    pub fn left_out(&self) -> impl Iterator<Item = &str> {
+    /// What has been left out so far without an `exclude`, and whether an `include` could take it.
+    pub fn left_out(&self) -> impl Iterator<Item = (&str, bool)> {
         let marks = LEFTOVERS.into_iter().zip(self.left_out.iter());
-        marks.filter(|(_, was_met)| was_met.load(Ordering::Relaxed)).map(|(name, _)| name)
+        marks
+            .filter(|(_, was_met)| was_met.load(Ordering::Relaxed))
+            .map(|(name, _)| (name, name != OWN_FOLDER))
     }
 
     /// Those that have matched nothing so far. That is no error, since one list may serve many checkpoints.

@@ -74,10 +74,22 @@ def sparse_archive():
     return packed.getvalue()
 
 
+def sized_folder():
+    entry = tarfile.TarInfo("d")
+    entry.type, entry.size = tarfile.DIRTYPE, 1024
+    return entry.tobuf()
+
+
 SKIPPED_FRAME = b"\x50\x2a\x4d\x18\x04" + bytes(7)
 MISLEADING = {
     "sparse": ([(None, sparse_archive())], "sparse"),
     "whiteout": ([(None, archive(FILES)), (None, archive({".wh.a": b""}))], "deletes files"),
+    "two tars": ([(None, archive({"a": b"1"}) + archive({"b": b"2"}))], "more follows"),
+    "blank header": (
+        [(None, archive({"a": b"1"})[:-512] + bytes(512) + archive({"b": b"2"})[512:])],
+        "more follows",
+    ),
+    "sized folder": ([(None, sized_folder() + archive({"a": b"1"})), ("b", b"2")], "folder that has a size"),
     "pzstd": ([("model.zst", SKIPPED_FRAME + b"\x28\xb5\x2f\xfd")], "compressed"),
     "bzip2 -1": ([("model", bz2.compress(archive(FILES), 1))], "compressed"),
     "gzip": ([("model.gz", gzip.compress(archive(FILES)))], "compressed"),

@@ -132,6 +132,20 @@ def test_a_short_digest_waits_for_a_store_that_is_not_mounted_yet(cluster):
         assert (model.path / "w").read_bytes() == b"weights"
 
 
+@pytest.mark.parametrize("digits", [12, 64])
+def test_a_mount_point_with_nothing_on_it_is_waited_for(cluster, digits):
+    ref, point = cluster.publish("m", {"w": b"weights"})[: 2 + digits], cluster.dir / "point"
+    point.mkdir()
+    assert_fails(cluster.command("resolve", "m:prod", "--store", point), 1, "is empty")
+
+    def mount(progress):
+        if "is empty" in (progress.waiting_for or "") and not any(point.iterdir()):
+            cluster.store.rename(point)
+
+    with chainload.open(ref, socket=cluster.add_agent(store=point).socket, on_progress=mount) as model:
+        assert (model.path / "w").read_bytes() == b"weights"
+
+
 def test_a_stores_token_file_that_hangs_does_not_stop_the_agent(cluster, monkeypatch):
     ref, token = cluster.publish("m", {"w": b"weights"}), cluster.dir / "token"
     other = cluster.publish("other", {"w": b"other"})

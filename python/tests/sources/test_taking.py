@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from bucket import Bucket
 from checks import BAD_REQUEST, assert_fails
 from conftest import BINARY, wait_until
 
@@ -42,6 +43,17 @@ def test_publish_says_which_folder_it_takes_and_what_it_leaves_out(cluster):
     cluster.publish("m", {"w": b"weights", ".git/HEAD": b"main"})
     said = cluster.try_index("m").stderr
     assert f"1 file(s) from {cluster.store}/m" in said and "left out .git" in said
+
+
+@pytest.mark.parametrize("flags", [[], ["--upload"]], ids=["in place", "upload"])
+def test_publish_says_that_it_leaves_out_a_folder_with_our_own_name(cluster, flags):
+    cluster.publish("m", {"w": b"weights", "old/.chainload/tags/t": b"tag"})
+    assert "left out .chainload" in cluster.try_index(cluster.store / "m", *flags).stderr
+
+
+def test_a_name_that_is_both_a_file_and_a_folder_in_a_bucket_is_refused(cluster):
+    with Bucket({"m": b"weights", "m/w": b"others"}) as bucket:
+        assert_fails(cluster.try_index("m", store=bucket.store), BAD_REQUEST, "both a file and a folder")
 
 
 @pytest.mark.parametrize("target", ["config.json", "."])

@@ -64,8 +64,10 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
             "warning: --exclude '{pattern}' left out no file; check that it is spelled right"
         ));
     }
-    for name in selection.left_out() {
-        output::note(format_args!("left out {name}; an --include that names it would take it"));
+    for (name, can_be_taken) in selection.left_out() {
+        let advice =
+            if can_be_taken { "an --include that names it would take it" } else { "that name is ours" };
+        output::note(format_args!("left out {name}; {advice}"));
     }
     Ok(output::line(model)?)
 }

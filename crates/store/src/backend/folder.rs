@@ -19,7 +19,7 @@ use rustix::{
 };
 
 use super::{
-    ListedFile, OWN_FOLDER,
+    ListedFile,
     directory::Directory,
     inside::{Unfit, open_inside},
     parse_path,
@@ -87,9 +87,7 @@ impl Directory {
             };
             let is_ruled_out = |place: &path::Path| below(place).is_some_and(|it| selection.rules_out(&it));
             let mut files = Vec::new();
-            for entry in
-                walk.filter_entry(|entry| entry.file_name() != OWN_FOLDER && !is_ruled_out(entry.path()))
-            {
+            for entry in walk.filter_entry(|entry| !is_ruled_out(entry.path())) {
                 if entry.as_ref().is_err_and(|error| error.path().is_some_and(is_ruled_out)) {
                     continue;
                 }

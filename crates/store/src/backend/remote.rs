@@ -218,6 +218,11 @@ impl Remote {
         let mut found: Vec<_> = objects.list(Some(start)).try_collect().await.map_err(failed)?;
         if found.is_empty() && !start.is_root() {
             found.push(objects.head(start).await.map_err(failed)?);
+        } else if !start.is_root() && objects.head(start).await.is_ok_and(|object| object.size > 0) {
+            return Err(StoreError::Invalid(format!(
+                "{start} is both a file and a folder in {}; rename one",
+                self.name
+            )));
         }
         let paths = found.iter().map(|object| object.location.as_ref());
         let folders: HashSet<_> =

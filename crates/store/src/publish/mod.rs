@@ -142,11 +142,11 @@ impl Store {
             Backend::Directory(directory) => directory.list(start, selection).await?,
             Backend::Remote(remote) => retrying(|| remote.list(start)).await?,
         };
-        files.retain(|file| file.path.split('/').all(|part| part != OWN_FOLDER));
         files.retain(|file| match file.path[start.as_ref().len()..].trim_start_matches('/') {
             "" => true,
             below => selection.takes(below),
         });
+        files.retain(|file| file.path.split('/').all(|part| part != OWN_FOLDER));
         files.sort();
         Ok(files)
     }

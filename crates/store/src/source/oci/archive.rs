@@ -16,6 +16,8 @@ use crate::{
 
 /// Takes in a header's extensions and any small files that follow it, in one request.
 const READ_AHEAD_BYTES: u64 = 16 << 10;
+/// `tar` pads an archive to 10 KiB, or to more with `--blocking-factor`.
+const MAX_PADDING_BYTES: u64 = 4 << 20;
 
 /// Also returns all that it read, which has yet to be verified.
 pub async fn list(
@@ -40,12 +42,15 @@ pub async fn list(
 
 fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Vec<BlobFile>> {
     let (blob_size, mut members) = (blob.size, Vec::new());
-    for entry in tar::Archive::new(blob).entries_with_seek()? {
+    for entry in tar::Archive::new(&mut *blob).entries_with_seek()? {
         let mut entry = entry?;
         let name = String::from_utf8(entry.path_bytes().into_owned()).map_err(io::Error::other)?;
         let (name, start, size) = (name.trim_start_matches("./"), entry.raw_file_position(), entry.size());
         check_is_plain(&mut entry).map_err(|cause| io::Error::other(format!("{name} {cause}")))?;
         match entry.header().entry_type() {
+            EntryType::Directory if size > 0 => {
+                return Err(io::Error::other(format!("{name} is a folder that has a size")));
+            }
             EntryType::Directory | EntryType::XGlobalHeader => {}
             _ if !selection.takes(name) => {}
             _ if start.saturating_add(size) > blob_size => return Err(io::ErrorKind::UnexpectedEof.into()),
@@ -53,7 +58,22 @@ fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Vec<BlobF
             _ => return Err(io::Error::other(format!("{name} is not a regular file; --exclude it"))),
         }
     }
+    check_is_padding(blob)?;
     Ok(members)
+}
+
+/// A block of zeros ends an archive. It may be a damaged header, or another archive may follow.
+fn check_is_padding(rest: &mut RemoteFile) -> io::Result<()> {
+    let (end, left) = (rest.position, rest.size.saturating_sub(rest.position));
+    let mut padding = Vec::new();
+    if left > MAX_PADDING_BYTES
+        || rest.take(left).read_to_end(&mut padding).map(|_| padding.iter().any(|&byte| byte != 0))?
+    {
+        return Err(io::Error::other(format!(
+            "it ends at byte {end}, but more follows; pack it again, as one tar"
+        )));
+    }
+    Ok(())
 }
 
 /// Refuses what `tar` or a container runtime would unpack as something else. It may bear on any file, chosen or not.
