@@ -17,3 +17,4 @@ the fix.
 
 **Review.** Only read. The changed test in `accidents.rs` still has a load fail on what it may not change, and the next succeed; the case
 that it had before is now mended, and tested in `ownership.rs`.
+A second reviewer made a whole pinned model immutable, which was served before and after a restart. With the whole tier immutable, a load and a start fail, and say why.

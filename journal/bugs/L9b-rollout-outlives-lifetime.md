@@ -15,3 +15,4 @@ tells them apart, and trusting that was L9. A rollout that lives too long is the
 A councillor ends it up to 1 s and a thousandth late.
 
 **Review.** Other clocks under the starter's boot id gave L9d. The council's count came after that.
+With the starter killed and etcd restarted after 30 s, a rollout of 40 s then lived 40.7 s, and 73 s without that count.

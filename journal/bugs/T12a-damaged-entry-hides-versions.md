@@ -13,3 +13,4 @@ without the fix.
 **Cost.** It exits with 0 after such a warning.
 
 **Review.** Only read, and its test run. Nothing was found.
+A second reviewer cut a record short: `versions` warned that it was not whole, and listed the rest.

@@ -1,14 +1,14 @@
 # T12b. With the store's mount point still empty, a version was reported as never published
 Status: fixed
 
-**How it showed.** The store's directory was there, with nothing mounted on it, as after a boot. `run`, `prefetch` and `resolve` exited with 66, and
-`doctor` said that storage answers.
+**How it showed.** The store's directory was there, with nothing mounted on it, as after a boot. `run`, `prefetch` and `resolve` exited with 66.
 
 **Cause.** The fix to T12 knew only a directory that does not exist.
 
-**Fix.** A directory with no entry at all is an outage too.
+**Fix.** Before a version or a tag is called unknown, the directory is looked at. If it has no entry at all, that is the error, with exit code 1; a load by 12 digits
+waits, and `doctor` fails. Making every read of it an outage was tried first. A lone loader was then no longer served through an idle node, so that was dropped.
 
-**Test.** `python/tests/sources/test_odd_stores.py::test_a_mount_point_with_nothing_on_it_is_waited_for`, which fails without the fix.
+**Test.** `python/tests/sources/test_odd_stores.py::test_a_mount_point_with_nothing_on_it_is_named_as_the_cause`, which fails without the fix.
 
-**Cost.** On a new store with no file in it, a load waits and `doctor` fails, saying that it is empty. A mount point with a stray file in it still looks like
-a store, and the error then says only that the version is not published in that directory. One more `readdir` for a file that is missing or behind a link.
+**Cost.** `doctor` fails on a new store with no file in it. A mount point with a stray file in it still looks like a store, and the error then says only that
+the version is not published in that directory.

@@ -15,3 +15,4 @@ the fix.
 fails the publish too.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.
+A second reviewer changed a file and put back its time, renamed another over it, and swapped the folder, each during the hashing. Each publish failed.

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use chainload_cache::{Cache, Placement, Priority};
@@ -20,7 +20,10 @@ use chainload_store::{Store, StoreError};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
@@ -35,6 +38,10 @@ use crate::{
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Between looks at a staged copy. One takes a `stat` for each file, and all get a hundredth of a core.
+const REST_PER_LOOK: u32 = 100;
+const LEAST_REST: Duration = Duration::from_secs(5);
+const MOST_REST: Duration = Duration::from_secs(60);
 
 pub struct Rollouts {
     me: Member,
@@ -59,7 +66,7 @@ impl Rollouts {
         let versions: Vec<_> = versions.into_iter().map(describe).collect();
         let as_it_is = |(rollout, staging): (Rollout, _)| match staging {
             Staging::Staged if !versions.iter().any(|copy| fulfils(copy, &rollout)) => {
-                let cause = "it was staged, but has been evicted since; prefetch it again, and pin it";
+                let cause = "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it";
                 (rollout.id, Staging::Failed(refusal(&self.me, RefusalKind::Failed, &rollout.model, cause)))
             }
             staging => (rollout.id, staging),
@@ -97,7 +104,9 @@ impl Rollouts {
     async fn stage(self: Arc<Self>, rollout: Rollout) {
         let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
         let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
-        let staging = match load.ahead_of_readers(placement).await {
+        let outcome = load.ahead_of_readers(placement).await;
+        drop(load);
+        let staging = match outcome {
             Ok(()) => {
                 info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
                 self.registry.end_rollouts_soon(&rollout.replaces);
@@ -109,9 +118,18 @@ impl Rollouts {
             }
         };
         let has_failed = matches!(staging, Staging::Failed(_));
+        let digest = rollout.model.digest;
         self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
         if has_failed {
-            self.failed.notify_one();
+            return self.failed.notify_one();
+        }
+        // Someone may be counting on this copy, for as long as the rollout lasts.
+        let mut took = Duration::ZERO;
+        loop {
+            sleep((took * REST_PER_LOOK).clamp(LEAST_REST, MOST_REST)).await;
+            let began = Instant::now();
+            self.cache.look_for_deletions(digest).await;
+            took = began.elapsed();
         }
     }
 

@@ -110,6 +110,12 @@ impl Cache {
         Scrubber::new(self.ledger.clone(), self.disk.clone(), self.verifier.clone(), period)
     }
 
+    /// Stops counting what has been deleted from under a version's copies, sooner than the scrub or a reader would.
+    pub async fn look_for_deletions(&self, digest: Digest) {
+        let scrubber = self.scrubber(Duration::ZERO);
+        _ = crate::disk::apart(move || scrubber.look_for_deletions(digest)).await;
+    }
+
     /// Says who may read the memory tiers from now on.
     pub fn admit_readers(&self, readers: Readers) -> io::Result<()> {
         let ledger = self.ledger();

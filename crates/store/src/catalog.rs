@@ -44,10 +44,24 @@ impl Store {
         })
     }
 
+    /// Due before saying that something is not published: a mount point with nothing on it lacks everything.
+    pub async fn check_is_mounted(&self) -> Result<(), StoreError> {
+        match &*self.backend {
+            Backend::Directory(directory) if directory.is_empty().await => Err(StoreError::Unavailable {
+                path: self.to_string(),
+                cause: "it is empty; check --store, and the mount".into(),
+            }),
+            _ => Ok(()),
+        }
+    }
+
     /// The published versions that `short` could mean. One attempt, and it takes a store that can be listed.
     pub async fn candidates(&self, short: &ShortRef) -> Result<Vec<ModelRef>, StoreError> {
         let parent = short.name().rfind('/').map_or("", |at| &short.name()[..=at]);
         let names = self.names_in(&format!("{OWN_FOLDER}/versions/{parent}")).await?;
+        if names.is_empty() {
+            self.check_is_mounted().await?;
+        }
         let models = names.into_iter().filter_map(|name| format!("{parent}{name}").parse().ok());
         Ok(models.filter(|model| short.matches(model)).collect())
     }
@@ -97,7 +111,9 @@ impl Store {
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
         let path = tag.path();
         let bytes = match retrying(|| self.read_whole(&path, MAX_TAG_BYTES)).await {
-            Err(StoreError::Missing(_)) => return Err(StoreError::UnknownTag(tag.to_string())),
+            Err(StoreError::Missing(_)) => {
+                return self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string())));
+            }
             other => other?,
         };
         let digest = String::from_utf8_lossy(&bytes).trim().parse().map_err(|cause| {

@@ -132,17 +132,19 @@ def test_a_short_digest_waits_for_a_store_that_is_not_mounted_yet(cluster):
         assert (model.path / "w").read_bytes() == b"weights"
 
 
-@pytest.mark.parametrize("digits", [12, 64])
-def test_a_mount_point_with_nothing_on_it_is_waited_for(cluster, digits):
-    ref, point = cluster.publish("m", {"w": b"weights"})[: 2 + digits], cluster.dir / "point"
+def test_a_mount_point_with_nothing_on_it_is_named_as_the_cause(cluster):
+    ref, point = cluster.publish("m", {"w": b"weights"}), cluster.dir / "point"
     point.mkdir()
+    agent = cluster.add_agent(store=point)
     assert_fails(cluster.command("resolve", "m:prod", "--store", point), 1, "is empty")
+    assert_fails(agent.command("run", ref, "--", "true", stderr=subprocess.PIPE), 1, "is empty")
+    assert "is empty" in agent.command("doctor").stdout
 
     def mount(progress):
         if "is empty" in (progress.waiting_for or "") and not any(point.iterdir()):
             cluster.store.rename(point)
 
-    with chainload.open(ref, socket=cluster.add_agent(store=point).socket, on_progress=mount) as model:
+    with chainload.open(ref[:14], socket=agent.socket, timeout=60, on_progress=mount) as model:
         assert (model.path / "w").read_bytes() == b"weights"
 
 

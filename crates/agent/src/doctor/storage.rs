@@ -63,7 +63,7 @@ pub async fn examine(doctor: &Doctor, model: Option<&ModelRef>) -> Report {
 /// A store that says that it lacks a version has been reached, and has let us in.
 async fn reach(doctor: &Doctor) -> Result<(), StoreError> {
     match doctor.store.locate(&ModelRef { name: "doctor".to_owned(), digest: Digest::of(b"") }).await {
-        Ok(_) | Err(StoreError::UnknownVersion(_)) => Ok(()),
+        Ok(_) | Err(StoreError::UnknownVersion(_)) => doctor.store.check_is_mounted().await,
         Err(error) => Err(error),
     }
 }

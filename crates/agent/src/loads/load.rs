@@ -102,7 +102,13 @@ impl Load {
             return Ok(manifest);
         }
         self.enter(Step::Manifest);
-        self.loader.manifest(&self.model, self.asked).await
+        let manifest = self.loader.manifest(&self.model, self.asked).await;
+        if manifest.as_ref().is_err_and(|refusal| refusal.kind == RefusalKind::UnknownVersion)
+            && let Err(trouble) = self.loader.store.check_is_mounted().await
+        {
+            return Err(self.loader.refusal(RefusalKind::Failed, &self.model, trouble));
+        }
+        manifest
     }
 
     pub async fn admit(

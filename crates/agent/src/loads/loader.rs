@@ -30,7 +30,7 @@ pub struct Loader {
     pub(super) cache: Cache,
     pub(super) relay: Relay,
     me: Member,
-    store: Store,
+    pub(super) store: Store,
     restore_from_peers: bool,
     manifests: PerVersion<Arc<Manifest>>,
     transfers: PerVersion<()>,

@@ -1,15 +1,15 @@
 //! Finds rot in what the node holds, a chunk at a time while the node is idle.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
-use chainload_model::ChunkId;
+use chainload_model::{ChunkId, Digest};
 
 use crate::{
     disk::{Disk, DiskThread},
     ledger::contents::ReplicaId,
     recovery::reverify::{Verifier, is_sound},
     shared::SharedLedger,
-    tiers::replica::Replica,
+    tiers::{files::stat, replica::Replica},
 };
 
 /// Some 3% of a core, or of an NVMe drive. A version of 640 GB takes just under two hours.
@@ -50,6 +50,29 @@ impl Scrubber {
         let all_bytes: u64 = replicas.iter().map(|replica| replica.manifest.total_bytes()).sum();
         let share = self.period.mul_f64(bytes / all_bytes as f64).min(MAX_PAUSE);
         Some(share.max(Duration::from_secs_f64(bytes / MAX_BYTES_PER_SECOND)))
+    }
+
+    /// Blocks. Finds what has been deleted or cut short from a version's whole copies, without reading them.
+    pub(crate) fn look_for_deletions(&self, digest: Digest) {
+        let ledger = self.ledger.lock();
+        let entries = ledger.versions.get(&digest).into_iter().flat_map(|version| &version.entries);
+        let replicas = Vec::from_iter(entries.map(|it| it.replica.clone()).filter(|it| it.is_complete()));
+        drop(ledger);
+        for replica in replicas {
+            if let Some(copy) = replica.on_disk.clone() {
+                self.disk.announcing_losses(&replica, || self.disk.ask(move || copy.check_data()));
+                continue;
+            }
+            let is_lost = |&file: &usize| match stat(&replica.model_dir.place(file)) {
+                Ok(found) => (found.st_size as u64) < replica.manifest.files()[file].size,
+                Err(error) => error.kind() == io::ErrorKind::NotFound,
+            };
+            let mut lost = (0..replica.layout.files.len()).filter(is_lost);
+            // One rotten chunk has all the others checked.
+            if let Some(id) = lost.find_map(|file| replica.manifest.chunks_of_file(file).next_back()) {
+                self.check(&replica, id);
+            }
+        }
     }
 
     fn check(&self, replica: &Arc<Replica>, id: ChunkId) {

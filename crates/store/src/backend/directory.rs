@@ -137,6 +137,14 @@ impl Directory {
         Some(folder)
     }
 
+    pub async fn is_empty(&self) -> bool {
+        let root = self.root.clone();
+        let open = move |_: &Watchdog| std::fs::read_dir(&root);
+        let is_empty =
+            self.mount.call(self.open_patience, open, |mut entries, _| Ok(entries.next().is_none()));
+        is_empty.await.unwrap_or(false)
+    }
+
     pub async fn names_in(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
         let (root, place) = (self.root.clone(), folder.clone());
         let names = self.mount.call(

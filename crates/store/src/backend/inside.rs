@@ -44,14 +44,14 @@ pub fn open_inside(root: &Path, path: &str) -> io::Result<File> {
     open_beneath(&open_folder(&real_root)?, inside)
 }
 
-/// A mistyped directory, or a mount point with nothing on it yet, must not look like a store that lacks a version.
+/// A mistyped directory must not look like an empty store, and a mount may yet appear.
 pub fn real_root(root: &Path) -> io::Result<PathBuf> {
-    let trouble = match fs::canonicalize(root).ok().filter(|root| root.is_dir()) {
-        None => "is not a directory that can be opened",
-        Some(real) if fs::read_dir(&real).is_ok_and(|mut entries| entries.next().is_none()) => "is empty",
-        Some(real) => return Ok(real),
-    };
-    Err(io::Error::other(format!("{} {trouble}; check --store, and the mount", root.display())))
+    fs::canonicalize(root).ok().filter(|root| root.is_dir()).ok_or_else(|| {
+        io::Error::other(format!(
+            "{} is not a directory that can be opened; check --store, and the mount",
+            root.display()
+        ))
+    })
 }
 
 pub fn open_folder(path: &Path) -> io::Result<OwnedFd> {

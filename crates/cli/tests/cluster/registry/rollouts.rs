@@ -58,6 +58,25 @@ fn a_copy_that_has_been_evicted_is_not_counted_as_staged() -> Result<()> {
 }
 
 #[test]
+fn a_copy_whose_files_have_been_deleted_is_not_counted_as_staged() -> Result<()> {
+    let tiers = chainload_lab::Tiers { accel: 0, ram: 4_000_000, disk: 4_000_000 };
+    let cluster = Cluster::without_agents(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
+    let model = cluster.publish("llama", Shape::of(1_000_000))?;
+    for (node, tier, dir) in [(0, "ram", &cluster.nodes[0].ram_dir), (1, "disk", &cluster.nodes[1].disk_dir)]
+    {
+        // Or the scrub would find it in the end.
+        let _agent = start_with(&cluster, node, &[("--scrub-every", "0")])?;
+        let target = format!("--nodes={}", cluster.nodes[node].name);
+        printed(&cluster, node, &["prefetch", &model.reference, "--tier", tier, &target])?;
+        ensure!(Command::new("find").arg(dir).args(["-size", "+100k", "-delete"]).status()?.success());
+        wait_until("it says so", || {
+            printed(&cluster, node, &["status"]).is_ok_and(|it| it.contains("lost files"))
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_version_that_storage_does_not_confirm_replaces_no_rollout() -> Result<()> {
     let cluster = start_joined(Spec::new(BINARY, &[1]))?;
     let [withdrawn, good, other] =
