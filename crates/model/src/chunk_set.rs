@@ -47,7 +47,10 @@ impl ChunkSet {
     /// Quick if either is small, where `is_disjoint` walks through both.
     pub fn meets(&self, other: &Self) -> bool {
         let (few, many) = if self.len() <= other.len() { (self, other) } else { (other, self) };
-        if few.len() <= 16 { few.iter().any(|chunk| many.contains(chunk)) } else { !few.is_disjoint(many) }
+        let Some((least, most)) = many.min().zip(many.max()).filter(|_| few.len() <= 16) else {
+            return !few.is_disjoint(many);
+        };
+        few.range(least..=most).any(|chunk| many.contains(chunk))
     }
 
     /// Removes and returns the lowest `count` chunks.
@@ -144,6 +147,12 @@ mod tests {
     use super::*;
 
     proptest::proptest! {
+        #[test]
+        fn sets_meet_unless_they_are_disjoint(sets in [0..40usize, 0..40].map(|len| proptest::collection::vec(0..300u32, len))) {
+            let [one, other] = sets.map(ChunkSet::from_iter);
+            assert_eq!(one.meets(&other), !one.is_disjoint(&other));
+        }
+
         #[test]
         fn a_set_survives_the_wire(chunks in proptest::collection::vec(0..300u32, 0..300)) {
             let set: ChunkSet = chunks.into_iter().collect();

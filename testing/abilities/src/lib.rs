@@ -42,6 +42,12 @@ pub fn has_fuse() -> bool {
     can_mount() && has("fuse", File::options().read(true).write(true).open("/dev/fuse").is_ok())
 }
 
+/// Whether the test may run a child under `strace`.
+#[must_use]
+pub fn can_trace() -> bool {
+    has("strace", Command::new("strace").arg("true").output().is_ok_and(|it| it.status.success()))
+}
+
 /// Runs a test that shows an open bug, named as in `journal/bugs/`. It must panic with a message that
 /// contains `reason`. Any other panic is a failure, and so is none: the bug is then fixed, and the mark must go.
 pub fn known_bug(bug: &str, reason: &str, test: impl FnOnce()) {
