@@ -8,7 +8,8 @@ use chainload_model::{FileEntry, Manifest};
 use super::rig::*;
 use crate::*;
 
-const FILES: usize = 64;
+/// Up to 256, each keeps its watch.
+const FILES: usize = 320;
 const CAPS: [u64; 3] = [(4 * FILES * CHUNK) as u64, 0, 0];
 /// From an early start to the seal, for a file of two chunks.
 const MOST_FOR_A_FILE: usize = 80;
