@@ -182,12 +182,17 @@ impl Agent {
 
 /// Whoever may load may read the tiers, and nobody else.
 pub fn readers(config: &Config) -> anyhow::Result<Readers> {
-    let group = config.socket_group.as_deref().map(find_group).transpose()?;
+    let group = socket_group(config)?;
     Ok(match config.socket_mode {
         mode if mode & 0o002 != 0 => Readers::Everybody,
-        mode if mode & 0o020 != 0 => Readers::Group(group.map_or(getegid().as_raw(), |gid| gid.as_raw())),
+        mode if mode & 0o020 != 0 => Readers::Group(group),
         _ => Readers::Nobody,
     })
+}
+
+pub fn socket_group(config: &Config) -> anyhow::Result<u32> {
+    let named = config.socket_group.as_deref().map(find_group).transpose()?;
+    Ok(named.map_or(getegid().as_raw(), |gid| gid.as_raw()))
 }
 
 /// Anyone else who could write there could point our writes at any file.

@@ -3,6 +3,7 @@
 mod commands;
 mod config_file;
 mod exit;
+mod log_limit;
 mod output;
 mod progress;
 mod signals;

@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -86,9 +86,12 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key)
             .map_err(|error| bad_key(&error))?;
+        let rehearsed = rehearse(client.clone(), server.clone());
         let (verifiers, ends) = ((verifier, server_verifier), Ends::new(client, server));
         let tls = Self { files: files.clone(), chain, authorities, verifiers, ends };
-        tls.check_in(Duration::ZERO).map(|()| tls)
+        tls.check_in(Duration::ZERO)?;
+        let fails = |error| format!("a handshake with it fails: {error}; is its chain over 64 kB?");
+        rehearsed.map(|()| tls).map_err(|error| unusable("TLS certificate", &files.cert, &fails(error)))
     }
 
     pub fn reload(&self) -> Result<Self, SecurityError> {
@@ -126,6 +129,23 @@ impl Ends {
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Encrypted> {
         Ok(self.acceptor.accept(buffered(tcp)).await?.into())
     }
+}
+
+/// A whole handshake with ourselves, in memory, which meets every limit that a peer's would.
+fn rehearse(client: ClientConfig, server: ServerConfig) -> io::Result<()> {
+    let client = ClientConnection::new(client.into(), agent_name()).map_err(io::Error::other)?;
+    let server = ServerConnection::new(server.into()).map_err(io::Error::other)?;
+    let (mut from, mut to) = (rustls::Connection::from(client), rustls::Connection::from(server));
+    while from.wants_write() {
+        let mut flight = Vec::new();
+        while from.write_tls(&mut flight)? > 0 {}
+        let mut unread = &flight[..];
+        while !unread.is_empty() && to.read_tls(&mut unread)? > 0 {
+            to.process_new_packets().map_err(io::Error::other)?;
+        }
+        std::mem::swap(&mut from, &mut to);
+    }
+    Ok(())
 }
 
 fn agent_name() -> ServerName<'static> {

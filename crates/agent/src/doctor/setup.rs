@@ -5,10 +5,17 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 use chainload_cache::Readers;
 use chainload_client::doctor::Finding;
 use chainload_registry::Backend;
-use rustix::fs::{Access, access, getxattr};
+use rustix::{
+    fs::{Access, access, getxattr},
+    process::geteuid,
+};
 
 use super::apart;
-use crate::{Config, agent::readers, state_dir::is_lost_in_a_reboot};
+use crate::{
+    Config,
+    agent::{readers, socket_group},
+    state_dir::is_lost_in_a_reboot,
+};
 
 const READ: u32 = 0o4;
 const ENTER: u32 = 0o1;
@@ -30,11 +37,12 @@ pub async fn examine(config: &Config) -> Vec<Finding> {
 }
 
 fn exposed_secrets(config: &Config) -> Vec<Finding> {
-    let group = match readers(config) {
-        Ok(Readers::Group(group)) => Some(group),
-        _ => None,
-    };
-    let exposed = config.private_files.iter().filter(|path| is_open_to(group, path));
+    let may_others_load = !matches!(readers(config), Ok(Readers::Nobody));
+    let group = socket_group(config).ok().filter(|_| may_others_load);
+    let is_anothers =
+        |path: &Path| fs::metadata(path).is_ok_and(|it| ![0, geteuid().as_raw()].contains(&it.uid()));
+    let is_exposed = |path: &Path| is_open_to(group, path) || (may_others_load && is_anothers(path));
+    let exposed = config.private_files.iter().filter(|path| is_exposed(path));
     let warn = |path: &Path| {
         Finding::warn(
             "private files",

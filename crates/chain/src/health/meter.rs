@@ -150,6 +150,13 @@ impl Meter {
         }
         self.outward.begin(bytes, now);
         let memory = self.memory(now);
+        // With no session nobody reads the meter, and a peer may call itself anything.
+        if self.served.len() >= 1024
+            && self.served.len().is_power_of_two()
+            && !self.served.contains_key(&(version, to))
+        {
+            self.forget_takers(now);
+        }
         let (rate, at) = self.served.entry((version, to)).or_default();
         rate.add(bytes, memory, now);
         *at = now;
@@ -201,7 +208,7 @@ impl Meter {
 
     pub(crate) fn read(&mut self, version: Digest, now: Time) -> Traffic {
         let memory = self.memory(now);
-        self.served.retain(|_, (_, at)| now < *at + memory * PEAK_SPANS);
+        self.forget_takers(now);
         let rates = self.served.iter().map(|(&key, (rate, _))| (key, rate.get(memory, now)));
         let sending = rates.clone().map(|(_, rate)| rate).sum::<f64>();
         let (receiving, peak) = (self.received.get(memory, now), self.coded_peaks().link as f64);
@@ -253,6 +260,11 @@ impl Meter {
         }
     }
 
+    fn forget_takers(&mut self, now: Time) {
+        let memory = self.memory(now);
+        self.served.retain(|_, (_, at)| now < *at + memory * PEAK_SPANS);
+    }
+
     fn memory(&self, now: Time) -> Time {
         Rate::memory(self.chunk_bytes(), self.inward.get(now).max(self.peaks.link as f64))
     }
@@ -292,6 +304,15 @@ mod tests {
             meter.end_fetch(1000, false, true, ms(start + every));
             has_trickled || is_trickling
         })
+    }
+
+    #[test]
+    fn a_meter_that_nobody_reads_forgets_old_takers() {
+        let mut meter = Meter::default();
+        for port in 0..50_000 {
+            meter.serve(version(), ([10, 0, 0, 1], port).into(), 1000, ms(u64::from(port) * 1000));
+        }
+        assert!(meter.served.len() <= 1024, "{}", meter.served.len());
     }
 
     #[test]

@@ -19,6 +19,7 @@ use clap::{ArgAction, builder::BoolishValueParser, value_parser};
 use tracing_subscriber::{Layer, filter::Targets, prelude::*};
 
 use super::StoreLocation;
+use crate::log_limit::LogLimit;
 use crate::units::{parse_duration, parse_size};
 
 /// Has the user's own folder, for the tiers and the secret that it is not given.
@@ -346,7 +347,9 @@ impl Monitoring {
             LogFormat::Text => lines.with_target(false).boxed(),
             LogFormat::Json => lines.json().flatten_event(true).boxed(),
         };
-        tracing_subscriber::registry().with(lines.with_filter(self.log_level.clone())).init();
+        tracing_subscriber::registry()
+            .with(lines.and_then(LogLimit::default()).with_filter(self.log_level.clone()))
+            .init();
     }
 }
 

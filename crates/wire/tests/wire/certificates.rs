@@ -45,6 +45,18 @@ async fn a_certificate_that_cannot_work_is_refused_at_start_and_on_reload_and_th
     }
 }
 
+/// As when a system's whole bundle of authorities has been put after it. Peers take at most 64 kB.
+#[test]
+fn a_chain_that_is_too_long_to_be_sent_is_refused() {
+    let (authority, dir) = (Authority::new("ours"), TempDir::new().unwrap());
+    let files = issue(&authority, &dir, |_| {});
+    let own = fs::read_to_string(&files.cert).unwrap();
+    for (copies, works) in [(1, true), (300, false)] {
+        fs::write(&files.cert, own.clone() + &authority.0.pem().repeat(copies)).unwrap();
+        assert_eq!(Security::new(None, Some(files.clone())).is_ok(), works, "{copies} more certificates");
+    }
+}
+
 #[test]
 fn an_expiry_is_seen_coming() {
     let (authority, dir) = (Authority::new("ours"), TempDir::new().unwrap());

@@ -152,3 +152,19 @@ fn a_question_that_names_a_great_many_nodes_is_not_decoded() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_peer_cannot_fill_the_log_or_keep_other_lines_out_of_it() -> Result<()> {
+    const CALLS: usize = 8000;
+    let (cluster, runtime) = (pair()?, Builder::new_current_thread().enable_all().build()?);
+    let (peer, began) = (Peer::at(66, &cluster)?, std::time::Instant::now());
+    for _ in 0..CALLS {
+        runtime.block_on(async {
+            until_hung_up_on(peer.call(Some(Hello::Rotten(made_up(), 0))).await?).await
+        })?;
+    }
+    let lines = cluster.nodes[0].log().matches("failed its checksum").count();
+    ensure!((5000..=5010 + 10 * began.elapsed().as_secs()).contains(&(lines as u64)), "{lines} lines");
+    let _line = runtime.block_on(join(&peer, made_up(), Level::Domain, Want::Manifest))?;
+    wait_until("it logs something else", || cluster.nodes[0].log().contains("following a planner"))
+}

@@ -82,6 +82,24 @@ fn an_agent_warns_of_a_secret_that_its_readers_can_read() -> Result<()> {
 }
 
 #[test]
+fn an_agent_whose_socket_is_open_to_all_warns_of_a_secret_for_its_group_or_another_user() -> Result<()> {
+    let host = Host::new()?;
+    let secret = host.folder("etc", 0o755)?.join("secret");
+    fs::write(&secret, "a secret that is long enough for a fleet")?;
+    let group = format!("--socket-group={}", fs::metadata(&secret)?.gid());
+    let _agent = host.agent(&["--secret-file=etc/secret", "--socket-mode=666", &group])?;
+    for (mode, is_exposed) in [(0o640, true), (0o600, false)] {
+        fs::set_permissions(&secret, Permissions::from_mode(mode))?;
+        assert_eq!(doctor_warns(&host, "private files")?, is_exposed, "{mode:o}");
+    }
+    if chainload_abilities::has_root() {
+        std::os::unix::fs::chown(&secret, Some(4001), None)?;
+        assert!(doctor_warns(&host, "private files")?, "another user owns it");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_reload_warns_of_a_secret_that_an_acl_has_opened() -> Result<()> {
     let host = Host::new()?;
     let secret = host.folder("etc", 0o755)?.join("secret");
