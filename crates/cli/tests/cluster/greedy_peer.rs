@@ -151,6 +151,12 @@ fn share_of_thread(cluster: &Cluster) -> Result<f64> {
     Ok((busy()? - before) as f64 / 100.0 / began.elapsed().as_secs_f64())
 }
 
+fn peak_megabytes(cluster: &Cluster) -> Result<usize> {
+    let (mut peak, pid) = (Peak::default(), cluster.nodes[0].pid().context("the agent runs")?);
+    peak.note(Path::new(&format!("/proc/{}", pid.as_raw_nonzero())))?;
+    Ok(peak.megabytes)
+}
+
 fn pair() -> Result<Cluster> {
     Cluster::start(Spec::new(BINARY, &[2]))
 }

@@ -7,6 +7,7 @@ use std::{
     io,
     net::IpAddr,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use chainload_model::{MAX_CHUNKS, Manifest};
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::{
     io::AsyncRead,
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep},
+    time::Instant,
 };
 
 use crate::{origin::lending, peers::protocol::MAX_MESSAGE_BYTES};
@@ -28,6 +29,8 @@ const MIN_MESSAGE_BYTES: usize = 32 << 10;
 const QUICK_MESSAGE_BYTES: usize = 4 << 10;
 /// A hundred versions of 640 GB, or four of the largest.
 pub const MAX_CLAIMED_CHUNKS: u32 = 4 * MAX_CHUNKS;
+/// A dozen of a version of 640 GB. A larger manifest takes it all.
+pub const MAX_MANIFEST_BYTES: u32 = 64 << 20;
 /// Enough for forty streams of the default chunk, or for the largest chunk.
 pub const MAX_DISK_BYTES: u32 = Manifest::MAX_CHUNK_BYTES;
 
@@ -49,8 +52,12 @@ pub enum Use {
     Threads,
     /// Those being answered. One more waits, as with all the uses below.
     Questions,
-    /// Those being read or sent.
+    /// Those being sent.
     Manifests,
+    /// Those being read from storage, or sent from there.
+    LentManifests,
+    /// Being sent, or sent in the last second. That bounds the time for encoding them too.
+    ManifestBytes,
     /// Announced, and not yet dealt with.
     MessageBytes,
     /// Of long messages. Each is followed by a rest as long as it took, which leaves half of the thread to others.
@@ -93,6 +100,8 @@ impl Use {
             Self::Threads => one_in(32, 256),
             Self::Questions => one_in(256, 64),
             Self::Manifests => 64,
+            Self::LentManifests => 8,
+            Self::ManifestBytes => MAX_MANIFEST_BYTES as usize,
             Self::MessageBytes | Self::UnsentBytes => 2 * MAX_MESSAGE_BYTES,
             // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.
             Self::KeptBytes => 256 << 20,
@@ -165,12 +174,18 @@ impl Messages {
         let turn = self.decoding.take(1).await;
         let began = Instant::now();
         let message = frame::decode(&body);
-        // In a task, so that hanging up does not cut the rest short.
-        let rest = sleep(began.elapsed());
-        tokio::spawn(async move {
-            rest.await;
-            drop(turn);
-        });
+        give_back_after(began.elapsed(), turn);
         Ok((message?, room))
+    }
+}
+
+/// In a task, so that hanging up does not give it back.
+pub fn give_back_after(time: Duration, share: Share) {
+    // There is none while the agent exits.
+    if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+        runtime.spawn(async move {
+            tokio::time::sleep(time).await;
+            drop(share);
+        });
     }
 }

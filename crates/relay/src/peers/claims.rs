@@ -9,7 +9,7 @@ use chainload_wire::Connection;
 
 use crate::{
     Shared,
-    peers::allowance::{Allowance, MAX_CLAIMED_CHUNKS, Share, Use},
+    peers::allowance::{Allowance, MAX_CLAIMED_CHUNKS, Share, Use, give_back_after},
 };
 
 /// So few cost little more than the message that names them.
@@ -95,16 +95,5 @@ impl Drop for Kept {
         if let Some(share) = self.share.split(self.share.num_permits()).filter(|it| it.num_permits() > 0) {
             give_back_after(REMEMBERED, share);
         }
-    }
-}
-
-/// In a task, so that hanging up does not give it back.
-fn give_back_after(time: Duration, share: Share) {
-    // There is none while the agent exits.
-    if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-        runtime.spawn(async move {
-            tokio::time::sleep(time).await;
-            drop(share);
-        });
     }
 }

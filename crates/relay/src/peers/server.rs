@@ -14,7 +14,7 @@ use crate::{
     coding::Content,
     origin::lending,
     peers::{
-        allowance::{MAX_DISK_BYTES, Use},
+        allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Use, give_back_after},
         congestion,
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
@@ -61,7 +61,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             }
         }
         Hello::LendManifest(model) => {
-            let _turn = shared.allowances.of(&connection, Use::Manifests)?.take(1).await;
+            let _turn = shared.allowances.of(&connection, Use::LentManifests)?.take(1).await;
             match manifest_from_storage(&model, &shared).await {
                 Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
                 Err(failure) => lending::stop_lending(&model, failure, &shared),
@@ -92,9 +92,15 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
 }
 
 async fn send_manifest(connection: &mut Connection, manifest: &Manifest, shared: &Shared) -> io::Result<()> {
-    let bytes = manifest.encode();
-    let bytes = [&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat();
-    unless_abandoned(shared.sender.send_bytes(connection, &bytes)).await
+    let paths = manifest.files().iter().map(|file| file.path.len()).sum::<usize>();
+    let size = manifest.chunk_count() as usize * size_of::<Digest>() + paths + manifest.header_bytes();
+    let allowance = shared.allowances.of(connection, Use::ManifestBytes)?;
+    let room = allowance.take(size.min(MAX_MANIFEST_BYTES as usize) as u32).await;
+    let mut bytes = manifest.encode();
+    bytes.splice(..0, (bytes.len() as u32).to_le_bytes());
+    let sent = unless_abandoned(shared.sender.send_bytes(connection, &bytes)).await;
+    give_back_after(std::time::Duration::from_secs(1), room);
+    sent
 }
 
 async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {

@@ -168,3 +168,25 @@ fn a_peer_cannot_fill_the_log_or_keep_other_lines_out_of_it() -> Result<()> {
     let _line = runtime.block_on(join(&peer, made_up(), Level::Domain, Want::Manifest))?;
     wait_until("it logs something else", || cluster.nodes[0].log().contains("following a planner"))
 }
+
+#[test]
+fn manifests_that_are_never_taken_take_little_memory() -> Result<()> {
+    let cluster = pair()?;
+    let model = cluster.publish("many", Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * 200_000) })?;
+    let (model, peer) = (model.reference.parse::<ModelRef>()?, Peer::at(66, &cluster)?);
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let call = || runtime.block_on(peer.call(Some(Hello::LendManifest(model.clone()))));
+    let lines = (0..64).map(|_| call()).collect::<io::Result<Vec<_>>>()?;
+    let has_begun = |line: &&Connection| rustix::io::ioctl_fionread(line.tcp()).is_ok_and(|bytes| bytes > 0);
+    wait_until("it sends some", || lines.iter().filter(has_begun).count() >= 8)?;
+    // Another address waits for none of those.
+    let other = Peer::at(67, &cluster)?;
+    for _ in 0..5 {
+        runtime.block_on(async {
+            until_hung_up_on(other.call(Some(Hello::LendManifest(model.clone()))).await?).await
+        })?;
+    }
+    let megabytes = peak_megabytes(&cluster)?;
+    ensure!(megabytes < 400, "{megabytes} MB");
+    Ok(())
+}

@@ -50,12 +50,6 @@ fn answer_at_length(cluster: &Cluster, runtime: &Runtime, ports: usize) -> Resul
     (0..ports).map(listen).collect()
 }
 
-fn peak_megabytes(cluster: &Cluster) -> Result<usize> {
-    let (mut peak, pid) = (Peak::default(), cluster.nodes[0].pid().context("the agent runs")?);
-    peak.note(Path::new(&format!("/proc/{}", pid.as_raw_nonzero())))?;
-    Ok(peak.megabytes)
-}
-
 /// It asks for the status of 64 nodes that are all itself.
 #[test]
 fn answers_that_unpack_to_a_thousand_times_their_size_take_little_memory() -> Result<()> {
