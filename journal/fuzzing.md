@@ -29,6 +29,9 @@ into a load whose lenders never deliver and are being probed. `frames` lacked th
 `relay` lacked `Ask`. Tests now take the variants' names from serde, and fail if a message, order, failure, hello or lender's reply has no seed.
 With those, 240 s of each target found nothing: 681,905 runs of `frames`, 504,901 of `relay`, 32,763 of `fleet` and 45,758 of `late-lenders`.
 
+`questions` puts a member's questions to a whole agent, and plays the members to whom it passes a status question on, with answers that are deflated or not.
+What the agent returns must be readable. 240 s and 168,971 runs found nothing.
+
 ## Findings
 
 The decoders themselves gave nothing. All three findings were in code that believed what had been decoded.

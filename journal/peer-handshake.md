@@ -37,4 +37,4 @@ and a real crowd that gets fewer than 85 handshakes a second may have to dial ag
 The health endpoint, where 190 silent connections failed a liveness probe, now displaces by the same rule.
 
 Still open: if over 512 members have connected and not one has yet sent its first packet, some are dropped and
-must dial again. So may a slow member be, by a flood from hundreds of addresses.
+must dial again. So may a slow member be, by a flood from hundreds of addresses. Both [call again at once](bugs/S7b-flood-from-many-addresses.md).

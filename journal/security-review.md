@@ -20,3 +20,24 @@ The fuzzers `frames`, `handshake`, `relay`, `fleet` and `late-lenders` ran for 9
 
 Not tried: a writer to storage, forged packets, and the other seven fuzzers. A build without optimisation is too slow for the floods: its
 health port took 5 s and more.
+
+## A second time
+
+Another person, who had written none of it either, went through every row again, on real agents in private network namespaces. The machine was at a load of 40 to 150.
+
+| attacker | what was tried | what came of it |
+| --- | --- | --- |
+| reaches a port | 20,000 to 35,000 connections a second from 2,000 addresses, to each port | the kernel's backlog overflowed, and a small load from that agent took 1 to 9 s. None failed. See also [S7c](bugs/S7c-flood-fails-readiness.md) |
+| reads or alters the network | only the tests of replay, reflection and proxies, and reading the handshake | nothing |
+| writes to storage | links out of the store, a pipe, changed and longer files, another version's manifest | the load failed, or got the right bytes |
+| writes to the registry | a bait at the victim's own address: on loopback, and behind NAT with `--trust-proxy` | each read a model: [S1a](bugs/S1a-trusted-proxy-vouches-for-too-much.md), [S1b](bugs/S1b-same-addresses-on-two-machines.md). All are now refused |
+| a local user who may not load | the socket, its lock and the tiers | nothing but the names of the tiers' own folders |
+| a local user who may load | writing, linking and locking all within reach, also through a lease's descriptor and across a restart; each of an admin's commands | all refused or harmless |
+| a compromised agent | thousands of followers, domains, sites and subscribers, with ragged sets and long lists, staying or hanging up | [S8a](bugs/S8a-real-versions-are-not-counted.md) was worse than recorded. Now the agent answers within 0.3 s, and obeys SIGTERM |
+| | thousands of calls of every other kind, with made-up names, paths that climb, and hang-ups | [S13a](bugs/S13a-manifests-for-a-peer.md), [S7d](bugs/S7d-peer-fills-the-log.md) |
+| | answers to an operator's `status` | [S10d](bugs/S10d-survey-unpacks-gigabytes.md) |
+| a careless operator | modes, flags, certificates, and who owns the secret | [S2a](bugs/S2a-secret-of-another-user.md), [S16a](bugs/S16a-chain-too-long.md) |
+
+The fuzzers `questions`, `relay`, `frames` and `fleet` ran for 240 s each, and found nothing.
+
+Not tried: forged packets, a real Kubernetes or systemd, and posing as the agent. Only their author has tried the fixes that came of this.

@@ -13,10 +13,10 @@ that returns. An agent whose port was taken no longer advertises it.
 addresses are not compared. `handshake::tests::a_proof_from_one_session_is_refused_in_another` has a proxy that ends the TLS
 itself. The first reproduction speaks protocol 4; it says "fixed" once its greeting is that of 6.
 **Cost.** Protocol 6. A direct hop has 36 more bytes in its first packet, the same round trips, and the same `sendfile`; its
-handshake takes 60 to 100 µs of CPU for both ends. So a load of 400 directly connected nodes should not change, but that was not
-measured. Through a proxy or NAT a handshake takes 0.65 ms and two more round trips, and a hop takes 1.0 CPU-s a GB against 0.3 to
+handshake takes 60 to 100 µs of CPU for both ends. A load of 400 real agents in 20 domains made 10,017 handshakes, none of them encrypted: at most 1 of
+their 36 CPU-s for 8 MB, or 2.5 ms a node. Through a proxy or NAT a handshake takes 0.65 ms and two more round trips, and a hop takes 1.0 CPU-s a GB against 0.3 to
 0.7 (loopback, three runs). `--trust-proxy` gives that defence up; the lab and the checker's mangler set it, since their proxies
-stand for links. Two machines that both advertise the same loopback address, and share a secret, cannot be told apart (S1b).
+stand for links. Two networks with the same addresses and one secret cannot be told apart (S1b).
 **Review.** Attacked afresh on real agents: [the record](../security-review.md). It held by default, and S1a and S1b were found.
 Of 63 cluster tests run without `--trust-proxy`, 62 pass; the other expects a failed checksum, and TLS meets the damage first. The
 changed tests of `wire` were read, and are as strict: those that tap a handshake now use a trusted proxy, which is the weakest

@@ -15,3 +15,4 @@ fix. It reads from a directory; the same buffer serves HTTP and peers.
 **Cost.** A manifest over 1 MiB may be delayed, and read again, while many others are being read.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. A read that fails frees its share, so some read always ends. Two of the largest can delay any other over 16 MiB for as long as they last.
+A peer that sent endless manifests to 12 loads at once took a real agent to 718 MB, which is the allowance, and all 12 loaded in 2 s. Sending manifests was not bounded: [S13a](S13a-manifests-for-a-peer.md).

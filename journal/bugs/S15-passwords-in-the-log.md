@@ -12,3 +12,4 @@ Status: fixed
 **Cost.** An agent with such a URL no longer starts. The login in it was never used.
 
 **Review.** etcd passwords with a comma or a slash, and six mistyped stores, were tried. Only stores that are no URL with a password, such as `me:pw@host`, are repeated, as the directory or address that they spell.
+Nine more URLs and flags with a password or a signature, and three config files, showed it nowhere.

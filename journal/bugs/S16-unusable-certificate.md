@@ -11,4 +11,4 @@ warning and a finding in `doctor`.
 which fails without the fix.
 **Cost.** An agent with such a certificate no longer starts, where it used to work alone. So does one whose clock is before its
 certificate's start.
-**Review.** The first reproduction says "fixed". Otherwise only read. The changed test of a foreign listener is as strict.
+**Review.** 20 kinds of certificate and key were given to a real agent, at its start and on a reload. Each worked or was refused, but for [S16a](S16a-chain-too-long.md). The changed test of a foreign listener is as strict.

@@ -8,3 +8,4 @@ Status: fixed
 without the fix.
 **Cost.** No rolling upgrade from an earlier build: the two kinds refuse each other, say so, and each reads its own copy.
 **Review.** Greetings of versions 0 and 4 to 8 got no proof from a real agent. The changed test of `version.rs` was only read.
+A real agent of fe1f93d and one of this build each named the other's version in its log, and each loaded alone.

@@ -7,4 +7,5 @@ do. It wrote it to etcd, passed the call on to the victim's public address, and 
 **Fix.** Such a call stays plain only if both ends see the same connection.
 **Test.** `crates/wire/tests/wire/middleman.rs::a_trusted_proxy_does_not_vouch_for_the_address_behind_it`, which fails without the fix.
 **Cost.** None.
-**Review.** Only read, case by case. The one honest call that changes goes to the address behind the proxy and is translated on its way. It is now encrypted, and not refused.
+**Review.** Tried on real agents, behind real NAT. The fix was not enough: an attacker who also had the caller's address, as the next container does, still read a model.
+S1b's fix closes that.

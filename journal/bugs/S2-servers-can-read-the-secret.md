@@ -18,3 +18,4 @@ start, on a reload and in `doctor`, if everyone or the socket's group can reach 
 
 **Review.** Of the ACLs and the reload: an ACL on the folder above the secret warned when it let the socket's group in, and not when
 its rights or its mask did not. The reload was only read, and its test rerun.
+A third review, with real users, found [S2a](S2a-secret-of-another-user.md).

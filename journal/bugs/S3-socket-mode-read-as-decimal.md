@@ -13,4 +13,4 @@ the fix.
 
 **Cost.** Modes under 600 are refused.
 
-**Review.** Only reran the first reproduction, which says fixed.
+**Review.** 17 ways to write a mode in a config file, and 10 to turn `insecure` off, on a real agent. Each was refused or meant what it said, but for `0o1232`, which is no mode and is 666 in decimal.

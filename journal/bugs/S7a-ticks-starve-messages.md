@@ -11,4 +11,4 @@ its own lag, and allows for it. Short ticks of a version that is loading here st
 account: ticks then take 0.99 of a whole agent's thread, against 0.23. By hand, such a build now hangs
 up on none of the 2,400, though it still suspects some. A full release build suspects none. And 4,000 silent connections take 50% of the thread, against 73%.
 **Cost.** A planner whose tick takes over 12 ms ticks less often than every 50 ms.
-**Review.** Only read; the 2,400 stand-ins were not run again. Ticks come at least twice a second, however much is owed, and hold back no message. The node allows for a lag of up to 500 ms, which is just enough. Nothing tests that a session uses the account.
+**Review.** The new test drives a session through the account. Up to 4,000 followers and domains at one address left a real agent answering within 0.2 s. The 2,400 stand-ins were not run again.

@@ -6,4 +6,4 @@ Status: fixed
 **Fix.** It allows 5 s too.
 **Test.** `python/tests/test_chart.py::test_probes_outlast_a_flood_of_the_metrics_port`, which fails without the fix.
 **Cost.** None.
-**Review.** Only read. The probe now has over twice the longest wait that was seen.
+**Review.** Beside 20,000 to 35,000 connections a second from 2,000 addresses, on a machine at load 100, 29 of 30 probes took under 3.5 s and one 5.4 s. It takes three in a row to fail.

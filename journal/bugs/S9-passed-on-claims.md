@@ -9,4 +9,5 @@ its summons are refused. A planner that is only late or silent is treated as bef
 **Test.** `crates/chain/tests/rude_planner.rs::a_planner_that_always_hangs_up_is_soon_passed_over`, which fails without the fix.
 The first reproduction speaks protocol 4; it says "fixed" once its greeting is that of 6.
 **Cost.** While such an attack lasts, that domain follows the next planner or itself, and so may read a copy of its own.
-**Review.** The first reproduction says "fixed", with a new control that its messages decode. Nothing else was tried.
+**Review.** The first reproduction says "fixed", with a new control that its messages decode.
+Long lists for 255 made-up versions, passed on by a real planner, did not delay its domain's load.
