@@ -10,3 +10,4 @@ fails without the fix.
 dead machine.
 
 **Review.** Found and fixed in review. A second reviewer only read the fix, and found nothing.
+A third started three of one name, each after the last had frozen. Listings and `evict` failed until all ran again, and then counted all three.
