@@ -13,5 +13,4 @@ fix.
 
 **Cost.** Beyond 4,096 files mapped at once, chunks are copied instead.
 
-**Review.** Files cut at random moments under mapped chunks never killed the agent, but a cut through `/proc` went unnoticed: W8a. The
-handler: only read.
+**Review.** Files cut at random moments under mapped chunks never killed the agent, but a cut through `/proc` went unnoticed: W8a. Nor did 46 more cuts through `/proc` kill it.

@@ -12,4 +12,4 @@ without the fix.
 
 **Cost.** None.
 
-**Review.** Only read.
+**Review.** Deleted either tier of a spread version, leased or not, with the agent up or down. In all eight cases a version that needed that room then loaded, and nothing leaked.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Read, and reran the first reproduction, which says fixed.
+**Review.** A version pinned in RAM left the accelerator free after a `run`, an early one, a restart and a `prefetch`.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Read, and reran the first reproduction, which says fixed.
+**Review.** A prefetch to disk ended beside a queued set and a queued `--tier accel` load, and both got in once the lease had ended.

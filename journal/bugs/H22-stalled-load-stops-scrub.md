@@ -12,4 +12,4 @@ without the fix.
 
 **Cost.** None.
 
-**Review.** Only read. The changed test drops only the rule that was the bug.
+**Review.** Beside a prefetch from a source that hung and a queued load, a scrub every 2 s found rot in 2 s. The changed test drops only the rule that was the bug.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** A `--disk-dir` that was mounted read-only by mistake gives a warning, where it stopped the agent.
 
-**Review.** The first reproduction passes. Otherwise only read.
+**Review.** The first reproduction passes. On a disk remounted read-only, loads worked, and `pin`, `unpin` and `evict` exited with 1. A prefetch that needed a victim removed there waited until its timeout.

@@ -9,7 +9,7 @@ Status: fixed
 does without the ports as it does when another user has them. A client whose agent is silent looks every 2 s whether the socket has been replaced, and then calls the new one.
 
 **Test.** In `crates/cli/tests/cluster/local/disks/hangs.rs`: `an_agent_that_is_stuck_on_its_disk_lets_its_successor_in_even_if_it_is_killed`, which was expected to fail before the fix, and
-`the_successor_of_one_that_was_killed_does_without_its_ports_and_takes_over_its_waiting_reader`.
+`the_successor_of_one_that_was_killed_does_without_its_ports_and_takes_over_its_waiting_reader`, which fails without the client's part.
 
 **Cost.** Up to four idle threads. Such a successor starts 5 s late, and keeps another port, which firewalls may block, until it is restarted. It has no metrics or probes until the disk answers.
 To peers, the dead agent looks frozen. It needs `close_range` (Linux 5.9); without that, a killed agent keeps its locks as before.

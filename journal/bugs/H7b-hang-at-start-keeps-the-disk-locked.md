@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Only read, and its test was run.
+**Review.** Four agents in turn started on a frozen disk, and ended by SIGTERM or SIGKILL. Each served within 15 s, and the fifth had the disk again after the thaw.

@@ -12,4 +12,4 @@ The disk tier is now opened and read through the watchdog too, where a rehearsal
 
 **Cost.** A start beside a hung disk takes 10 s.
 
-**Review.** The first reproduction passes. Otherwise only read.
+**Review.** The first reproduction passes. With `--state-dir` on a frozen disk too, four agents in turn each served within 15 s.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Only read. Its test passes on two busy cores.
+**Review.** Two prefetches on a frozen disk both failed with "the disk hangs" within 25 s, a reader of one of them was served meanwhile, and staging worked after the thaw.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Only read, and its test was run.
+**Review.** Two coded copies that fit only as such outlasted four starts with the disk frozen after 0 to 100 ms. Whether a freeze met the very moment is not known.

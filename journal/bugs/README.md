@@ -23,5 +23,5 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **Checks that are still weaker than they were:** the deleted unit tests of bypass and of jams are not back, and `scripts/test` does not run the checker's `crawl`.
 - **Not yet run:** the whole suite on two cores, or ten times beside a heavy load; the outside check and the project's checker on three seeds of one final build;
   the external judge's plain restart, its restart with faults, and `swap`.
-- **Many second and third fixes were only read by a second person,** and P18a by nobody. Each file's last line says which.
+- **Many second and third fixes were only read by a second person.** Each file's last line says which.
 - **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times.

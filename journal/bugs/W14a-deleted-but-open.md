@@ -11,7 +11,7 @@ holder lets go, so finished files keep theirs: those of 1 MiB or more, and all o
 the charge lasts until the leases of that time have ended. Other versions are evicted to make room. If that is not enough, the load fails and says to restart the readers.
 
 **Test.** In `crates/cache/src/tests/mishaps.rs`: `a_file_that_root_deletes_or_replaces_is_charged_for_as_long_as_a_reader_has_it_open`, whose first case was expected to fail before the fix,
-`the_next_agent_charges_it_until_the_readers_of_that_time_have_ended` and `it_is_not_fetched_again_past_the_cap_but_is_once_its_reader_lets_go`.
+`the_next_agent_charges_it_until_the_readers_of_that_time_have_ended` and `it_is_not_fetched_again_past_the_cap_but_is_once_its_reader_lets_go`. Each fails without the charge.
 
 **Cost.** Availability: a version that fills its tier is not mended while a reader holds the old file, or with no watch, while one from that time runs. Only the next load tries again, and an early load that is refused so ends its command.
 Format: an empty file `orphan.FILE.INODE`,

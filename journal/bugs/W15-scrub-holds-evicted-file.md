@@ -12,4 +12,4 @@ evicted.
 
 **Cost.** An eviction may wait for one chunk to be hashed.
 
-**Review.** Evictions beside a scrub every second, under random tampering, hung nothing. The charge itself: only read.
+**Review.** Evictions beside a scrub every second, under random tampering, hung nothing. In 45 loads that each needed all of the tier, beside a scrub every second, the file system never held more than one version.

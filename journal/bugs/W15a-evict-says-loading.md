@@ -14,4 +14,4 @@ fails without the fix.
 
 **Cost.** None.
 
-**Review.** Only read.
+**Review.** 22 evictions soon after loads on a real agent, beside a scrub every second, were all obeyed. A shortage of descriptors was only read.

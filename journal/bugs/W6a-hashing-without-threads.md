@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Only read, and reran its test. The caller's thread always works, and an error ends the hashing with an error.
+**Review.** An agent with 4 to 16 processes to its name hashed and served what it had adopted. With none to spare it panicked at its start: [H12a](H12a-no-thread-at-start.md).

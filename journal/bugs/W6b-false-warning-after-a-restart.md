@@ -13,4 +13,4 @@ without the fix.
 
 **Cost.** None.
 
-**Review.** Only read, and reran its test. An untracked file is hashed before it is shown, so only the warning is lost.
+**Review.** Thirteen kills in mid-load, with small and large chunks and to and from the earlier binary, gave right bytes and no warning.

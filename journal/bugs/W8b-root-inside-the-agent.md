@@ -17,6 +17,8 @@ Root that rewrites the agent's own memory, or its program, is running another ag
 
 **Test.** In `crates/cache/src/tests/mishaps.rs`: `so_is_one_that_root_at_once_gives_its_size_back`, `a_file_that_is_cut_through_a_handle_that_outlasts_the_agents_descriptor_is_fetched_again`
 and `a_writer_that_comes_through_proc_is_noticed_though_it_closes_together_with_the_agent`. Each fails without the fix. The last point has no test: its window is a few microseconds.
+On a real agent, cuts and racing mappings through `/proc` gave wrong bytes in 31 loads of 94 before, and in none of 103 now. One load of each
+failed, and blamed storage, since root kept writing into a chunk as that was read.
 
 **Cost.** Ten more system calls for each file, of 92 in a load from storage, and none more for each chunk. For 9,000 files of 53 kB on a busy machine, the kernel's time rose
 from 2.54 to 2.63 s (medians of 7, which ranged from 2.2 to 3.0): about 10 µs a file, or 0.5% of what the nightly restart spends on one. That restart was not run again.

@@ -39,6 +39,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .thread_keep_alive(IDLE_THREAD_LIFE)
         .enable_all()
         .build()?;
+    // Tokio would panic instead.
+    let probe = std::thread::Builder::new().spawn(|| {});
+    _ = probe.context("cannot start a thread; raise the limit on processes")?.join();
     runtime.spawn_blocking(|| {});
     let mut tier_locks = None;
     let outcome = runtime.block_on(serve(config, &mut tier_locks));

@@ -26,6 +26,8 @@ use crate::{
 };
 
 const PREFIX: &str = "orphan.";
+/// For the inode of one that went while no agent ran.
+const UNKNOWN: u64 = 0;
 
 pub(crate) struct Orphans {
     contents: Arc<Contents>,
@@ -69,9 +71,10 @@ impl Orphans {
             let (file, inode) = name.strip_prefix(PREFIX)?.split_once('.')?;
             Some((file.parse().ok().filter(|it| files.contains(it))?, inode.parse().ok()?))
         };
-        for (file, inode) in home.names().unwrap_or_default().iter().filter_map(parse) {
-            self.charge(file, Given { inode, bytes: self.size(file), watch: Arc::default() });
-        }
+        let charge =
+            |file, inode| self.charge(file, Given { inode, bytes: self.size(file), watch: Arc::default() });
+        let noted: Vec<_> = home.names().unwrap_or_default().iter().filter_map(parse).collect();
+        noted.iter().for_each(|&(file, inode)| charge(file, inode));
         // One that was made after the last mark has replaced the one that readers have.
         let marked = home.join(MARKS).metadata().and_then(|it| it.modified()).ok();
         let is_newer = |file| {
@@ -79,8 +82,11 @@ impl Orphans {
             made.ok().zip(marked).is_some_and(|(made, marked)| made > marked)
         };
         for file in files.filter(|&file| self.contents.holds_file(file)) {
-            let found = self.found_for(file).next().filter(|_| !is_newer(file));
-            self.give(file, found.map_or(0, |it| it.st_ino), Arc::default());
+            match self.found_for(file).next().filter(|_| !is_newer(file)) {
+                Some(found) => self.give(file, found.st_ino, Arc::default()),
+                None if noted.contains(&(file, UNKNOWN)) => {}
+                None => charge(file, UNKNOWN),
+            }
         }
     }
 

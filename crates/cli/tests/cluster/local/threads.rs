@@ -52,3 +52,14 @@ fn hashing_makes_do_with_the_threads_that_it_can_get() -> Result<()> {
     assert_eq!(host.connect()?.ask("load", &model)?["event"], "ready");
     Ok(())
 }
+
+#[test]
+fn an_agent_that_can_start_no_thread_at_all_says_so() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let host = host.unprivileged()?;
+    let mut agent = host.program(host.user, "prlimit");
+    // The descriptor of the binary would be closed by the first exec.
+    agent.args(["--nproc=1", "/proc/self/fd/0", "agent"]).stdin(host.binary.try_clone()?);
+    crate::cli::assert_fails(&agent.output()?, 1, "cannot start a thread");
+    Ok(())
+}
