@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, ConnId, Health, Level, Message, Traffic, Trouble};
+use crate::{Addr, ConnId, Health, Level, Message, Proof, Traffic, Trouble};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -163,6 +163,11 @@ pub enum Note {
     Reread {
         chunks: u64,
     },
+    /// This lets the domain read so many chunks again. With no count, it does not know which were read.
+    Proven {
+        proof: Proof,
+        chunks: Option<u64>,
+    },
     /// We have stopped reading this version from our own storage.
     Blamed(Failure),
     /// A planner changed its opinion of a follower.
@@ -176,5 +181,6 @@ pub enum Note {
     /// The planner answers, but the peers it names do not; we carry on without it.
     Seceded {
         level: Level,
+        proof: Proof,
     },
 }

@@ -218,31 +218,32 @@ impl Node {
     }
 
     fn act(&mut self) {
-        let is_flapping = self.member.is_flapping(&self.lines);
+        let flapping = self.member.flapping(&self.lines);
         // A node that keeps stopping would only leave the others again.
-        let may_appeal = !is_flapping && self.member.has_lately_gained(self.lines.now);
+        let may_appeal = flapping.is_none() && self.member.has_lately_gained(self.lines.now);
         for follower in
             self.domain.iter_mut().map(|domain| &mut domain.follower).chain([&mut self.member.follower])
         {
             follower.may_appeal = may_appeal;
-            if is_flapping && !follower.is_alone() {
-                follower.secede(&mut self.lines);
+            if let Some(proof) = flapping.filter(|_| !follower.is_alone()) {
+                follower.secede(proof, &mut self.lines);
             }
         }
         // Once our own node has left us, another planner can complete its roll call.
         self.resign_if(|node, level| node.is_alone(level) || node.has_left_itself(level));
-        let is_alone = [Level::Domain, Level::Fleet].map(|level| self.is_alone(level));
+        let alone = [Level::Domain, Level::Fleet].map(|level| self.follower(level)?.why_alone());
         let directory = self.directory.as_deref();
         let (due, lines) = (mem::take(&mut self.due), &mut self.lines);
         if due.member {
             self.member.poll(directory, lines);
         }
         if let Some(directory) = directory.filter(|_| due.planners) {
-            let members = if is_alone[0] { &[] } else { &directory.members[..] };
-            let seats = if is_alone[1] { &[] } else { &directory.seats[..] };
+            let members = if alone[0].is_some() { &[] } else { &directory.members[..] };
+            let seats = if alone[1].is_some() { &[] } else { &directory.seats[..] };
             let rosters = self.domain.iter_mut().map(|p| &mut p.roster);
             for roster in rosters.chain(self.fleet.iter_mut().map(|p| &mut p.roster)) {
                 roster.true_count = self.member.chunk_count();
+                roster.why_alone = alone[roster.level as usize];
             }
             self.domain.take_if(|planner| !planner.poll(due.tick, members, directory, lines));
             self.fleet.take_if(|planner| !planner.poll(due.tick, self.config.budget, seats, lines));
@@ -273,7 +274,7 @@ impl Node {
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
             }
             Event::Reached(conn) => return lines.handle_reached(conn),
-            Event::Stopped(addr) => return lines.note_failure(addr),
+            Event::Stopped(addr) => return lines.handle_stopped(addr),
             Event::Traffic(traffic) => {
                 (lines.is_choked, lines.is_jammed) = (traffic.is_choked, traffic.is_jammed);
                 return self.member.handle_traffic(traffic, lines.now);

@@ -16,5 +16,5 @@ pub use liveness::Liveness;
 pub use meter::{Meter, PeakRates, Traffic};
 pub use shortfall::Shortfall;
 pub use speed::{Rate, Speed};
-pub use stall_detector::StallDetector;
+pub use stall_detector::{StallDetector, Stops};
 pub use verdict::{FALLEN, Grade, Health, OutlierDetector, SLOW, TRICKLE};

@@ -1,10 +1,13 @@
 //! The last resort of a load that gets nowhere: it stops relying on its planner. This keeps promise 4 when
 //! the planner can reach everyone and we cannot.
 
-use crate::{Time, timing::STUCK};
+use crate::{Addr, Cause, Proof, Time, timing::STUCK};
 
-/// Each time that we stop or lose our planner, planners start their clocks again. After this many they may never get anywhere.
+/// Each time that we stop, planners start their clocks again. After this many they may never get anywhere.
 const STOPS: u32 = 3;
+
+/// The witness to our own pauses of a second or more.
+pub struct Stops(());
 
 pub struct StallDetector {
     progressed: Time,
@@ -21,11 +24,6 @@ impl StallDetector {
         self.stops += 1;
     }
 
-    /// That also happens while a distant fleet settles on one, so it counts only once.
-    pub fn handle_lost_planner(&mut self) {
-        self.stops = self.stops.max(1);
-    }
-
     /// Whether to ask our upstreams again. An offer is made only once, and may have been garbled on its way.
     pub fn should_ask_again(&mut self, now: Time) -> bool {
         let is_due = self.asked + STUCK < now;
@@ -38,9 +36,10 @@ impl StallDetector {
         self.progressed
     }
 
-    /// Whether that is why nothing comes. The fewer the stops, the longer we wait.
-    pub fn is_flapping(&self, now: Time) -> bool {
-        (now - self.progressed) * self.stops.min(STOPS) > STUCK * 2 * STOPS
+    /// If our own stops are why nothing comes. The fewer they are, the longer we wait.
+    pub fn flapping(&self, me: Addr, now: Time) -> Option<Proof> {
+        let is_flapping = (now - self.progressed) * self.stops.min(STOPS) > STUCK * 2 * STOPS;
+        is_flapping.then(|| Proof::new(Stops(()), Cause::Stopped(me)))
     }
 }
 
@@ -51,8 +50,9 @@ mod tests {
     #[test]
     fn a_long_wait_is_our_own_fault_only_if_we_keep_stopping() {
         let mut stall_detector = StallDetector::new(Time::ZERO);
-        assert!(!stall_detector.is_flapping(STUCK * 3));
+        let is_flapping = |it: &StallDetector, now| it.flapping(([10, 0, 0, 1], 1).into(), now).is_some();
+        assert!(!is_flapping(&stall_detector, STUCK * 3));
         (0..STOPS).for_each(|_| stall_detector.handle_stop());
-        assert!(stall_detector.is_flapping(STUCK * 3) && !stall_detector.is_flapping(STUCK));
+        assert!(is_flapping(&stall_detector, STUCK * 3) && !is_flapping(&stall_detector, STUCK));
     }
 }

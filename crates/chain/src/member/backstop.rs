@@ -8,7 +8,7 @@
 use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
-    Time, lot, ms,
+    Note, Proof, Time, lot, ms,
     talk::Lines,
     timing::{IDLE_BEAT, PENALTY, STUCK},
 };
@@ -46,8 +46,9 @@ impl Backstop {
     }
 
     /// A failure is proven, so promise 5 gives no reason to wait.
-    pub fn handle_proof(&mut self, now: Time) {
-        self.read = Some(now);
+    pub fn handle_proof(&mut self, proof: Proof, lines: &mut Lines) {
+        lines.note(Note::Proven { proof, chunks: None });
+        self.read = Some(lines.now);
     }
 
     /// Storage is no quicker than our peers were, so only the clock counts again.

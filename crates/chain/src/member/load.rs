@@ -6,7 +6,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::{backstop::Backstop, head::Head};
 use crate::{
-    Failure, Note, Outcome, Source, Time, Traffic,
+    Failure, Note, Outcome, Proof, Source, Time, Traffic,
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
@@ -199,8 +199,10 @@ impl Load {
         if is_own_link || self.head.only_borrows || self.head.own_failures() > 0 {
             self.downloader.stop_shunning();
             self.backstop.stand_down();
-        } else if !traffic.is_jammed && self.downloader.shun_collapsed(lines) {
-            self.backstop.handle_proof(lines.now);
+        } else if !traffic.is_jammed
+            && let Some(proof) = self.downloader.shun_collapsed(lines)
+        {
+            self.backstop.handle_proof(proof, lines);
         }
         self.head.set_fallen(traffic.has_fallen || self.is_condemned, lines);
         // The backstop would only begin them again.
@@ -258,16 +260,17 @@ impl Load {
         }
     }
 
-    /// If faulty upstreams have stopped us, whether any of them is in our own domain.
-    pub fn poll_stuck(&mut self, lines: &Lines) -> Option<bool> {
+    /// If faulty upstreams have stopped us, whether any of them is in our own domain, and what it has done.
+    pub fn poll_stuck(&mut self, lines: &Lines) -> Option<(bool, Proof)> {
         let waited = lines.waited_for_answer(self.stall_detector.progressed());
         // One that is still heard, and has spoilt nothing, may only be behind a queue.
-        let has_failed = |up: &Upstream| up.is_spoiling() || lines.is_silent(up.feed.from);
+        let is_plain = |up: &Upstream| up.is_spoiling() || lines.silence(up.feed.from).is_some();
         let culprits = self.downloader.culprits(lines);
-        let culprits = culprits.filter(|up| waited > if has_failed(up) { STUCK } else { STUCK * 2 });
-        let in_domain = culprits.map(|up| up.feed.distance == 0).max()?;
+        let culprits = culprits.filter(|up| waited > if is_plain(up) { STUCK } else { STUCK * 2 });
+        let proven = culprits.filter_map(|up| Some((up.feed.distance == 0, up.failure(lines)?)));
+        let worst = proven.max_by_key(|&(in_domain, _)| in_domain)?;
         self.stall_detector = StallDetector::new(lines.now);
-        Some(in_domain)
+        Some(worst)
     }
 
     pub fn rate(&self, traffic: &Traffic, now: Time) -> f64 {

@@ -13,7 +13,7 @@ use chainload_model::{ChunkId, ChunkSet};
 
 use self::{blame::OwnBlame, load::Load, manifest_fetcher::ManifestFetcher};
 use crate::{
-    Action, Directory, Failure, Inventory, Note, Outcome, Source, Status, Time, Traffic, Want,
+    Action, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
     timing::{DEAD, IDLE_BEAT, PENALTY},
@@ -50,7 +50,7 @@ pub struct Member {
     /// When a chunk last landed.
     gained_at: Option<Time>,
     /// We stay off duty as an importer for a while, after failing as one.
-    cut_off_until: Option<Time>,
+    cut_off_until: Option<(Time, Proof)>,
     complaints: Complaints,
 }
 
@@ -223,10 +223,9 @@ impl Member {
         self.gained_at.is_some_and(|at| now < at + PENALTY * 3 / 2)
     }
 
-    pub fn is_flapping(&self, lines: &Lines) -> bool {
-        self.load.as_ref().is_some_and(|load| {
-            load.is_running && self.traffic.in_flight == 0 && load.stall_detector.is_flapping(lines.now)
-        })
+    pub fn flapping(&self, lines: &Lines) -> Option<Proof> {
+        let load = self.load.as_ref().filter(|load| load.is_running && self.traffic.in_flight == 0)?;
+        load.stall_detector.flapping(lines.me, lines.now)
     }
 
     /// After a pause our grant may be someone else's.
@@ -279,7 +278,7 @@ impl Member {
         if self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now)) {
             self.handle_lapse(lines);
         }
-        self.cut_off_until.take_if(|until| *until < lines.now);
+        self.cut_off_until.take_if(|(until, _)| *until < lines.now);
         let Traffic { speed, receiving, peaks, is_trickling, may_be_sending, has_fallen, .. } = self.traffic;
         let stats = LinkStats {
             speed: speed as u64,
@@ -301,8 +300,8 @@ impl Member {
         self.follower
             .set_stats(LinkStats { is_trickling: stats.is_trickling && !lines.is_lagging(), ..stats });
         match load.poll_stuck(lines) {
-            Some(true) => self.follower.secede(lines),
-            Some(false) => self.cut_off_until = Some(lines.now + PENALTY),
+            Some((true, proof)) => self.follower.secede(proof, lines),
+            Some((false, proof)) => self.cut_off_until = Some((lines.now + PENALTY, proof)),
             None => {}
         }
     }
@@ -310,10 +309,7 @@ impl Member {
     /// Does whatever the last events have made possible.
     pub fn poll(&mut self, directory: Option<&Directory>, lines: &mut Lines) {
         if let Some(directory) = directory.filter(|_| self.is_active()) {
-            if mem::take(&mut self.follower.has_lost_planner) {
-                self.is_sought = true;
-                self.load.iter_mut().for_each(|load| load.stall_detector.handle_lost_planner());
-            }
+            self.is_sought |= mem::take(&mut self.follower.has_lost_planner);
             if self.follower.poll_election(directory, lines) {
                 let (have, permit) = self.load.as_mut().map_or_else(Default::default, |load| {
                     load.head.returned.clear();
@@ -511,7 +507,7 @@ impl Member {
             },
             blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_borrowing, chunk },
             accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
-            cut_off: self.cut_off_until.is_some(),
+            cut_off: self.cut_off_until.map(|(_, proof)| proof),
             ..FollowerState::default()
         }
     }

@@ -36,7 +36,7 @@ impl Probe {
         if let Some(conn) = self.knock.take_if(|knock| {
             !is_late
                 || lines.waited_for_answer(self.knocked) > PROOF * 2 + lines.round_trip_of(*knock) * 8
-                || lines.is_proven_failed(lender, self.knocked)
+                || lines.known_failure(lender, self.knocked).is_some()
         }) {
             lines.close(conn);
             return is_late;

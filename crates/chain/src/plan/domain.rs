@@ -11,7 +11,7 @@ use super::{
     topology::{border::Border, layout::Layout},
 };
 use crate::{
-    Addr, Directory, Source, Time, Want,
+    Addr, Directory, Proof, Source, Time, Want,
     talk::{Command, ConnId, Follower, Level, Lines, Message, Role, Route},
     timing::{BEAT, DEAD, IDLE_BEAT, STUCK},
 };
@@ -37,8 +37,6 @@ pub struct DomainPlanner {
     /// Where to get the manifest, and how many members to send there.
     manifest_from: (Source, usize),
     grew: Time,
-    /// Granted chunks that a slow node holds, which we may read only if we never have.
-    relief: ChunkSet,
     /// Since the last tick. The fleet planner must hear why before we ask it for more.
     has_declined: bool,
     /// A load is about to fail for want of a reader, so a slow lender is better than none.
@@ -60,9 +58,9 @@ impl DomainPlanner {
     }
 
     pub fn handle_member(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        let mut returned = ChunkSet::default();
+        let mut has_returned = false;
         if let Message::Report(report) = &message {
-            returned.clone_from(&report.returned);
+            has_returned = !report.returned.is_empty();
             // The fleet planner holds a census only of what it takes us to have had. Another domain may have fetched
             // these from us since it answered the last one.
             self.credit(report.lost.clone());
@@ -71,9 +69,7 @@ impl DomainPlanner {
             self.layout.plans.remove(&joined);
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
-        // A read that was given up counts as made, and only the fleet planner knows whether it is still needed.
-        self.roster.grants.pool.remove_all(&returned.common(&self.roster.spent));
-        if !returned.is_empty() && self.storage_failures() > 0 {
+        if has_returned && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
             self.roster.grants.pool.clear();
         }
@@ -96,10 +92,6 @@ impl DomainPlanner {
         if is_tick {
             self.roster.tick(lines);
             self.has_declined = false;
-            if !self.relief.is_empty() {
-                self.relief = self.relief.common(&self.outstanding());
-                self.roster.is_dirty |= self.relief.is_empty();
-            }
             self.follower.set_stats(self.stats());
             self.border.watch(&self.route, lines);
         }
@@ -171,19 +163,8 @@ impl DomainPlanner {
                 self.border.watch(&self.route, lines);
             }
             Command::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
-            Command::Relieve(chunks) => {
-                self.obey(Command::Grant(chunks.clone()), lines);
-                self.roster.is_dirty |= self.relief.is_empty();
-                self.relief.add_all(&chunks);
-            }
-            Command::Grant(chunks) => {
-                self.relief.remove_all(&chunks);
-                self.roster.recount();
-                self.follower.has_asked = false;
-                self.fleet_grant.add_all(&chunks);
-                let unread = chunks.without(&self.roster.held).without(&self.roster.grants.granted());
-                self.roster.grants.pool.add_all(&unread);
-            }
+            Command::Grant(chunks) => self.accept(&chunks, None),
+            Command::Regrant(chunks, proof) => self.accept(&chunks, Some(proof)),
             Command::Revoke(count) => {
                 let short = count - self.roster.grants.pool.take_last(count as usize).len() as u32;
                 if let Some((head, command)) = self.roster.grants.reclaim(short, lines.now) {
@@ -212,14 +193,17 @@ impl DomainPlanner {
         }
     }
 
+    fn accept(&mut self, chunks: &ChunkSet, proof: Option<Proof>) {
+        self.roster.recount();
+        self.follower.has_asked = false;
+        self.fleet_grant.add_all(chunks);
+        let grants = &mut self.roster.grants;
+        grants.account.handle_granted(chunks, proof);
+        grants.pool.add_all(&chunks.without(&self.roster.held).without(&grants.granted()));
+    }
+
     fn replan(&mut self, lines: &mut Lines) {
-        let mut route = self.route.clone();
-        // We know only what our own domain has read, so another's lenders might read a trapped chunk twice.
-        if !self.relief.is_empty() && self.storage_failures() == 0 && self.roster.unblamed().next().is_some()
-        {
-            route.permit.lenders.retain(|lender| self.roster.entries.contains_key(lender));
-        }
-        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &route, &self.border));
+        let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
         for import in &self.layout.imports {
@@ -276,23 +260,15 @@ impl DomainPlanner {
 
     fn grant(&mut self, lines: &mut Lines) {
         let awaits_census = self.roster.awaits_census();
-        let offered = self.roster.grants.pool.len();
-        let mut spent = self.roster.trapped();
-        if self.is_unsure() {
-            self.roster.grants.pool.remove_all(&spent);
-        }
-        spent.add_all(&self.relief);
-        // The fleet planner may not have heard yet that a member is missing.
-        if !self.roster.is_whole(lines) {
-            spent.add_all(&self.roster.grants.pool);
-        }
+        let grants = &self.roster.grants;
+        let proofs =
+            grants.account.confirm(&self.roster.prove_lost(&grants.account.read(&grants.pool), lines));
         let grants = &mut self.roster.grants;
-        let unread = spent.without(&self.roster.spent).without(&grants.used);
-        spent.remove_all(&unread);
-        spent.add_all(&grants.forgone());
-        self.follower.news.spent.add_all(&spent.common(&grants.pool));
-        grants.pool.remove_all(&spent);
-        self.has_declined |= grants.pool.len() < offered;
+        let mut declined = grants.account.barred(&grants.pool, &proofs);
+        declined.add_all(&grants.pool.common(&grants.forgone()));
+        self.follower.news.spent.add_all(&declined);
+        grants.pool.remove_all(&declined);
+        self.has_declined |= !declined.is_empty();
         self.owed.take_if(|(count, until)| {
             *count -= grants.pool.take_last(*count as usize).len() as u32;
             *count == 0 || *until < lines.now
@@ -309,7 +285,12 @@ impl DomainPlanner {
             let commands = grants.poll_commands(held_by, self.stealing, lines.now);
             // Asking for a head that is held back would never be satisfied, and would drain the fleet's pool.
             self.follower.ask(if self.has_declined { 0 } else { grants.demand(may_read).saturating_mul(2) });
-            commands.into_iter().for_each(|(head, command)| self.roster.command(head, command, lines));
+            for (head, command) in commands {
+                if let Command::Grant(chunks) = &command {
+                    self.roster.grants.account.spend(chunks, &proofs, lines);
+                }
+                self.roster.command(head, command, lines);
+            }
         }
     }
 
@@ -355,15 +336,17 @@ impl DomainPlanner {
     }
 
     fn secede_if_stuck(&mut self, accused: &[Addr], lines: &mut Lines) {
-        let is_walled_in = accused.iter().any(|domain| self.route.primaries.contains(domain));
+        let waited = lines.waited(self.grew);
+        let wall = self.route.primaries.iter().find_map(|&domain| self.roster.wall(accused, domain));
         // Its members have each waited already, before they gave up importing.
         let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
+        let cut_off = self.roster.present().find_map(|entry| entry.state.cut_off).filter(|_| has_no_importer);
         if self.layout.plans.is_empty() {
             self.grew = lines.now;
-        } else if (is_walled_in && lines.waited(self.grew) > STUCK + DEAD)
-            || (has_no_importer && lines.waited(self.grew) > IDLE_BEAT)
+        } else if let Some(proof) =
+            wall.filter(|_| waited > STUCK + DEAD).or(cut_off.filter(|_| waited > IDLE_BEAT))
         {
-            self.follower.secede(lines);
+            self.follower.secede(proof, lines);
             (self.route, self.roster.is_dirty, self.grew) = (Route::default(), true, lines.now);
         }
     }

@@ -113,9 +113,6 @@ impl FleetPlanner {
                 .filter(|_| self.routes.get(&addr).is_some_and(|route| route.permit.heads > 0))?;
             let is_lent_away = !is_complete && self.lending.is_inherited(entry);
             let mut barred = if is_lent_away { trapped.clone() } else { entry.declined.common(&trapped) };
-            if entry.state.is_unsure {
-                barred.add_all(&known);
-            }
             barred.add_all(&entry.have);
             barred.add_all(&under_census);
             barred.add_all(&entry.state.forgone);
@@ -125,14 +122,17 @@ impl FleetPlanner {
             Some(barred)
         };
         for (domain, command) in grants.poll_commands(barred, self.stealing, lines.now) {
-            let command = match command {
-                Command::Grant(chunks) if !chunks.is_disjoint(&trapped) => {
-                    self.roster.command(domain, Command::Relieve(chunks.common(&trapped)), lines);
-                    Command::Grant(chunks.without(&trapped))
-                }
-                command => command,
+            let Command::Grant(mut chunks) = command else {
+                self.roster.command(domain, command, lines);
+                continue;
             };
-            self.roster.command(domain, command, lines);
+            for (proof, lost) in self.roster.prove_lost(&chunks, lines) {
+                chunks.remove_all(&lost);
+                self.roster.command(domain, Command::Regrant(lost, proof), lines);
+            }
+            if !chunks.is_empty() {
+                self.roster.command(domain, Command::Grant(chunks), lines);
+            }
         }
     }
 

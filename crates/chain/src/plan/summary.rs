@@ -61,11 +61,6 @@ impl DomainPlanner {
         readers.map(|state| state.storage_failures).min().unwrap_or(0)
     }
 
-    /// A lender says what it has read when it next speaks, and a census makes it speak.
-    pub(super) fn is_unsure(&self) -> bool {
-        !self.roster.awaits_census() && self.roster.unanswered().any(|entry| !entry.state.lenders.is_empty())
-    }
-
     /// Loaders that can read storage. One whose link has fallen is left out, unless it may be another's that has.
     fn readers(&self) -> u32 {
         let all = || self.roster.present().filter(|entry| entry.state.loaders > 0);
@@ -131,7 +126,7 @@ impl DomainPlanner {
             storage_failures: self.storage_failures(),
             blame: self.blame(),
             accused,
-            cut_off: false,
+            cut_off: None,
             slow: self
                 .roster
                 .present()
@@ -140,7 +135,6 @@ impl DomainPlanner {
             trapped: self.roster.trapped(),
             forgone: self.roster.grants.forgone(),
             is_incomplete: !self.roster.is_whole(lines),
-            is_unsure: self.is_unsure(),
         }
     }
 }

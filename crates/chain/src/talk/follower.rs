@@ -6,7 +6,7 @@ use chainload_model::ChunkSet;
 
 use super::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, election::Election};
 use crate::{
-    Addr, Directory, Note, Time,
+    Addr, Directory, Note, Proof, Time,
     timing::{IDLE_BEAT, PENALTY},
 };
 
@@ -15,7 +15,7 @@ pub struct Follower {
     level: Level,
     planner: Option<(Addr, ConnId)>,
     election: Election,
-    alone_until: Option<Time>,
+    alone_until: Option<(Time, Proof)>,
     told: FollowerState,
     reported_stats: LinkStats,
     reported: Time,
@@ -39,6 +39,10 @@ impl Follower {
 
     pub fn is_alone(&self) -> bool {
         self.alone_until.is_some()
+    }
+
+    pub fn why_alone(&self) -> Option<Proof> {
+        self.alone_until.map(|(_, proof)| proof)
     }
 
     /// Returns the message if it is our planner's.
@@ -82,7 +86,7 @@ impl Follower {
 
     /// Keeps a planner. When this returns true, the caller must [`Self::join`].
     pub fn poll_election(&mut self, directory: &Directory, lines: &mut Lines) -> bool {
-        self.alone_until.take_if(|until| *until < lines.now);
+        self.alone_until.take_if(|(until, _)| *until < lines.now);
         let seniors = if self.is_alone() { &[] } else { self.seniors(directory) };
         let Some(winner) = self.election.poll_winner(seniors, lines).filter(|&new| Some(new) != self.planner)
         else {
@@ -175,10 +179,10 @@ impl Follower {
     }
 
     /// Plans for ourselves for a while. This is what keeps promise 4 under lopsided partitions.
-    pub fn secede(&mut self, lines: &mut Lines) {
-        lines.note(Note::Seceded { level: self.level });
+    pub fn secede(&mut self, proof: Proof, lines: &mut Lines) {
+        lines.note(Note::Seceded { level: self.level, proof });
         self.leave(lines);
-        self.alone_until = Some(lines.now + PENALTY);
+        self.alone_until = Some((lines.now + PENALTY, proof));
     }
 
     pub fn leave(&mut self, lines: &mut Lines) {

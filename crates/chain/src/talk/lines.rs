@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Level, Message, Standing};
 use crate::{
-    Action, Addr, Event, Node, Note, Time,
+    Action, Addr, Cause, Event, Node, Note, Proof, Time,
     health::Liveness,
     timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
@@ -31,6 +31,9 @@ pub enum Role {
     Probe,
 }
 
+/// The witness to what a peer or its kernel has said, and to its silence.
+pub struct Hearing(());
+
 pub struct Lines {
     pub me: Addr,
     /// Our link is full and gets next to nothing through, so our round trips may be all of our own making.
@@ -46,7 +49,7 @@ pub struct Lines {
     /// The median over our connections, so that one bad link does not slow our judgement of the rest.
     round_trip: Time,
     /// When each was last proven to have failed: by its kernel's word, by its own, or by its silence.
-    failed: BTreeMap<Addr, Time>,
+    failed: BTreeMap<Addr, (Time, Proof)>,
     /// When each planner, follower and candidate last spoke, and its round trip.
     heard: BTreeMap<Addr, (Time, Time)>,
     /// When each last spoke on any line. Only silence on all of them is a failure.
@@ -156,28 +159,42 @@ impl Lines {
         self.conns.entry(id).and_modify(|conn| conn.liveness.handle_reached(self.now));
     }
 
-    pub fn note_failure(&mut self, addr: Addr) {
-        self.failed.insert(addr, self.now);
+    /// Its kernel has said so.
+    pub fn handle_stopped(&mut self, addr: Addr) {
+        self.note_failure(addr, Proof::new(Hearing(()), Cause::Stopped(addr)));
     }
 
-    pub fn is_proven_failed(&self, addr: Addr, since: Time) -> bool {
-        self.failed.get(&addr).is_some_and(|&at| at >= since)
+    pub fn note_failure(&mut self, addr: Addr, proof: Proof) {
+        self.failed.insert(addr, (self.now, proof));
     }
 
-    /// Whether one that we have been calling since then has failed. One that is merely far, or behind a queue, has had
-    /// time to hear us and answer. If it keeps away for long all the same, then others cannot reach it.
-    pub fn has_failed(&self, addr: Addr, since: Time, round_trip: Time) -> bool {
-        let (_, known) = self.heard.get(&addr).copied().unwrap_or_default();
+    pub fn known_failure(&self, addr: Addr, since: Time) -> Option<Proof> {
+        self.failed.get(&addr).filter(|&&(at, _)| at >= since).map(|&(_, proof)| proof)
+    }
+
+    /// The latest, of anyone.
+    pub fn any_failure(&self) -> Option<Proof> {
+        self.failed.values().max_by_key(|(at, _)| at).map(|&(_, proof)| proof)
+    }
+
+    /// Of one that we have been calling since then. One that is merely far, or behind a queue, has had time to hear us
+    /// and answer.
+    pub fn failure(&self, addr: Addr, since: Time, round_trip: Time) -> Option<Proof> {
         let heard = self.spoke.get(&addr).copied().unwrap_or_default();
-        let allowance = round_trip.max(known).max(self.round_trip()) * 8;
-        self.is_proven_failed(addr, since)
-            || self.waited(since.max(heard)) > PROOF + allowance
-            || self.waited(since) > PENALTY * 3 / 4 + allowance
+        let is_silent = || self.waited(since.max(heard)) > PROOF + self.allowance(addr, round_trip);
+        self.known_failure(addr, since).or_else(|| self.silence(addr).filter(|_| is_silent()))
     }
 
-    /// Whether it has said nothing on any line, for as long as promise 5 calls a failure.
-    pub fn is_silent(&self, addr: Addr) -> bool {
-        self.spoke.get(&addr).is_none_or(|&at| self.waited(at) > PROOF)
+    /// How long a call may take to get through.
+    pub fn allowance(&self, addr: Addr, round_trip: Time) -> Time {
+        let (_, known) = self.heard.get(&addr).copied().unwrap_or_default();
+        round_trip.max(known).max(self.round_trip()) * 8
+    }
+
+    /// If one that we have been listening for has said nothing on any line, for as long as promise 5 calls a failure.
+    pub fn silence(&self, addr: Addr) -> Option<Proof> {
+        let is_silent = self.spoke.get(&addr).is_none_or(|&at| self.waited(at) > PROOF);
+        is_silent.then(|| Proof::new(Hearing(()), Cause::Silent(addr)))
     }
 
     pub fn standing(&self) -> Standing {
@@ -341,7 +358,7 @@ impl Lines {
             *heard = self.now;
             *round_trip = conn.liveness.round_trip().unwrap_or(*round_trip);
             if let Message::Present(Standing::Fallen) = message {
-                self.failed.insert(peer, self.now);
+                self.failed.insert(peer, (self.now, Proof::new(Hearing(()), Cause::Fallen(peer))));
             }
         }
         // Distance is best measured before any chunks flow.
@@ -380,7 +397,7 @@ impl Lines {
         self.heard.retain(|_, (at, _)| self.now < *at + PENALTY * 2);
         self.spoke.retain(|_, at| self.now < *at + PENALTY * 2);
         self.distances.retain(|addr, _| self.spoke.contains_key(addr));
-        self.failed.retain(|_, at| self.now < *at + PENALTY * 2);
+        self.failed.retain(|_, (at, _)| self.now < *at + PENALTY * 2);
         let dead: Vec<_> = self
             .conns
             .keys()
@@ -393,10 +410,8 @@ impl Lines {
             .map(|id| &self.conns[id])
             .filter(|conn| conn.is_for_planning() && conn.liveness.is_near() == Some(true))
         {
-            let is_silent = |peer: &Addr| self.heard.contains_key(peer) && self.is_silent(*peer);
-            self.failed.extend(
-                conn.peer.filter(|peer| !self.is_jammed && is_silent(peer)).map(|peer| (peer, self.now)),
-            );
+            let peer = conn.peer.filter(|peer| !self.is_jammed && self.heard.contains_key(peer));
+            self.failed.extend(peer.and_then(|peer| Some((peer, (self.now, self.silence(peer)?)))));
         }
         self.inbox.extend(dead.into_iter().map(Event::Closed));
     }
@@ -404,7 +419,8 @@ impl Lines {
     /// A new call to one who is heard on other lines is only held up in queues, and the next would be too.
     fn patience(&self, id: ConnId) -> Time {
         let conn = &self.conns[&id];
-        let is_held_up = !conn.liveness.has_heard() && conn.peer.is_some_and(|peer| !self.is_silent(peer));
+        let is_held_up =
+            !conn.liveness.has_heard() && conn.peer.is_some_and(|peer| self.silence(peer).is_none());
         if is_held_up { PROOF * 2 } else { PROOF }
     }
 

@@ -7,7 +7,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
 use super::bounds;
-use crate::{Addr, PeakRates, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance};
+use crate::{Addr, PeakRates, Proof, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +99,7 @@ impl Message {
             Self::Subscribe { have: chunks, .. }
             | Self::Offer(Offer { chunks, .. })
             | Self::Command(
-                Command::Grant(chunks) | Command::Relieve(chunks) | Command::Covered { chunks, .. },
+                Command::Grant(chunks) | Command::Regrant(chunks, _) | Command::Covered { chunks, .. },
             ) => (vec![chunks], None),
             Self::Command(Command::Census(chunks)) => (vec![&**chunks], None),
             _ => (Vec::new(), None),
@@ -175,16 +175,14 @@ pub struct FollowerState {
     /// Upstreams that stay unreachable or send garbage.
     #[serde(with = "bounds::addrs")]
     pub accused: Vec<Addr>,
-    /// It gets nothing from other domains.
-    pub cut_off: bool,
+    /// Why it gets nothing from other domains.
+    pub cut_off: Option<Proof>,
     /// Chunks that a slow or silent member of a domain may have. They are reported as lost, and yet are not.
     pub trapped: ChunkSet,
     /// Those of them that it may still be reading. They stay granted, and another domain may be granted them too.
     pub forgone: ChunkSet,
     /// The domain has yet to hear from all its members, and so may hold anything.
     pub is_incomplete: bool,
-    /// The domain cannot tell what it has read, since it does not hear from one who may have lent.
-    pub is_unsure: bool,
 }
 
 /// Of a follower's nodes that want the version, whether their storage has refused it or served it wrong.
@@ -253,10 +251,10 @@ pub struct LinkStats {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     ManifestFrom(Source),
-    /// Read these from storage. Nobody else will.
+    /// Read these from storage. A domain reads only those that it never has, since they may exist elsewhere.
     Grant(ChunkSet),
-    /// The same, but these may exist on a slow or silent node, so read only those that your domain never has.
-    Relieve(ChunkSet),
+    /// The same, but no other domain can supply these, so a domain may read them again.
+    Regrant(ChunkSet, Proof),
     /// Return up to this many granted chunks whose reads have not begun.
     Revoke(u32),
     /// These may be lost. Report at once any that you hold.

@@ -8,7 +8,7 @@ mod message;
 
 pub use bounds::MAX_ADDRS;
 pub use follower::Follower;
-pub use lines::{ConnId, Lines, Role};
+pub use lines::{ConnId, Hearing, Lines, Role};
 pub use message::{
     Blame, Command, Exit, Feed, FollowerState, Lack, Level, LinkStats, Message, Offer, Permit, Plan, Report,
     Route, Standing,

@@ -12,7 +12,7 @@ use super::{
     window::Window,
 };
 use crate::{
-    Addr, Outcome, Source, Time, Traffic, UpstreamStatus,
+    Addr, Outcome, Proof, Source, Time, Traffic, UpstreamStatus,
     health::{Crawl, SLOW},
     talk::{ConnId, Feed, Lack, Lines, Message},
     timing::{ANSWER, BEAT, DEAD, PENALTY, STALL},
@@ -225,11 +225,10 @@ impl Downloader {
         primaries.map(|upstream| upstream.has_answered && upstream.fault.is_none()).min() == Some(true)
     }
 
-    /// Stops asking upstreams whose links have collapsed, for a while. Returns whether there was a new one.
-    pub fn shun_collapsed(&mut self, lines: &mut Lines) -> bool {
-        let collapsed =
-            self.upstreams.iter_mut().filter(|up| up.has_collapsed() && !up.is_shunned(lines.now));
-        collapsed.map(|upstream| upstream.shunned_until = lines.now + PENALTY).count() > 0
+    /// Stops asking an upstream whose link has collapsed, for a while, if there is a new one.
+    pub fn shun_collapsed(&mut self, lines: &Lines) -> Option<Proof> {
+        let mut asked = self.upstreams.iter_mut().filter(|up| !up.is_shunned(lines.now));
+        asked.find_map(|up| up.collapse().inspect(|_| up.shunned_until = lines.now + PENALTY))
     }
 
     pub fn stop_shunning(&mut self) {
@@ -249,7 +248,7 @@ impl Downloader {
 
     /// Upstreams from which nothing good has come for a while.
     pub fn accused(&self, lines: &Lines) -> impl Iterator<Item = Feed> {
-        self.faulty(lines).map(|upstream| upstream.feed)
+        self.faulty(lines).filter(|upstream| upstream.failure(lines).is_some()).map(|upstream| upstream.feed)
     }
 
     /// Those of them that stop us: the chain itself, or a standby that has what we lack and spoils it.
@@ -273,7 +272,7 @@ impl Downloader {
         self.upstreams.iter().position(|upstream| upstream.feed.from == peer)
     }
 
-    /// A fault is noted after two seconds of silence at the earliest, so these have failed as promise 5 has it.
+    /// Those whose fault has lasted.
     fn faulty(&self, lines: &Lines) -> impl Iterator<Item = &Upstream> {
         let has_lasted = |up: &&Upstream| {
             up.fault.is_some_and(|(since, why)| {

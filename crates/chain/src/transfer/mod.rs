@@ -18,5 +18,5 @@ pub use downloader::Downloader;
 pub use needs::Needs;
 pub use spare::Allowance;
 pub use uploader::Uploader;
-pub use upstream::{Trouble, Upstream};
+pub use upstream::{Fetches, Trouble, Upstream};
 pub use window::{SLACK as WINDOW_SLACK, Window};

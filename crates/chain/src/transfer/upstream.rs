@@ -11,7 +11,7 @@ use super::{
     window::Window,
 };
 use crate::{
-    Action, Node, Outcome, Source, Time, Traffic,
+    Action, Cause, Node, Outcome, Proof, Source, Time, Traffic,
     health::{Backoff, FALLEN},
     talk::{ConnId, Feed, Lines, Message, Offer, Role},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY},
@@ -38,6 +38,9 @@ impl Trouble {
         }
     }
 }
+
+/// The witness to how our fetches from a peer have gone.
+pub struct Fetches(());
 
 pub struct Upstream {
     pub feed: Feed,
@@ -203,10 +206,19 @@ impl Upstream {
         self.feed.distance == 0 && self.drain.cannot_wait_for(self.window.bytes())
     }
 
-    /// Whether a link between us has fallen so far that we need no planner's word for it. Only our two lie on the path.
-    pub fn has_collapsed(&self) -> bool {
+    /// If a link between us has fallen so far that we need no planner's word for it. Only our two lie on the path.
+    pub fn collapse(&self) -> Option<Proof> {
         let is_deep = |rate| !self.was_shared && rate < self.allowance.peak as f64 * FALLEN / 2.0;
-        self.feed.distance == 0 && matches!(self.drain, Drain::Fallen(Some(rate)) if is_deep(rate))
+        (self.feed.distance == 0 && matches!(self.drain, Drain::Fallen(Some(rate)) if is_deep(rate)))
+            .then(|| Proof::new(Fetches(()), Cause::Fallen(self.feed.from)))
+    }
+
+    /// If its fault is a failure. Silence on this one line is none.
+    pub fn failure(&self, lines: &Lines) -> Option<Proof> {
+        match self.fault?.1 {
+            Trouble::Slow | Trouble::Silent => lines.silence(self.feed.from),
+            _ => Some(Proof::new(Fetches(()), Cause::Faulty(self.feed.from))),
+        }
     }
 
     fn is_under_test(&self, now: Time) -> bool {

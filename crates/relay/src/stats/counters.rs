@@ -132,6 +132,10 @@ impl Counters {
                 warn!(?version, chunks, "this domain has read chunks from storage again");
                 self.add(Count::StorageRereads, chunks)
             }
+            Note::Proven { proof, chunks } => {
+                info!(?version, chunks, %proof, "this domain may read chunks from storage again");
+                0
+            }
             Note::Starved => {
                 warn!(?version, "nothing has come for a long while; reading storage without a grant");
                 0
@@ -148,10 +152,11 @@ impl Counters {
                 info!(?version, scope = name(level), %peer, verdict = verdict.name(), "judged a follower");
                 self.add(Count::Verdicts(verdict), 1)
             }
-            Note::Seceded { level } => {
+            Note::Seceded { level, proof } => {
                 warn!(
                     ?version,
                     scope = name(level),
+                    %proof,
                     "the planner's peers cannot be reached; going on without it"
                 );
                 self.add(Count::Secessions(name(level)), 1)

@@ -339,9 +339,12 @@ fn kind_of(note: &Note) -> String {
         Note::Bypass { reason, .. } => format!("bypass: {}", reason.name()),
         Note::Steal { level, .. } => format!("{level:?} steal"),
         Note::Reread { .. } => "reread".to_owned(),
+        Note::Proven { proof, .. } => {
+            format!("proof: {}", format!("{:?}", proof.cause()).split('(').next().unwrap_or_default())
+        }
         Note::Starved => "backstop".to_owned(),
         Note::Blamed(_) => "blame".to_owned(),
         Note::Judged { level, verdict, .. } => format!("{level:?} verdict: {}", verdict.name()),
-        Note::Seceded { level } => format!("{level:?} secession"),
+        Note::Seceded { level, .. } => format!("{level:?} secession"),
     }
 }

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::ChunkSet;
 
+use super::account::Account;
 use crate::{Addr, Time, talk::Command, timing::BEAT};
 
 /// Rates look back over about this many busy seconds.
@@ -17,8 +18,8 @@ pub struct GrantTable {
     pub pool: ChunkSet,
     /// Granted before any others.
     pub first: ChunkSet,
-    /// Chunks that landed under a grant. They were probably read, and a lender says so only later.
-    pub used: ChunkSet,
+    /// Only a domain's is consulted.
+    pub account: Account,
     readers: BTreeMap<Addr, Reader>,
     updated: Time,
 }
@@ -107,8 +108,8 @@ impl GrantTable {
     pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
         reader.landed += reader.granted.intersection_len(landed) as f64;
-        self.used.add_all(&reader.granted.common(landed));
-        self.used.add_all(&reader.forgone.common(landed));
+        self.account.handle_used(&reader.granted.common(landed));
+        self.account.handle_used(&reader.forgone.common(landed));
         reader.granted.remove_all(landed);
         reader.forgone.remove_all(landed);
         reader.forgone.remove_all(returned);

@@ -3,7 +3,7 @@
 use chainload_model::ChunkSet;
 
 use crate::{
-    Addr, Time, Want,
+    Addr, Proof, Time, Want,
     health::{Grade, Health},
     lot,
     talk::{ConnId, FollowerState, LinkStats},
@@ -28,9 +28,10 @@ pub struct Entry {
     pub outrun_until: Time,
     pub health: Health,
     pub is_seed: bool,
-    pub quarantined_until: Option<Time>,
-    /// Whether the others can count on getting its chunks.
-    pub is_counted: bool,
+    /// Until when, and why.
+    pub quarantine: Option<(Time, Proof)>,
+    /// Why the others cannot count on getting its chunks.
+    pub failure: Option<Proof>,
     /// What it held or was reading when it was found slow or suspect. Storage may be quicker for these.
     pub trapped: ChunkSet,
     /// Trapped chunks that it has declined to read.
@@ -58,7 +59,7 @@ impl Entry {
     }
 
     pub fn count(&self, chunks: &ChunkSet, held: &mut ChunkSet) {
-        match self.is_counted {
+        match self.failure.is_none() {
             true if self.trapped.is_empty() => held.add_all(chunks),
             true => held.add_all(&chunks.without(&self.trapped)),
             false => {}

@@ -1,5 +1,6 @@
 //! The upper end of the conversation with followers: what each holds, and how far it is counted on.
 
+mod census;
 mod collapse;
 pub mod entry;
 mod manifest_scheduler;
@@ -10,9 +11,10 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
+pub use self::{census::Census, verdicts::Verdict};
 use self::{entry::Entry, manifest_scheduler::ManifestScheduler, roll_call::RollCall};
 use crate::{
-    Addr, Note, Source, Want,
+    Addr, Note, Proof, Source, Time, Want,
     health::{Grade, Health},
     plan::grants::table::GrantTable,
     talk::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, Role},
@@ -24,7 +26,7 @@ const PLANS_PER_TICK: usize = 160;
 
 #[derive(Default)]
 pub struct Roster {
-    pub(super) level: Level,
+    pub level: Level,
     pub entries: BTreeMap<Addr, Entry>,
     by_conn: BTreeMap<ConnId, Addr>,
     /// What those we count on hold between them.
@@ -35,10 +37,12 @@ pub struct Roster {
     trapped: ChunkSet,
     /// Chunks under a census that someone has yet to answer.
     queried: ChunkSet,
-    /// What the members of a domain have read from storage.
-    pub spent: ChunkSet,
-    /// Those of them whose last read was refused.
-    unread: ChunkSet,
+    /// When a member last dropped chunks.
+    dropped_at: Option<Time>,
+    /// What each follower that has failed held or was granted, and nobody has had since.
+    written_off: BTreeMap<Addr, (Proof, ChunkSet)>,
+    /// Why we plan for our own node alone.
+    pub why_alone: Option<Proof>,
     /// From this node's own manifest, which no follower's word can outweigh.
     pub true_count: Option<u32>,
     pub grants: GrantTable,
@@ -94,12 +98,14 @@ impl Roster {
             Message::Join { follower: addr, state, have, permit, spent, .. }
                 if !self.by_conn.contains_key(&conn) && lines.peer(conn).is_none_or(|peer| peer == addr) =>
             {
-                let quarantined_until = self.remove(addr, lines).and_then(|old| old.quarantined_until);
+                // What has landed meanwhile is never reported as a gain.
+                self.grants.update(addr, &have, &ChunkSet::default(), 0);
+                let quarantine = self.remove(addr, lines).and_then(|old| old.quarantine);
                 self.roll_call.handle_joined(addr, conn);
                 self.grants.adopt(addr, permit);
                 self.grants.forgo(addr, &state.forgone);
                 self.by_conn.insert(conn, addr);
-                self.spent.add_all(&spent);
+                self.grants.account.handle_joined(&spent);
                 self.grants.first.add_all(&state.first);
                 let entry = Entry {
                     tested_speed: 0,
@@ -115,8 +121,8 @@ impl Roster {
                     outrun_until: Default::default(),
                     health: Health::Good,
                     is_seed: false,
-                    quarantined_until,
-                    is_counted: quarantined_until.is_none(),
+                    quarantine,
+                    failure: quarantine.map(|(_, proof)| proof),
                     trapped: ChunkSet::default(),
                     declined: ChunkSet::default(),
                     unanswered_censuses: 0,
@@ -182,7 +188,7 @@ impl Roster {
             self.lost.remove_all(&self.grants.granted());
             self.lost.add_all(&mem::take(&mut self.held));
             self.trapped.clear();
-            for entry in self.entries.values().filter(|entry| entry.is_counted) {
+            for entry in self.entries.values().filter(|entry| entry.failure.is_none()) {
                 self.trapped.add_all(&entry.trapped);
                 self.trapped.add_all(&entry.state.trapped);
                 entry.count(&entry.have, &mut self.held);
@@ -191,42 +197,6 @@ impl Roster {
             self.lost.remove_all(&self.held);
             self.grants.pool.remove_all(&self.held);
         }
-    }
-
-    /// Gains are reported late or not at all, so ask before calling a chunk lost. Returns what it asked about.
-    pub fn take_census(&mut self, lines: &mut Lines) -> Option<ChunkSet> {
-        if !self.queried.is_empty() && self.unanswered().next().is_none() {
-            (self.queried, self.is_dirty) = (ChunkSet::default(), true);
-        }
-        let lost = Some(mem::take(&mut self.lost).without(&self.held)).filter(|lost| !lost.is_empty())?;
-        // A member reports all that it has gained, whatever it is asked.
-        let asked = if self.level == Level::Fleet { lost.clone() } else { ChunkSet::default() };
-        self.tell_all(&Message::Command(Command::Census(asked.into())), lines);
-        self.entries.values_mut().for_each(|entry| entry.unanswered_censuses += 1);
-        self.queried.add_all(&lost);
-        self.is_dirty = true;
-        Some(lost)
-    }
-
-    /// Those who owe an answer to a census.
-    pub fn unanswered(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().filter(|entry| entry.unanswered_censuses > 0 && entry.health != Health::Failed)
-    }
-
-    /// Whether any of them is worth waiting for.
-    pub fn awaits_census(&self) -> bool {
-        self.unanswered().any(|entry| entry.health != Health::Silent && !entry.is_suspect)
-    }
-
-    pub fn queried(&self) -> &ChunkSet {
-        &self.queried
-    }
-
-    /// Chunks that may exist on a follower that has not failed, whether or not `held` has them.
-    pub fn trapped(&self) -> ChunkSet {
-        let mut trapped = self.trapped.clone();
-        trapped.add_all(&self.queried);
-        trapped
     }
 
     pub fn spread_manifest(&mut self, outside: (Source, usize), lines: &mut Lines) {
@@ -267,7 +237,7 @@ impl Roster {
         // A cancelled load's first chunk may land after it has left the ring.
         let kind = |entry: &Entry| (entry.is_complete(), entry.is_loading() || !entry.have.is_empty());
         let was = kind(entry);
-        if !entry.is_counted {
+        if entry.failure.is_some() {
             // Only news counts: a loss starts a census, which a quarantined follower answers with what it has.
             let news = report.gained.without(&entry.have).without(&self.held);
             // Both ends of a failed link are judged so. A census for each chunk that crosses it would never end.
@@ -284,18 +254,12 @@ impl Roster {
             entry.trapped.remove_all(&report.returned.without(&entry.have));
             (self.must_recount, self.is_dirty) = (true, true);
         }
-        match (
-            self.level,
-            report.spent.without(&report.unread).without(&self.unread).intersection_len(&self.spent),
-        ) {
-            (Level::Fleet, _) => entry.declined.add_all(&report.spent),
-            (Level::Domain, 0) => {}
-            (Level::Domain, chunks) => lines.note(Note::Reread { chunks }),
+        if self.level == Level::Fleet {
+            entry.declined.add_all(&report.spent);
+        } else {
+            self.grants.account.handle_report(&report, lines);
+            self.dropped_at = (!report.lost.is_empty()).then_some(lines.now).or(self.dropped_at);
         }
-        // A refusal that comes with its claim changes nothing that we knew before.
-        self.unread.remove_all(&report.spent.without(&report.unread));
-        self.unread.add_all(&report.unread.without(&report.spent.common(&self.spent)));
-        self.spent.add_all(&report.spent);
         entry.stats = report.stats.unwrap_or(entry.stats);
         self.must_recount |= !report.lost.is_empty();
         self.is_dirty |= report.state.is_some() || !report.lost.is_empty() || was != kind(entry);

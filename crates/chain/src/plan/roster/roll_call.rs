@@ -3,12 +3,12 @@
 //! on summoning the absent, which is how groups merge when a partition heals, and how kernels get to speak.
 //!
 //! Planning begins once the call is *over*, which is a guess. A second read needs it to be *complete*: everyone has
-//! joined, has failed, or has kept away for so long that others must be unable to reach it.
+//! joined, or a proof of failure explains why not.
 
 use std::collections::BTreeMap;
 
 use crate::{
-    Addr, Node, Time,
+    Addr, Node, Note, Proof, Time,
     talk::{ConnId, Level, Lines, Message, Role},
     timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
@@ -45,18 +45,32 @@ impl RollCall {
         self.is_complete
     }
 
-    /// Whether one who has been absent since then has failed.
-    pub fn has_failed(&self, addr: Addr, since: Time, lines: &Lines) -> bool {
-        lines.has_failed(addr, since, self.absent.get(&addr).map_or(Time::ZERO, |call| call.round_trip))
+    /// What explains an absence since then. One that is heard, and yet keeps away for long, may follow a planner that
+    /// we cannot reach. But that takes a failure too.
+    pub fn failure(&self, addr: Addr, since: Time, lines: &Lines) -> Option<Proof> {
+        let round_trip = self.absent.get(&addr).map_or(Time::ZERO, |call| call.round_trip);
+        lines.failure(addr, since, round_trip).or_else(|| {
+            (lines.waited(since) > PENALTY * 3 / 4 + lines.allowance(addr, round_trip)).then_some(())?;
+            let mut others = self.absent.iter();
+            let other = others.find_map(|(&addr, call)| lines.failure(addr, call.first_at, call.round_trip));
+            other.or_else(|| lines.any_failure())
+        })
     }
 
-    /// Those who are absent, and have not failed. One that has lately stopped may do so again, and is not waited for.
+    /// Those who are absent, and have not failed.
     pub fn missing(&self, lines: &Lines) -> impl Iterator<Item = Addr> {
-        let has_failed = move |addr, call: &Call| {
-            lines.is_proven_failed(addr, lines.now.saturating_sub(PENALTY))
-                || self.has_failed(addr, call.first_at, lines)
-        };
-        self.absent.iter().filter(move |(addr, call)| !has_failed(**addr, call)).map(|(&addr, _)| addr)
+        self.absent.keys().copied().filter(move |&addr| self.excuse_of(addr, lines).is_none())
+    }
+
+    /// Why one of the absent is not waited for.
+    pub fn excuse(&self, lines: &Lines) -> Option<Proof> {
+        self.absent.keys().find_map(|&addr| self.excuse_of(addr, lines))
+    }
+
+    /// One that has lately stopped may do so again.
+    fn excuse_of(&self, addr: Addr, lines: &Lines) -> Option<Proof> {
+        let lately = lines.known_failure(addr, lines.now.saturating_sub(PENALTY));
+        lately.or_else(|| self.failure(addr, self.absent[&addr].first_at, lines))
     }
 
     /// Whether anyone has answered, and is yet to join.
@@ -105,7 +119,12 @@ impl RollCall {
             let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
             self.absent.insert(addr, last.map_or(first, |&last| Call { conn, at, ..last }));
         }
-        self.is_complete = self.is_complete || self.missing(lines).next().is_none();
+        if !self.is_complete && self.missing(lines).next().is_none() {
+            self.is_complete = true;
+            if let Some(proof) = self.excuse(lines).filter(|_| self.level == Level::Domain) {
+                lines.note(Note::Proven { proof, chunks: None });
+            }
+        }
         // Missing a domain only costs a second copy, so the fleet planner is less patient.
         // A domain whose planner refuses us has lost it, and its deputy is about to call.
         let (for_silent, for_present, for_refusing) = match self.level {

@@ -6,7 +6,7 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{Roster, entry::Entry};
 use crate::{
-    Addr, Note, Time, Want,
+    Addr, Cause, Note, Proof, Time, Want,
     health::{Health, OutlierDetector},
     talk::{Level, Lines, LinkStats},
     timing::{ANSWER, BEAT, IDLE_BEAT, PENALTY, PROOF},
@@ -15,11 +15,16 @@ use crate::{
 /// Heartbeats slow down with each so many followers, so that a planner hears about 100 a second at most.
 const FOLLOWERS_PER_BEAT: usize = 25;
 
+/// The witness to what followers report of their links, and of each other.
+pub struct Verdict(());
+
 impl Roster {
     /// Judges everyone afresh, and writes off those long gone.
     pub fn tick(&mut self, lines: &mut Lines) {
         self.plans_this_tick = 0;
         self.quarantine(lines.now);
+        self.written_off.values_mut().for_each(|(_, chunks)| chunks.remove_all(&self.held));
+        self.written_off.retain(|_, (_, chunks)| !chunks.is_empty());
         let present = self.entries.values().filter(|entry| entry.health != Health::Silent);
         let detector = OutlierDetector::new(
             present.map(|entry| (entry.addr, &entry.stats, entry.is_loading())),
@@ -49,17 +54,14 @@ impl Roster {
             let is_suspect = late > IDLE_BEAT
                 || lines.now < entry.outrun_until
                 || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
+            let is_gone = is_silent && late > IDLE_BEAT;
+            let death = is_gone.then(|| self.roll_call.failure(entry.addr, entry.heard, lines)).flatten();
             let health = match () {
-                _ if is_silent
-                    && late > IDLE_BEAT
-                    && self.roll_call.has_failed(entry.addr, entry.heard, lines) =>
-                {
-                    Health::Dead
-                }
+                _ if death.is_some() => Health::Dead,
                 _ if is_silent && (entry.is_closed || entry.grade.health() != Health::Failed) => {
                     Health::Silent
                 }
-                _ if entry.quarantined_until.is_some() => Health::Quarantined,
+                _ if entry.quarantine.is_some() => Health::Quarantined,
                 _ if is_suspect => entry.grade.health().max(Health::Slow),
                 _ => entry.grade.health(),
             };
@@ -68,7 +70,12 @@ impl Roster {
             }
             if (health, is_suspect) != (entry.health, entry.is_suspect) {
                 (entry.health, entry.is_suspect) = (health, is_suspect);
-                changed.push(entry.addr);
+                let proof = match health {
+                    Health::Failed => Some(Proof::new(Verdict(()), Cause::Fallen(entry.addr))),
+                    Health::Quarantined => entry.quarantine.map(|(_, proof)| proof),
+                    _ => death,
+                };
+                changed.push((entry.addr, proof));
             }
             let is_bystander = entry.state.want == Want::Nothing && entry.have.is_empty();
             lines.set_beat(
@@ -76,47 +83,64 @@ impl Roster {
                 if is_bystander || entry.is_closed { beat.max(IDLE_BEAT) } else { beat },
             );
         }
-        changed.into_iter().for_each(|addr| self.pass_sentence(addr, lines));
+        changed.into_iter().for_each(|(addr, proof)| self.pass_sentence(addr, proof, lines));
     }
 
     /// One whose link has fallen is granted chunks only while nobody else can read them. They are not waited for after that.
     pub fn cancel_fallen(&mut self, is_head: impl Fn(Addr) -> bool) {
-        for entry in
-            self.entries.values().filter(|entry| entry.health == Health::Failed && !is_head(entry.addr))
-        {
-            self.lost.add_all(&self.grants.cancel(entry.addr));
+        let fallen = self.entries.values().filter(|it| it.health == Health::Failed && !is_head(it.addr));
+        let granted = fallen.filter(|entry| !self.grants.granted_to(entry.addr).is_empty());
+        for (addr, proof) in Vec::from_iter(granted.filter_map(|entry| Some((entry.addr, entry.failure?)))) {
+            self.write_off(addr, proof);
         }
     }
 
+    /// If members have found every way out of that domain faulty, or its planner silent.
+    pub fn wall(&self, accused: &[Addr], domain: Addr) -> Option<Proof> {
+        accused.contains(&domain).then(|| Proof::new(Verdict(()), Cause::Faulty(domain)))
+    }
+
+    /// Stops counting on what a follower holds, and takes its grant as read.
+    fn write_off(&mut self, addr: Addr, proof: Proof) {
+        let Some(entry) = self.entries.get_mut(&addr) else { return };
+        let granted = self.grants.cancel(addr);
+        self.grants.account.handle_used(&granted);
+        self.lost.add_all(&granted);
+        let (why, chunks) = self.written_off.entry(addr).or_insert((proof, ChunkSet::default()));
+        chunks.add_all(&granted);
+        chunks.add_all(&entry.have);
+        self.must_recount |= entry.failure.is_none();
+        (*why, entry.failure) = (proof, Some(proof));
+    }
+
     /// Stops counting on what a follower cannot deliver, or counts on it again.
-    fn pass_sentence(&mut self, addr: Addr, lines: &mut Lines) {
+    fn pass_sentence(&mut self, addr: Addr, proof: Option<Proof>, lines: &mut Lines) {
         self.is_dirty = true;
         let Some(entry) = self.entries.get_mut(&addr) else { return };
-        let was = (entry.is_counted, mem::take(&mut entry.trapped));
+        let was = (entry.failure, mem::take(&mut entry.trapped));
         // A slow member has read little that is not on its way round.
         let is_trap = entry.health == Health::Slow && (self.level == Level::Fleet || !entry.is_loading());
-        match entry.health {
-            Health::Dead => {
-                lines.note_failure(addr);
+        match (entry.health, proof) {
+            (Health::Dead, Some(proof)) => {
+                lines.note_failure(addr, proof);
+                self.write_off(addr, proof);
                 return drop(self.remove(addr, lines));
             }
-            Health::Failed | Health::Quarantined => {
-                entry.is_counted = false;
-                self.lost.add_all(&self.grants.cancel(addr));
+            (_, Some(proof)) => return self.write_off(addr, proof),
+            (Health::Silent, _) if !entry.is_suspect || entry.failure.is_some() => {
+                entry.trapped = was.1.clone()
             }
-            Health::Silent if !entry.is_suspect || !entry.is_counted => entry.trapped = was.1.clone(),
             _ if is_trap || entry.is_suspect => {
-                (entry.is_counted, entry.trapped) =
-                    (true, self.grants.forgo(addr, &ChunkSet::all(MAX_CHUNKS)));
+                (entry.failure, entry.trapped) = (None, self.grants.forgo(addr, &ChunkSet::all(MAX_CHUNKS)));
                 self.lost.add_all(&entry.trapped);
                 entry.trapped.add_all(&entry.have);
             }
             _ => {
-                entry.is_counted = true;
+                entry.failure = None;
                 self.grants.forgo(addr, &entry.state.forgone);
             }
         }
-        self.must_recount |= (entry.is_counted, &entry.trapped) != (was.0, &was.1);
+        self.must_recount |= (entry.failure, &entry.trapped) != (was.0, &was.1);
     }
 
     /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
@@ -133,13 +157,14 @@ impl Roster {
         let mut loaders = self.present().filter(is_witness).filter(|entry| entry.is_able()).count();
         for entry in self.entries.values_mut() {
             let is_needed = loaders == 0 && entry.is_loading();
-            entry.quarantined_until.take_if(|until| *until < now || is_needed);
+            entry.quarantine.take_if(|(until, _)| *until < now || is_needed);
             let others = loaders.saturating_sub(entry.is_loading().into());
             let is_accused = accusers
                 .get(&entry.addr)
                 .is_some_and(|&(count, is_credible)| others > 0 && count > 1 && is_credible);
-            if is_accused && entry.quarantined_until.is_none() && entry.health != Health::Silent {
-                (entry.quarantined_until, loaders) = (Some(now + PENALTY), others);
+            if is_accused && entry.quarantine.is_none() && entry.health != Health::Silent {
+                let proof = Proof::new(Verdict(()), Cause::Faulty(entry.addr));
+                (entry.quarantine, loaders) = (Some((now + PENALTY, proof)), others);
             }
         }
     }

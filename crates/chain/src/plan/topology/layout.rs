@@ -38,8 +38,10 @@ impl Layout {
         let mut permits = permits::deal(&route.permit, ring.loaders(), roster);
         let upstreams = ring.upstreams();
         // With no storage to fall back on, even those who have failed as importers must keep trying.
-        let must_retry = ring.loaders().iter().all(|entry| entry.state.cut_off && entry.state.blame.by_any);
-        let importers = ring.loaders().into_iter().filter(|entry| must_retry || !entry.state.cut_off);
+        let must_retry =
+            ring.loaders().iter().all(|entry| entry.state.cut_off.is_some() && entry.state.blame.by_any);
+        let importers =
+            ring.loaders().into_iter().filter(|entry| must_retry || entry.state.cut_off.is_none());
         let imports = deal_lanes(importers.collect());
 
         let exits = choose_exits(&ring, &upstreams);

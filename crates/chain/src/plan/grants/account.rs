@@ -1,0 +1,97 @@
+//! What a domain has read from storage, and the one gate before it reads any of that again.
+//!
+//! A granted chunk counts as read unless it comes back unbegun. It is granted again only with two proofs: the fleet
+//! planner's that no other domain can supply it, and our own that no member can. So what we do not know bars a read.
+
+use chainload_model::ChunkSet;
+
+use crate::{
+    Cause, Note, Proof,
+    talk::{Lines, Report},
+};
+
+/// A fleet planner gives one for each domain that has failed. Chunks whose proof is forgotten are declined.
+const MAX_PROOFS: usize = 16;
+
+/// Chunks that nobody can supply, by why not.
+pub type Proofs = Vec<(Proof, ChunkSet)>;
+
+#[derive(Default)]
+pub struct Account {
+    /// Granted, and not returned. They were probably read, though a lender says so only later, and the dead never do.
+    used: ChunkSet,
+    /// What members say that they have read.
+    spent: ChunkSet,
+    /// Those of them whose last read was refused.
+    unread: ChunkSet,
+    /// The fleet planner's. Each is good for one grant.
+    proofs: Proofs,
+}
+
+impl Account {
+    /// Their grant has ended, other than by their return.
+    pub fn handle_used(&mut self, chunks: &ChunkSet) {
+        self.used.add_all(chunks);
+    }
+
+    pub fn handle_joined(&mut self, spent: &ChunkSet) {
+        self.spent.add_all(spent);
+    }
+
+    pub fn handle_report(&mut self, report: &Report, lines: &mut Lines) {
+        let chunks = report.spent.without(&report.unread).without(&self.unread).intersection_len(&self.spent);
+        if chunks > 0 {
+            lines.note(Note::Reread { chunks });
+        }
+        // A refusal that comes with its claim changes nothing that we knew before.
+        self.unread.remove_all(&report.spent.without(&report.unread));
+        self.unread.add_all(&report.unread.without(&report.spent.common(&self.spent)));
+        self.spent.add_all(&report.spent);
+    }
+
+    /// The fleet planner has granted these.
+    pub fn handle_granted(&mut self, chunks: &ChunkSet, proof: Option<Proof>) {
+        self.forget_proofs(chunks);
+        match (self.proofs.iter_mut().find(|(known, _)| Some(*known) == proof), proof) {
+            (Some((_, proven)), _) => proven.add_all(chunks),
+            (None, Some(proof)) => self.proofs.push((proof, chunks.clone())),
+            (None, None) => {}
+        }
+        self.proofs.drain(..self.proofs.len().saturating_sub(MAX_PROOFS));
+    }
+
+    /// Those of `chunks` that count as read.
+    pub fn read(&self, chunks: &ChunkSet) -> ChunkSet {
+        let mut read = chunks.common(&self.used);
+        read.add_all(&chunks.common(&self.spent));
+        read
+    }
+
+    /// What both the fleet planner and `ours` prove. A failure is named ahead of a drop.
+    pub fn confirm(&self, ours: &Proofs) -> Proofs {
+        let pairs = ours.iter().flat_map(|own| self.proofs.iter().map(move |fleet| (own, fleet)));
+        let both = pairs.map(|((own, here), (fleet, there))| {
+            (if own.cause() == Cause::Dropped { *fleet } else { *own }, here.common(there))
+        });
+        both.filter(|(_, chunks)| !chunks.is_empty()).collect()
+    }
+
+    /// Those of `chunks` that must not be granted.
+    pub fn barred(&self, chunks: &ChunkSet, proofs: &Proofs) -> ChunkSet {
+        proofs.iter().fold(self.read(chunks), |barred, (_, proven)| barred.without(proven))
+    }
+
+    /// A member is being granted these.
+    pub fn spend(&mut self, chunks: &ChunkSet, proofs: &Proofs, lines: &mut Lines) {
+        assert!(self.barred(chunks, proofs).is_empty(), "a chunk is read again only with a proof");
+        for (proof, proven) in proofs.iter().filter(|(_, proven)| !proven.is_disjoint(chunks)) {
+            lines.note(Note::Proven { proof: *proof, chunks: Some(proven.intersection_len(chunks)) });
+        }
+        self.forget_proofs(chunks);
+    }
+
+    fn forget_proofs(&mut self, chunks: &ChunkSet) {
+        self.proofs.iter_mut().for_each(|(_, proven)| proven.remove_all(chunks));
+        self.proofs.retain(|(_, proven)| !proven.is_empty());
+    }
+}
