@@ -5,12 +5,13 @@ use std::{mem, sync::Arc};
 use chainload_model::{ChunkSet, Digest};
 
 use crate::{
-    Action, Config, ConnId, Directory, Event, Level, Message, Meter, Status, Time, Traffic,
+    Action, Config, ConnId, Directory, Event, Level, Message, Meter, Outcome, Source, Status, Time, Traffic,
+    health::{Crawl, Queue},
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner, Roster},
     talk::{Follower, Lines, Role, Standing},
-    timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY},
+    timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
 };
 
 /// A node's parts talk to each other with no time passing, so whatever sets them going in circles would stop the agent.
@@ -30,6 +31,8 @@ pub struct Node {
     rounds: u32,
     /// After a pause we stand aside, or a node that keeps stopping would be elected whenever it woke.
     aside_until: Time,
+    /// When we last began a read for another node.
+    lent_at: Option<Time>,
 }
 
 /// Which parts have had an event since they last acted.
@@ -61,6 +64,7 @@ impl Node {
             due: Due::default(),
             rounds: 0,
             aside_until: Time::ZERO,
+            lent_at: None,
         }
     }
 
@@ -120,14 +124,15 @@ impl Node {
                 now,
             );
         }
-        let queue = if self.member.traffic().may_be_sending { Time::ZERO } else { self.lines.own_queue() };
+        let queue =
+            if self.member.traffic().may_be_sending { Queue::default() } else { self.lines.own_queue() };
         let peak = self.member.traffic().peaks.link;
-        if self.member.crawl(&self.lines).is_some_and(|it| {
-            it.shows_fall(it.inflow.or(it.rate.filter(|_| it.through == self.config.me)), peak, queue)
-        }) {
+        let shows_fall = |it: Crawl| it.shows_fall(it.inflow, peak, queue);
+        if self.member.crawl(&self.lines).is_some_and(shows_fall) || self.member.has_fallen(&self.lines) {
             meter.note_jam(true, now);
         }
-        meter.read(version, now)
+        let heard = meter.pool_heard(version, self.lines.silences(), now);
+        Traffic { heard, ..meter.read(version, now) }
     }
 
     pub fn status(&self) -> Status {
@@ -256,7 +261,7 @@ impl Node {
             Event::Message(conn, message) => return self.route(conn, Some(message)),
             Event::Closed(conn) => return self.route(conn, None),
             Event::Tick => {
-                self.member.tick(lines);
+                self.member.tick(self.directory.as_deref(), lines);
                 lines.tick();
                 self.announce_standing();
                 (self.due.planners, self.due.tick) = (true, true);
@@ -277,13 +282,23 @@ impl Node {
             Event::Stopped(addr) => return lines.handle_stopped(addr),
             Event::Traffic(traffic) => {
                 (lines.is_choked, lines.is_jammed) = (traffic.is_choked, traffic.is_jammed);
+                lines.is_clogged = traffic.is_choked && traffic.inflow.is_some_and(|rate| rate > 0.0);
+                lines.peak = traffic.peaks.link;
+                lines.backlog = traffic.backlog();
+                traffic.heard.iter().for_each(|&(peer, ago)| lines.handle_word(peer, ago));
                 return self.member.handle_traffic(traffic, lines.now);
             }
             Event::Inventory(inventory) => self.member.handle_inventory(inventory, lines),
             Event::Fetched(source, chunk, outcome) => {
+                if let (Source::Peer(peer) | Source::Lender(peer), Outcome::Landed) = (source, &outcome) {
+                    lines.handle_word(peer, Time::ZERO);
+                }
                 self.member.handle_fetched(source, chunk, outcome, lines)
             }
-            Event::Lent(chunk) => self.member.spend(chunk, lines),
+            Event::Lent(chunk) => {
+                self.lent_at = Some(lines.now);
+                self.member.spend(chunk, lines)
+            }
             Event::NotLent(chunk) => self.member.handle_refused(chunk),
             Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
             Event::ManifestFailed(source, failure) => {
@@ -318,7 +333,7 @@ impl Node {
         }
         match (role, message, &mut self.domain, &mut self.fleet) {
             (Role::Downloader, message, ..) => self.member.handle_upstream(conn, message, lines),
-            (Role::Probe, Some(Message::Present(_)), ..) => self.member.handle_lender_answer(conn, lines),
+            (Role::Probe, Some(Message::Present(_)), ..) => self.member.handle_probe_answer(conn, lines),
             (Role::Uploader, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
             (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
@@ -339,16 +354,20 @@ impl Node {
     /// The first message on a connection says what it is for.
     fn greet(&mut self, conn: ConnId, first: &Message) {
         if let Message::Knock(level) | Message::Summon { level, .. } | Message::Join { level, .. } = *first
-            && self.is_alone(level)
+            && let Some(proof) = self.follower(level).and_then(Follower::why_alone)
             && !self.lines.is_local(conn)
         {
+            self.lines.send(conn, Message::Alone(proof));
             return self.lines.close(conn);
         }
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
             Message::Heartbeat { .. } | Message::Ping | Message::Pong => {}
             Message::Probe(rate) if self.member.may_have_fallen_under(rate as f64) => {}
-            Message::Probe(_) | Message::Ballast(_) => lines.send(conn, Message::Present(lines.standing())),
+            Message::Test(peak) if self.member.can_take_test(peak) => {}
+            Message::Probe(_) | Message::Test(_) | Message::Ballast(_) => {
+                lines.send(conn, Message::Present(lines.standing()))
+            }
             Message::Knock(_) => {
                 lines.set_role(conn, Role::Candidate);
                 lines.send(conn, Message::Present(lines.standing()));

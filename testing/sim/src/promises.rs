@@ -4,7 +4,7 @@
 //! to offer only chunks that were verified, and to fetch only chunks of the version that are neither
 //! held nor already on their way. Promise 3 is in [`crate::room`].
 
-use chainload_chain::{Failure, Health, Message, Note};
+use chainload_chain::{Cause, Failure, Health, Message, Note};
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
 
@@ -123,7 +123,7 @@ impl World<'_> {
             Note::Seceded { .. }
                 | Note::Starved
                 | Note::Judged { verdict: Health::Failed | Health::Quarantined | Health::Dead, .. }
-        );
+        ) || matches!(note, Note::Proven { proof, .. } if proof.cause() != Cause::Dropped);
         if is_proof && !self.has_failures && !self.report.false_proofs.contains(&kind) {
             self.report.false_proofs.push(kind);
         }

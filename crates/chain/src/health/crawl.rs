@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::FALLEN;
 use crate::{
     Addr, Time,
-    timing::{DEAD, IDLE_BEAT, PROOF, QUEUE},
+    timing::{DEAD, IDLE_BEAT, PROOF, QUEUE, STALL},
 };
 
 /// A loader's oldest fetch, once that has taken seconds.
@@ -26,13 +26,26 @@ pub struct Crawl {
     pub peak: u64,
 }
 
+/// What holds up the messages on a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Queue {
+    pub delay: Time,
+    /// How long it has stood.
+    pub age: Time,
+}
+
 impl Crawl {
     /// For a link that is carrying `rate`, has carried `peak` bytes a second, and has this standing queue.
-    pub fn shows_fall(self, rate: Option<u64>, peak: u64, queue: Time) -> bool {
+    pub fn shows_fall(self, rate: Option<u64>, peak: u64, queue: Queue) -> bool {
+        let waited = IDLE_BEAT * self.seconds.into();
+        // A fetch that began behind a queue needs longer to get going than one that has made it.
+        let longest = if queue.age > waited + IDLE_BEAT { PROOF } else { STALL };
         // Half, since the link may be shared by fetches that we do not hear of.
         rate.is_some_and(|rate| (rate as f64) < peak as f64 * FALLEN / 2.0)
-            && queue > QUEUE
-            && IDLE_BEAT * self.seconds.into() >= (IDLE_BEAT + queue * 3).min(PROOF)
+            && queue.delay > QUEUE
+            && waited >= (IDLE_BEAT + queue.delay * 3).min(longest)
+            // A burst that has only just come is not why the fetch is late.
+            && queue.age >= (waited / 2).min(PROOF)
     }
 }
 

@@ -6,7 +6,7 @@
 use crate::{
     Time,
     talk::Message,
-    timing::{BEAT, FARTHEST, IDLE_BEAT},
+    timing::{BEAT, FARTHEST, IDLE_BEAT, QUEUE},
 };
 
 const BEATS_PER_PING: u32 = 2;
@@ -28,6 +28,8 @@ pub struct Liveness {
     last_ping: Option<(Time, Time)>,
     /// How long the one before took.
     ping_before: Time,
+    /// When the first was sent of the pings that have all met a queue.
+    queued: Option<Time>,
 }
 
 impl Liveness {
@@ -52,6 +54,7 @@ impl Liveness {
             Message::Heartbeat { every_ms } => self.their_beat = Time::from_millis(every_ms.into()),
             Message::Pong if std::mem::take(&mut self.is_pong_due) => {
                 let took = now - self.pinged;
+                self.queued = (took > QUEUE).then(|| self.queued.unwrap_or(self.pinged));
                 self.round_trip = Some(took.min(FARTHEST).max(self.round_trip.unwrap_or_default() / 2));
                 self.ping_before =
                     self.last_ping.replace((self.pinged, took)).map_or(Time::ZERO, |(_, took)| took);
@@ -125,6 +128,11 @@ impl Liveness {
         } else {
             Time::ZERO
         })
+    }
+
+    /// For how long no ping has got through without meeting a queue.
+    pub fn queue_age(&self, now: Time) -> Time {
+        self.queued.or(self.is_pong_due.then_some(self.pinged)).map_or(Time::ZERO, |since| now - since)
     }
 
     /// The part of the delay that distance and jitter do not explain.

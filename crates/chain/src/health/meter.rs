@@ -49,6 +49,8 @@ pub struct Meter {
     jammed: Option<(Time, bool)>,
     /// When it last received more than a sliver of its peak rate, or had nothing to receive.
     flowed: Time,
+    /// When each peer was last heard, and about which version.
+    heard: BTreeMap<Addr, (Time, Digest)>,
 }
 
 /// How many bytes of chunks each byte on the wire carries.
@@ -103,9 +105,20 @@ pub struct Traffic {
     pub is_jammed: bool,
     /// And for longer than any distance explains, which proves that it has fallen.
     pub has_fallen: bool,
+    /// Peers that are quiet about the reader's version, and how long ago they were heard about another.
+    pub heard: Vec<(Addr, Time)>,
 }
 
+/// What the buffer of a slow link is taken to hold.
+pub const BUFFER_BYTES: f64 = (512 << 10) as f64;
+
 impl Traffic {
+    /// How long a message to us may wait behind the chunks that are coming.
+    pub(crate) fn backlog(&self) -> Time {
+        let seconds = |rate| Time::try_from_secs_f64((self.in_flight as f64).min(BUFFER_BYTES) / rate).ok();
+        self.inflow.and_then(seconds).unwrap_or_default()
+    }
+
     pub fn served_to(&self, peer: Addr) -> f64 {
         self.served.iter().find(|(to, _)| *to == peer).map_or(0.0, |&(_, rate)| rate)
     }
@@ -206,6 +219,27 @@ impl Meter {
         self.jammed = Some((now, has_fallen || self.jammed.is_some_and(|(_, had)| had)));
     }
 
+    /// Takes how long ago a node has heard its peers, and returns what others know better.
+    pub(crate) fn pool_heard(
+        &mut self,
+        version: Digest,
+        silences: impl Iterator<Item = (Addr, Option<Time>)>,
+        now: Time,
+    ) -> Vec<(Addr, Time)> {
+        self.heard.retain(|_, (at, _)| now < *at + PENALTY * 2);
+        let mut news = Vec::new();
+        for (peer, ago) in silences {
+            match (self.heard.get(&peer), ago.map(|ago| now.saturating_sub(ago))) {
+                (Some(&(known, of)), at) if at.is_none_or(|at| at < known + BEAT) => {
+                    let is_news = of != version && at.is_none_or(|at| at + BEAT < known);
+                    news.extend(is_news.then_some((peer, now.saturating_sub(known))));
+                }
+                (_, at) => self.heard.extend(at.map(|at| (peer, (at, version)))),
+            }
+        }
+        news
+    }
+
     pub(crate) fn read(&mut self, version: Digest, now: Time) -> Traffic {
         let memory = self.memory(now);
         self.forget_takers(now);
@@ -257,6 +291,7 @@ impl Meter {
             is_choked: is_starved || (is_trickling && (self.inward.in_flight() > 0 || sending > 0.0)),
             is_jammed: self.jammed.is_some(),
             has_fallen: self.jammed.is_some_and(|(_, has_fallen)| has_fallen),
+            heard: Vec::new(),
         }
     }
 

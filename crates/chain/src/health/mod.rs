@@ -11,9 +11,9 @@ mod stall_detector;
 mod verdict;
 
 pub use backoff::Backoff;
-pub use crawl::{Complaints, Crawl};
+pub use crawl::{Complaints, Crawl, Queue};
 pub use liveness::Liveness;
-pub use meter::{Meter, PeakRates, Traffic};
+pub use meter::{BUFFER_BYTES, Meter, PeakRates, Traffic};
 pub use shortfall::Shortfall;
 pub use speed::{Rate, Speed};
 pub use stall_detector::{StallDetector, Stops};

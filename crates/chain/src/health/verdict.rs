@@ -91,7 +91,8 @@ impl OutlierDetector {
     pub fn new<'a>(followers: impl Iterator<Item = (Addr, &'a LinkStats, bool)>, peak: &mut f64) -> Self {
         let (mut detector, mut has_loaders) = (Self::default(), false);
         for (addr, stats, is_loading) in followers {
-            detector.trickling.insert(addr, stats.is_trickling);
+            // One that knows itself to have fallen clears the other end.
+            detector.trickling.insert(addr, stats.is_trickling && !stats.has_fallen);
             if is_loading {
                 let rate = stats.speed.min(stats.receiving) as f64;
                 if rate >= detector.fastest {
@@ -100,7 +101,7 @@ impl OutlierDetector {
                 has_loaders = true;
                 detector.potential = detector.potential.max(stats.potential as f64);
                 if let Some(upstream) = stats.waiting_on {
-                    *detector.awaited.entry(upstream).or_default() |= stats.is_stalled;
+                    *detector.awaited.entry(upstream).or_default() |= stats.is_stalled && !stats.has_fallen;
                 }
             }
         }

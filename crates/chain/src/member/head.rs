@@ -252,14 +252,14 @@ impl Head {
     }
 
     /// Takes reads back from lenders that are far behind our own link, and do not answer.
-    pub fn probe_lenders(&mut self, is_running: bool, lines: &mut Lines) {
+    pub fn probe_lenders(&mut self, is_running: bool, traffic: &Traffic, lines: &mut Lines) {
         let own = Some(self.own_reads().0).filter(|own| is_running && own.is_empty());
         let patience = own.and_then(Window::fastest).map(|fastest| STALL + fastest * 4);
         for (&source, channel) in &mut self.channels {
             let Source::Lender(lender) = source else { continue };
             let waited = channel.window.oldest().map_or(Time::ZERO, |(_, asked)| lines.waited(asked));
             let is_late = patience.is_some_and(|patience| waited > channel.backoff.stretch(patience));
-            if channel.probe.has_failed(lender, is_late, lines) {
+            if channel.probe.has_failed(lender, is_late, traffic, lines) {
                 lines.act(Action::Abort(source));
             }
         }

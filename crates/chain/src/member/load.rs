@@ -105,6 +105,10 @@ impl Load {
             || self.head.windows().any(|window| is_late(window, for_storage))
     }
 
+    pub fn is_reading_slowly(&self, now: Time) -> bool {
+        self.head.own_reads().0.oldest().is_some_and(|(_, asked)| asked + DEAD < now)
+    }
+
     pub fn is_fetching(&self) -> bool {
         self.windows().any(|window| !window.is_empty())
     }
@@ -185,7 +189,7 @@ impl Load {
             self.downloader.abort_all(lines);
             self.head.abort_borrowing(|_| true, lines);
         }
-        self.head.probe_lenders(self.is_running, lines);
+        self.head.probe_lenders(self.is_running, traffic, lines);
         let ((reads, granted), none) = (self.head.own_reads(), ChunkSet::default());
         self.downloader.tick(
             (reads, if self.has_outwaited(self.head.failures(), lines.now) { granted } else { &none }),
@@ -287,8 +291,8 @@ impl Load {
         let (through, rate) = match source {
             Source::Peer(peer) => (peer, traffic.steady_inflow),
             Source::Storage => (lines.me, None),
-            // We cannot see a chunk reach its lender.
-            Source::Lender(lender) => (lender, Some(inflow + bytes / waited.as_secs_f64())),
+            // We cannot see a chunk reach its lender, so this is too much already, and needs no margin.
+            Source::Lender(lender) => (lender, Some((inflow + bytes / waited.as_secs_f64()) / 2.0)),
         };
         let [rate, inflow] = [rate, traffic.steady_inflow].map(|rate| rate.map(|rate| rate as u64));
         Some(Crawl {

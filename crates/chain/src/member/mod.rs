@@ -6,12 +6,13 @@ mod head;
 mod load;
 mod manifest_fetcher;
 mod probe;
+mod self_test;
 
 use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use self::{blame::OwnBlame, load::Load, manifest_fetcher::ManifestFetcher};
+use self::{blame::OwnBlame, load::Load, manifest_fetcher::ManifestFetcher, self_test::SelfTest};
 use crate::{
     Action, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
@@ -52,6 +53,7 @@ pub struct Member {
     /// We stay off duty as an importer for a while, after failing as one.
     cut_off_until: Option<(Time, Proof)>,
     complaints: Complaints,
+    self_test: SelfTest,
 }
 
 impl Member {
@@ -78,6 +80,18 @@ impl Member {
     /// Whether ballast that needs this rate would show that our link has fallen, if it came late.
     pub fn may_have_fallen_under(&self, rate: f64) -> bool {
         probe::can_show_fall(rate, &self.traffic)
+    }
+
+    /// Whether our link is no reason for the ballast of one with this peak rate to come late, unless it has fallen too.
+    pub fn can_take_test(&self, peak: u64) -> bool {
+        self.traffic.peaks.link >= peak / 2 && self.traffic.in_flight == 0
+    }
+
+    /// By our own test, or by the planner's word. That may be for either end of a fetch, unless our reads crawl too.
+    pub fn has_fallen(&self, lines: &Lines) -> bool {
+        let is_reading = || self.load.as_ref().is_some_and(|load| load.is_reading_slowly(lines.now));
+        self.self_test.has_failed
+            || (self.plan.fallen.contains(&lines.me) && self.traffic.is_choked && is_reading())
     }
 
     /// A fetch that is slow to leave us, or else one that is slow to come.
@@ -247,7 +261,8 @@ impl Member {
         }
     }
 
-    pub fn handle_lender_answer(&mut self, conn: ConnId, lines: &mut Lines) {
+    pub fn handle_probe_answer(&mut self, conn: ConnId, lines: &mut Lines) {
+        self.self_test.handle_answer(conn, lines);
         self.load.iter_mut().for_each(|load| load.head.handle_answer(conn, lines));
     }
 
@@ -270,7 +285,16 @@ impl Member {
         }
     }
 
-    pub fn tick(&mut self, lines: &mut Lines) {
+    pub fn tick(&mut self, directory: Option<&Directory>, lines: &mut Lines) {
+        let sliver = (self.traffic.peaks.link as f64 * FALLEN / 2.0) as u64;
+        let is_due = !self.traffic.may_be_sending
+            && !self.traffic.has_fallen
+            && self
+                .crawl(lines)
+                .filter(|it| it.through == lines.me)
+                .and_then(|it| it.inflow.or(it.rate))
+                .is_some_and(|rate| rate < sliver);
+        self.self_test.tick(is_due, directory.map_or(&[], |it| &it.members), &self.traffic, lines);
         if self.want == Want::Manifest {
             self.manifest_fetcher.tick(lines);
         }

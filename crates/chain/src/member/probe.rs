@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The least is for a lender that has never delivered. The most bounds a message.
-const BALLAST_BYTES: (f64, f64) = ((16 << 10) as f64, (4 << 20) as f64);
+pub const BALLAST_BYTES: (f64, f64) = ((16 << 10) as f64, (4 << 20) as f64);
 
 #[derive(Default)]
 pub struct Probe {
@@ -32,17 +32,21 @@ impl Probe {
     }
 
     /// Knocks while the lender is late.
-    pub fn has_failed(&mut self, lender: Addr, is_late: bool, lines: &mut Lines) -> bool {
+    pub fn has_failed(&mut self, lender: Addr, is_late: bool, traffic: &Traffic, lines: &mut Lines) -> bool {
+        // While nothing at all comes, our own link has no queue to wait out, and can carry the ballast at its peak rate.
+        let is_idle = traffic.inflow == Some(0.0);
+        let (patience, peak) = if is_idle { (PROOF, traffic.peaks.link as f64) } else { (PROOF * 2, 0.0) };
         if let Some(conn) = self.knock.take_if(|knock| {
             !is_late
-                || lines.waited_for_answer(self.knocked) > PROOF * 2 + lines.round_trip_of(*knock) * 8
+                || lines.waited_for_answer(self.knocked) > patience + lines.round_trip_of(*knock) * 8
                 || lines.known_failure(lender, self.knocked).is_some()
         }) {
             lines.close(conn);
             return is_late;
         }
         if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
-            let bytes = (self.peak * TRICKLE * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
+            let bytes = (self.peak.max(peak) * TRICKLE * ANSWER.as_secs_f64())
+                .clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
             let knock =
                 lines.open(Role::Probe, lender, Message::Probe((bytes / ANSWER.as_secs_f64()) as u64));
             lines.send(knock, Message::Ballast(vec![0; bytes as usize]));
@@ -53,8 +57,6 @@ impl Probe {
 }
 
 /// Whether ballast that needs this `rate` would show that the lender's link has fallen, if it came late.
-/// The least ballast is sent on no evidence, and may be too much for a link that was always slow.
 pub fn can_show_fall(rate: f64, lender: &Traffic) -> bool {
-    let least = BALLAST_BYTES.0 / ANSWER.as_secs_f64();
-    lender.speed < rate && (rate > least || lender.peaks.link as f64 > least * 4.0)
+    lender.speed < rate && lender.peaks.link as f64 * TRICKLE * 2.0 > rate
 }

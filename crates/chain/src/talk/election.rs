@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use super::{ConnId, Level, Lines, Message, Role, Standing};
 use crate::{
     Addr, Time,
-    timing::{ANSWER, DEAD, IDLE_BEAT, PENALTY, RETRY},
+    timing::{ANSWER, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 
 /// If this many stand aside, the trouble is everyone's, and the first of them plans after all.
@@ -155,8 +155,10 @@ impl Election {
 }
 
 impl Knock {
-    /// Chains keep running without a planner, so there is no hurry to replace one.
+    /// Chains keep running without a planner, so there is no hurry to replace one. Its words may be in our own
+    /// queue, and it must go on hearing us to find that out.
     fn live(&self, lines: &Lines) -> Option<(ConnId, Standing)> {
-        self.conn.filter(|&conn| lines.overdue(conn) <= IDLE_BEAT && !self.is_leaving).zip(self.answer)
+        let patience = if lines.is_clogged { PROOF } else { IDLE_BEAT };
+        self.conn.filter(|&conn| lines.overdue(conn) <= patience && !self.is_leaving).zip(self.answer)
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::{Level, Message, Standing};
 use crate::{
     Action, Addr, Cause, Event, Node, Note, Proof, Time,
-    health::Liveness,
+    health::{BUFFER_BYTES, FALLEN, Liveness, Queue},
     timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
 
@@ -38,8 +38,14 @@ pub struct Lines {
     pub me: Addr,
     /// Our link is full and gets next to nothing through, so our round trips may be all of our own making.
     pub is_choked: bool,
+    /// And it is not for want of a source, since bytes keep coming.
+    pub is_clogged: bool,
     /// It was lately jammed, so what others say may be held up in our own queue.
     pub is_jammed: bool,
+    /// The most bytes a second that it has carried.
+    pub peak: u64,
+    /// See [`Traffic::backlog`](crate::Traffic::backlog).
+    pub backlog: Time,
     /// What we last told those who might follow us.
     standing: Standing,
     pub now: Time,
@@ -54,6 +60,8 @@ pub struct Lines {
     heard: BTreeMap<Addr, (Time, Time)>,
     /// When each last spoke on any line. Only silence on all of them is a failure.
     spoke: BTreeMap<Addr, Time>,
+    /// The most bytes a second that each says its link has carried.
+    peaks: BTreeMap<Addr, u64>,
     /// The best round trip to each, on any line.
     distances: BTreeMap<Addr, Time>,
     next_id: u64,
@@ -87,6 +95,10 @@ impl Lines {
             standing,
             is_jammed: false,
             is_choked: false,
+            is_clogged: false,
+            peak: 0,
+            backlog: Time::ZERO,
+            peaks: BTreeMap::new(),
             now,
             outer_now,
             lag,
@@ -193,8 +205,34 @@ impl Lines {
 
     /// If one that we have been listening for has said nothing on any line, for as long as promise 5 calls a failure.
     pub fn silence(&self, addr: Addr) -> Option<Proof> {
-        let is_silent = self.spoke.get(&addr).is_none_or(|&at| self.waited(at) > PROOF);
+        let is_silent = self
+            .spoke
+            .get(&addr)
+            .is_none_or(|&at| self.waited(at) > PROOF && self.waited(at) > self.muffling(addr));
         is_silent.then(|| Proof::new(Hearing(()), Cause::Silent(addr)))
+    }
+
+    /// How long our own chunks could keep it unheard, if a link between us slowed down but did not fall. That is more
+    /// than a moment only on a slow link that had a queue already, or on our own while chunks come slowly and nobody is prompt.
+    fn muffling(&self, addr: Addr) -> Time {
+        let (_, round_trip) = self.heard.get(&addr).copied().unwrap_or_default();
+        let peaks = self.peaks.get(&addr).into_iter().chain([&self.peak]);
+        let drain = peaks.filter(|&&peak| peak > 0).min().map_or(0.0, |&peak| BUFFER_BYTES / peak as f64);
+        let slowed = round_trip.min(Time::from_secs_f64(drain)).div_f64(FALLEN);
+        let is_ours = self.backlog > PROOF / 2 && !self.has_prompt_peer_besides(addr);
+        slowed.max(if is_ours { self.backlog * 2 } else { Time::ZERO }).min(PENALTY * 3 / 2)
+    }
+
+    /// It was heard so long ago, other than on our lines: by its chunks, or about another version.
+    pub fn handle_word(&mut self, addr: Addr, ago: Time) {
+        let at = self.spoke.entry(addr).or_default();
+        *at = self.now.saturating_sub(ago).max(*at);
+    }
+
+    /// How long ago each that we have a line to was heard, if it ever was.
+    pub fn silences(&self) -> impl Iterator<Item = (Addr, Option<Time>)> {
+        let peers = self.conns.values().filter_map(|conn| conn.peer);
+        peers.map(|peer| (peer, self.spoke.get(&peer).map(|&at| self.now - at)))
     }
 
     pub fn standing(&self) -> Standing {
@@ -224,18 +262,22 @@ impl Lines {
     }
 
     /// The same, as far as it has lasted, on a line that was once near.
-    pub fn standing_queue(&self, id: ConnId) -> Time {
+    pub fn standing_queue(&self, id: ConnId) -> Queue {
         let near = self.conns.get(&id).filter(|conn| conn.liveness.is_near() == Some(true));
-        near.map_or(Time::ZERO, |conn| self.waited(self.now - conn.liveness.standing_delay(self.now)))
+        near.map_or_else(Queue::default, |conn| Queue {
+            delay: self.waited(self.now - conn.liveness.standing_delay(self.now)),
+            age: conn.liveness.queue_age(self.now),
+        })
     }
 
     /// The standing queue that all our near peers are behind, if there are several.
-    pub fn own_queue(&self) -> Time {
+    pub fn own_queue(&self) -> Queue {
         let near = self
             .conns
             .iter()
             .filter(|(_, conn)| conn.twin.is_none() && conn.liveness.is_near() == Some(true));
-        let least = || near.map(|(&id, _)| self.standing_queue(id)).filter(|queue| !queue.is_zero()).min();
+        let least =
+            || near.map(|(&id, _)| self.standing_queue(id)).filter(|queue| !queue.delay.is_zero()).min();
         self.are_peers_late(QUEUE).then(least).flatten().unwrap_or_default()
     }
 
@@ -353,6 +395,12 @@ impl Lines {
             conn.liveness.share_distance(self.distances.entry(peer).or_insert(Time::MAX));
         }
         self.spoke.extend(conn.peer.map(|peer| (peer, self.now)));
+        match (conn.peer, message) {
+            (Some(peer), Message::Alone(proof)) => _ = self.failed.insert(peer, (self.now, *proof)),
+            (Some(peer), Message::Offer(offer)) => _ = self.peaks.insert(peer, offer.allowance.peak),
+            (Some(peer), Message::Report(it)) => self.peaks.extend(it.stats.map(|it| (peer, it.peaks.link))),
+            _ => {}
+        }
         if let Some(peer) = conn.peer.filter(|_| conn.is_for_planning() || conn.twin.is_some()) {
             let (heard, round_trip) = self.heard.entry(peer).or_default();
             *heard = self.now;
@@ -397,6 +445,7 @@ impl Lines {
         self.heard.retain(|_, (at, _)| self.now < *at + PENALTY * 2);
         self.spoke.retain(|_, at| self.now < *at + PENALTY * 2);
         self.distances.retain(|addr, _| self.spoke.contains_key(addr));
+        self.peaks.retain(|addr, _| self.spoke.contains_key(addr));
         self.failed.retain(|_, (at, _)| self.now < *at + PENALTY * 2);
         let dead: Vec<_> = self
             .conns

@@ -85,6 +85,10 @@ pub enum Message {
     Offer(Offer),
     /// From downstream in another domain, every second for as long as it lasts.
     Crawl(Crawl),
+    /// Refuses a knock, a summons or a follower, from one who plans only for itself for this reason.
+    Alone(Proof),
+    /// Ballast follows, from one whose link has carried so many bytes a second and may have fallen.
+    Test(u64),
 }
 
 impl Message {

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Traffic, talk::Feed};
+use crate::{Addr, Traffic, health::FALLEN, talk::Feed};
 
 /// Rates are measured to about this share. Others are left that much more than they use, so that they can speed up.
 const NOISE: f64 = 0.05;
@@ -22,7 +22,7 @@ pub struct Allowance {
     pub spare: u64,
     /// The most that our link has ever carried.
     pub peak: u64,
-    /// Others may be taking chunks from us too.
+    /// Others may be taking chunks from us too, or our link is at work the other way.
     pub is_shared: bool,
 }
 
@@ -69,7 +69,8 @@ impl Allowance {
             capacity: capacity as u64,
             spare: spare as u64,
             peak: traffic.peaks.link,
-            is_shared: traffic.may_be_sending && traffic.sole_taker != Some(claim.by),
+            is_shared: (traffic.may_be_sending && traffic.sole_taker != Some(claim.by))
+                || traffic.inflow.is_some_and(|rate| rate > traffic.peaks.link as f64 * FALLEN),
         }
     }
 

@@ -190,7 +190,8 @@ impl Upstream {
         self.is_queued = self.feed.distance == 0
             && rate.is_some_and(|rate| rate < theirs / 2.0)
             && (self.is_queued
-                || (lines.standing_queue(conn) > QUEUE && lines.has_prompt_peer_besides(self.feed.from)));
+                || (lines.standing_queue(conn).delay > QUEUE
+                    && lines.has_prompt_peer_besides(self.feed.from)));
         let sliver = if self.is_queued { ours.max(theirs) } else { ours };
         // If its link works and others are using it up, our trickle says nothing of either link.
         let is_free = (capacity as f64) < sliver || spare as f64 > sliver * 2.0;

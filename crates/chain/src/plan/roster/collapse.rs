@@ -2,8 +2,8 @@
 
 use super::{Roster, entry::Entry};
 use crate::{
-    Addr, Time,
-    health::{Crawl, Health, TRICKLE},
+    Addr,
+    health::{Crawl, Health, Queue, TRICKLE},
     talk::Lines,
     timing::QUEUE,
 };
@@ -42,11 +42,11 @@ impl Roster {
     }
 
     /// How long messages wait on a follower's link, if they do not wait at the other end of its line.
-    fn queue_at(&self, entry: &Entry, lines: &Lines) -> Time {
+    fn queue_at(&self, entry: &Entry, lines: &Lines) -> Queue {
         if entry.addr != lines.me {
             let is_idle = self.entries.get(&lines.me).is_some_and(|own| own.stats.is_trickling);
             let is_theirs = is_idle || lines.has_prompt_peer_besides(entry.addr);
-            return if is_theirs { lines.standing_queue(entry.conn) } else { Time::ZERO };
+            return if is_theirs { lines.standing_queue(entry.conn) } else { Queue::default() };
         }
         let others = || self.entries.values().filter(|other| other.addr != lines.me && !other.is_closed);
         let is_ours = lines.are_peers_late(QUEUE)

@@ -50,11 +50,16 @@ impl RollCall {
     pub fn failure(&self, addr: Addr, since: Time, lines: &Lines) -> Option<Proof> {
         let round_trip = self.absent.get(&addr).map_or(Time::ZERO, |call| call.round_trip);
         lines.failure(addr, since, round_trip).or_else(|| {
-            (lines.waited(since) > PENALTY * 3 / 4 + lines.allowance(addr, round_trip)).then_some(())?;
+            self.keeps_away(addr, since, lines).then_some(())?;
             let mut others = self.absent.iter();
             let other = others.find_map(|(&addr, call)| lines.failure(addr, call.first_at, call.round_trip));
             other.or_else(|| lines.any_failure())
         })
+    }
+
+    pub fn keeps_away(&self, addr: Addr, since: Time, lines: &Lines) -> bool {
+        let round_trip = self.absent.get(&addr).map_or(Time::ZERO, |call| call.round_trip);
+        lines.waited(since) > PENALTY * 3 / 4 + lines.allowance(addr, round_trip)
     }
 
     /// Those who are absent, and have not failed.

@@ -32,6 +32,7 @@ impl Roster {
         );
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let (collapsed, outrun, mut changed) = (self.collapsed(lines), self.outrun(), Vec::new());
+        let mut departed = Vec::new();
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
             // A link that nobody waits for shows what is asked of it, and not what it can do.
@@ -56,6 +57,10 @@ impl Roster {
                 || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
             let is_gone = is_silent && late > IDLE_BEAT;
             let death = is_gone.then(|| self.roll_call.failure(entry.addr, entry.heard, lines)).flatten();
+            // With no proof it is only forgotten. The roll call then misses it, so nothing is read again.
+            if is_gone && death.is_none() && self.roll_call.keeps_away(entry.addr, entry.heard, lines) {
+                departed.push(entry.addr);
+            }
             let health = match () {
                 _ if death.is_some() => Health::Dead,
                 _ if is_silent && (entry.is_closed || entry.grade.health() != Health::Failed) => {
@@ -84,6 +89,10 @@ impl Roster {
             );
         }
         changed.into_iter().for_each(|(addr, proof)| self.pass_sentence(addr, proof, lines));
+        for addr in departed {
+            self.grants.account.handle_used(&self.grants.granted_to(addr));
+            self.remove(addr, lines);
+        }
     }
 
     /// One whose link has fallen is granted chunks only while nobody else can read them. They are not waited for after that.
