@@ -124,6 +124,11 @@ impl Node {
                 now,
             );
         }
+        // The meter does not see what we read for others.
+        if self.lent_at.is_some_and(|at| self.lines.now < at + PROOF) && self.lines.are_peers_late(IDLE_BEAT)
+        {
+            meter.note_jam(false, now);
+        }
         let queue =
             if self.member.traffic().may_be_sending { Queue::default() } else { self.lines.own_queue() };
         let peak = self.member.traffic().peaks.link;

@@ -17,6 +17,8 @@ use crate::{
 pub struct Crawl {
     /// Whose link it must cross: a peer's, a lender's, or the loader's own if it is a read of storage.
     pub through: Addr,
+    /// `through` is a lender, which is reading for us.
+    pub is_lent: bool,
     pub seconds: u8,
     /// The most bytes a second that can have crossed that link for the loader.
     pub rate: Option<u64>,

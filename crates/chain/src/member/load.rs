@@ -297,6 +297,7 @@ impl Load {
         let [rate, inflow] = [rate, traffic.steady_inflow].map(|rate| rate.map(|rate| rate as u64));
         Some(Crawl {
             through,
+            is_lent: matches!(source, Source::Lender(_)),
             seconds: waited.as_secs().min(u8::MAX.into()) as u8,
             rate,
             inflow,

@@ -45,8 +45,8 @@ impl Probe {
             return is_late;
         }
         if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
-            let bytes = (self.peak.max(peak) * TRICKLE * ANSWER.as_secs_f64())
-                .clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
+            let peak = if self.peak > 0.0 { self.peak } else { peak };
+            let bytes = (peak * TRICKLE * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
             let knock =
                 lines.open(Role::Probe, lender, Message::Probe((bytes / ANSWER.as_secs_f64()) as u64));
             lines.send(knock, Message::Ballast(vec![0; bytes as usize]));
@@ -58,5 +58,5 @@ impl Probe {
 
 /// Whether ballast that needs this `rate` would show that the lender's link has fallen, if it came late.
 pub fn can_show_fall(rate: f64, lender: &Traffic) -> bool {
-    lender.speed < rate && lender.peaks.link as f64 * TRICKLE * 2.0 > rate
+    lender.speed < rate && lender.peaks.link as f64 > rate * 4.0
 }

@@ -2,10 +2,10 @@
 
 use super::{Roster, entry::Entry};
 use crate::{
-    Addr,
+    Addr, Time,
     health::{Crawl, Health, Queue, TRICKLE},
     talk::Lines,
-    timing::QUEUE,
+    timing::{DEAD, QUEUE},
 };
 
 impl Roster {
@@ -17,7 +17,12 @@ impl Roster {
                 .entries
                 .get(&addr)
                 .filter(|entry| entry.stats.is_trickling && !entry.stats.may_be_sending);
-            entry.is_some_and(|it| crawl.shows_fall(rate, it.stats.peaks.link, self.queue_at(it, lines)))
+            // Nobody measures what reaches a lender, so a short queue there is left to its borrower's probe.
+            let least = if crawl.is_lent && crawl.through == addr { DEAD } else { Time::ZERO };
+            entry.is_some_and(|it| {
+                let queue = self.queue_at(it, lines);
+                queue.delay >= least && crawl.shows_fall(rate, it.stats.peaks.link, queue)
+            })
         };
         links.filter(is_proof).map(|(addr, ..)| addr).collect()
     }
