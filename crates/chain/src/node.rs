@@ -124,7 +124,9 @@ impl Node {
                 now,
             );
         }
-        // The meter does not see what we read for others.
+        if self.lent_at.is_some_and(|at| self.lines.now < at + Self::TICK * 2) {
+            meter.note_lent(now);
+        }
         if self.lent_at.is_some_and(|at| self.lines.now < at + PROOF) && self.lines.are_peers_late(IDLE_BEAT)
         {
             meter.note_jam(false, now);
@@ -289,7 +291,7 @@ impl Node {
                 (lines.is_choked, lines.is_jammed) = (traffic.is_choked, traffic.is_jammed);
                 lines.is_clogged = traffic.is_choked && traffic.inflow.is_some_and(|rate| rate > 0.0);
                 lines.peak = traffic.peaks.link;
-                lines.backlog = traffic.backlog();
+                lines.note_backlog(traffic.backlog());
                 traffic.heard.iter().for_each(|&(peer, ago)| lines.handle_word(peer, ago));
                 return self.member.handle_traffic(traffic, lines.now);
             }

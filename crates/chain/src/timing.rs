@@ -23,5 +23,7 @@ pub const BEAT: Time = ms(250);
 pub const IDLE_BEAT: Time = ms(1000);
 /// The first rest after a failure. It doubles with each.
 pub const RETRY: Time = ms(100);
+/// Beyond this round trip, windows and not links set the pace.
+pub const FAR: Time = ms(180);
 /// A round trip that has grown by this much has met a queue. Jitter adds less to a short path.
 pub const QUEUE: Time = ms(100);

@@ -44,7 +44,8 @@ pub struct Meter {
     /// Until then, another may still be receiving too.
     shared_until: Time,
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
-    read_disk_at: Option<Time>,
+    /// Until then, something other than the link may be setting its pace.
+    excused_until: Time,
     /// When it was last jammed, and whether it has fallen.
     jammed: Option<(Time, bool)>,
     /// When it last received more than a sliver of its peak rate, or had nothing to receive.
@@ -212,7 +213,12 @@ impl Meter {
 
     /// A disk may be far slower than the link, with nothing wrong.
     pub fn note_disk_read(&mut self, now: Time) {
-        self.read_disk_at = Some(now);
+        self.excused_until = now + STALL;
+    }
+
+    /// What we read for others takes up the link too, unseen.
+    pub(crate) fn note_lent(&mut self, now: Time) {
+        self.excused_until = self.excused_until.max(now + IDLE_BEAT);
     }
 
     pub(crate) fn note_jam(&mut self, has_fallen: bool, now: Time) {
@@ -259,8 +265,7 @@ impl Meter {
         let is_neglected = !may_be_sending && self.last_served.is_some_and(|(_, at)| at + IDLE_BEAT < now);
         let speed = inward.max(self.outward.get(now).min(if is_neglected { sending } else { f64::MAX }));
 
-        let is_excused = self.read_disk_at.is_some_and(|at| now < at + STALL)
-            || self.send_cap.is_some_and(|cap| sending > cap * TRICKLE);
+        let is_excused = now < self.excused_until || self.send_cap.is_some_and(|cap| sending > cap * TRICKLE);
         let is_trickling = speed < sliver && !is_excused;
         // A lone chunk can look quick, and each return to planning costs an election. It takes a full rate.
         self.jammed.take_if(|(at, _)| {

@@ -123,6 +123,7 @@ impl OutlierDetector {
         let health = match () {
             _ if stats.has_fallen => return (Health::Failed, Time::ZERO),
             _ if self.has_failed(addr, stats, was) => return (Health::Failed, BEAT),
+            _ if stats.is_far => Health::Good,
             _ if is_loading => self.grade_loader(addr, stats, share, was),
             _ => self.grade_holder(addr, stats, share, was),
         };

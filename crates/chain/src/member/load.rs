@@ -177,7 +177,7 @@ impl Load {
         if self.is_running && self.stall_detector.should_ask_again(lines.now) {
             self.downloader.ask_again(&self.needs, lines);
         }
-        self.backstop.tick(self.has_hope(lines.now), lines.now);
+        self.backstop.tick(self.has_hope(lines), lines.now);
         // Whoever we are fetching the last chunks from might never finish.
         let has_only_fetches = self.is_running && self.needs.wanted.is_subset(&self.needs.restoring);
         if has_only_fetches
@@ -305,12 +305,14 @@ impl Load {
         })
     }
 
-    /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong.
-    fn has_hope(&self, now: Time) -> bool {
+    /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong. After a failure
+    /// that shows little, since they may be waiting in vain too.
+    fn has_hope(&self, lines: &Lines) -> bool {
+        let now = lines.now;
         self.head.windows().any(|window| !window.is_empty())
             || self.head.is_capped(now)
             || self.downloader.is_crawling(now)
-            || self.downloader.is_sound()
+            || (self.downloader.is_sound() && lines.any_failure().is_none())
     }
 
     /// Whether a fetch is late enough to be given up for reads that have failed so often in a row.

@@ -312,6 +312,7 @@ impl Member {
             may_be_sending,
             has_fallen,
             crawl: self.crawl(lines),
+            is_far: lines.has_far_peer(),
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };

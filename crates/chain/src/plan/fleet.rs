@@ -88,7 +88,9 @@ impl FleetPlanner {
             self.refill_pool();
             self.inquire(lines);
         }
-        self.grant(lines);
+        if !self.roster.roll_call.was_hasty(lines) {
+            self.grant(lines);
+        }
         self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
         true
     }

@@ -52,6 +52,7 @@ impl DomainPlanner {
             has_any_backlog: has_backlog,
             waiting_on,
             crawl: None,
+            is_far: all().any(|stats| stats.is_far),
             may_be_sending: false,
         }
     }

@@ -137,6 +137,7 @@ impl Follower {
                 stats.is_stalled,
                 stats.is_import_stalled,
                 stats.has_fallen,
+                stats.is_far,
                 stats.has_backlog,
                 stats.has_any_backlog,
                 stats.waiting_on,

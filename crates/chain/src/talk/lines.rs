@@ -9,7 +9,7 @@ use super::{Level, Message, Standing};
 use crate::{
     Action, Addr, Cause, Event, Node, Note, Proof, Time,
     health::{BUFFER_BYTES, FALLEN, Liveness, Queue},
-    timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
+    timing::{BEAT, FAR, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,8 +44,8 @@ pub struct Lines {
     pub is_jammed: bool,
     /// The most bytes a second that it has carried.
     pub peak: u64,
-    /// See [`Traffic::backlog`](crate::Traffic::backlog).
-    pub backlog: Time,
+    /// Until then, what others say may be waiting behind our chunks.
+    clogged_until: Time,
     /// What we last told those who might follow us.
     standing: Standing,
     pub now: Time,
@@ -97,7 +97,7 @@ impl Lines {
             is_choked: false,
             is_clogged: false,
             peak: 0,
-            backlog: Time::ZERO,
+            clogged_until: Time::ZERO,
             peaks: BTreeMap::new(),
             now,
             outer_now,
@@ -219,8 +219,15 @@ impl Lines {
         let peaks = self.peaks.get(&addr).into_iter().chain([&self.peak]);
         let drain = peaks.filter(|&&peak| peak > 0).min().map_or(0.0, |&peak| BUFFER_BYTES / peak as f64);
         let slowed = round_trip.min(Time::from_secs_f64(drain)).div_f64(FALLEN);
-        let is_ours = self.backlog > PROOF / 2 && !self.has_prompt_peer_besides(addr);
-        slowed.max(if is_ours { self.backlog * 2 } else { Time::ZERO }).min(PENALTY * 3 / 2)
+        let is_ours = self.now < self.clogged_until && !self.has_prompt_peer_besides(addr);
+        if is_ours { Time::MAX } else { slowed }.min(PENALTY * 3 / 2)
+    }
+
+    /// A message to us may wait so long behind the chunks that are coming.
+    pub fn note_backlog(&mut self, backlog: Time) {
+        if backlog > PROOF / 2 {
+            self.clogged_until = self.now + IDLE_BEAT * 2;
+        }
     }
 
     /// It was heard so long ago, other than on our lines: by its chunks, or about another version.
@@ -250,6 +257,13 @@ impl Lines {
 
     pub fn is_far(&self, id: ConnId) -> bool {
         self.conns.get(&id).is_some_and(|conn| conn.liveness.is_near() == Some(false))
+    }
+
+    /// Whether we trade chunks with a peer that is [`FAR`].
+    pub fn has_far_peer(&self) -> bool {
+        let trades =
+            self.conns.values().filter(|conn| matches!(conn.role, Role::Downloader | Role::Uploader));
+        trades.filter_map(|conn| conn.liveness.least()).any(|least| least > FAR)
     }
 
     /// The best round trip, which is distance and no queue.
@@ -511,6 +525,29 @@ mod tests {
             }
             lines.are_peers_late(BEAT)
         })
+    }
+
+    /// Whether lines to these ports show a jam once they fall silent, after a first answer that took so long, or none.
+    fn is_jam(ports: [u16; 2], round_trip: Option<Time>) -> bool {
+        let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
+        let ids = ports.map(|port| summon(&mut lines, port));
+        lines.advance(round_trip.unwrap_or_default());
+        for id in ids.into_iter().filter(|_| round_trip.is_some()) {
+            lines.handle_reached(id);
+            lines.handle_message(id, &Message::Pong);
+            lines.ping(id);
+        }
+        lines.tick();
+        (10..200).for_each(|ticks| _ = lines.advance(Node::TICK * ticks));
+        lines.are_peers_late(BEAT)
+    }
+
+    #[test]
+    fn a_jam_takes_two_peers_that_were_known_to_be_near() {
+        assert!(is_jam([2, 3], Some(Time::ZERO)));
+        assert!(!is_jam([2, 3], None), "they may be down");
+        assert!(!is_jam([2, 3], Some(BEAT)), "they are far");
+        assert!(!is_jam([2, 2], Some(Time::ZERO)), "the queue may be at its end");
     }
 
     #[test]

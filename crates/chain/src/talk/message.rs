@@ -249,6 +249,8 @@ pub struct LinkStats {
     /// Such an upstream, unless the loader knows that its own link is the limit.
     pub waiting_on: Option<Addr>,
     pub crawl: Option<Crawl>,
+    /// Its peers are so far that its speed shows the distance, and not what any link can do.
+    pub is_far: bool,
 }
 
 /// From a planner.

@@ -35,15 +35,8 @@ mod a_thousand_random_fleets_keep_the_promises {
     }
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {
-        // About one far fleet in a hundred wastes work. That is checked only once a run has kept every promise.
-        let is_waste = |it: &String| it.contains("no stampede broken") || it.contains("crossing once broken");
-        let is_known = |it: &String| matches!(family, Family::Delayed) && is_waste(it);
-        let (waste, others): (Vec<_>, Vec<_>) = family.failing_seeds(seeds).into_iter().partition(is_known);
-        assert!(others.is_empty(), "{}", others.join("\n"));
-        assert!(waste.len() <= 10, "{}", waste.join("\n"));
-        for failure in waste {
-            known_bug("R9", "broken", || panic!("{failure}"));
-        }
+        let failures = family.failing_seeds(seeds);
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
     }
 }
 

@@ -95,3 +95,30 @@ impl Account {
         self.proofs.retain(|(_, proven)| !proven.is_empty());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action, Time};
+
+    #[test]
+    fn a_chunk_is_granted_again_only_with_both_proofs_and_only_once_and_that_is_logged() {
+        let dead = ([10, 0, 0, 2], 1).into();
+        let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
+        lines.handle_stopped(dead);
+        let proof = lines.known_failure(dead, Time::ZERO).unwrap();
+        let (mut account, all, ours) =
+            (Account::default(), ChunkSet::all(8), vec![(proof, (1..3).collect())]);
+        account.handle_used(&(0..4).collect());
+        let barred = |account: &Account| Vec::from_iter(account.barred(&all, &account.confirm(&ours)).iter());
+
+        account.handle_granted(&all, None);
+        assert_eq!(barred(&account), [0, 1, 2, 3]);
+        account.handle_granted(&(2..8).collect(), Some(proof));
+        assert_eq!(barred(&account), [0, 1, 3]);
+        account.spend(&(2..3).collect(), &account.confirm(&ours), &mut lines);
+        assert_eq!(barred(&account), [0, 1, 2, 3]);
+        let logged = Note::Proven { proof, chunks: Some(1) };
+        assert!(matches!(lines.actions.make_contiguous(), [Action::Note(note)] if *note == logged));
+    }
+}

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use crate::{
     Addr, Node, Note, Proof, Time,
     talk::{ConnId, Level, Lines, Message, Role},
-    timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
+    timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 
 #[derive(Default)]
@@ -76,6 +76,16 @@ impl RollCall {
     fn excuse_of(&self, addr: Addr, lines: &Lines) -> Option<Proof> {
         let lately = lines.known_failure(addr, lines.now.saturating_sub(PENALTY));
         lately.or_else(|| self.failure(addr, self.absent[&addr].first_at, lines))
+    }
+
+    /// Whether the call was over too soon, since everyone has turned out to be far, and some are still on their way.
+    pub fn was_hasty(&self, lines: &Lines) -> bool {
+        let is_coming = |call: &Call| {
+            call.round_trip > FAR
+                && call.is_present != Some(false)
+                && lines.waited(call.first_at) < DEAD + call.round_trip * 8
+        };
+        !self.is_complete && lines.typical_round_trip() > FAR && self.absent.values().any(is_coming)
     }
 
     /// Whether anyone has answered, and is yet to join.

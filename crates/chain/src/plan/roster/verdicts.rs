@@ -52,9 +52,9 @@ impl Roster {
             if outrun.contains(&entry.addr) {
                 entry.outrun_until = lines.now + PROOF;
             }
-            let is_suspect = late > IDLE_BEAT
-                || lines.now < entry.outrun_until
+            let is_crawling = lines.now < entry.outrun_until
                 || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
+            let is_suspect = late > IDLE_BEAT || (is_crawling && !entry.stats.is_far);
             let is_gone = is_silent && late > IDLE_BEAT;
             let death = is_gone.then(|| self.roll_call.failure(entry.addr, entry.heard, lines)).flatten();
             // With no proof it is only forgotten. The roll call then misses it, so nothing is read again.
