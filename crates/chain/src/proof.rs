@@ -55,7 +55,7 @@ impl fmt::Display for Proof {
             Cause::Fallen(addr) => write!(f, "the link to {addr} has fallen"),
             Cause::Silent(addr) => write!(f, "{addr} is silent"),
             Cause::Faulty(addr) => write!(f, "{addr} gives errors or wrong bytes"),
-            Cause::Dropped => write!(f, "every copy was dropped"),
+            Cause::Dropped => write!(f, "no node has a copy any more"),
         }
     }
 }

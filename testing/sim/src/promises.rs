@@ -31,6 +31,8 @@ pub struct Account {
     pub read_by: Vec<ChunkSet>,
     /// By rack and chunk: who last read it, for whom, and when. That only helps to explain a breach.
     pub last_read: FxHashMap<(usize, ChunkId), (HostId, HostId, Time)>,
+    /// By rack: for how many more chunks it has logged a proof than it has read again.
+    pub proven: FxHashMap<usize, u64>,
     pub read_bytes: u64,
     pub needless_bytes: u64,
     /// By rack: held there since it came in.
@@ -117,7 +119,10 @@ impl World<'_> {
     }
 
     /// These decisions let a domain read again. With nothing failed each is false, whether or not a second read follows.
-    pub fn check_proof(&mut self, note: &Note, kind: String) {
+    pub fn check_proof(&mut self, host: HostId, model: ModelId, note: &Note, kind: String) {
+        if let Note::Proven { chunks: Some(chunks), .. } = note {
+            *self.accounts[model].proven.entry(self.network.rack_of[host]).or_default() += chunks;
+        }
         let is_proof = matches!(
             note,
             Note::Seceded { .. }
@@ -143,6 +148,9 @@ impl World<'_> {
         account.needless_bytes += bytes * u64::from(is_needless);
         let is_reread = !account.read_by[rack].insert(chunk);
         let last = account.last_read.insert((rack, chunk), (reader, host, now));
+        let proven = account.proven.entry(rack).or_default();
+        let is_unproven = last.is_some() && *proven == 0;
+        *proven = proven.saturating_sub(last.is_some().into());
         self.report.rereads += u64::from(is_reread);
         if let Some((first, borrower, at)) = last.filter(|_| is_reread && !self.has_failures) {
             let has_it = |id: &HostId| self.hosts[*id].copies[model].have.contains(chunk);
@@ -154,6 +162,11 @@ impl World<'_> {
                  longest silence {silence:.1?}; false proofs {proofs:?}"
             );
             self.violate("promise 5", detail);
+        }
+        if is_unproven && !self.has_failures {
+            let detail =
+                format!("host {reader} read dropped chunk {chunk} of model {model}, and no proof was logged");
+            self.violate("logging proofs", detail);
         }
     }
 

@@ -136,9 +136,11 @@ impl OutlierDetector {
         let is_upstream_idle = stats.waiting_on.is_some_and(|to| self.trickling.get(&to) == Some(&true));
         let is_proven = (stats.is_stalled && (is_upstream_idle || stats.has_backlog))
             || self.awaited.get(&addr) == Some(&true);
-        stats.is_trickling
-            && (stats.speed as f64) < self.potential * SLOW
-            && (is_proven || was == Health::Failed)
+        // Being asked for a chunk raises its speed at once, though nothing has got through.
+        let inflow = stats.crawl.and_then(|crawl| crawl.inflow);
+        let is_crawling = inflow.is_some_and(|rate| (rate as f64) < stats.peaks.link as f64 * FALLEN);
+        let is_trickling = stats.is_trickling && (stats.speed as f64) < self.potential * SLOW;
+        (is_trickling && is_proven) || (was == Health::Failed && (is_trickling || is_crawling))
     }
 
     fn grade_loader(&self, addr: Addr, stats: &LinkStats, share: f64, was: Health) -> Health {

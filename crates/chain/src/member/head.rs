@@ -211,12 +211,19 @@ impl Head {
             let spoilt = if self.only_borrows { self.own_reads().0.bytes() } else { 0.0 };
             let seconds_asked = (self.windows().map(Window::bytes).sum::<f64>() - spoilt) / traffic.capacity;
             let use_lenders = use_lenders && (traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64());
-            // So would it hold up the check that other loads are waiting for.
-            let is_checked = |(chunk, _)| Some(chunk) == self.checked;
+            // So would it hold up the check that other loads are waiting for, or the second try of a doubted chunk.
+            let is_checked = |(chunk, _)| {
+                Some(chunk) == self.checked || (!self.only_borrows && self.doubted.contains(chunk))
+            };
             let use_lenders = use_lenders && !self.windows().flat_map(Window::chunks).any(is_checked);
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
                 break;
             };
+            // While the load hangs on one chunk, a lender that has failed would only be in its way with another.
+            let is_aside = self.checked.is_some_and(|it| it != chunk && needs.wanted.contains(it));
+            if is_aside && source != Source::Storage && self.channels[&source].backoff.failures() > 0 {
+                break;
+            }
             self.read(chunk, source, needs, lines);
         }
         let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS);

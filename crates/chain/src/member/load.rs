@@ -106,7 +106,7 @@ impl Load {
     }
 
     pub fn is_reading_slowly(&self, now: Time) -> bool {
-        self.head.own_reads().0.oldest().is_some_and(|(_, asked)| asked + DEAD < now)
+        self.head.windows().filter_map(Window::oldest).any(|(_, asked)| asked + DEAD < now)
     }
 
     pub fn is_fetching(&self) -> bool {

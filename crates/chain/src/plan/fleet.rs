@@ -19,6 +19,7 @@ use crate::{
     health::Health,
     ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
+    timing::FAR,
 };
 
 /// Everyone stays in touch this long after the last load, in case another follows.
@@ -88,7 +89,9 @@ impl FleetPlanner {
             self.refill_pool();
             self.inquire(lines);
         }
-        if !self.roster.roll_call.was_hasty(lines) {
+        // One far domain may only be behind a queue, so reads that have begun are not stopped for it.
+        let may_wait = || lines.typical_round_trip() > FAR || self.roster.grants.granted().is_empty();
+        if !(self.roster.roll_call.was_hasty(lines) && may_wait()) {
             self.grant(lines);
         }
         self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);

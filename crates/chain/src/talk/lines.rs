@@ -551,6 +551,27 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_that_is_heard_about_another_version_is_not_silent() {
+        let (me, peer) = (([10, 0, 0, 1], 1).into(), ([10, 0, 0, 1], 2).into());
+        let (mut meter, mut nodes) = (crate::Meter::default(), [0; 2].map(|_| Lines::new(me, Time::ZERO)));
+        let ids = nodes.each_mut().map(|lines| summon(lines, 2));
+        let is_silent_at = |tick: &u32| {
+            let now = Node::TICK * *tick;
+            if now <= PENALTY {
+                nodes[0].handle_message(ids[0], &Message::Pong);
+            }
+            for (version, lines) in (0..).zip(&mut nodes) {
+                lines.advance(now);
+                let heard = meter.pool_heard(chainload_model::Digest::of(&[version]), lines.silences(), now);
+                heard.into_iter().for_each(|(peer, ago)| lines.handle_word(peer, ago));
+            }
+            nodes[1].failure(peer, Time::ZERO, Time::ZERO).is_some()
+        };
+        let silent_at = Node::TICK * (1..1000).find(is_silent_at).unwrap();
+        assert!(silent_at.abs_diff(PENALTY + PROOF) <= BEAT * 2, "{silent_at:?}");
+    }
+
+    #[test]
     fn one_prompt_peer_shows_that_the_queue_is_not_ours() {
         let mut lines = Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO);
         let ids = [2, 3, 4, 5].map(|port| summon(&mut lines, port));

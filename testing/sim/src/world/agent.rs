@@ -301,7 +301,7 @@ impl World<'_> {
                     self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
                 }
                 Action::Note(note) => {
-                    self.check_proof(&note, kind_of(&note));
+                    self.check_proof(host, model, &note, kind_of(&note));
                     self.note(kind_of(&note));
                 }
             }

@@ -70,13 +70,18 @@ fn a_collapsed_holder_is_not_waited_for_in_another_rack() {
 
 #[test]
 fn a_collapsed_loader_is_not_waited_for_by_its_mate() {
-    assert_prompt(&[(1024, true), (4096, false)], Who::All, fellow_loader);
-    assert_prompt(&ALL[..4], Who::All, earlier_loader);
+    assert_prompt(&[(128, false), (1024, true), (4096, true), (4096, false)], Who::All, fellow_loader);
+    assert_prompt(&ALL, Who::All, earlier_loader);
 }
 
 #[test]
 fn a_collapsed_loader_is_not_waited_for_in_another_rack() {
-    assert_prompt(&ALL[..4], Who::All, |it| it.clone().at(9.7, load(0)).at(10.5, load(other_rack(&it))));
+    assert_prompt(&ALL, Who::All, |it| it.clone().at(9.7, load(0)).at(10.5, load(other_rack(&it))));
+}
+
+#[test]
+fn a_collapsed_lender_is_not_waited_for() {
+    assert_prompt(&[ALL[0], ALL[1], ALL[2], ALL[4]], Who::All, |it| it.at(10.5, load(1)));
 }
 
 #[test]
@@ -86,7 +91,7 @@ fn a_collapsed_holder_that_shows_no_queue_is_not_waited_for_on_an_agents_first_l
 
 #[test]
 fn a_collapsed_loader_or_lender_is_never_waited_for() {
-    known_bug("P6", "held up for", || assert_prompt(&[(4096, true)], Who::All, earlier_loader));
+    known_bug("P6", "held up for", || assert_prompt(&[(4096, true)], Who::Host(0), earlier_loader));
     known_bug("P6", "held up for", || assert_prompt(&[(1024, false)], Who::All, fellow_loader));
     known_bug("P6", "held up for", || assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1))));
 }

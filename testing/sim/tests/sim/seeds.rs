@@ -56,6 +56,11 @@ fn seeds_that_once_read_a_chunk_twice_pass() {
     assert_pass(&[(Delayed, 1_030_371), (Held, 1620), (Relayed, 3_000_044)]);
     // Another domain's lender, an abandoned read, and silence on one line.
     assert_pass(&[(Tenth, 20), (Tenth, 8077), (Tenth, 3398), (Uneven, 1_059_004)]);
+    // An agent that was yet to be announced.
+    assert_pass(&[(Churn, 5_000_684)]);
+    // Falls that were none: a short queue at a lender, one that had only just come, a holder that was busy receiving,
+    // and a loader that was busy lending.
+    assert_pass(&[(Tenth, 5_003_545), (Tenth, 5_000_185), (Tenth, 5_002_059), (Tenth, 5_003_300)]);
 }
 
 #[test]
@@ -68,28 +73,31 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
         (Uneven, 3303),
         (Views, 1_017_568),
         (Views, 1_000_757),
+        (Lopsided, 2_036_175),
     ]);
 }
 
 #[test]
 fn no_seed_reads_a_chunk_twice() {
     known_bug("R1", "all but stopped", || assert_pass(&[(Family::Uneven, 1_047_938)]));
-    known_bug("R1", "all but stopped", || assert_pass(&[(Family::Tenth, 5_003_545)]));
-    known_bug("R2", "promise 5 broken", || assert_pass(&[(Family::Churn, 5_000_684)]));
     known_bug("R7", "written off", || assert_pass(&[(Family::Uneven, 1_050_739)]));
 }
 
 #[test]
 fn no_seed_goes_a_minute_without_a_chunk() {
     known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Crowded, 1_033_535)]));
-    known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Lopsided, 2_036_175)]));
+}
+
+#[test]
+fn seeds_that_once_wasted_work_pass() {
+    // Distance taken for slowness, and a roll call that was over before a far holder could answer.
+    assert_pass(&[1_098_502, 5_000_021, 5_000_862, 413].map(|seed| (Family::Delayed, seed)));
+    assert_pass(&[(Family::Sited, 1_004_763), (Family::Wide, 1_022_815)]);
 }
 
 #[test]
 fn no_seed_wastes_work() {
-    known_bug("R9", "no stampede broken", || assert_pass(&[(Family::Delayed, 1_098_502)]));
-    known_bug("R9", "crossing once broken", || assert_pass(&[(Family::Sited, 1_004_763)]));
-    known_bug("R9", "keeping quiet broken", || assert_pass(&[(Family::Wide, 1_022_815)]));
+    known_bug("R9", "no stampede broken", || assert_pass(&[(Family::Tenth, 5_004_847)]));
 }
 
 /// Each of these once broke promise 4 or 5, in a way of its own.

@@ -78,14 +78,14 @@ impl RollCall {
         lately.or_else(|| self.failure(addr, self.absent[&addr].first_at, lines))
     }
 
-    /// Whether the call was over too soon, since everyone has turned out to be far, and some are still on their way.
+    /// Whether the call was over too soon for one who has turned out to be far, and is still on its way.
     pub fn was_hasty(&self, lines: &Lines) -> bool {
         let is_coming = |call: &Call| {
             call.round_trip > FAR
                 && call.is_present != Some(false)
                 && lines.waited(call.first_at) < DEAD + call.round_trip * 8
         };
-        !self.is_complete && lines.typical_round_trip() > FAR && self.absent.values().any(is_coming)
+        !self.is_complete && self.absent.values().any(is_coming)
     }
 
     /// Whether anyone has answered, and is yet to join.
