@@ -20,6 +20,7 @@ pub struct Probe {
     knocked: Time,
     /// The most bytes a second that it has delivered.
     peak: f64,
+    has_guessed: bool,
 }
 
 impl Probe {
@@ -33,9 +34,9 @@ impl Probe {
 
     /// Knocks while the lender is late.
     pub fn has_failed(&mut self, lender: Addr, is_late: bool, traffic: &Traffic, lines: &mut Lines) -> bool {
-        // While nothing at all comes, our own link has no queue to wait out, and can carry the ballast at its peak rate.
+        // While nothing at all comes, our own link has no queue to wait out.
         let is_idle = traffic.inflow == Some(0.0);
-        let (patience, peak) = if is_idle { (PROOF, traffic.peaks.link as f64) } else { (PROOF * 2, 0.0) };
+        let patience = if is_idle { PROOF } else { PROOF * 2 };
         if let Some(conn) = self.knock.take_if(|knock| {
             !is_late
                 || lines.waited_for_answer(self.knocked) > patience + lines.round_trip_of(*knock) * 8
@@ -45,10 +46,15 @@ impl Probe {
             return is_late;
         }
         if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
-            let peak = if self.peak > 0.0 { self.peak } else { peak };
+            // One that has never delivered is first asked whether it has carried about as much as we have.
+            let is_guess = is_idle && self.peak == 0.0 && !std::mem::replace(&mut self.has_guessed, true);
+            let peak = if is_guess { traffic.peaks.link as f64 } else { self.peak };
             let bytes = (peak * TRICKLE * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
             let knock =
                 lines.open(Role::Probe, lender, Message::Probe((bytes / ANSWER.as_secs_f64()) as u64));
+            if is_guess {
+                lines.send(knock, Message::Test(traffic.peaks.link));
+            }
             lines.send(knock, Message::Ballast(vec![0; bytes as usize]));
             (self.knock, self.knocked) = (Some(knock), lines.now);
         }
@@ -57,6 +63,8 @@ impl Probe {
 }
 
 /// Whether ballast that needs this `rate` would show that the lender's link has fallen, if it came late.
+/// The least ballast is sent on no evidence, and may be too much for a link that was always slow.
 pub fn can_show_fall(rate: f64, lender: &Traffic) -> bool {
-    lender.speed < rate && lender.peaks.link as f64 > rate * 4.0
+    let least = BALLAST_BYTES.0 / ANSWER.as_secs_f64();
+    lender.speed < rate && (rate > least || lender.peaks.link as f64 > least * 4.0)
 }

@@ -158,7 +158,12 @@ impl Knock {
     /// Chains keep running without a planner, so there is no hurry to replace one. Its words may be in our own
     /// queue, and it must go on hearing us to find that out.
     fn live(&self, lines: &Lines) -> Option<(ConnId, Standing)> {
-        let patience = if lines.is_clogged { PROOF } else { IDLE_BEAT };
-        self.conn.filter(|&conn| lines.overdue(conn) <= patience && !self.is_leaving).zip(self.answer)
+        let may_be_ours =
+            |conn| lines.is_clogged && lines.peer(conn).is_some_and(|it| !lines.has_prompt_peer_besides(it));
+        self.conn
+            .filter(|&conn| {
+                lines.overdue(conn) <= if may_be_ours(conn) { PROOF } else { IDLE_BEAT } && !self.is_leaving
+            })
+            .zip(self.answer)
     }
 }

@@ -87,7 +87,7 @@ pub enum Message {
     Crawl(Crawl),
     /// Refuses a knock, a summons or a follower, from one who plans only for itself for this reason.
     Alone(Proof),
-    /// Ballast follows, from one whose link has carried so many bytes a second and may have fallen.
+    /// Ballast follows that suits a link with this peak rate. One that is far slower, or busy, answers ahead of it.
     Test(u64),
 }
 

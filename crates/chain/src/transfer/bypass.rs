@@ -70,7 +70,7 @@ mod tests {
     /// has nothing ready. The rest stand by so far away, with a link of 1,000 to spare.
     fn asked(standbys: u8, distance: u8, receiving: f64) -> Vec<u8> {
         let addr = |host| Addr::from(([10, 0, 0, 1], u16::from(host)));
-        let feed = |host| Feed { distance: distance * host.min(1), ..Feed::in_ring(addr(host), host) };
+        let feed = |host: u8| Feed { distance: distance * host.min(1), ..Feed::in_ring(addr(host), host) };
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(99), Time::ZERO));
         let mut downloader = Downloader::default();
         downloader.set_feeds(&Vec::from_iter((0..=standbys).map(feed)), &needs, &mut lines);
