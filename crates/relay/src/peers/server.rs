@@ -14,7 +14,7 @@ use crate::{
     coding::Content,
     origin::lending,
     peers::{
-        allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Use, give_back_after},
+        allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Share, Use, give_back_after},
         congestion,
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
@@ -54,14 +54,14 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             });
         }
         Hello::Manifest(version) => {
-            let _turn = shared.allowances.of(&connection, Use::Manifests)?.take(1).await;
+            let _turn = wait_for(&connection, Use::Manifests, 1, &shared).await?;
             let in_session = shared.sessions.lock().get(&version).and_then(|handle| handle.manifest.clone());
             if let Some(manifest) = in_session.or_else(|| shared.cache.manifest(version)) {
                 send_manifest(&mut connection, &manifest, &shared).await?;
             }
         }
         Hello::LendManifest(model) => {
-            let _turn = shared.allowances.of(&connection, Use::LentManifests)?.take(1).await;
+            let _turn = wait_for(&connection, Use::LentManifests, 1, &shared).await?;
             match manifest_from_storage(&model, &shared).await {
                 Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
                 Err(failure) => lending::stop_lending(&model, failure, &shared),
@@ -91,11 +91,17 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
     Ok(())
 }
 
+/// For as long as a caller waits for a manifest. One that has given up must not keep its place before the next.
+async fn wait_for(connection: &Connection, what: Use, amount: u32, shared: &Shared) -> io::Result<Share> {
+    let allowance = shared.allowances.of(connection, what)?;
+    step(async { Ok(allowance.take(amount).await) }).await
+}
+
 async fn send_manifest(connection: &mut Connection, manifest: &Manifest, shared: &Shared) -> io::Result<()> {
     let paths = manifest.files().iter().map(|file| file.path.len()).sum::<usize>();
     let size = manifest.chunk_count() as usize * size_of::<Digest>() + paths + manifest.header_bytes();
-    let allowance = shared.allowances.of(connection, Use::ManifestBytes)?;
-    let room = allowance.take(size.min(MAX_MANIFEST_BYTES as usize) as u32).await;
+    let room = wait_for(connection, Use::ManifestBytes, size.min(MAX_MANIFEST_BYTES as usize) as u32, shared)
+        .await?;
     let mut bytes = manifest.encode();
     bytes.splice(..0, (bytes.len() as u32).to_le_bytes());
     let sent = unless_abandoned(shared.sender.send_bytes(connection, &bytes)).await;

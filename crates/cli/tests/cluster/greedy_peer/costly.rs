@@ -178,7 +178,7 @@ fn manifests_that_are_never_taken_take_little_memory() -> Result<()> {
     let call = || runtime.block_on(peer.call(Some(Hello::LendManifest(model.clone()))));
     let lines = (0..64).map(|_| call()).collect::<io::Result<Vec<_>>>()?;
     let has_begun = |line: &&Connection| rustix::io::ioctl_fionread(line.tcp()).is_ok_and(|bytes| bytes > 0);
-    wait_until("it sends some", || lines.iter().filter(has_begun).count() >= 8)?;
+    wait_until("it sends some", || lines.iter().filter(has_begun).count() >= 4)?;
     // Another address waits for none of those.
     let other = Peer::at(67, &cluster)?;
     for _ in 0..5 {
