@@ -12,8 +12,10 @@ use crate::blocking;
 /// One attempt at the start, and one for each loss.
 pub async fn mend_leased(loader: Arc<Loader>) {
     let (mut losses, mut tasks) = (loader.cache.losses(), HashMap::<_, JoinHandle<()>>::new());
-    // Those are resumed as early loads.
+    // Those are resumed as early loads, which would be content with a whole copy in another tier.
     let (mut early, mut lost) = (loader.cache.leased_early(), None);
+    let versions = loader.cache.manage().versions();
+    early.retain(|model| !versions.iter().any(|it| it.model == *model && it.ready));
     loop {
         let cache = loader.cache.clone();
         let mut gaps = blocking(move || cache.leased_with_gaps()).await;

@@ -176,3 +176,28 @@ fn a_leased_copy_in_ram_is_mended_though_the_accelerator_has_a_whole_one() -> Re
     let right = fs::read(host.path("store/a/0"))?;
     wait_until("it is mended", || fs::read(dir.join("0")).is_ok_and(|bytes| bytes == right))
 }
+
+#[test]
+fn so_is_one_whose_reader_started_early_if_it_loses_a_file_between_two_agents() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish_as("a", &[("w.bin", 16 * CHUNK)])?;
+    let agent = host.agent(&["--max-storage-rate", "10kB"])?;
+    let mut reader = Background::start(&mut host.early(
+        &model,
+        &[],
+        "echo $0; while [ -d store ] && [ -d $0 ]; do sleep 0.1; done",
+    ))?;
+    let file = Path::new(&reader.lines().next().unwrap_or_default()).join("w.bin");
+    drop(agent);
+    let flags = ["--accel-dir", "home/accel", "--accel-size", "3MB"];
+    let agent = host.agent(&flags)?;
+    wait_until("it has arrived", || file.exists())?;
+    succeeds(host.command(&["run", &model, "--tier", "accel", "--", "true"]))?;
+    drop(agent);
+    let place = file.canonicalize()?;
+    fs::set_permissions(place.with_file_name("."), Permissions::from_mode(0o755))?;
+    fs::remove_file(place)?;
+    let _agent = host.agent(&flags)?;
+    let right = fs::read(host.path("store/a/w.bin"))?;
+    wait_until("it is mended", || fs::read(&file).is_ok_and(|bytes| bytes == right))
+}

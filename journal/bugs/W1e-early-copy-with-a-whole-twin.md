@@ -1,0 +1,13 @@
+# W1e. An early reader's copy that lost a file between two agents was never mended, if the accelerator had a whole one
+Status: fixed
+
+**How it showed.** A server had started early in RAM, and another reader had the version promoted. A file of the first copy was deleted while no agent ran.
+The next agent logged "an early load is whole", and the server never got the file back.
+
+**Cause.** At start, mending left every early reader's version to the resumed load. That load is content with any whole copy, as in [W1b](W1b-leased-copy-with-a-whole-twin.md).
+
+**Fix.** It is left to that load only if no copy in memory is whole.
+
+**Test.** `crates/cli/tests/cluster/local/rot.rs::so_is_one_whose_reader_started_early_if_it_loses_a_file_between_two_agents`, which fails without the fix.
+
+**Cost.** None.
