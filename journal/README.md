@@ -70,6 +70,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [local-cluster](local-cluster.md): A cluster of real processes that needs no root.
 - [independent-check](independent-check.md): What a checker written from the documents alone found.
 - [checking-the-fixes](checking-the-fixes.md): The fixes, run against the list of promises and the first reproductions.
+- [hostile-review](hostile-review.md): Bugs where the fixes meet.
 - [bugs/](bugs/README.md): One file for each bug, fixed or open.
 - [cost-of-the-fixes](cost-of-the-fixes.md): The restart of 400 servers, before and after them.
 - [seen-once](seen-once.md): What became of each fault that was seen once, and each hang that only this journal admitted.
