@@ -12,6 +12,7 @@ unsynced. A failed sync fails the command.
 **Test.** `python/tests/sources/test_places.py::test_a_power_cut_keeps_the_files_of_a_version_that_was_published_and_tagged`,
 which fails without the fix.
 
-**Cost.** `publish` waits for files that are still being written back.
+**Cost.** `publish` waits for files that are still being written back: 8.6 GB that had just been written took 6.3 s, and 0.8 s before.
+Once they are on disk it takes 0.5 to 0.7 s, as it did. A sync for each file makes 20,000 small ones take 0.8 s, and not 0.2 s.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.

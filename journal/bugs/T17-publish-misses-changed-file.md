@@ -11,8 +11,8 @@ mapping change the times. In tmpfs it does not, so there the files are hashed tw
 **Test.** `python/tests/sources/test_taking.py::test_a_file_that_changes_after_it_was_read_publishes_nothing`, which fails without
 the fix.
 
-**Cost.** A pause of 20 ms, for the clock to tick. Twice the hashing in tmpfs. A `chmod` or a new hard link during the hashing now
-fails the publish too.
+**Cost.** A pause of 20 ms, for the clock to tick. Twice the hashing in tmpfs, where 8.6 GB took 1.2 to 1.7 s on a busy machine, and 0.5 to 0.9 s before.
+The progress shows only the first pass. A `chmod` or a new hard link during the hashing now fails the publish too.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.
 A second reviewer changed a file and put back its time, renamed another over it, and swapped the folder, each during the hashing. Each publish failed.

@@ -2,7 +2,7 @@
 //! it has come. An agent stages a rollout once in its life, so it never fights a later eviction.
 //!
 //! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
-//! some target has staged its replacement. A target on which that fails takes the earlier one up again.
+//! some target has staged its replacement. Only a target that finds that one's files spoilt takes the earlier one up again.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -80,11 +80,15 @@ impl Rollouts {
         let mut tasks = HashMap::new();
         loop {
             let wanted = changes.borrow_and_update().as_ref().map(decode).unwrap_or_default();
-            let has_failed =
-                |it: &Rollout| matches!(self.staging.lock().get(&it.id), Some((_, Staging::Failed(_))));
-            let wanted = in_force(wanted, has_failed);
+            let staging = |it: &Rollout| self.staging.lock().get(&it.id).map(|(_, staging)| staging.clone());
+            let on_hold = on_hold(&wanted, |it| staging(it).as_ref().is_some_and(shows_spoilt));
             let mut earlier = std::mem::take(&mut tasks);
             for rollout in wanted.into_iter().filter(|it| it.targets.include(&self.me)) {
+                // One that is done with is remembered, so that it is not staged twice.
+                if on_hold.contains(&rollout.id) && matches!(staging(&rollout), None | Some(Staging::Running))
+                {
+                    continue;
+                }
                 let id = rollout.id.clone();
                 let task = earlier.remove(&id).unwrap_or_else(|| {
                     self.staging.lock().insert(id.clone(), (rollout.clone(), Staging::Running));
@@ -159,7 +163,6 @@ impl Rollouts {
         let storage_trouble = self.check_published(&new.model).await?;
         let mut earlier = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
         earlier.retain(|old| has_same_place(old, &new) && old.model != new.model);
-        new.replaces = earlier.iter().map(|old| old.id.clone()).collect();
         // Where it would do no harm, it is left to each target to try.
         if let Some(old) = earlier.first() {
             let keep_old = |kind, why: String| {
@@ -192,10 +195,16 @@ impl Rollouts {
                 return keep_old(RefusalKind::TooLarge, "no target that answers could ever hold it".into());
             }
         }
+        let lifetime = Duration::from_secs(lifetime_seconds);
+        // One that would outlast this one cannot wait on hold, since it would then come back.
+        for old in earlier {
+            let left = self.registry.time_left(&old.id).await.map_err(refuse)?;
+            new.replaces.extend(left.is_some_and(|left| left <= lifetime).then_some(old.id));
+        }
         let wish = NewRollout {
             id: &new.id,
             value: &serde_json::json!(new),
-            lifetime: Duration::from_secs(lifetime_seconds),
+            lifetime,
             replaces: &|old| {
                 Rollout::deserialize(old)
                     .is_ok_and(|old| has_same_place(&old, &new) && !new.replaces.contains(&old.id))
@@ -226,7 +235,7 @@ impl Rollouts {
         for rollout in all.iter().filter(|it| it.model == *model) {
             if all.iter().any(|old| rollout.replaces.contains(&old.id)) {
                 let nodes = surveyor.survey(&rollout.targets, false).await.nodes;
-                replaced.extend(rollout.replaces.iter().filter(|_| !has_failed(rollout, &nodes)));
+                replaced.extend(rollout.replaces.iter().filter(|_| !is_spoilt(rollout, &nodes)));
             }
         }
         // First, so that no target finds them released.
@@ -255,18 +264,26 @@ fn has_same_place(a: &Rollout, b: &Rollout) -> bool {
 }
 
 /// Leaves out those that are on hold.
-pub fn in_force(mut rollouts: Vec<Rollout>, has_failed: impl Fn(&Rollout) -> bool) -> Vec<Rollout> {
-    let holding = rollouts.iter().filter(|it| !it.replaces.is_empty() && !has_failed(it));
-    let on_hold: HashSet<_> = holding.flat_map(|it| it.replaces.clone()).collect();
+pub fn in_force(mut rollouts: Vec<Rollout>, nodes: &[NodeStatus]) -> Vec<Rollout> {
+    let on_hold = on_hold(&rollouts, |it| is_spoilt(it, nodes));
     rollouts.retain(|it| !on_hold.contains(&it.id));
     rollouts
 }
 
-/// On one of these nodes, and none has staged it.
-pub fn has_failed(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
+fn on_hold(rollouts: &[Rollout], is_spoilt: impl Fn(&Rollout) -> bool) -> HashSet<String> {
+    let holding = rollouts.iter().filter(|it| !it.replaces.is_empty() && !is_spoilt(it));
+    holding.flat_map(|it| it.replaces.clone()).collect()
+}
+
+/// Any other failure, such as a tier that is too small, says nothing of the version.
+fn shows_spoilt(staging: &Staging) -> bool {
+    matches!(staging, Staging::Failed(refusal) if refusal.kind == RefusalKind::BadSource)
+}
+
+/// One of these nodes has found it so, and none has staged it.
+fn is_spoilt(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
     let mut stagings = nodes.iter().filter_map(|node| node.staging(rollout));
-    stagings.clone().any(|it| matches!(it, Staging::Failed(_)))
-        && !stagings.any(|it| matches!(it, Staging::Staged))
+    stagings.clone().any(shows_spoilt) && !stagings.any(|it| matches!(it, Staging::Staged))
 }
 
 fn capacity(node: &NodeStatus, tier: Option<Tier>) -> u64 {

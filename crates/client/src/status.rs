@@ -128,7 +128,7 @@ pub struct Rollout {
     pub targets: Targets,
     /// By the clock of the agent that started it. etcd ends it by a lease instead.
     pub expires_unix_seconds: u64,
-    /// The ids of earlier rollouts, which end once a target has staged this one, and go on if it fails.
+    /// The ids of earlier rollouts, which end once a target has staged this one, and go on if its files are spoilt.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaces: Vec<String>,
 }

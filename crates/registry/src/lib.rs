@@ -210,6 +210,14 @@ impl Registry {
         }
     }
 
+    /// At most how long a rollout has left. `None` if only the time of day could tell.
+    pub async fn time_left(&self, id: &str) -> Result<Option<Duration>, RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.time_left(id).await,
+            _ => Ok(self.list_rollouts().await?.get(id).and_then(deadline::time_left)),
+        }
+    }
+
     pub async fn start_rollout(&self, new: NewRollout<'_>) -> Result<(), RegistryError> {
         check_label("a rollout's id", new.id)?;
         let new =

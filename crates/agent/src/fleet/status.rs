@@ -24,10 +24,7 @@ use super::{
     packing::{Quotas, Ration, pack},
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
-use crate::{
-    report::Reporter,
-    rollout::{has_failed, in_force},
-};
+use crate::{report::Reporter, rollout::in_force};
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -73,7 +70,7 @@ impl Surveyor {
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
         status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
-        status.rollouts = in_force(rollouts, |it| has_failed(it, &status.nodes));
+        status.rollouts = in_force(rollouts, &status.nodes);
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();

@@ -41,12 +41,14 @@ impl Store {
         own.add(fallbacks);
         own.encode()?;
         self.write(&manifest_path(model.digest), manifest.encode()).await?;
-        for (path, bytes) in own.places().map(|place| place.note(&model)) {
-            self.write(&path, bytes).await?;
+        let mut new_notes = Vec::from_iter(own.places().map(|place| place.note(&model)));
+        new_notes.extend(self.missing_notes(&model).await?);
+        for (path, bytes) in &new_notes {
+            self.write(path, bytes.clone()).await?;
         }
         let notes = retrying(|| self.notes(&model)).await?;
-        for place in own.places() {
-            self.lay_trail(&model, &place.note(&model).0, &notes).await?;
+        for (path, _) in &new_notes {
+            self.lay_trail(&model, path, &notes).await?;
         }
         let has_had_turn = AtomicBool::new(false);
         loop {
@@ -59,6 +61,16 @@ impl Store {
                 return self.sync(&record_path(&model)).await.map(|()| model);
             }
         }
+    }
+
+    /// Those of the places that an earlier build has recorded, since it wrote none.
+    async fn missing_notes(&self, model: &ModelRef) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
+        let record = match retrying(|| self.record(model)).await {
+            Err(error) if error.is_permanent() => return Ok(Vec::new()),
+            record => record?,
+        };
+        let notes = retrying(|| self.notes(model)).await?;
+        Ok(record.places().map(|place| place.note(model)).filter(|(path, _)| !notes.contains(path)).collect())
     }
 
     /// After its first turn, a publisher writes only what is missing, so that a crowd of them comes to rest.

@@ -1,3 +1,5 @@
+use std::cell::Cell;
+
 use chainload_store::{StoreError, Tag};
 
 use crate::*;
@@ -25,6 +27,32 @@ async fn a_tag_moves_between_published_versions_only() {
         versions.map(|version| (version.record.bytes, version.model, version.tags)).collect();
     listed.sort();
     assert_eq!(listed, [(1, first, vec![]), (5, second, vec!["prod".to_owned()])]);
+}
+
+#[tokio::test]
+async fn a_tag_that_two_move_at_once_always_names_one_of_their_versions() {
+    let root = tempfile::tempdir().unwrap();
+    write(root.path(), &[("1/a", vec![1]), ("2/a", vec![2])]);
+    let (store, tag) = (open(root.path()), "m:prod".parse::<Tag>().unwrap());
+    let models = [publish(&store, "1", "m").await, publish(&store, "2", "m").await];
+    store.tag(&models[0], "prod").await.unwrap();
+    let moves = Cell::new(0);
+    let point_at = async |model| {
+        let store = open(root.path());
+        for _ in 0..10 {
+            store.tag(model, "prod").await.unwrap();
+            moves.set(moves.get() + 1);
+        }
+    };
+    let read = async {
+        while moves.get() < 20 {
+            assert!(models.contains(&store.resolve(&tag).await.unwrap()));
+        }
+    };
+    tokio::join!(point_at(&models[0]), point_at(&models[1]), read);
+    let tags = store.versions(None).await.unwrap().into_iter().flat_map(|version| version.tags);
+    assert_eq!(Vec::from_iter(tags), ["prod"]);
+    assert_eq!(fs::read_dir(root.path().join(".chainload/tags")).unwrap().count(), 1);
 }
 
 #[tokio::test]
@@ -80,4 +108,29 @@ fn a_location_is_checked_at_once_and_shown_without_secrets() {
     ] {
         assert_eq!(Store::open(location).unwrap().to_string(), shown);
     }
+}
+
+#[tokio::test]
+async fn a_place_from_before_notes_outlives_its_record_once_another_has_been_added() {
+    let root = tempfile::tempdir().unwrap();
+    write(root.path(), &[("first/a", vec![1]), ("second/a", vec![1])]);
+    let store = open(root.path());
+    let model = publish(&store, "first", "m").await;
+    let record = root.path().join(format!(".chainload/versions/{model}"));
+    // An earlier build writes only the record, and names only its own folder.
+    let as_before = |folder| {
+        fs::write(
+            &record,
+            format!(r#"{{"folder":"{folder}","files":1,"bytes":1,"published_unix_seconds":1}}"#),
+        )
+    };
+    fs::remove_dir_all(record.parent().unwrap()).unwrap();
+    fs::create_dir(record.parent().unwrap()).unwrap();
+    as_before("first").unwrap();
+    publish(&store, "second", "m").await;
+    as_before("third").unwrap();
+    fs::remove_dir_all(root.path().join("second")).unwrap();
+    let failed = store.locate(&model).await.unwrap();
+    let found = store.read_elsewhere(&model, &failed, "a", (0, 1, Digest::of(&[1]))).await.unwrap();
+    assert_eq!(found.expect("it is lost").0.folder, "first");
 }

@@ -17,13 +17,18 @@ fn rolled_out() -> Result<(Cluster, Model)> {
     Ok((cluster, good))
 }
 
-#[test]
-fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
-    let (cluster, good) = rolled_out()?;
+fn publish_spoilt(cluster: &Cluster) -> Result<Model> {
     let spoilt = cluster.publish("llama", Shape::of(1000))?;
     for file in fs::read_dir(spoilt.source.join("experts"))?.flatten() {
         fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
     }
+    Ok(spoilt)
+}
+
+#[test]
+fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    let spoilt = publish_spoilt(&cluster)?;
     assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference])?.0, 65);
     assert!(wanted(&cluster, 0).contains(&good.reference), "it was replaced");
     cluster.start_agents([1])?;
@@ -62,5 +67,73 @@ fn a_replaced_rollout_is_on_hold_while_the_next_waits_and_ends_if_that_is_cancel
     printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
     await_keys(&cluster, "rollouts", 0)?;
     assert!(cached(&cluster, 1, &old).is_null());
+    Ok(())
+}
+
+#[test]
+fn a_target_that_fails_for_a_cause_of_its_own_does_not_go_back() -> Result<()> {
+    let (cluster, old) = rolled_out()?;
+    let server = cluster.load(0, &old)?;
+    server.served()?;
+    let next = cluster.publish("llama", Shape::of(2_800_000))?;
+    printed(&cluster, 0, &["prefetch", &next.reference, "--detach"])?;
+    let _small = start_with(&cluster, 1, &[("--ram-size", "2500000")])?;
+    wait_until("it has failed", || {
+        printed(&cluster, 1, &["status"]).is_ok_and(|it| it.contains("1 failed"))
+    })?;
+    assert_eq!(wanted(&cluster, 0), [&*next.reference]);
+    printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
+    assert_eq!(wanted(&cluster, 0), [""; 0]);
+    assert!(cached(&cluster, 1, &old).is_null());
+    Ok(())
+}
+
+#[test]
+fn a_replaced_rollout_does_not_return_when_the_next_expires() -> Result<()> {
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = Cluster::start(Spec { registry, ..Spec::new(BINARY, &[1]) })?;
+        let [old, next] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap());
+        printed(&cluster, 0, &["prefetch", &old.reference, "--detach", "--nodes=absent"])?;
+        printed(&cluster, 0, &["prefetch", &next.reference, "--detach", "--nodes=absent", "--lifetime=1"])?;
+        wait_until("it has expired", || !wanted(&cluster, 0).contains(&next.reference))?;
+        assert_eq!(wanted(&cluster, 0), [""; 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_spoilt_version_with_a_short_lifetime_replaces_no_rollout() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    let spoilt = publish_spoilt(&cluster)?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference, "--lifetime=1h"])?.0, 65);
+    let is_kept = wanted(&cluster, 0).contains(&good.reference);
+    chainload_abilities::known_bug("L8b", "it was replaced", || assert!(is_kept, "it was replaced"));
+    Ok(())
+}
+
+#[test]
+fn a_rollout_that_is_taken_up_again_does_not_undo_an_eviction() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    printed(&cluster, 0, &["evict", &good.reference])?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &publish_spoilt(&cluster)?.reference])?.0, 65);
+    // The agent has dealt with the failure by the time it has staged another.
+    printed(&cluster, 0, &["prefetch", &cluster.publish("other", Shape::of(1000))?.reference])?;
+    assert!(cached(&cluster, 0, &good).is_null(), "it is back");
+    Ok(())
+}
+
+#[test]
+fn a_rollback_ends_the_rollout_that_it_takes_back() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    let server = cluster.load(0, &good)?;
+    server.served()?;
+    let bad = cluster.publish("llama", Shape::of(2_000_000))?;
+    printed(&cluster, 0, &["prefetch", &bad.reference, "--detach"])?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    assert_eq!(wanted(&cluster, 0), [&*good.reference]);
+    cluster.start_agents([1])?;
+    wait_until("a latecomer stages it", || cached(&cluster, 1, &good)["ready"] == true)?;
+    await_keys(&cluster, "rollouts", 1)?;
+    assert!(cluster.all().all(|node| cached(&cluster, node, &bad).is_null()));
     Ok(())
 }

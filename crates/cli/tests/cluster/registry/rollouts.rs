@@ -188,6 +188,27 @@ fn a_copy_of_the_starters_machine_does_not_end_a_rollout_by_its_own_time_since_b
 }
 
 #[test]
+fn a_restart_of_etcd_keeps_a_rollout_and_brings_back_none_that_was_cancelled() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let [kept, cancelled] =
+        ["kept", "cancelled"].map(|name| cluster.publish(name, Shape::of(100_000)).unwrap());
+    for model in [&kept, &cancelled] {
+        printed(&cluster, 0, &["prefetch", &model.reference, "--detach"])?;
+    }
+    printed(&cluster, 0, &["prefetch", &cancelled.reference, "--cancel"])?;
+    let outage = cluster.strike(Fault::NoEtcd, &[])?;
+    // So no agent remembers either.
+    cluster.nodes[0].kill_agent();
+    outage.heal()?;
+    cluster.start_agents([1])?;
+    wait_until("a latecomer stages it", || cached(&cluster, 1, &kept)["ready"] == true)?;
+    assert_eq!(wanted(&cluster, 1), [kept.reference]);
+    assert!(cached(&cluster, 1, &cancelled).is_null());
+    Ok(())
+}
+
+#[test]
 fn a_rollout_gains_no_time_when_etcd_restarts_and_every_agent_is_gone() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;
