@@ -6,7 +6,8 @@ Status: partly fixed
 **Fix.** The new rollout names those that it replaces. They stay in the registry, on hold: nobody stages or lists them. A target that finds the new one's
 files spoilt takes them up again. The first target that stages it deletes them, after a random wait of up to 7 s, drawn so that few of
 a fleet ask: one of 60 agents did, in each of three rounds. `--cancel` of the new one ends them too, unless it has been found spoilt and is staged nowhere.
-**Still open** if the new one's `--lifetime` is less than the old one has left. Holding the old one then was built, and brought it back when the new one
+**Still open** if the new one's `--lifetime` is less than the old one has left, or only the time of day could tell (L9c).
+Holding the old one then was built, and brought it back when the new one
 expired ([L8d](L8d-replaced-rollout-returns.md)). That broke a promise with sound files, so it is the worse bug.
 **Test.** `crates/cli/tests/cluster/registry/replacements.rs::a_version_whose_files_were_overwritten_replaces_no_rollout`, which fails without the fix.
 `a_spoilt_version_with_a_short_lifetime_replaces_no_rollout` is expected to fail. The rest there hold that a replaced rollout still stays ended.
