@@ -23,3 +23,18 @@ On links that are not shaped, three agents and 8 GB show no cost beyond the nois
 | --- | --- | --- | --- |
 | fe1f93d | 1.98, 1.94, 2.05 | 0.86, 0.99, 0.87 | 1.14-1.24 |
 | bc0019a | 1.71, 2.06, 1.72 | 0.90, 0.89, 0.76 | 1.08-1.25 |
+
+## Small fleets
+
+Thirteen of the judge's scenarios of up to 48 nodes were run with fe1f93d and a draft of be6a2f9 side by side, on a machine at a load of 30 to 120.
+Both builds missed some times there. No promise was broken, and these are the differences that were looked into.
+
+- **`early`'s latecomers are borderline in both.** Of seven runs, fe1f93d missed the 21.5 s in three and the draft in four. The phase follows 13 s offline,
+  so agents are registering again, in a new order of seniority. In about half of the runs a domain then has two planners for a second, and its roll call waits.
+  Without the offline phase, they missed in one and two runs of six, for a latecomer's own wait, with the same median.
+- **A node that is cut off from all but storage after it has met its domain** waits before it reads: 16 s with fe1f93d, and 21 s now. If the cut comes
+  first, it waits 5 or 6 s. That race made `partitions` take 82 s once, against a limit of 70.
+- **A lone loader in a rack of three** takes 27 s instead of 13, since other domains no longer lend. That has no limit.
+- **One chunk is sometimes read twice** when 32 heads share two racks, by either build: a connection to the full store is silent for 8 s.
+- **While any process reads `/proc/locks`, the kernel holds up file leases,** and so the agent's thread. A file takes two where it took one. With other
+  tests doing that constantly, at a load of 120, 32 FP8 nodes once took 59 s where fe1f93d took 49.

@@ -2,7 +2,7 @@
 
 One file for each bug found in or since commit fe1f93d: how it showed, its cause, its fix, its test, what the fix cost, and what a second person tried against it.
 An id with a letter, such as W1a, is a relative that was found later. Those whose second line is not `Status: fixed` are the README's
-[known issues](../../README.md#known-issues), and `scripts/test` checks that each but P18 has a test that is expected to fail.
+[known issues](../../README.md#known-issues), and `scripts/test` checks that each has a test that is expected to fail.
 
 | group | what went wrong |
 | --- | --- |
@@ -17,7 +17,6 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - P4a, P7a, P7b, P9a have been reasoned about, but no fix was built.
-- **The 90 s with FP8 weights (P18).** The fixes still cost 6 to 11% more CPU.
 - **Promise 5:** proofs of failure are not yet types that only the holder of the evidence can make. 151,600 fresh seeds were played, and not a million,
   and before P1b, P1c, P9b and R7a were fixed. The `delayed` family may still waste work in up to 10 seeds of 250 (R9).
 - **Checks that are still weaker than they were:** the deleted unit tests of bypass and of jams are not back, and `scripts/test` does not run the checker's `crawl`.
