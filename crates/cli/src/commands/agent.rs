@@ -19,7 +19,7 @@ use clap::{ArgAction, builder::BoolishValueParser, value_parser};
 use tracing_subscriber::{Layer, filter::Targets, prelude::*};
 
 use super::StoreLocation;
-use crate::log_limit::LogLimit;
+use crate::log_limit::{self, LogLimit};
 use crate::units::{parse_duration, parse_size};
 
 /// Has the user's own folder, for the tiers and the secret that it is not given.
@@ -347,9 +347,8 @@ impl Monitoring {
             LogFormat::Text => lines.with_target(false).boxed(),
             LogFormat::Json => lines.json().flatten_event(true).boxed(),
         };
-        tracing_subscriber::registry()
-            .with(lines.and_then(LogLimit::default()).with_filter(self.log_level.clone()))
-            .init();
+        let filter = self.log_level.clone().with_target(log_limit::TARGET, tracing::Level::WARN);
+        tracing_subscriber::registry().with(lines.and_then(LogLimit::default()).with_filter(filter)).init();
     }
 }
 

@@ -1,6 +1,7 @@
 //! A peer that knows the secret takes all that it can from one agent, while that agent and its neighbour load.
 
 mod costly;
+mod followers;
 mod kept;
 mod statuses;
 

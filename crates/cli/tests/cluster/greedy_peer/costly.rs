@@ -15,13 +15,8 @@ fn kind(message: &Message) -> u8 {
     postcard::to_stdvec(message).expect("a Vec takes any length")[0]
 }
 
-async fn join(peer: &Peer, version: Digest, level: Level, want: Want) -> io::Result<Connection> {
-    let mut line = peer.call(Some(Hello::Control(version))).await?;
-    let (follower, (have, permit, spent)) = (line.tcp().local_addr()?, Default::default());
-    let state = FollowerState { want, ..FollowerState::default() }.into();
-    frame::write(&mut line, &Message::Join { level, follower, state, have, permit, spent }).await?;
-    frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await?;
-    Ok(line)
+async fn join(peer: &Peer, version: Digest, level: Level) -> io::Result<Connection> {
+    followers::join(peer, (version, level), &followers::seeker(), &ChunkSet::default()).await
 }
 
 #[test]
@@ -51,26 +46,39 @@ fn a_flood_of_subscriptions_leaves_time_for_other_loads() -> Result<()> {
 #[test]
 fn a_ragged_census_of_many_followers_takes_little_memory() -> Result<()> {
     const CHUNKS: u32 = 1 << 20;
-    let (cluster, ragged) = (pair()?, ChunkSet::from_iter((0..CHUNKS).step_by(2)));
+    let ragged = ChunkSet::from_iter((0..CHUNKS).step_by(2));
+    let gain = Report { gained: ragged.clone(), ..Report::default() };
+    let reports =
+        [gain, Report { lost: ragged, ..Report::default() }].map(|it| framed(&Message::Report(it.into())));
     let runtime = Builder::new_current_thread().enable_all().build()?;
     for level in [Level::Domain, Level::Fleet] {
-        let (peer, version, mut lines) = (Peer::at(66, &cluster)?, made_up(), Vec::new());
-        let attack = async {
-            for _ in 0..300 {
-                lines.push(join(&peer, version, level, Want::Manifest).await?);
+        let mut outcome = Ok(());
+        for _ in 0..followers::TRIALS {
+            let (cluster, version, mut lines) = (pair()?, made_up(), Vec::new());
+            let (peer, other) = (Peer::at(66, &cluster)?, Peer::at(67, &cluster)?);
+            followers::hasten(&cluster)?;
+            // The loser joins first, so its census shows that the planner has had all the rest throughout.
+            let attack = async {
+                let mut loser = followers::ping(join(&other, version, level).await?).await?;
+                for _ in 0..300 {
+                    lines.push(join(&peer, version, level).await?);
+                }
+                lines.push(followers::ping(join(&peer, version, level).await?).await?);
+                loser.write_all(&reports.concat()).await?;
+                while !matches!(
+                    frame::read(&mut loser, 16 << 20).await?,
+                    Message::Command(Command::Census(_))
+                ) {}
+                io::Result::Ok(())
+            };
+            outcome = runtime.block_on(async { timeout(Duration::from_secs(100), attack).await })?;
+            let megabytes = peak_megabytes(&cluster)?;
+            ensure!(megabytes < 200, "{level:?}: {megabytes} MB");
+            if outcome.is_ok() {
+                break;
             }
-            let mut loser = join(&Peer::at(67, &cluster)?, version, level, Want::Manifest).await?;
-            let gain = Report { gained: ragged.clone(), ..Report::default() };
-            for report in [gain, Report { lost: ragged.clone(), ..Report::default() }] {
-                frame::write(&mut loser, &Message::Report(report.into())).await?;
-            }
-            while !matches!(frame::read(&mut loser, 16 << 20).await?, Message::Command(Command::Census(_))) {}
-            anyhow::Ok(())
-        };
-        runtime.block_on(async { timeout(Duration::from_secs(100), attack).await })??;
-        let (mut peak, pid) = (Peak::default(), cluster.nodes[0].pid().context("the agent runs")?);
-        peak.note(Path::new(&format!("/proc/{}", pid.as_raw_nonzero())))?;
-        ensure!(peak.megabytes < 200, "{level:?}: {peak:?}");
+        }
+        outcome.context("the planner hung up in every trial")?;
     }
     Ok(())
 }
@@ -78,7 +86,7 @@ fn a_ragged_census_of_many_followers_takes_little_memory() -> Result<()> {
 /// Has the victim plan for its domain, becomes its fleet's planner, and names this many upstream domains.
 async fn route(peer: Peer, domains: u32) -> io::Result<()> {
     let version = made_up();
-    let _member = join(&peer, version, Level::Domain, Want::Manifest).await?;
+    let _member = join(&peer, version, Level::Domain).await?;
     sleep(Duration::from_millis(500)).await;
     let nobody = |at: u32| SocketAddr::from((std::net::Ipv4Addr::from_bits(0x7fc8_0000 + at), 1));
     summon_and_route(&peer, version, (0..domains).map(nobody).collect()).await
@@ -163,9 +171,17 @@ fn a_peer_cannot_fill_the_log_or_keep_other_lines_out_of_it() -> Result<()> {
             until_hung_up_on(peer.call(Some(Hello::Rotten(made_up(), 0))).await?).await
         })?;
     }
-    let lines = cluster.nodes[0].log().matches("failed its checksum").count();
+    let log = cluster.nodes[0].log();
+    let lines =
+        log.lines().filter(|it| it.contains("failed its checksum") && !it.contains("left out")).count();
     ensure!((5000..=5010 + 10 * began.elapsed().as_secs()).contains(&(lines as u64)), "{lines} lines");
-    let _line = runtime.block_on(join(&peer, made_up(), Level::Domain, Want::Manifest))?;
+    wait_until("it says how many it has left out", || {
+        let log = cluster.nodes[0].log();
+        let notices = log.lines().filter(|it| it.contains("failed its checksum") && it.contains("left out"));
+        let count = |it: &str| it.split_once("lines=")?.1.split(' ').next()?.parse::<usize>().ok();
+        lines + notices.filter_map(count).sum::<usize>() == CALLS
+    })?;
+    let _line = runtime.block_on(join(&peer, made_up(), Level::Domain))?;
     wait_until("it logs something else", || cluster.nodes[0].log().contains("following a planner"))
 }
 

@@ -1,35 +1,32 @@
 //! Many connections, each of which says as much as a planner will keep.
 
-use super::*;
+use super::{followers::with_one_planner, *};
 
 /// Joins with this, and returns once the planner has heard it.
 async fn join(peer: &Peer, version: Digest, state: &FollowerState, set: &ChunkSet) -> io::Result<Connection> {
-    let mut line = peer.call(Some(Hello::Control(version))).await?;
-    let (level, follower, state) = (Level::Domain, line.tcp().local_addr()?, state.clone().into());
-    let [have, permit, spent] = [set; 3].map(ChunkSet::clone);
-    frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await?;
-    frame::write(&mut line, &Message::Join { level, follower, state, have, permit, spent }).await?;
-    frame::write(&mut line, &Message::Ping).await?;
-    while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Pong) {}
-    Ok(line)
+    followers::ping(followers::join(peer, (version, Level::Domain), state, set).await?).await
 }
 
 /// Says whether so many such followers are all kept at once, for a version of which the victim has the manifest.
 fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) -> Result<bool> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    let cluster = pair()?;
-    let shape = Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * u64::from(chunks)) };
-    let model = cluster.publish("many", shape)?;
-    cluster.load(0, &model)?.served()?;
-    let (version, peer) = (model.reference.parse::<ModelRef>()?.digest, Peer::at(66, &cluster)?);
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    let join = |peer| runtime.block_on(join(peer, version, state, set)).ok();
-    // On a busy machine a few may fail for other reasons.
-    let lines = Vec::from_iter((0..count + 20).filter_map(|_| join(&peer)).take(count));
-    let other = Peer::at(67, &cluster)?;
-    ensure!((0..20).any(|_| join(&other).is_some()), "another address is refused too");
-    Ok(lines.len() == count)
+    let set_up = || {
+        let cluster = pair()?;
+        let shape = Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * u64::from(chunks)) };
+        let model = cluster.publish("many", shape)?;
+        cluster.load(0, &model)?.served()?;
+        Ok((cluster, model.reference.parse::<ModelRef>()?.digest))
+    };
+    with_one_planner(set_up, |cluster, version| {
+        let (peer, other) = (Peer::at(66, cluster)?, Peer::at(67, cluster)?);
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let join = |peer| runtime.block_on(join(peer, version, state, set)).ok();
+        // On a busy machine a few may fail for other reasons.
+        let lines = Vec::from_iter((0..count + 20).filter_map(|_| join(&peer)).take(count));
+        ensure!((0..20).any(|_| join(&other).is_some()), "another address is refused too");
+        Ok(lines.into_iter().filter_map(|line| runtime.block_on(followers::ping(line)).ok()).count() == count)
+    })
 }
 
 #[test]
@@ -52,10 +49,11 @@ fn an_honest_fleet_at_one_address_is_kept() -> Result<()> {
 /// Each tick goes through what every loader holds against others.
 #[test]
 fn costly_ticks_take_a_share_of_the_thread_and_hold_up_no_message() -> Result<()> {
-    let (cluster, version) = (pair()?, made_up());
-    let (peer, pid) = (Peer::at(66, &cluster)?, cluster.nodes[0].pid().context("the agent runs")?);
-    // Otherwise a busy machine would hold it to its share, whatever it did.
-    _ = rustix::process::setpriority_process(Some(pid), -15);
+    with_one_planner(|| Ok((pair()?, made_up())), make_ticks_costly)
+}
+
+fn make_ticks_costly(cluster: &Cluster, version: Digest) -> Result<()> {
+    let peer = Peer::at(66, cluster)?;
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let mut lines = Vec::new();
     for host in 0..240 {
@@ -70,7 +68,7 @@ fn costly_ticks_take_a_share_of_the_thread_and_hold_up_no_message() -> Result<()
             }
         }));
     }
-    let share = share_of_thread(&cluster)?;
+    let share = share_of_thread(cluster)?;
     ensure!(share < 0.7, "the ticks take {share:.2} of the agent's thread");
     ensure!(!lines.iter().any(|line| line.is_finished()), "it took a follower for silent");
     Ok(())
