@@ -118,6 +118,7 @@ impl Node {
     /// Tells the agent's meter what only a node can see, and returns the reading that [`Event::Traffic`] is due.
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
+        meter.peaks.link = meter.peaks.link.max(self.member.gauge.rate);
         if self.lines.is_choked && self.lines.are_peers_late(BEAT) {
             meter.note_jam(
                 self.lines.are_peers_late(FARTHEST) && self.member.is_crawling(self.lines.now),

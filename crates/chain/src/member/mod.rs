@@ -2,6 +2,7 @@
 
 mod backstop;
 mod blame;
+mod gauge;
 mod head;
 mod load;
 mod manifest_fetcher;
@@ -12,7 +13,9 @@ use std::mem;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use self::{blame::OwnBlame, load::Load, manifest_fetcher::ManifestFetcher, self_test::SelfTest};
+use self::{
+    blame::OwnBlame, gauge::Gauge, load::Load, manifest_fetcher::ManifestFetcher, self_test::SelfTest,
+};
 use crate::{
     Action, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
@@ -54,6 +57,7 @@ pub struct Member {
     cut_off_until: Option<(Time, Proof)>,
     complaints: Complaints,
     self_test: SelfTest,
+    pub gauge: Gauge,
 }
 
 impl Member {
@@ -263,6 +267,7 @@ impl Member {
 
     pub fn handle_probe_answer(&mut self, conn: ConnId, lines: &mut Lines) {
         self.self_test.handle_answer(conn, lines);
+        self.gauge.handle_answer(conn, lines);
         self.load.iter_mut().for_each(|load| load.head.handle_answer(conn, lines));
     }
 
@@ -295,6 +300,11 @@ impl Member {
                 .and_then(|it| it.inflow.or(it.rate))
                 .is_some_and(|rate| rate < sliver);
         self.self_test.tick(is_due, directory.map_or(&[], |it| &it.members), &self.traffic, lines);
+        let holder =
+            self.load.as_ref().and_then(|load| load.downloader.crawling_mate(&self.traffic, lines.now));
+        let (known, me) = (directory.filter(|_| holder.is_some()), lines.me);
+        let others = known.into_iter().flat_map(|it| it.members.iter().chain(&it.seats)).copied();
+        self.gauge.tick(others.filter(|&addr| addr != me && Some(addr) != holder), lines);
         if self.want == Want::Manifest {
             self.manifest_fetcher.tick(lines);
         }

@@ -13,9 +13,9 @@ use super::{
 };
 use crate::{
     Addr, Outcome, Proof, Source, Time, Traffic, UpstreamStatus,
-    health::{Crawl, SLOW},
+    health::{Crawl, FALLEN, SLOW},
     talk::{ConnId, Feed, Lack, Lines, Message},
-    timing::{ANSWER, BEAT, DEAD, PENALTY, STALL},
+    timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, STALL},
 };
 
 /// An early reader's last so many small chunks are too few to be worth sparing anyone.
@@ -217,6 +217,15 @@ impl Downloader {
     pub fn is_crawling(&self, now: Time) -> bool {
         !self.upstreams.iter().any(Upstream::is_spoiling)
             && self.windows().filter_map(Window::oldest).any(|(_, asked)| now - asked > STALL + ANSWER)
+    }
+
+    /// One in our domain that takes over a second for a fetch, though it has carried far more than we ever have.
+    pub fn crawling_mate(&self, traffic: &Traffic, now: Time) -> Option<Addr> {
+        let best = traffic.inflow?.max(traffic.peaks.link as f64);
+        let is_late = |up: &Upstream| up.window.oldest().is_some_and(|(_, asked)| asked + IDLE_BEAT < now);
+        let is_it =
+            |up: &&Upstream| up.feed.distance == 0 && best < up.allowance.peak as f64 * FALLEN && is_late(up);
+        self.upstreams.iter().find(is_it).map(|up| up.feed.from)
     }
 
     /// Whether we have a chain, and every link of it has answered and is without fault.
