@@ -91,11 +91,11 @@ impl Member {
         self.traffic.peaks.link >= peak / 2 && self.traffic.in_flight == 0
     }
 
-    /// By our own test, or by the planner's word. That may be for either end of a fetch, unless our reads crawl too.
+    /// By our own test, or by the planner's word. That may be for either end of a fetch, so the trouble must show here too.
     pub fn has_fallen(&self, lines: &Lines) -> bool {
         let is_reading = || self.load.as_ref().is_some_and(|load| load.is_reading_slowly(lines.now));
-        self.self_test.has_failed
-            || (self.plan.fallen.contains(&lines.me) && self.traffic.is_choked && is_reading())
+        let is_ours = || self.traffic.is_choked && (self.traffic.is_jammed || is_reading());
+        self.self_test.has_failed || (self.plan.fallen.contains(&lines.me) && is_ours())
     }
 
     /// A fetch that is slow to leave us, or else one that is slow to come.

@@ -263,7 +263,10 @@ impl Lines {
     pub fn has_far_peer(&self) -> bool {
         let trades =
             self.conns.values().filter(|conn| matches!(conn.role, Role::Downloader | Role::Uploader));
+        // A line that was opened through our own queue looks far too.
+        let is_queued = |it: &Liveness| it.is_near() == Some(true) && it.round_trip() > Some(FAR);
         trades.filter_map(|conn| conn.liveness.least()).any(|least| least > FAR)
+            && !self.conns.values().any(|conn| is_queued(&conn.liveness))
     }
 
     /// The best round trip, which is distance and no queue.

@@ -60,7 +60,7 @@ fn a_collapsed_holder_is_not_waited_for_by_its_mate() {
 
 #[test]
 fn a_collapsed_holder_is_not_waited_for_on_an_agents_first_load() {
-    assert_prompt(&[(128, false), (1024, false)], Who::Host(0), holder);
+    assert_prompt(&ALL[..5], Who::Host(0), holder);
 }
 
 #[test]
@@ -72,6 +72,7 @@ fn a_collapsed_holder_is_not_waited_for_in_another_rack() {
 fn a_collapsed_loader_is_not_waited_for_by_its_mate() {
     assert_prompt(&[(128, false), (1024, true), (4096, true), (4096, false)], Who::All, fellow_loader);
     assert_prompt(&ALL, Who::All, earlier_loader);
+    assert_prompt(&ALL[1..], Who::Host(0), earlier_loader);
 }
 
 #[test]
@@ -85,13 +86,21 @@ fn a_collapsed_lender_is_not_waited_for() {
 }
 
 #[test]
-fn a_collapsed_holder_that_shows_no_queue_is_not_waited_for_on_an_agents_first_load() {
-    known_bug("P5", "held up for", || assert_prompt(&[(1024, true)], Who::Host(0), holder));
+fn a_collapsed_holder_is_never_waited_for_on_an_agents_first_load() {
+    known_bug("P5", "held up for", || assert_prompt(&[(4096, false)], Who::Host(0), holder));
+}
+
+#[test]
+fn a_collapsed_holder_is_not_waited_for_on_the_first_load_in_a_fleet_of_two() {
+    let scenario = fleet(&[2], 1024, true).at(0.0, Step::Load(Who::Host(0), 1));
+    let scenario = holder(scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0))));
+    let is_prompt = play(scenario).iter().all(|report| report.slowest(false) <= 10.0);
+    known_bug("P5", "held up", || assert!(is_prompt, "held up"));
 }
 
 #[test]
 fn a_collapsed_loader_or_lender_is_never_waited_for() {
-    known_bug("P6", "held up for", || assert_prompt(&[(4096, true)], Who::Host(0), earlier_loader));
+    known_bug("P6", "held up for", || assert_prompt(&[(4096, true)], Who::Host(0), fellow_loader));
     known_bug("P6", "held up for", || assert_prompt(&[(1024, false)], Who::All, fellow_loader));
     known_bug("P6", "held up for", || assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1))));
 }

@@ -158,14 +158,14 @@ impl Roster {
     }
 
     pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
-        // A domain answers for those who used to plan for it.
+        // A domain answers for those who used to plan for it, even for one that is too jammed to have noticed.
         let deposed: Vec<_> = self
             .present()
             .filter(|_| self.level == Level::Fleet)
             .flat_map(|entry| entry.state.deposed.clone())
             .collect();
         for &addr in &deposed {
-            if self.entries.get(&addr).is_some_and(|entry| entry.is_closed) {
+            if self.entries.get(&addr).is_some_and(|entry| entry.is_closed || entry.is_suspect) {
                 self.remove(addr, lines);
             }
         }
