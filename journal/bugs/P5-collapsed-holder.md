@@ -7,11 +7,14 @@ none of 132, with chunks of 128 KiB and 1 MiB, and the first reproduction takes 
 waited for its own fetches, and began again with each plan.
 **Fix.** What arrives is counted by the byte (`health/inflow.rs`). The test gives up fetches that are in its way, outlasts a plan,
 and can go by the holder's peak. A loader that has proven a deep fall in its own domain reads storage at once. A planner proves
-one from a standing queue and a crawling fetch (`health/crawl.rs`). **Still open:** on an agent's first load, a holder whose link
-shows no queue cannot be told from a loader that was always slow, and is waited for. With a queue of 4 s and chunks of 4 MiB, a
-first load took 17 s in the simulator.
-**Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_holder_is_not_waited_for_by_its_mate` and two more there, which fail
-without the fix. `a_collapsed_holder_that_shows_no_queue_is_not_waited_for_on_an_agents_first_load` is expected to fail.
-**Cost.** The protocol gains `Crawl`, and fields in `Plan`, `LinkStats` and `Allowance`.
+one from a standing queue and a crawling fetch (`health/crawl.rs`). An agent with no peak rate gauges its link by sending ballast to a third node (`member/gauge.rs`). That took a first load beside a holder with no queue
+from 138 s to 4 to 9 s in the simulator.
+**Still open.** With no third node and no queue, a fallen holder and a loader that was always slow give the two of them the same bytes at the same times.
+Promise 5 forbids a read in the second case, so no fix is possible. With a queue of 4 s and chunks of 4 MiB, a first load takes up to 13 s, where it took 17.
+**Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_holder_is_not_waited_for_by_its_mate` and two more there, which fail without the fix.
+Two more, one for each open case, are expected to fail.
+**Cost.** The protocol gains `Crawl`, and fields in `Plan`, `LinkStats` and `Allowance`. Up to 2 MiB of ballast for each of three tries. A link that sends twenty times
+faster than it receives would be taken for fallen.
 
 **Review.** The first reproduction took 10 s and 6 s on a busy machine. Beside a holder at a 200th that also kept pausing, 399 simulated nodes loaded in 9 s and read one copy.
+The gauge has had no second reader.

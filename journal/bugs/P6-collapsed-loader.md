@@ -4,11 +4,17 @@ Status: partly fixed
 **How it showed.** The checker's `crawl` failed on seeds 1010 and 5010. It now passes both.
 **Cause.** Begun reads cannot be stolen, and the loader was seldom proven to have fallen, since its own reads kept its queue full.
 **Fix.** The proof of P5 also covers a loader's own link and a lender's. A fallen loader gives up its reads once, stops borrowing,
-and loses its permit and its grant. **Still open,** in the simulator at a 160th: with no queue, a crawling read looks like slow
-storage, and chunks of 4 MiB held a mate up for 13 to 94 s. With a queue of 4 s, a loader that began with its mate held it up for
-11 to 13 s, and once for 121 s; a lender, for 13 to 24 s.
-**Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_loader_is_not_waited_for_by_its_mate`, which fails without the fix.
-`a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail.
-**Cost.** The reads that are given up are made again.
+and loses its permit and its grant. Later:
+- With no queue, a node whose reads crawl sends ballast to an idle mate (`member/self_test.rs`).
+- A node that is clogged itself stays with a planner that it hears late, so that its reports go on arriving.
+- A fetch that has made its own queue proves a fall after 3 s, not 5. One end that knows itself to have fallen clears the other.
+- A lender that delivers nothing gets ballast to suit the borrower's link, and 5 s. A planner that lends, and finds its peers late, stands aside.
 
-**Review.** Only read, and its tests were run.
+Of 648 simulated collapses to a 160th, in nine roles, with three sizes of chunk and with and without a queue, 110 held a healthy node up for over 10 s. Now 10 do.
+**Still open.** Behind a queue of 4 s, the news itself takes that long, and a collapsed planner is left and followed again: 11 to 22 s.
+With no queue, a node that is still asked for chunks cannot test itself: 11 to 12 s, and once 52 s beside a first load. Probing a lender after 2 s instead of 3 lost: 24 of the 648.
+**Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_loader_is_not_waited_for_by_its_mate`, `..._in_another_rack` and `a_collapsed_lender_is_not_waited_for`,
+whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail.
+**Cost.** The reads that are given up are made again. The protocol gains `Test`. A node whose storage is very slow sends a mate up to 4 MiB of ballast every few seconds.
+
+**Review.** The first fix was only read, and its tests were run. The later ones have had no second reader.

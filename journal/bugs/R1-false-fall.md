@@ -4,14 +4,16 @@ Status: partly fixed
 **How it showed.** A link at 6% or 7% broke promise 5 in every run, and one at a tenth now and then.
 **Cause.** The threshold was a fourteenth, the rates went by whole chunks, and a full queue was taken for proof.
 **Fix.** A fourteenth only gets a link gone around. A proof needs bytes that arrive evenly for over a second at under a nineteenth
-of the peak, on a link that is not busy sending. A false verdict lifts as soon as more arrives. **Still open:** a peak is measured
-to about a tenth, so a link at a twentieth may be waited for. Bytes that leave are not counted, so a link at a tenth whose queue
-is seconds long is still condemned in rare seeds. In `tenth`, promise 5 breaks as often as before, in 8 of 8,000 fresh seeds,
-though by a new way: six of them have a link at a tenth behind an uplink at a few hundredths, and seem to pass the proof in
-`health/crawl.rs`. We suspect the model, which queues a chunk on every link of its path at once, and have not shown that. One,
-5002059, has no verdict, and was not traced.
-**Test.** `testing/sim/tests/sim/rereads.rs::a_link_at_six_or_seven_percent_is_no_failure`, which fails without the fix.
-`testing/sim/tests/sim/seeds.rs::no_seed_reads_a_chunk_twice` is expected to fail.
+of the peak, on a link that is not busy sending. A false verdict lifts as soon as more arrives. Four more false proofs were traced in `tenth`, and each is closed:
+- A short queue at a lender, whose read nobody measures (5003545). Under 2 s, that is now left to its borrower's probe.
+- A burst that had only just come, beside a fetch that an uplink had held up for long (5000185). The queue must have stood for half the wait.
+- A holder whose link was busy the other way (5002059), and a loader that was busy lending (5003300). Neither now counts as idle.
+
+The simulator's model was not changed. In 6,000 fresh `tenth` seeds, promise 5 broke in 5 before and in none after.
+**Still open.** False verdicts are rarer and not gone: 13 of those seeds have one in a domain, against 23. Bytes that leave are not counted, so a
+link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938). A peak is measured to about a tenth, so a link at a twentieth may be waited for.
+**Test.** `testing/sim/tests/sim/rereads.rs::a_link_at_six_or_seven_percent_is_no_failure`, and those seeds in
+`seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, which fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** A link that falls to just a twentieth is less often taken for failed.
 
-**Review.** Only read, and its tests were run. The judge of promise 5 still goes by the faults that were injected, and is stricter than before about what counts as dropped.
+**Review.** The first fix was only read, and its tests were run. The four later ones have had no second reader.

@@ -3,11 +3,13 @@ Status: partly fixed
 
 **How it showed.** `uneven` 1059004 gave up on a node that it had just heard on another line.
 **Cause.** Only lines for planning counted, and a new call got 5 s whatever else was heard.
-**Fix.** A word on any line of the version ends a silence. A node that is still heard gets twice as long to answer a call. **Still
-open:** lines of other versions do not count, and on links of about 100 kB/s our own chunks can keep a node unheard for 5 s. It is
-then written off.
-**Test.** `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, whose seeds fail without the fix.
-`testing/sim/tests/sim/seeds.rs::no_seed_reads_a_chunk_twice` is expected to fail.
-**Cost.** Going alone because of a node that is still heard takes 12 s instead of 6.
+**Fix.** A word on any line ends a silence, about any version, and so does a chunk. A node that is still heard gets twice as long to answer a call.
+Silence on one line accuses nobody. Where our own chunks could explain it, silence counts only after up to 30 s: on a slow link that already had a queue,
+and while they come slowly to us and no peer is prompt (`talk/lines.rs`).
+**Still open.** In `uneven` 1050739 a planner's link drops to 12.5 kB/s, and one chunk keeps it deaf for 11 s. That patience moved its first write-off
+from 6.9 to 14.6 s, and the second read from 9.4 to 28.8 s. But its followers stay unheard once the chunk is through, probably behind their own messages.
+**Test.** `talk/lines.rs::a_peer_that_is_heard_about_another_version_is_not_silent`, and `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`,
+whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
+**Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. On links under 2 MB/s, a node that vanishes may be waited for 30 s.
 
-**Review.** Only read, and its tests were run.
+**Review.** The first fix was only read, and its tests were run. The later ones have had no second reader.

@@ -17,9 +17,8 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - P4a, P7a, P7b, P9a have been reasoned about, but no fix was built.
-- **Promise 5:** proofs of failure are not yet types that only the holder of the evidence can make. 151,600 fresh seeds were played, and not a million,
-  and before P1b, P1c, P9b and R7a were fixed. The `delayed` family may still waste work in up to 10 seeds of 250 (R9).
-- **Checks that are still weaker than they were:** the deleted unit tests of bypass and of jams are not back, and `scripts/test` does not run the checker's `crawl`.
+- **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
+- **Checks that are still weaker than they were:** `scripts/test` does not run the checker's `crawl`.
 - **Not yet run:** the whole suite on two cores, or ten times beside a heavy load; the outside check and the project's checker on three seeds of one final build;
   the external judge's plain restart, its restart with faults, and `swap`.
 - **Many second and third fixes were only read by a second person.** Each file's last line says which.
