@@ -28,3 +28,28 @@ The stress met no wrong bytes, lost pin, passed cap, hang or panic.
 - Turning the accelerator tier on or off leaves dangling links in the other tier's root, one for each version. They take no pages.
 - A lone agent warns that its domain "has read chunks from storage again" when it loads a version that it has only just evicted.
 - From reading: a mending load that fails is tried again only by the next reader, loss or agent.
+
+## Many nodes
+
+**Read:** the store's publishing, records, trails, tags and directory backend; `crates/registry` but for its wire format and logins; the changes to `crates/model`;
+rollouts and fleet commands; and the relay's reads from storage. Not read: the hub and OCI sources, and the credentials of buckets.
+
+**Stores.** Some 20 histories were each loaded from a directory and over plain HTTP: this build and fe1f93d publishing in turn, moved links and folders, withdrawal and
+publishing again, twelve publishers that also tag, two halves in two places, a damaged record, and the longest names. Nothing was tried on NFS or a real bucket.
+
+**Rollouts.** Three agents and one etcd went through a crash of all, swapped addresses while etcd was down, a rollback, and an etcd that was frozen, full and emptied,
+with pins, and mostly with a rollout on hold. Every exit code was true. A random stress, not kept, mixed rollouts of three versions and three lifetimes with cancellations, pins,
+evictions, wiped agents and restarts of etcd. After each step, `status` had to list just the last rollout, and a wiped agent could hold no other version.
+That failed within 108 steps before the fix to L8d, and in none of 307 after it.
+
+| found | how |
+| --- | --- |
+| [L8d](bugs/L8d-replaced-rollout-returns.md): a replaced rollout came back | reading, then real agents |
+| [L7b](bugs/L7b-old-place-has-no-note.md): an earlier build's folder was lost | the histories |
+
+**Why `publish` is slower.** It hashes a folder in tmpfs twice ([T17](bugs/T17-publish-misses-changed-file.md)), and waits for files that are not yet on disk ([L1](bugs/L1-publish-lost-in-power-cut.md)).
+Large files that are on disk take as long as before.
+
+**Seen, and left as it is.**
+- A waiting `prefetch` whose etcd is emptied exits with 1 after 30 s, but says that its rollout was cancelled, replaced or expired.
+- From reading: with `--registry-dir`, two rollouts of one name that start at the same moment both stand, until a third replaces them.

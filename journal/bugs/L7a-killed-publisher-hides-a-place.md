@@ -16,3 +16,5 @@ may write one marker, but either's will do, so none needs a condition. Two notes
 **Cost.** A new folder, `.chainload/trails/`, which earlier builds pass over. One more listing and one more small write for a version's first place, and 12
 writes for each later one. An agent that cannot list makes 5 small requests for a chunk that is bad in every place of the record, and up to 48 more for each
 later place. A load of one chunk that was lost everywhere made 10, 98 and 266, with 1, 2 and 4 places. One that finds its chunks makes none.
+
+**Review.** Over nginx, a folder was found after fe1f93d had overwritten the record, also among the markers of a withdrawn version. One that fe1f93d had itself published was not (L7b).

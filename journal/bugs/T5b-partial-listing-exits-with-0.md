@@ -8,3 +8,6 @@ believed a part of the fleet. `status --domains` with a misspelt name printed "0
 A listing of only the asked node needs no registry. `status --watch` goes on warning, since it has no end to judge.
 **Test.** Both tests in `crates/cli/tests/cluster/registry/listings.rs`, which fail without the fix. The checker's `orders` now demands the code.
 **Cost.** A script under `set -e` stops where it went on, also for the 10 minutes after a machine has died. `status --json` has one more field, `asked`.
+
+**Review.** Listings exited with 1 while etcd was down, frozen or lately emptied, and with 0 just after an agent had stopped, or come back at another address.
+The tests that now accept a partial listing are as strict as before, when that exited with 0.
