@@ -46,10 +46,7 @@ That failed within 108 steps before the fix to L8d, and in none of 307 after it.
 | --- | --- |
 | [L8d](bugs/L8d-replaced-rollout-returns.md): a replaced rollout came back | reading, then real agents |
 | [L7b](bugs/L7b-old-place-has-no-note.md): an earlier build's folder was lost | the histories |
+| [L10a](bugs/L10a-two-rollouts-at-once.md): in a directory, two rollouts at once both stood | reading, then a test of the registry |
 
 **Why `publish` is slower.** It hashes a folder in tmpfs twice ([T17](bugs/T17-publish-misses-changed-file.md)), and waits for files that are not yet on disk ([L1](bugs/L1-publish-lost-in-power-cut.md)).
 Large files that are on disk take as long as before.
-
-**Seen, and left as it is.**
-- A waiting `prefetch` whose etcd is emptied exits with 1 after 30 s, but says that its rollout was cancelled, replaced or expired.
-- From reading: with `--registry-dir`, two rollouts of one name that start at the same moment both stand, until a third replaces them.

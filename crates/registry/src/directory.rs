@@ -23,7 +23,7 @@ use std::{
 use chainload_watchdog::Errand;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::timeout,
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -43,6 +43,7 @@ const SEAT_WATCHERS: usize = 3;
 const SEATS_FOR_JUNIORS: usize = 8;
 /// A poll that takes this long is logged, and the view counts as stale. A request gives up.
 const HANG: Duration = Duration::from_secs(5);
+const LONGEST_TURN: Duration = Duration::from_secs(15);
 
 pub struct Directory {
     root: PathBuf,
@@ -140,7 +141,8 @@ impl Directory {
     }
 
     pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {
-        // Listed first, so that two rollouts started at once cannot delete each other.
+        let _turn = self.take_turn().await?;
+        // Listed first, so that even out of turn two rollouts cannot delete each other.
         let mut ended = new.make_room(&self.rollouts().await?)?;
         let (name, json) = (escape(new.id), new.value.to_string());
         self.change_rollouts(move |folder| {
@@ -154,6 +156,15 @@ impl Directory {
             remove_rollouts(folder, &ended)
         })
         .await
+    }
+
+    /// Among those who start rollouts. One that is frozen holds up the rest only for a while.
+    async fn take_turn(&self) -> Result<File, RegistryError> {
+        let (root, began) = (self.read(|root| File::open(root)).await?, Instant::now());
+        while matches!(root.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < LONGEST_TURN {
+            sleep(POLL).await;
+        }
+        Ok(root)
     }
 
     pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {

@@ -93,7 +93,11 @@ fn watch(
         let tally = status::Tally::of(rollout, &fleet);
         if fleet.registry_error.is_none() {
             let stands = fleet.rollouts.iter().any(|other| other.id == rollout.id);
-            ensure!(stands, "the rollout of {} was cancelled or replaced, or expired", rollout.model.short());
+            ensure!(
+                stands,
+                "the rollout of {} was cancelled or replaced, or expired, or the registry lost it",
+                rollout.model.short()
+            );
             let lost = attendance.lost(Instant::now());
             if tally.pending() == lost.len() {
                 return Ok((fleet, (!lost.is_empty()).then(|| lost.join(","))));

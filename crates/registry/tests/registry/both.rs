@@ -110,3 +110,17 @@ async fn an_agent_alone_is_its_own_senior_and_keeps_its_own_rollouts() {
     assert_eq!(json!(alone.list_rollouts().await.unwrap()), json!({"m": 1}));
     assert_eq!(alone.cancel_rollouts(&|_| true).await.unwrap(), 1);
 }
+
+#[tokio::test]
+async fn of_rollouts_that_replace_each_other_at_once_in_a_directory_one_stands() {
+    let dir = tempfile::tempdir().unwrap();
+    let backend = Backend::Directory(dir.path().into());
+    let registries = [join(&backend, "a1").await, join(&backend, "a2").await];
+    let start = async |at: usize| {
+        let (id, lifetime) = (&at.to_string(), Duration::from_secs(3600));
+        let new = NewRollout { id, value: &serde_json::json!(at), lifetime, replaces: &|_| true };
+        registries[at].start_rollout(new).await.unwrap();
+    };
+    tokio::join!(start(0), start(1));
+    assert_eq!(registries[0].list_rollouts().await.unwrap().len(), 1);
+}
