@@ -188,7 +188,9 @@ impl FleetPlanner {
             return Some(Missing::Manifest);
         };
         let mut lacking = ChunkSet::all(count.min(MAX_CHUNKS));
-        self.roster.present().for_each(|entry| lacking.remove_all(&entry.have));
+        // One that others cannot fetch from, even after a second chance, is no reason to go on waiting.
+        let holders = self.roster.present().filter(|it| it.quarantine.is_none() || it.quarantines < 2);
+        holders.for_each(|entry| lacking.remove_all(&entry.have));
         let blamed = domains().filter_map(|domain| domain.blame.chunk).filter(|&c| lacking.contains(c)).min();
         blamed.or(lacking.min().filter(|_| !self.can_anyone_read())).map(Missing::Chunk)
     }

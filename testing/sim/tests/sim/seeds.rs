@@ -74,6 +74,7 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
         (Views, 1_017_568),
         (Views, 1_000_757),
         (Lopsided, 2_036_175),
+        (Family::Wide, 842),
     ]);
 }
 

@@ -30,6 +30,7 @@ pub struct Entry {
     pub is_seed: bool,
     /// Until when, and why.
     pub quarantine: Option<(Time, Proof)>,
+    pub quarantines: u32,
     /// Why the others cannot count on getting its chunks.
     pub failure: Option<Proof>,
     /// What it held or was reading when it was found slow or suspect. Storage may be quicker for these.

@@ -122,6 +122,7 @@ impl Roster {
                     health: Health::Good,
                     is_seed: false,
                     quarantine,
+                    quarantines: quarantine.is_some().into(),
                     failure: quarantine.map(|(_, proof)| proof),
                     trapped: ChunkSet::default(),
                     declined: ChunkSet::default(),

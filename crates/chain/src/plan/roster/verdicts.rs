@@ -174,6 +174,7 @@ impl Roster {
             if is_accused && entry.quarantine.is_none() && entry.health != Health::Silent {
                 let proof = Proof::new(Verdict(()), Cause::Faulty(entry.addr));
                 (entry.quarantine, loaders) = (Some((now + PENALTY, proof)), others);
+                entry.quarantines = entry.quarantines.saturating_add(1);
             }
         }
     }
