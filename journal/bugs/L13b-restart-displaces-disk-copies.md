@@ -12,4 +12,4 @@ of what is idle and was not staged. An empty file `prefetched` in a copy's folde
 **Test.** `crates/cache/src/tests/disk_prefetch.rs`: `neither_a_restart_nor_a_reader_of_a_cached_version_displaces_what_was_staged` and
 `idle_versions_do_not_take_turns_on_the_disk_at_each_restart`. Each fails without the fix.
 
-**Cost.** A served version that a prefetch has displaced stays off the disk, and is reported so, until there is room or it is loaded anew. Earlier builds ignore the new file.
+**Cost.** A served version that a prefetch has displaced stays off the disk, and is reported so, until there is room, it is loaded anew, or [the mark ends](L13c-old-staged-copy-keeps-its-room.md). Earlier builds ignore the new file.

@@ -130,6 +130,9 @@ impl Rollouts {
         // Someone may be counting on this copy, for as long as the rollout lasts.
         let mut took = Duration::ZERO;
         loop {
+            if placement == Placement::Only(Tier::Disk) {
+                self.cache.keep_staged(digest);
+            }
             sleep((took * REST_PER_LOOK).clamp(LEAST_REST, MOST_REST)).await;
             let began = Instant::now();
             self.cache.look_for_deletions(digest).await;
@@ -293,7 +296,8 @@ fn capacity(node: &NodeStatus, tier: Option<Tier>) -> u64 {
 
 /// A version that has moved up from RAM to the accelerator is as good.
 fn fulfils(copy: &CachedVersion, rollout: &Rollout) -> bool {
-    let is_all_in = |tier| copy.tiers.get(&tier).copied().unwrap_or(0) >= copy.total_bytes;
+    // A pin with no copy is listed with no tiers, and no bytes.
+    let is_all_in = |tier| copy.tiers.get(&tier) >= Some(&copy.total_bytes);
     copy.model.digest == rollout.model.digest
         && match rollout.tier {
             None | Some(Tier::Ram) => copy.ready,

@@ -18,7 +18,7 @@ use crate::{
     disk::Disk,
     ledger::{
         backend::{PendingRemoval, StoredReplica},
-        version::held_by,
+        version::{STAGED_SECONDS, held_by},
     },
     load::{admit::Admitter, backup::Backups, restore::Copier},
     policy::{Policy, ReuseGap},
@@ -114,6 +114,13 @@ impl Cache {
     pub async fn look_for_deletions(&self, digest: Digest) {
         let scrubber = self.scrubber(Duration::ZERO);
         _ = crate::disk::apart(move || scrubber.look_for_deletions(digest)).await;
+    }
+
+    /// A rollout still counts on the version's copy on disk. Say so at least every few minutes.
+    pub fn keep_staged(&self, digest: Digest) {
+        for entry in self.ledger().versions.get_mut(&digest).into_iter().flat_map(|it| &mut it.entries) {
+            entry.staged_seconds_left = entry.staged_seconds_left.max(STAGED_SECONDS / 24);
+        }
     }
 
     /// Says who may read the memory tiers from now on.

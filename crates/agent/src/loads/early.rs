@@ -133,7 +133,12 @@ pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
     Ok(Reply::File { size: manifest.files()[file].size, header: manifest.header(file).map(Into::into) })
 }
 
-pub(super) async fn while_leased(load: &Load, what: &str, whole: impl Future<Output = Result<(), Refusal>>) {
+/// Returns whether it has failed.
+pub(super) async fn while_leased(
+    load: &Load,
+    what: &str,
+    whole: impl Future<Output = Result<(), Refusal>>,
+) -> bool {
     let (model, began) = (&load.model, Instant::now());
     let abandoned = async {
         while load.loader.cache.is_leased(model.digest) {
@@ -143,10 +148,14 @@ pub(super) async fn while_leased(load: &Load, what: &str, whole: impl Future<Out
     tokio::select! {
         outcome = whole => match outcome {
             Ok(()) => info!(model = %model.short(), "{what} is whole"),
-            Err(refusal) => warn!(model = %model.short(), cause = %refusal, "{what} has failed"),
+            Err(refusal) => {
+                warn!(model = %model.short(), cause = %refusal, "{what} has failed");
+                return true;
+            }
         },
         () = abandoned => info!(model = %model.short(), "{what}'s readers have gone"),
     }
+    false
 }
 
 fn find(load: &Load, manifest: &Manifest, path: &str) -> Result<usize, Refusal> {

@@ -1,15 +1,20 @@
 //! A file in which rot is found stops opening. Its readers might take it for one that the model lacks, so it is
 //! fetched again at once, and not only for the next reader.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use chainload_cache::{Placement, Priority};
-use tokio::{sync::broadcast::error::RecvError, task::JoinHandle};
+use chainload_model::{ModelRef, Tier};
+use tokio::{sync::broadcast::error::RecvError, task::JoinHandle, time::sleep};
 
 use super::{Load, Loader, early::while_leased};
 use crate::blocking;
 
-/// One attempt at the start, and one for each loss.
+/// After a failure. It doubles, since each try may read storage.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+const MOST_PAUSE: Duration = Duration::from_secs(300);
+
+/// Looks at the start, and after each loss.
 pub async fn mend_leased(loader: Arc<Loader>) {
     let (mut losses, mut tasks) = (loader.cache.losses(), HashMap::<_, JoinHandle<()>>::new());
     // Those are resumed as early loads, which would be content with a whole copy in another tier.
@@ -17,19 +22,11 @@ pub async fn mend_leased(loader: Arc<Loader>) {
     let versions = loader.cache.manage().versions();
     early.retain(|model| !versions.iter().any(|it| it.model == *model && it.ready));
     loop {
-        let cache = loader.cache.clone();
-        let mut gaps = blocking(move || cache.leased_with_gaps()).await;
+        let mut gaps = gaps(&loader).await;
         gaps.retain(|(model, _)| lost.is_none_or(|lost| lost == model.digest) && !early.contains(model));
         early.clear();
         for (model, tier) in gaps {
-            let (digest, load) = (model.digest, Load::begin(&loader, model, Priority::Reader));
-            let task = tokio::spawn(async move {
-                let whole = async {
-                    load.show_whole(&load.admit(load.manifest().await?, Placement::Only(tier), false).await?)
-                        .await
-                };
-                while_leased(&load, "a mending load", whole).await;
-            });
+            let (digest, task) = (model.digest, tokio::spawn(mend(loader.clone(), model, tier)));
             tasks.retain(|_, task| !task.is_finished());
             tasks.insert((digest, tier), task).inspect(JoinHandle::abort);
         }
@@ -38,4 +35,29 @@ pub async fn mend_leased(loader: Arc<Loader>) {
             lost => lost.ok(),
         };
     }
+}
+
+async fn mend(loader: Arc<Loader>, model: ModelRef, tier: Tier) {
+    let mut pause = LEAST_PAUSE;
+    loop {
+        let load = Load::begin(&loader, model.clone(), Priority::Reader);
+        let whole = async {
+            load.show_whole(&load.admit(load.manifest().await?, Placement::Only(tier), false).await?).await
+        };
+        if !while_leased(&load, "a mending load", whole).await {
+            return;
+        }
+        // Or prefetches would stand aside for it meanwhile.
+        drop(load);
+        sleep(pause).await;
+        pause = MOST_PAUSE.min(2 * pause);
+        if !gaps(&loader).await.contains(&(model.clone(), tier)) {
+            return;
+        }
+    }
+}
+
+async fn gaps(loader: &Loader) -> Vec<(ModelRef, Tier)> {
+    let cache = loader.cache.clone();
+    blocking(move || cache.leased_with_gaps()).await
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_cache::{Fill, Offer, Placement, Priority, View};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, protocol};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 
 use super::{
     Load, Loader,
@@ -82,7 +82,7 @@ impl Reader {
         let mut is_settled = view == View::Whole && fills.len() == 1;
         while !is_settled {
             offered = offer_each().await?;
-            is_settled = !join_all(fills.iter().map(|fill| fill.is_unchanged(view))).await.contains(&false);
+            is_settled = Fill::are_unchanged(&fills, view).await;
         }
         Ok(offered)
     }

@@ -10,7 +10,7 @@ use std::{
     io::{self, Write},
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use chainload_model::{ChunkId, VerifiedChunk};
@@ -214,7 +214,8 @@ impl Disk {
     pub fn create(&self, replica: Arc<Replica>) -> io::Result<()> {
         let (ledger, made) = (self.ledger.clone(), replica.clone());
         let create = move || {
-            let created = made.create().inspect(|()| _ = open_for_writing(&made.home().join(PREFETCHED)));
+            let note = || open_for_writing(&made.home().join(PREFETCHED))?.set_modified(SystemTime::now());
+            let created = made.create().inspect(|()| _ = note());
             // It was given up on, and removed before it was made.
             let is_removed = ledger.lock().find(made.id).is_none();
             if is_removed {

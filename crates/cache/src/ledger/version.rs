@@ -11,6 +11,9 @@ use crate::{
     space::Space,
 };
 
+/// For this long after a prefetch, its copy on disk is not spare. It is a rollout's default lifetime.
+pub(crate) const STAGED_SECONDS: u64 = 24 * 3600;
+
 /// Always has a replica: at most one on disk, and more than one in memory only while it moves.
 pub(crate) struct Version<R: StoredReplica> {
     pub model: ModelRef,
@@ -51,8 +54,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     pub demoted_bytes: Option<u64>,
     /// The accelerator has failed to take a copy of it, so it is served from where it is.
     pub stays_put: bool,
-    /// A prefetch has asked for it.
-    pub was_prefetched: bool,
+    /// Counted down from [`STAGED_SECONDS`], if it is on disk.
+    pub staged_seconds_left: u64,
     claims: [Weak<Claim<R>>; 4],
 }
 
@@ -84,14 +87,16 @@ impl<R: StoredReplica> Entry<R> {
             reserved: true,
             demoted_bytes,
             stays_put: false,
-            was_prefetched: false,
+            staged_seconds_left: 0,
             claims: Default::default(),
         }
     }
 
     pub fn claim(&mut self, purpose: Purpose) -> Arc<Claim<R>> {
         self.reserved = true;
-        self.was_prefetched |= purpose == Purpose::Prefetch;
+        if purpose == Purpose::Prefetch {
+            self.staged_seconds_left = STAGED_SECONDS;
+        }
         let claim = self.claims[purpose as usize].upgrade();
         let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.replica.clone())));
         self.claims[purpose as usize] = Arc::downgrade(&claim);

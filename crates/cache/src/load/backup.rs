@@ -65,10 +65,11 @@ impl Backups {
     }
 
     /// Keeps the disk's copy of a version up with memory's, until that stops growing.
-    /// Only one that is being loaded displaces others freely. Otherwise it goes by the rules of [`Self::catch_up`].
+    /// Only one that is on its way into memory displaces others freely. Otherwise it goes by the rules of [`Self::catch_up`].
     pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
         let Some(version) = ledger.versions.get(&digest) else { return };
-        let may_displace: MayDisplace = match version.in_memory().any(Entry::is_loading) {
+        let is_whole = version.in_memory().any(|it| it.replica.is_complete());
+        let may_displace: MayDisplace = match !is_whole && version.in_memory().any(Entry::is_loading) {
             true => is_not_queued,
             false if !is_behind(version) => return,
             false if is_in_use(ledger, version) => is_spare,
@@ -85,6 +86,9 @@ impl Backups {
         }
         let mut due = Vec::new();
         for (&digest, version) in &mut ledger.versions {
+            for entry in &mut version.entries {
+                entry.staged_seconds_left = entry.staged_seconds_left.saturating_sub(1);
+            }
             match &mut version.backup {
                 Backup::Running => {}
                 Backup::Failed { ticks_left: ticks_left @ 1.. } => *ticks_left -= 1,
@@ -248,7 +252,7 @@ fn is_not_queued(ledger: &Ledger, version: &Version, _: &Entry) -> bool {
 
 /// What a version that catches up may displace. A prefetch may just have displaced that version, and said "staged".
 fn is_spare(ledger: &Ledger, version: &Version, on_disk: &Entry) -> bool {
-    !on_disk.is_claimed() && !on_disk.was_prefetched && !is_in_use(ledger, version)
+    !on_disk.is_claimed() && on_disk.staged_seconds_left == 0 && !is_in_use(ledger, version)
 }
 
 /// Only a version that is in use displaces others, and only those that are not, so no two take turns.

@@ -1,6 +1,7 @@
 //! A load's hold on a reserved version, from admission until its reader has the lease.
 
 use std::{
+    collections::BTreeMap,
     io,
     path::PathBuf,
     sync::{
@@ -183,12 +184,22 @@ impl Fill {
         Ok(Some(self.replica().model_dir.path().shown()))
     }
 
-    /// Whether nothing is known to have happened to what a reader with this view would get, since it was readied.
-    pub async fn is_unchanged(&self, view: View) -> bool {
-        let replica = self.replica().clone();
-        let is_quick = is_quick_to_look_at(&replica.manifest);
-        let view = if self.is_complete() { View::Whole } else { view };
-        let look = move || replica.suspects.lock().is_empty() && replica.model_dir.is_unchanged(view);
+    /// Whether nothing is known to have happened to what a reader with this view would get, since they were readied.
+    pub async fn are_unchanged(fills: &[Arc<Self>], view: View) -> bool {
+        let replicas = BTreeMap::from_iter(fills.iter().map(|it| (it.replica().id, it.replica().clone())));
+        // Another reader's hashing would look like a change. All take their turns in one order.
+        let mut turns = Vec::new();
+        for replica in replicas.values() {
+            turns.push(replica.turn.clone().lock_owned().await);
+        }
+        let is_quick = replicas.values().all(|it| is_quick_to_look_at(&it.manifest));
+        let look = move || {
+            let _turns = turns;
+            replicas.values().all(|replica| {
+                let view = if replica.is_complete() { View::Whole } else { view };
+                replica.suspects.lock().is_empty() && replica.model_dir.is_unchanged(view)
+            })
+        };
         if is_quick { look() } else { tokio::task::spawn_blocking(look).await.unwrap_or(false) }
     }
 

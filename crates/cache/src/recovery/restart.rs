@@ -19,6 +19,7 @@ use crate::{
         backend::StoredReplica,
         contents::{Contents, ReplicaId},
         layout::Sizes,
+        version::STAGED_SECONDS,
     },
     shared::Ledger,
     space::Space,
@@ -31,6 +32,7 @@ use crate::{
         removal::Removal,
         replica::{MARKS, PREFETCHED, Replica},
         root::{TierPath, parse_replica_name},
+        stable_path::remove_dead_links,
     },
 };
 
@@ -43,7 +45,7 @@ const PART_IS_OFF: &str = "a part is in a tier that is off";
 struct Found {
     replicas: Vec<Replica>,
     removals: Vec<Removal>,
-    prefetched: Vec<ReplicaId>,
+    staged: Vec<(ReplicaId, u64)>,
     /// With the tiers that have each.
     pins: BTreeMap<Digest, (Option<String>, Vec<Tier>)>,
 }
@@ -58,7 +60,7 @@ struct DiskFolder {
     data_bytes: u64,
     occupied: u64,
     has_old_pin: bool,
-    was_prefetched: bool,
+    staged_seconds_left: u64,
 }
 
 /// Returns the versions that earlier agents pinned, also those unpinned since: a tier that is off may have their pins.
@@ -76,6 +78,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     let mut in_memory: BTreeMap<_, Vec<(Tier, TierPath)>> = BTreeMap::new();
     for tier in Tier::MEMORY {
         let Some(root) = ledger.tiers.root(tier) else { continue };
+        remove_dead_links(root);
         let names = unless_shortage(root.names())?.unwrap_or_default();
         found.note_pins(tier, &names);
         once_pinned.extend(names.iter().filter_map(|name| pins::parse_unpin(name)));
@@ -102,8 +105,8 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
     ledger.take_up(found.replicas, found.removals, pins);
-    for id in found.prefetched {
-        ledger.entry_mut(id).into_iter().for_each(|entry| entry.was_prefetched = true);
+    for (id, seconds_left) in found.staged {
+        ledger.entry_mut(id).into_iter().for_each(|entry| entry.staged_seconds_left = seconds_left);
     }
     once_pinned.extend(ledger.pins.keys());
     Ok(once_pinned)
@@ -119,9 +122,18 @@ impl Found {
     }
 
     fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
-        let DiskFolder { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin, was_prefetched } =
-            folder;
-        self.prefetched.extend(was_prefetched.then_some(id));
+        let DiskFolder {
+            id,
+            digest,
+            dir,
+            record,
+            marks,
+            data_bytes,
+            occupied,
+            has_old_pin,
+            staged_seconds_left,
+        } = folder;
+        self.staged.push((id, staged_seconds_left));
         ledger.next_id = ledger.next_id.max(id.saturating_add(1));
         if has_old_pin {
             self.pins.entry(digest).or_default();
@@ -321,8 +333,20 @@ impl DiskFolder {
         let marks = unless_shortage(twice(|| files::read(&dir.join(MARKS))))?;
         let data_bytes = unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX);
         let (occupied, has_old_pin) = (measure(&dir)?, twice(|| files::stat(&dir.join(OLD_PIN))).is_ok());
-        let was_prefetched = files::stat(&dir.join(PREFETCHED)).is_ok();
-        Ok(Some(Self { id, digest, dir, record, marks, data_bytes, occupied, has_old_pin, was_prefetched }))
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let staged_seconds_left = files::stat(&dir.join(PREFETCHED))
+            .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64)));
+        Ok(Some(Self {
+            id,
+            digest,
+            dir,
+            record,
+            marks,
+            data_bytes,
+            occupied,
+            has_old_pin,
+            staged_seconds_left,
+        }))
     }
 }
 

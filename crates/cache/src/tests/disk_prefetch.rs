@@ -114,3 +114,34 @@ async fn idle_versions_do_not_take_turns_on_the_disk_at_each_restart() {
     settle(&cache);
     assert_eq!([&earlier, &later].map(|it| it.tiers(&cache).contains(&Tier::Disk)), [false, true]);
 }
+
+#[tokio::test]
+async fn a_staged_copy_is_kept_for_a_day_or_while_its_rollout_lasts_and_no_longer() {
+    let (node, [served, staged]) =
+        (Node::new([3 * ONE, 0, 3 * ONE / 2]), ["served", "staged"].map(Model::new));
+    let cache = node.open();
+    let _reader = served.load(&cache).await;
+    settle(&cache);
+    let prefetch = cache.admit(to_disk(&staged), |_| {}).await.unwrap();
+    staged.write(&prefetch, prefetch.missing().iter());
+    prefetch.seal().await.unwrap();
+    drop(prefetch);
+    let is_staged_after = |seconds| {
+        (0..seconds).for_each(|_| cache.tidy());
+        settle(&cache);
+        staged.tiers(&cache) == [Tier::Disk]
+    };
+    let leave = |seconds| {
+        let mut ledger = cache.ledger();
+        std::mem::replace(
+            &mut ledger.versions.get_mut(&staged.digest()).unwrap().entries[0].staged_seconds_left,
+            seconds,
+        )
+    };
+    assert_eq!(leave(5), 24 * 3600);
+    cache.keep_staged(staged.digest());
+    assert!(is_staged_after(20));
+    leave(5);
+    assert!(!is_staged_after(20));
+    assert!(served.tiers(&cache).contains(&Tier::Disk));
+}

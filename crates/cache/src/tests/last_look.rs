@@ -175,3 +175,26 @@ async fn a_file_that_is_mended_as_a_seal_ends_is_not_handed_over_before_it_opens
     drop(hashing);
     complete(&model, fill).await;
 }
+
+#[tokio::test]
+async fn another_readers_hashing_is_not_taken_for_a_change() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    // With a second name it cannot be watched, so each reader has it hashed.
+    fs::hard_link(first_file(&node), node.memory.path().join("link")).unwrap();
+    let (fill, other) = (model.admit(&cache).await, model.admit(&cache).await);
+    fill.seal().await.unwrap();
+    let hashing = tokio::spawn(async move {
+        for _ in 0..100 {
+            other.seal().await.unwrap();
+        }
+    });
+    while !hashing.is_finished() {
+        assert!(
+            Fill::are_unchanged(&[fill.clone(), fill.clone()], View::Whole).await,
+            "its reader would have it hashed once more"
+        );
+        tokio::task::yield_now().await;
+    }
+}

@@ -88,31 +88,46 @@ proptest! {
     }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 400, max_shrink_time: 30_000, ..ProptestConfig::default() })]
+/// Too large for the search to be exact, so a node that has only the leased versions is the judge. Each case makes
+/// three nodes, so the 400 are shared out among six tests.
+mod nor_does_it_for_a_large_set_in_any_order {
+    use super::*;
 
-    /// Too large for the search to be exact, so a node that has only the leased versions is the judge.
-    #[test]
-    fn nor_does_it_for_a_large_set_in_any_order_or_beside_leases(
-        (sizes, order) in (vec(vec(0..3 * CHUNK, 1..4), 6..12)).prop_flat_map(|sizes| {
+    macro_rules! beside {
+        ($($name:ident: $leased:literal, $strangers:literal;)*) => {
+            $(#[test] fn $name() { check($leased, $strangers) })*
+        };
+    }
+
+    beside! {
+        with_no_lease: 0, 0;
+        beside_an_idle_stranger: 0, 1;
+        with_one_leased: 1, 0;
+        beside_a_leased_stranger: 1, 1;
+        with_two_leased: 2, 0;
+        with_one_leased_beside_a_leased_stranger: 2, 1;
+    }
+
+    /// The first versions are `leased`, and the first are `strangers` to the set.
+    fn check(leased: usize, strangers: usize) {
+        let config = ProptestConfig { cases: 67, max_shrink_time: 30_000, ..ProptestConfig::default() };
+        let shuffled = vec(vec(0..3 * CHUNK, 1..4), 6..12).prop_flat_map(|sizes| {
             (Just(sizes.clone()), Just(Vec::from_iter(0..sizes.len())).prop_shuffle())
-        }),
-        accel_percent in 50..=100u64,
-        spare_pages in 0..6u64,
-        (leased, strangers) in (0..3usize, 0..2usize),
-    ) {
-        let models = models(&sizes);
-        let in_order = Vec::from_iter(order.iter().map(|&at| &models[at]));
-        let all = sizes_of(&in_order).iter().map(|it| it.whole(Ram)[Ram] / PAGE).sum::<u64>() + spare_pages;
-        let caps = [all * accel_percent / 100, all - all * accel_percent / 100, 0].map(|pages| pages * PAGE);
-        let (held, idle) = in_order.split_at(leased);
-        let set = &in_order[strangers..];
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        let answer = |idle, set| runtime.block_on(answer(&Node::new(caps), held, idle, set));
-        let (bare, reversed) = (answer(&[], set), Vec::from_iter(set.iter().rev().copied()));
-        for (told, is_all_here) in [answer(idle, &reversed), answer(&idle[..idle.len() / 2], set)] {
-            prop_assert_eq!(told, if is_all_here { "it fits" } else { bare.0 });
-        }
+        });
+        proptest!(config, |((sizes, order) in shuffled, accel_percent in 50..=100u64, spare_pages in 0..6u64)| {
+            let models = models(&sizes);
+            let in_order = Vec::from_iter(order.iter().map(|&at| &models[at]));
+            let all = sizes_of(&in_order).iter().map(|it| it.whole(Ram)[Ram] / PAGE).sum::<u64>() + spare_pages;
+            let caps = [all * accel_percent / 100, all - all * accel_percent / 100, 0].map(|pages| pages * PAGE);
+            let (held, idle) = in_order.split_at(leased);
+            let set = &in_order[strangers..];
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+            let answer = |idle, set| runtime.block_on(answer(&Node::new(caps), held, idle, set));
+            let (bare, reversed) = (answer(&[], set), Vec::from_iter(set.iter().rev().copied()));
+            for (told, is_all_here) in [answer(idle, &reversed), answer(&idle[..idle.len() / 2], set)] {
+                prop_assert_eq!(told, if is_all_here { "it fits" } else { bare.0 });
+            }
+        });
     }
 }
 

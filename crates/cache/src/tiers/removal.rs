@@ -78,7 +78,13 @@ impl Removal {
     /// On a thread, since freeing hundreds of gigabytes takes seconds.
     fn start_unlinking(&self) -> Stage {
         if let Some(links) = &self.links {
-            self.dirs.iter().for_each(|(_, dir)| remove_link_to(dir, links));
+            for (_, dir) in &self.dirs {
+                remove_link_to(dir, links);
+                // An agent that had no accelerator tier made its links there.
+                if dir.shown_root() != links.shown_root() {
+                    remove_link_to(dir, &dir.root());
+                }
+            }
         }
         let linked = Arc::new(Mutex::new(self.space));
         let (dirs, left, open_files) = (self.dirs.clone(), linked.clone(), self.open_files.clone());

@@ -53,7 +53,7 @@ use crate::{
 /// Unfinished files kept open between chunks, for each replica being filled. Chunks come roughly in order.
 const KEPT_REGIONS: usize = 128;
 pub(crate) const MARKS: &str = "marks";
-/// An empty file in a folder on disk that a prefetch has asked for.
+/// An empty file in a folder on disk that a prefetch has asked for. Its time says when.
 pub(crate) const PREFETCHED: &str = "prefetched";
 /// Exists from when a rotten chunk is found in memory until all the others have been checked.
 pub(crate) const REVERIFYING: &str = "reverifying";

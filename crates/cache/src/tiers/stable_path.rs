@@ -95,6 +95,19 @@ impl StablePath<'_> {
 
 /// Removes the stable path if it leads to the replica in `folder`, and then the links that nothing needs.
 pub(crate) fn remove_link_to(folder: &Path, links: &Path) {
+    remove_links(links, |home| home.file_name() == folder.file_name());
+}
+
+/// The same for replicas that were removed while this root's tier was off.
+pub(crate) fn remove_dead_links(root: &Path) {
+    remove_links(root, |home| {
+        let home = root.join(home);
+        // Readers may see a root that we do not.
+        home.parent().is_some_and(Path::is_dir) && home.try_exists().is_ok_and(|exists| !exists)
+    });
+}
+
+fn remove_links(links: &Path, is_gone: impl Fn(&Path) -> bool) {
     let Ok(names) =
         fs::read_dir(links).and_then(|all| all.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>())
     else {
@@ -105,7 +118,7 @@ pub(crate) fn remove_link_to(folder: &Path, links: &Path) {
     let mut targets = Vec::new();
     for name in others {
         let Ok(target) = fs::read_link(links.join(name)) else { continue };
-        if name == DRAFT || target.parent().and_then(Path::file_name) == folder.file_name() {
+        if name == DRAFT || target.parent().is_some_and(&is_gone) {
             let _ = fs::remove_file(links.join(name));
         } else {
             targets.push(target);

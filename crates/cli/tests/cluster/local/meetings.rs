@@ -77,3 +77,29 @@ fn a_prefetch_that_has_joined_a_cancelled_readers_load_still_yields() -> Result<
     drop(cancelled);
     host.load(&b).map(drop)
 }
+
+#[test]
+fn turning_the_accelerator_on_and_off_leaves_no_link_that_leads_nowhere() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish("a", &[CHUNK])?;
+    let accel = ["--accel-dir", "home/accel", "--accel-size", "4096"];
+    let links = || {
+        let entries = walkdir::WalkDir::new(host.path("home")).max_depth(3).into_iter().flatten();
+        entries.filter(|it| it.path_is_symlink()).count()
+    };
+    for (first, second) in [(&[][..], &accel[..]), (&accel, &[])] {
+        let agent = host.agent(first)?;
+        let dir = host.load(&model)?;
+        drop(agent);
+        let agent = host.agent(second)?;
+        assert!(dir.join("0").exists(), "a reader from before would have lost its files");
+        succeeds(host.command(&["evict", &model]))?;
+        // The root of a tier that is off has to wait.
+        drop(agent);
+        if second.is_empty() {
+            host.agent(first)?;
+        }
+        assert_eq!(links(), 0);
+    }
+    Ok(())
+}

@@ -201,3 +201,17 @@ fn so_is_one_whose_reader_started_early_if_it_loses_a_file_between_two_agents() 
     let right = fs::read(host.path("store/a/w.bin"))?;
     wait_until("it is mended", || fs::read(&file).is_ok_and(|bytes| bytes == right))
 }
+
+#[test]
+fn a_mending_load_that_fails_is_tried_again_though_no_other_reader_comes() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish("a", &[2 * CHUNK])?;
+    let _agent = host.agent(&["--scrub-every", "0.1"])?;
+    let (_reader, dir) = host.reader(&model)?;
+    flip(&host.path("store/a/0"), 5)?;
+    flip(&dir.join("0"), 5)?;
+    wait_until("mending fails", || host.log().contains("a mending load has failed"))?;
+    flip(&host.path("store/a/0"), 5)?;
+    let right = fs::read(host.path("store/a/0"))?;
+    wait_until("it is mended", || fs::read(dir.join("0")).is_ok_and(|bytes| bytes == right))
+}

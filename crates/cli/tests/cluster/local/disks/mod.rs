@@ -4,6 +4,7 @@ mod failures;
 mod hangs;
 mod pins;
 mod power_cuts;
+mod staged;
 mod volume;
 
 use std::{

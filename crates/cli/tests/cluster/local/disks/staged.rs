@@ -1,0 +1,76 @@
+//! What becomes of a copy that a prefetch has staged on disk.
+
+use std::{
+    fs::File,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Result;
+use chainload_client::Tier;
+use chainload_lab::wait_until;
+
+use super::Host;
+use crate::cli::Background;
+
+const BYTES: usize = 1_000_000;
+const SMALL_DISK: [&str; 2] = ["--disk-size", "1500kB"];
+
+/// The disk has room for one version, and a prefetch has taken that from one that is being served.
+struct Displaced {
+    agent: Background,
+    _reader: Background,
+    served: String,
+    staged: String,
+}
+
+fn displace(host: &Host) -> Result<Displaced> {
+    let (served, staged) = (host.publish("served", &[BYTES])?, host.publish("staged", &[BYTES])?);
+    let agent = host.boot(&SMALL_DISK)?;
+    let (_reader, _) = host.reader(&served)?;
+    wait_until("it is on disk", || is_on_disk(host, &served))?;
+    host.stage(&staged)?;
+    Ok(Displaced { agent, _reader, served, staged })
+}
+
+fn is_on_disk(host: &Host, model: &str) -> bool {
+    host.listed(model).is_some_and(|it| it.tiers.get(&Tier::Disk) == Some(&it.total_bytes))
+}
+
+#[test]
+fn a_copy_that_was_staged_last_month_makes_way_for_a_version_that_is_served() -> Result<()> {
+    let host = Host::new()?;
+    let Displaced { agent, _reader, served, staged } = displace(&host)?;
+    drop(agent);
+    let last_month = SystemTime::now() - Duration::from_secs(30 * 24 * 3600);
+    File::open(host.disk_folder(&staged)?.join("prefetched"))?.set_modified(last_month)?;
+    let _agent = host.boot(&SMALL_DISK)?;
+    wait_until("it is on disk again", || is_on_disk(&host, &served))
+}
+
+#[test]
+fn a_promotion_does_not_displace_what_was_staged() -> Result<()> {
+    let host = Host::new()?;
+    let Displaced { agent, _reader, served, staged } = displace(&host)?;
+    drop(agent);
+    let _agent =
+        host.boot(&[&SMALL_DISK[..], &["--accel-dir", "home/accel", "--accel-size", "3MB"]].concat())?;
+    host.must(&["run", &served, "--tier", "accel", "--", "true"])?;
+    let has_given_up = || host.must(&["status"]).is_ok_and(|it| it.contains("a reboot would lose served@"));
+    wait_until("its backup has ended", || has_given_up() || is_on_disk(&host, &served))?;
+    assert!(is_on_disk(&host, &staged));
+    Ok(())
+}
+
+#[test]
+fn a_pin_whose_copy_has_gone_does_not_count_as_staged() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish("a", &[BYTES])?;
+    let _agent = host.boot(&[])?;
+    host.must(&["prefetch", &model, "--tier", "disk", "--timeout", "120s"])?;
+    host.must(&["pin", &model])?;
+    std::fs::remove_file(host.disk_folder(&model)?.join("data"))?;
+    wait_until("only the pin is left", || host.listed(&model).is_some_and(|it| it.tiers.is_empty()))?;
+    let status = host.must(&["status"])?;
+    assert!(status.contains("lost files"), "{status}");
+    Ok(())
+}

@@ -1,0 +1,12 @@
+# T4b. A pinned version whose copy on disk has gone still counts as staged
+Status: fixed
+
+**How it showed.** A version was staged on disk and pinned, and then its data was deleted. `ls` said "absent, pinned", but `status` counted the node as staged.
+
+**Cause.** A pin with no copy is listed with a size of 0, and the check of [T4](T4-evicted-copies-count-as-staged.md) found all 0 bytes on disk.
+
+**Fix.** The tier must be listed too.
+
+**Test.** `crates/cli/tests/cluster/local/disks/staged.rs::a_pin_whose_copy_has_gone_does_not_count_as_staged`, which fails without the fix.
+
+**Cost.** None.
