@@ -71,6 +71,8 @@ fn the_successor_of_one_that_was_killed_does_without_its_ports_and_takes_over_it
     // Dropped after the thaw, since neither can end before it.
     let (mut first, mut second);
     first = host.boot(&["--state-dir", "home/state"])?;
+    // Its socket listens a moment earlier.
+    wait_until("it says where it serves", || host.log().contains(" socket="))?;
     let log = host.log();
     let addr = log.split_whitespace().find_map(|word| word.strip_prefix("addr=")).expect("it is logged");
     let _frozen = volume.freeze()?;
