@@ -56,6 +56,7 @@ impl Manager {
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
                 ManageError::DiskHangs
                 | ManageError::DiskFails(_)
+                | ManageError::StateFails(..)
                 | ManageError::StillOnDisk
                 | ManageError::Io(_) => RefusalKind::Failed,
             };

@@ -100,7 +100,7 @@ impl Manager {
     pub fn pin(&self, digest: Digest) -> Result<PinLasts, ManageError> {
         self.ledger.lock().set_pinned(digest, true).ok_or(ManageError::NotCached)?;
         self.record_pin(digest)?;
-        self.note_for_other_tiers(digest, None);
+        self.note_for_other_tiers(digest, None)?;
         let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
         Ok(if has_disk { PinLasts::ForEver } else { PinLasts::UntilReboot })
     }
@@ -110,16 +110,13 @@ impl Manager {
         let began = SystemTime::now();
         let is_known = self.ledger.lock().set_pinned(digest, false).is_some();
         let was_recorded = self.record_pin(digest)?;
-        if !is_known && !was_recorded {
-            return Err(ManageError::NotCached);
-        }
         let ledger = self.ledger.lock();
         let reached_enough = ledger.tiers.root(Tier::Disk).is_some() && ledger.tiers.links().is_some();
         drop(ledger);
         if !reached_enough {
-            self.note_for_other_tiers(digest, Some(began));
+            self.note_for_other_tiers(digest, Some(began))?;
         }
-        Ok(())
+        if is_known || was_recorded { Ok(()) } else { Err(ManageError::NotCached) }
     }
 
     /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
@@ -200,14 +197,15 @@ impl Manager {
         in_memory.into_iter().try_fold(on_disk?, |any, was_removed| Ok(any | was_removed?))
     }
 
-    /// Most nodes never had the tiers that are off, so a failure fails no command. A pin overrules an older note.
-    fn note_for_other_tiers(&self, digest: Digest, unpinned_at: Option<SystemTime>) {
+    /// Nothing says whether a tier that is off has a pin. A pin removes the note, since the clock may have been set back.
+    fn note_for_other_tiers(
+        &self,
+        digest: Digest,
+        unpinned_at: Option<SystemTime>,
+    ) -> Result<(), ManageError> {
         let unpins = self.ledger.lock().tiers.unpins.clone();
-        if let (Err(error), Some(_)) = (unpins.record(digest, unpinned_at), unpinned_at) {
-            let advice =
-                "cannot note an unpin, so a tier that is off may bring the pin back; see --state-dir";
-            tracing::warn!(dir = ?unpins.0, %error, "{advice}");
-        }
+        let noted = unpins.record(digest, unpinned_at);
+        noted.map_err(|error| ManageError::StateFails(unpins.0.unwrap_or_default(), error))
     }
 
     /// With no disk tier, the answer is false.

@@ -76,6 +76,11 @@ pub enum ManageError {
     )]
     DiskFails(String),
     #[error(
+        "done for now, but {} cannot be written ({}), so a restart may undo it; mend that or change --state-dir, and repeat it",
+        .0.display(), .1
+    )]
+    StateFails(std::path::PathBuf, io::Error),
+    #[error(
         "it has left memory, but the disk tier is slow or hangs, and is still writing it; evict it again later"
     )]
     StillOnDisk,

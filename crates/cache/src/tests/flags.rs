@@ -131,3 +131,41 @@ async fn an_unpin_by_an_earlier_build_outlasts_an_upgrade() {
     let is_pinned = is_pinned(&node, &model);
     chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));
 }
+
+#[tokio::test]
+async fn an_unpin_that_cannot_be_noted_fails_and_holds_once_it_is_repeated() {
+    for is_cached in [true, false] {
+        let (mut node, model) = (Node::new(ALL_ON), Model::new("a"));
+        let cache = node.open();
+        model.load(&cache).await;
+        cache.manage().pin(model.digest()).unwrap();
+        settle(&cache);
+        drop(cache);
+        node.caps[Tier::Disk as usize] = 0;
+        let (cache, notes) = (node.open(), node.config().unpins_dir.unwrap());
+        std::fs::write(&notes, "not a folder").unwrap();
+        let failure = cache.manage().unpin(model.digest()).unwrap_err();
+        assert!(failure.to_string().contains("--state-dir"), "{failure}");
+        std::fs::remove_file(notes).unwrap();
+        if !is_cached {
+            cache.manage().evict(model.digest()).unwrap();
+        }
+        assert_eq!(cache.manage().unpin(model.digest()).is_ok(), is_cached);
+        node.reboot(cache);
+        node.caps = ALL_ON;
+        assert!(!is_pinned(&node, &model), "the pin is back; cached: {is_cached}");
+    }
+}
+
+/// If the clock has been set back since, the note would undo it.
+#[tokio::test]
+async fn a_pin_fails_while_the_note_of_an_unpin_cannot_be_removed() {
+    let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+    let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
+    std::fs::remove_file(&note).and_then(|()| std::fs::create_dir(&note)).unwrap();
+    let manager = node.open().manage();
+    let failure = manager.pin(model.digest()).unwrap_err();
+    assert!(failure.to_string().contains("--state-dir"), "{failure}");
+    std::fs::remove_dir(note).unwrap();
+    manager.pin(model.digest()).unwrap();
+}

@@ -156,14 +156,7 @@ impl TierPath {
 
     /// Makes the root's names survive a power cut, and the root's own, and those of the folders made for it.
     pub(crate) fn sync_root(&self) -> io::Result<()> {
-        let root = File::open(&self.root.handle_path)?;
-        root.sync_all()?;
-        let device = root.metadata()?.dev();
-        // One that the agent may not open was not made by it.
-        let above = self.root.path.ancestors().skip(1).map_while(|folder| File::open(folder).ok());
-        above
-            .take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device))
-            .try_for_each(|it| it.sync_all())
+        sync_with_those_above(&File::open(&self.root.handle_path)?, &self.root.path)
     }
 
     /// Lets the next agent in.
@@ -195,6 +188,15 @@ impl fmt::Debug for TierPath {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.shown().fmt(f)
     }
+}
+
+/// `folder` is the one at `path`.
+pub(super) fn sync_with_those_above(folder: &File, path: &Path) -> io::Result<()> {
+    folder.sync_all()?;
+    let device = folder.metadata()?.dev();
+    // One that the agent may not open was not made by it.
+    let above = path.ancestors().skip(1).map_while(|folder| File::open(folder).ok());
+    above.take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device)).try_for_each(|it| it.sync_all())
 }
 
 /// A replica's id and its version, from the name of its folder.

@@ -12,6 +12,8 @@ use std::{
 
 use chainload_model::Digest;
 
+use super::root::sync_with_those_above;
+
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -21,21 +23,17 @@ impl LastingUnpins {
     /// Makes the note durable, or with `None` its removal. It overrules the pins from before its time.
     pub fn record(&self, digest: Digest, unpinned_at: Option<SystemTime>) -> io::Result<()> {
         self.in_time(move |dir| {
-            let (note, is_there) = (dir.join(digest.to_string()), dir.exists());
+            let note = dir.join(digest.to_string());
             if let Some(at) = unpinned_at {
                 chainload_paths::make_dirs(dir).and_then(|_| require_own(dir))?;
                 let note = File::create(note)?;
                 note.set_modified(at).and_then(|()| note.sync_all())?;
-            } else if !is_there {
+            } else if !dir.exists() {
                 return Ok(());
             } else if note.exists() {
                 require_own(dir).and_then(|()| fs::remove_file(note))?;
             }
-            File::open(dir)?.sync_all()?;
-            // Those above may be new too, unless the agent cannot open them.
-            let above = dir.ancestors().skip(1).filter(|_| !is_there).map_while(|it| File::open(it).ok());
-            above.for_each(|folder| _ = folder.sync_all());
-            Ok(())
+            sync_with_those_above(&File::open(dir)?, &dir.canonicalize()?)
         })
     }
 
