@@ -66,7 +66,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
         "anyone who reaches {} could read every cached model; give --secret-file, or accept that with --insecure",
         config.listen
     );
-    let socket = Socket::claim(&config.socket)?;
+    let mut socket = Socket::claim(&config.socket)?;
     let agent = Arc::new(Agent::assemble(&config, socket.has_dead_holder)?);
     *tier_locks = Some(agent.cache.tier_locks());
     agent.relay.refresh_view_with(agent.registry.refresher());

@@ -42,6 +42,7 @@ pub struct Socket {
     draft: PathBuf,
     /// An agent that was killed still has its sockets and ports, as when a thread of it is stuck on a disk.
     pub has_dead_holder: bool,
+    is_listening: bool,
     _lock: MortalLock,
 }
 
@@ -77,17 +78,18 @@ impl Socket {
         };
         let has_dead_holder = !is_closed_soon(path);
         let draft = path.with_added_extension("new");
-        for path in [path, &draft] {
+        // If the lock's file was deleted, that holder may be alive. So it keeps the path until this agent listens.
+        for path in [path, &draft].into_iter().skip(has_dead_holder.into()) {
             let Ok(stale) = fs::symlink_metadata(path) else { continue };
             let is_disposable = stale.file_type().is_socket() || (stale.is_file() && stale.len() == 0);
             ensure!(is_disposable, "{} exists and is not a socket; choose another --socket", path.display());
             fs::remove_file(path).with_context(unusable)?;
         }
-        Ok(Self { path: path.into(), draft, has_dead_holder, _lock: lock })
+        Ok(Self { path: path.into(), draft, has_dead_holder, is_listening: false, _lock: lock })
     }
 
     /// The socket reaches its path with its permissions in place, since a client that is denied gives up.
-    pub fn listen(&self, mode: u32, group: Option<&str>) -> anyhow::Result<UnixListener> {
+    pub fn listen(&mut self, mode: u32, group: Option<&str>) -> anyhow::Result<UnixListener> {
         let group = group.map(find_group).transpose()?.map(|gid| gid.as_raw());
         let open = || {
             // An address holds 107 bytes, which the draft's path may exceed. Its directory's descriptor is short.
@@ -100,7 +102,9 @@ impl Socket {
             let listener = socket.listen(BACKLOG)?;
             fs::rename(&self.draft, &self.path).map(|()| listener)
         };
-        open().with_context(|| format!("cannot listen on {}", self.path.display()))
+        let listener = open().with_context(|| format!("cannot listen on {}", self.path.display()))?;
+        self.is_listening = true;
+        Ok(listener)
     }
 
     pub async fn serve(agent: &Arc<Agent>, listener: UnixListener) {
@@ -139,7 +143,9 @@ fn is_closed_soon(path: &Path) -> bool {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        if self.is_listening {
+            let _ = fs::remove_file(&self.path);
+        }
         let _ = fs::remove_file(&self.draft);
     }
 }

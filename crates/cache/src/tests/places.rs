@@ -1,6 +1,6 @@
 //! What stays where it is, what moves, and what is said to fit.
 
-use std::{fs::File, ops::Range, time::Duration};
+use std::{fs::File, ops::Range, sync::Arc, time::Duration};
 
 use chainload_model::{Digest, FileEntry, Manifest};
 use rustix::fs::{IFlags, ioctl_setflags};
@@ -109,9 +109,16 @@ fn tight_fit() -> (Model, [u64; 3]) {
 
 #[tokio::test]
 async fn what_would_fit_is_never_said_to_never_fit() {
-    let (model, caps) = tight_fit();
-    let outcome = Node::new(caps).open().admit(model.request(Memory), |_| {}).await;
-    assert!(!matches!(outcome, Err(AdmitError::NeverFits { .. })));
+    let mut random = fastrand::Rng::with_seed(1);
+    let draw = |_| {
+        let manifest = manifest_of(&Vec::from_iter((0..30).map(|_| random.u64(1..1_000_000))));
+        let sizes = Sizes::new(&manifest, PAGES);
+        let room = room_to_share(&mut random, &sizes);
+        pack(&[&sizes], Memory, room).is_none().then_some((manifest, room))
+    };
+    let (manifest, room) = (0..1000).find_map(draw).expect("the search gives up on some");
+    let (node, request) = (Node::new(room.0), Request { manifest, ..Model::new("tight").request(Memory) });
+    assert!(matches!(node.open().admit(request, |_| {}).await, Err(AdmitError::TooTight { .. })));
 }
 
 #[tokio::test]
@@ -122,13 +129,16 @@ async fn what_would_only_just_fit_is_admitted() {
 }
 
 /// Files of these many pages, with no bytes behind them.
-fn sizes_of(pages: &[u64], granules: Space) -> Sizes {
+fn manifest_of(pages: &[u64]) -> Arc<Manifest> {
     let entry =
         |(at, pages): (usize, &u64)| FileEntry { path: format!("{at:04}"), size: pages * PAGE as u64 };
     let files = Vec::from_iter(pages.iter().enumerate().map(entry));
     let chunks: u64 = files.iter().map(|file| file.size.div_ceil(64 << 20)).sum();
-    let manifest = Manifest::new(64 << 20, files, vec![Digest::of(b""); chunks as usize]);
-    Sizes::new(&manifest.unwrap().into(), granules)
+    Manifest::new(64 << 20, files, vec![Digest::of(b""); chunks as usize]).unwrap().into()
+}
+
+fn room_to_share(random: &mut fastrand::Rng, sizes: &Sizes) -> Space {
+    sizes.layout(Ram, (0..sizes.file_count()).map(|_| [Ram, Accel][random.usize(..2)]).collect()).space
 }
 
 /// With the room that a random sharing of them takes.
@@ -140,8 +150,8 @@ fn shards(
     granules: Space,
 ) -> (Sizes, Space) {
     let kinds = Vec::from_iter((0..kinds).map(|_| random.u64(pages.clone())));
-    let sizes = sizes_of(&Vec::from_iter(kinds.into_iter().cycle().take(count)), granules);
-    let room = sizes.layout(Ram, (0..count).map(|_| [Ram, Accel][random.usize(..2)]).collect()).space;
+    let sizes = Sizes::new(&manifest_of(&Vec::from_iter(kinds.into_iter().cycle().take(count))), granules);
+    let room = room_to_share(random, &sizes);
     (sizes, room)
 }
 

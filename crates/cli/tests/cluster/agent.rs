@@ -101,6 +101,21 @@ fn a_second_agent_is_refused_and_disturbs_nothing() -> Result<()> {
 }
 
 #[test]
+fn a_second_agent_leaves_the_first_its_socket_even_if_the_lock_file_was_deleted() -> Result<()> {
+    let home = tempfile::tempdir()?;
+    let socket = home.path().join("only.sock");
+    let _first = Background::start(lone_agent(home.path()).arg("--socket").arg(&socket))?;
+    wait_until("it listens", || UnixStream::connect(&socket).is_ok())?;
+    fs::remove_file(socket.with_added_extension("lock"))?;
+    assert_fails(
+        &lone_agent(home.path()).arg("--socket").arg(&socket).output()?,
+        1,
+        "another agent is using",
+    );
+    Ok(UnixStream::connect(&socket).map(drop)?)
+}
+
+#[test]
 fn it_does_not_start_on_an_unwritable_tier_or_over_somebodys_file() -> Result<()> {
     let home = tempfile::tempdir()?;
     fs::write(home.path().join("notes"), "precious")?;
