@@ -9,4 +9,4 @@ a stream of those could starve it.
 **Test.** The last three in `crates/cache/src/tests/passing.rs`, which fail without the fix.
 **Cost.** One that passes into the accelerator may demote a version to RAM, where the stuck load can evict it.
 
-**Review.** Found and fixed in review. On a real agent, four readers with `--no-wait` passed a stuck `--tier accel` load at once, which later got in. Drains were only read.
+**Review.** Found and fixed in review. On a real agent, four readers with `--no-wait` passed a stuck `--tier accel` load at once, which later got in. Three streams of readers with two versions each overlapped their leases: the stuck load got in after 32 s, and all 53 readers were served.

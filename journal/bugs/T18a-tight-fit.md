@@ -21,3 +21,5 @@ Of many versions, not every choice of those that lie wholly in the accelerator i
 and `the_search_leaves_no_branch_in_which_eleven_files_would_fit`. `files_of_unlike_sizes_are_shared_out_with_no_page_to_spare` is expected to fail.
 
 **Cost.** The longest search took 13 ms in a debug build, and 6 ms before.
+
+**Review.** Of 20,000 sets of up to four versions that were known to fit, with pages of three sizes, 19 were refused, none was said to never fit, and no layout passed its room. `what_would_fit_is_never_said_to_never_fit` had ceased to reach a search that gives up. It now draws a version for which it does, and fails if that is called `NeverFits`.

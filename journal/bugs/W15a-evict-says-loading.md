@@ -14,4 +14,4 @@ fails without the fix.
 
 **Cost.** None.
 
-**Review.** 22 evictions soon after loads on a real agent, beside a scrub every second, were all obeyed. A shortage of descriptors was only read.
+**Review.** 22 evictions soon after loads on a real agent, beside a scrub every second, were all obeyed. So were those after 42 loads with 1 to 9 descriptors to spare, within 0.5 s, and nothing was left in the tier. For about 50 ms after a reader has given up, its load still counts, as at fe1f93d.
