@@ -1,4 +1,6 @@
 //! Peers that ask more quickly than they listen.
+//!
+//! None is a follower, since a planner that is held up for 1.4 s hangs up on those.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,18 +23,15 @@ use crate::{
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// A follower's connection, on which the relay's kernel will hold few answers.
-async fn join(relay: &Arc<Shared>, every_ms: u16) -> Connection {
+/// A connection on which the relay's kernel will hold few answers.
+async fn knock(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     let mut listener = listener();
-    let follower = listener.local_addr();
-    let (ours, theirs) = tokio::join!(relay.dialer.dial(follower), listener.accept());
+    let (ours, theirs) = tokio::join!(relay.dialer.dial(listener.local_addr()), listener.accept());
     set_socket_send_buffer_size(theirs.tcp(), 16 << 10).unwrap();
     let open = relay.allowances.of(&theirs, Use::Connections).unwrap().try_one().unwrap();
     session::accept(relay, Digest::of(b""), theirs, open).unwrap();
-    let (mut ours, (state, have, permit)) = (ours.unwrap(), Default::default());
-    let join =
-        Message::Join { level: Level::Domain, follower, state, have, permit, spent: Default::default() };
-    for message in [join, Message::Heartbeat { every_ms }] {
+    let mut ours = ours.unwrap();
+    for message in [Message::Knock(Level::Domain), Message::Heartbeat { every_ms }] {
         frame::write(&mut ours, &message).await.unwrap();
     }
     ours
@@ -65,7 +64,7 @@ async fn watch_backlog(relay: &Shared) {
 async fn a_peer_that_floods_and_never_reads_fills_no_queue_and_is_hung_up_on() {
     let dir = TempDir::new().unwrap();
     let relay = relay(dir.path());
-    let flooder = join(&relay, 100).await;
+    let flooder = knock(&relay, 100).await;
     tokio::select! {
         ended = timeout(MINUTE, flood(flooder)) => ended.unwrap(),
         () = watch_backlog(&relay) => {}
@@ -77,7 +76,7 @@ async fn a_peer_that_reads_late_gets_every_answer() {
     const PINGS: u64 = 1 << 18;
     let dir = TempDir::new().unwrap();
     let relay = relay(dir.path());
-    let (reader, mut writer) = tokio::io::split(join(&relay, u16::MAX).await);
+    let (reader, mut writer) = tokio::io::split(knock(&relay, u16::MAX).await);
     let ask = async { writer.write_all(&pings(PINGS)).await.expect("it was hung up on") };
     let catch_up = async {
         let (mut reader, mut heard) = (BufReader::new(reader), 0);
@@ -132,14 +131,16 @@ async fn a_peer_that_makes_up_digests_is_refused_and_no_other_is() {
     assert!(is_heard(&relay, 66, 0, &mut lines).await, "sessions that have ended no longer count");
 }
 
-/// A follower at this address on loopback.
-async fn follow(relay: &Shared, host: u8, version: Digest) -> Connection {
+/// A subscriber at this address on loopback.
+async fn subscribe(relay: &Shared, host: u8, version: Digest) -> Connection {
     let dialer = Dialer::new(Security::default(), Some([127, 0, 0, host].into()));
     let mut line = dialer.dial(relay.me).await.unwrap();
-    let (follower, (state, have, permit, spent)) = (line.tcp().local_addr().unwrap(), Default::default());
+    let (by, feed) = (line.tcp().local_addr().unwrap(), frame::decode(&[0; 11]).unwrap());
     frame::write(&mut line, &Hello::Control(version)).await.unwrap();
-    let join = Message::Join { level: Level::Domain, follower, state, have, permit, spent };
-    frame::write(&mut line, &join).await.unwrap();
+    let subscribe = Message::Subscribe { by, feed, have: ChunkSet::default() };
+    for message in [Message::Heartbeat { every_ms: u16::MAX }, subscribe] {
+        frame::write(&mut line, &message).await.unwrap();
+    }
     line
 }
 
@@ -164,13 +165,13 @@ async fn a_peer_that_makes_up_chunks_is_refused_and_no_other_is() {
     let (relay, fill) = holder(&dir).await;
     let (real, made_up, mut lines) = (fill.manifest().digest(), Digest::of(b""), Vec::new());
     for version in [made_up, made_up, real, real] {
-        lines.push(follow(&relay, 66, version).await);
+        lines.push(subscribe(&relay, 66, version).await);
         assert!(may_gain(lines.last_mut().unwrap(), MAX_CHUNKS).await);
     }
     for (host, version, chunks, is_heard) in
         [(66, made_up, 1, false), (66, real, 2, false), (66, real, 1, true), (67, made_up, MAX_CHUNKS, true)]
     {
-        let mut line = follow(&relay, host, version).await;
+        let mut line = subscribe(&relay, host, version).await;
         assert_eq!(may_gain(&mut line, chunks).await, is_heard, "{chunks} chunks from {host}");
     }
     assert!(may_gain(&mut lines[0], 1).await, "a connection counts once");
@@ -180,7 +181,7 @@ async fn a_peer_that_makes_up_chunks_is_refused_and_no_other_is() {
 async fn a_peer_that_keeps_naming_made_up_chunks_has_to_wait() {
     let dir = TempDir::new().unwrap();
     let relay = relay(dir.path());
-    let mut line = follow(&relay, 66, Digest::of(b"")).await;
+    let mut line = subscribe(&relay, 66, Digest::of(b"")).await;
     let (report, mut bytes) = (Report { lost: ChunkSet::all(MAX_CHUNKS), ..Report::default() }, Vec::new());
     frame::encode(&Message::Report(report.into()), &mut bytes);
     let began = Instant::now();
@@ -199,7 +200,7 @@ async fn what_a_peer_says_of_a_real_version_counts_against_it_even_after_it_has_
     drop(taken.split(3 * ChunkSet::all(1).serialized_size()));
     let mut lines = Vec::new();
     for (host, is_heard) in [(66, true), (66, true), (66, true), (66, false), (67, true)] {
-        let mut line = follow(&relay, host, real).await;
+        let mut line = subscribe(&relay, host, real).await;
         assert_eq!(may_gain(&mut line, 1).await, is_heard);
         lines.push(line);
     }
