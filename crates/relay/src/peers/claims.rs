@@ -74,6 +74,16 @@ impl<'a> Claims<'a> {
     }
 }
 
+impl Drop for Claims<'_> {
+    fn drop(&mut self) {
+        if let Some(session) = self.shared.sessions.lock().get_mut(&self.version)
+            && session.claim.as_ref().map_or(0, Share::num_permits) < self.held.num_permits()
+        {
+            session.claim = self.held.split(self.held.num_permits());
+        }
+    }
+}
+
 impl Kept {
     fn add(&mut self, sets: &[&ChunkSet], size: u32, listed: usize) -> io::Result<()> {
         self.set_bytes.resize(self.set_bytes.len().max(sets.len()), 0);

@@ -55,6 +55,8 @@ pub struct Handle {
     is_granting: bool,
     /// From the allowance of the peer that started it.
     _share: Option<Share>,
+    /// The largest claim of any connection that has ended. A planner's own sets may have grown as large.
+    pub claim: Option<Share>,
 }
 
 /// Starts the version's session if there is none.
@@ -77,7 +79,7 @@ fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<S
     let handle = sessions.entry(version).or_insert_with(|| {
         let (inbox, inputs) = mpsc::unbounded_channel();
         tokio::spawn(Session::new(shared.clone(), version, inbox.clone()).run(inputs));
-        Handle { inbox, manifest: None, status: None, is_granting: false, _share }
+        Handle { inbox, manifest: None, status: None, is_granting: false, _share, claim: None }
     });
     _ = handle.inbox.send(input);
 }

@@ -209,3 +209,21 @@ async fn what_a_peer_says_of_a_real_version_counts_against_it_even_after_it_has_
     drop(timeout(MINUTE, room.take(1)).await.unwrap());
     assert!(hung_up.elapsed() > Duration::from_secs(5));
 }
+
+#[tokio::test]
+async fn made_up_chunks_count_for_as_long_as_the_session_that_heard_of_them() {
+    let dir = TempDir::new().unwrap();
+    let (relay, mut lines) = (relay(dir.path()), Vec::new());
+    for (version, is_heard) in (0..).zip([true, true, true, true, false]) {
+        let version = Digest::of(&[version]);
+        lines.push(subscribe(&relay, 66, version).await);
+        assert!(may_gain(lines.last_mut().unwrap(), 0).await);
+        let mut line = subscribe(&relay, 66, version).await;
+        assert_eq!(may_gain(&mut line, MAX_CHUNKS).await, is_heard);
+        _ = line.shutdown().await;
+        while frame::read::<Message>(&mut line, 1 << 10).await.is_ok() {}
+    }
+    lines.clear();
+    let claimed = relay.allowances.at([127, 0, 0, 66].into(), Use::ClaimedChunks);
+    drop(timeout(MINUTE, claimed.take(4 * MAX_CHUNKS)).await.unwrap());
+}

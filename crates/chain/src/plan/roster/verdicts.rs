@@ -14,6 +14,8 @@ use crate::{
 
 /// Heartbeats slow down with each so many followers, so that a planner hears about 100 a second at most.
 const FOLLOWERS_PER_BEAT: usize = 25;
+/// Failures that are told apart. A peer may join under any number of names.
+const MAX_WRITTEN_OFF: usize = 64;
 
 /// The witness to what followers report of their links, and of each other.
 pub struct Verdict(());
@@ -115,7 +117,10 @@ impl Roster {
         let granted = self.grants.cancel(addr);
         self.grants.account.handle_used(&granted);
         self.lost.add_all(&granted);
-        let (why, chunks) = self.written_off.entry(addr).or_insert((proof, ChunkSet::default()));
+        // Once there are many, this failure is named for the chunks of an earlier one too.
+        let is_full = self.written_off.len() >= MAX_WRITTEN_OFF && !self.written_off.contains_key(&addr);
+        let name = self.written_off.keys().next().copied().filter(|_| is_full).unwrap_or(addr);
+        let (why, chunks) = self.written_off.entry(name).or_insert((proof, ChunkSet::default()));
         chunks.add_all(&granted);
         chunks.add_all(&entry.have);
         self.must_recount |= entry.failure.is_none();
@@ -177,5 +182,31 @@ impl Roster {
                 entry.quarantines = entry.quarantines.saturating_add(1);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::talk::{Message, Role};
+
+    #[test]
+    fn followers_that_come_and_die_without_end_leave_few_records_and_every_chunk_accounted_for() {
+        let (mut roster, mut lines) =
+            (Roster::new(Level::Domain), Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO));
+        for port in 0..2000 {
+            let (follower, have) = (([10, 0, 0, 2], port).into(), ChunkSet::from_iter([port.into()]));
+            let (state, permit, spent) = Default::default();
+            let join = Message::Join { level: Level::Domain, follower, state, have, permit, spent };
+            roster.handle_message(lines.add(Role::New), join, &mut lines);
+            roster.entries.get_mut(&follower).unwrap().health = Health::Dead;
+            roster.pass_sentence(
+                follower,
+                Some(Proof::new(Verdict(()), Cause::Faulty(follower))),
+                &mut lines,
+            );
+        }
+        assert!(roster.written_off.len() <= 64, "{} records", roster.written_off.len());
+        assert_eq!(roster.written_off.values().map(|(_, chunks)| chunks.len()).sum::<u64>(), 2000);
     }
 }
