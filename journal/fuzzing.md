@@ -32,6 +32,10 @@ With those, 240 s of each target found nothing: 681,905 runs of `frames`, 504,90
 `questions` puts a member's questions to a whole agent, and plays the members to whom it passes a status question on, with answers that are deflated or not.
 What the agent returns must be readable. 240 s and 168,971 runs found nothing.
 
+**Loops that a number feeds.** Three were planted. An endless one was found in 94 s. Two that counted up to a number in a message, one in a planner and one in the
+relay, were not found in 180 s: mutation seldom makes a number huge, and 11 s of work is no hang. Now `fleet`, `late-lenders` and `relay` begin by making each number of
+each seed huge, and any input that takes a second of CPU is a finding. That finds both within a minute. The test suite does not run these.
+
 ## Findings
 
 The decoders themselves gave nothing. All three findings were in code that believed what had been decoded.

@@ -16,12 +16,12 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| {
 fn plant_seeds() {
     let target = *TARGET;
     if let Some(corpus) = env::var_os("FUZZ_CORPUS").map(PathBuf::from) {
-        for (number, seed) in (target.seeds)().iter().enumerate() {
+        for (number, seed) in (target.seeds)().iter().chain(&target.exaggerated_seeds()).enumerate() {
             fs::write(corpus.join(format!("seed-{number}")), seed).expect("the corpus is writable");
         }
     }
 }
 
 libfuzzer_sys::fuzz_target!(init: plant_seeds(), |bytes: &[u8]| {
-    (TARGET.run)(bytes);
+    TARGET.run_briefly(bytes);
 });

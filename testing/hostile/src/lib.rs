@@ -8,6 +8,7 @@ mod bounds;
 mod codec;
 mod decoders;
 mod fleet;
+mod loops;
 mod questions;
 mod sample;
 mod sockets;
