@@ -8,3 +8,4 @@ its timeouts ran out. One answer also passed for the status of a node in another
 **Test.** `crates/cli/tests/cluster/greedy_peer/statuses.rs::few_such_answers_to_an_operators_question_are_unpacked` and
 `a_peer_cannot_answer_for_a_node_that_it_was_not_asked_about`, which fail without the fix.
 **Cost.** Nodes at one address that say more than that are listed as silent.
+**Review.** `status` heard every node over IPv6, NAT and a shared address. The rest was only read. S10a's test moved with its limit unchanged.

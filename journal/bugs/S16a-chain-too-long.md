@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** Whenever the files are read, the agent makes a whole handshake with itself, in memory.
 **Test.** `crates/wire/tests/wire/certificates.rs::a_chain_that_is_too_long_to_be_sent_is_refused`, which fails without the fix.
 **Cost.** One handshake at each start and reload.
+**Review.** A real agent took chains of 51 and 141, and refused one of 401. It also refuses a CA file with too many names, which the error now mentions.

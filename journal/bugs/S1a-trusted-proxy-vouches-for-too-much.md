@@ -9,3 +9,4 @@ do. It wrote it to etcd, passed the call on to the victim's public address, and 
 **Cost.** None.
 **Review.** Tried on real agents, behind real NAT. The fix was not enough: an attacker who also had the caller's address, as the next container does, still read a model.
 S1b's fix closes that.
+After that, real agents behind real NAT loaded from each other, with and without the flag.

@@ -12,3 +12,5 @@ protecting every later byte can. That is built, for proxies and as mutual TLS, a
 **Test.** `crates/wire/tests/wire/twins.rs`, with two network namespaces, and `route::tests::a_call_is_not_taken_for_its_twin_on_another_machine` fail without the fix.
 `a_call_is_not_taken_for_its_twin_in_another_network` is expected to fail.
 **Cost.** No new format. Calls within a machine are encrypted if one end is an earlier build, or has no `/proc`.
+**Review.** Real agents loaded from each other in plain TCP over IPv4, IPv6, both loopbacks and one shared address, and from a container on the host's network. With `/proc/sys` hidden they
+encrypted only on loopback. With no `/proc` at all no agent starts, as before. What is left was shown on real agents: it reads a model, and mutual TLS stops it.

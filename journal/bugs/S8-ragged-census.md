@@ -12,3 +12,5 @@ without the fix. The first reproduction speaks protocol 4; it says "fixed" once 
 **Cost.** None for an honest peer, whose messages are far smaller.
 **Review.** The mended reproduction sent a report that no longer decoded, so its "fixed" meant nothing. Mended again, it takes 57
 MB. Ragged sets of a real version are S8a.
+The test failed if the agent stalled for 1.4 s, since a planner then rightly hangs up on everybody, and an earlier stall let it pass with no followers. It now counts only a trial that one
+planner saw through, as do those of `kept.rs`. The relay's flood tests had the same flaw, and no longer join a planner. All pass with the agent or the test stopped for 2 to 7 s.

@@ -10,3 +10,5 @@ A planner remembers a follower who hangs up, so the count lasts 10 s longer.
 `floods::what_a_peer_says_of_a_real_version_counts_against_it_even_after_it_has_hung_up` and `crates/model` `a_ragged_set_takes_no_more_than_a_bitmap`,
 which fail without the fix. The earlier test wanted 420 followers refused that take 1 kB each; `an_honest_fleet_at_one_address_is_kept` now wants them kept.
 **Cost.** An honest follower of a version of 640 GB counts for 25 to 75 kB, by estimate, so a planner takes 3,500 or more at one address.
+**Review.** What a planner keeps after followers have gone was still uncounted: [S8b](S8b-planner-keeps-what-the-gone-had.md). The old test's followers were harmless, so it was right to replace it.
+The new ones did not check that all were kept *at once*, and now do.

@@ -90,7 +90,7 @@ impl Tls {
         let (verifiers, ends) = ((verifier, server_verifier), Ends::new(client, server));
         let tls = Self { files: files.clone(), chain, authorities, verifiers, ends };
         tls.check_in(Duration::ZERO)?;
-        let fails = |error| format!("a handshake with it fails: {error}; is its chain over 64 kB?");
+        let fails = |error| format!("a handshake with it fails: {error}; is it or the CA file over 64 kB?");
         rehearsed.map(|()| tls).map_err(|error| unusable("TLS certificate", &files.cert, &fails(error)))
     }
 
