@@ -17,16 +17,36 @@ def differences(old: chainload.Model, new: chainload.Model) -> list[str]:
     def is_same(name: str) -> bool:
         if "/" in name or not name.endswith(".safetensors"):
             return filecmp.cmp(old.path / name, new.path / name, shallow=False)
-        # vLLM would keep the old values of a tensor that the new version lacks.
-        return tensors(old, name) == tensors(new, name)
+        # vLLM would keep the old values of a tensor that the new version lacks, or fail half way.
+        return is_whole(new, name) and tensors(old, name) == tensors(new, name)
 
     olds, news = set(old.names()), set(new.names())
-    return sorted(name for name in olds | news if name not in olds & news or not is_same(name))
+    return sorted(
+        name for name in olds | news if name not in olds & news or not is_same(name)
+    )
+
+
+def is_whole(model: chainload.Model, name: str) -> bool:
+    """A shard may have been published while it was still being written."""
+    with open(model.path / name, "rb") as file:
+        data_bytes = model.size(name) - 8 - int.from_bytes(file.read(8), "little")
+    if data_bytes < 0:
+        return False
+    ends = (
+        it["data_offsets"][1]
+        for key, it in model.header(name).items()
+        if key != "__metadata__"
+    )
+    return max(ends, default=0) == data_bytes
 
 
 def tensors(model: chainload.Model, name: str) -> dict:
     header = model.header(name)
-    return {key: (it["dtype"], it["shape"]) for key, it in header.items() if key != "__metadata__"}
+    return {
+        key: (it["dtype"], it["shape"])
+        for key, it in header.items()
+        if key != "__metadata__"
+    }
 
 
 def swap(engine, old: chainload.Model, ref: str) -> chainload.Model:
@@ -36,7 +56,9 @@ def swap(engine, old: chainload.Model, ref: str) -> chainload.Model:
     try:
         # The engine keeps its tokenizer and its settings, which would make a mix of two versions.
         if changed := ", ".join(differences(old, new)):
-            raise ValueError(f"{ref} needs a restart: more than its weights' values differ ({changed})")
+            raise ValueError(
+                f"{ref} needs a restart: more than its weights' values differ ({changed})"
+            )
     except BaseException:
         new.close()
         raise
@@ -48,8 +70,14 @@ def swap(engine, old: chainload.Model, ref: str) -> chainload.Model:
 
 
 def answer(engine, model: chainload.Model) -> None:
-    [result] = engine.generate("The capital of France is", SamplingParams(temperature=0, max_tokens=24))
-    print("\nRESULT", json.dumps({"model": model.ref, "text": result.outputs[0].text}), flush=True)
+    [result] = engine.generate(
+        "The capital of France is", SamplingParams(temperature=0, max_tokens=24)
+    )
+    print(
+        "\nRESULT",
+        json.dumps({"model": model.ref, "text": result.outputs[0].text}),
+        flush=True,
+    )
 
 
 if __name__ == "__main__":

@@ -15,4 +15,5 @@ bounded too. `object_store` reads a workload's token itself, so those logins get
 
 **Cost.** A hop to another thread for each request that needs such a token.
 
-**Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.
+**Review.** 31 loads met a token file that hung for 20 s. A cached version was served meanwhile, and the agent stopped at once when told. A load that had met the hang
+still waited 10 s after the file was replaced; the next one worked.

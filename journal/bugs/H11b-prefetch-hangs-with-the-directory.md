@@ -7,4 +7,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::a_registry_directory_that_hangs_holds_up_no_load`, whose added end fails without the fix.
 **Cost.** A sound directory that takes over 5 s to list fails the request.
 
-**Review.** Found and fixed in review. A second reviewer only read the fix. A directory that is sound, but takes over 5 s to list, now fails the request too.
+**Review.** With a rollout's file hanging, and then a member's, four kinds of `prefetch`, three fleet commands, `status` and `doctor` all exited with 1 within 8 s. A
+cached load was served, and rollouts worked afterwards.

@@ -9,4 +9,6 @@ of its own, in which work waits until a thread can be started.
 **Test.** `crates/cli/tests/cluster/local/threads.rs::an_agent_that_can_start_no_thread_for_a_while_carries_on`, which fails
 without the fix.
 **Cost.** An idle agent keeps up to 8 more threads.
-**Review.** The first reproduction says "fixed". Other uses of blocking pools were only read.
+
+**Review.** With no thread to spare for 6 s, an agent with a disk tier, a scrub and a registry got eight commands, a SIGHUP and a request for metrics at once, on a
+directory and over HTTP. Some requests failed, nothing panicked, and later loads were right.

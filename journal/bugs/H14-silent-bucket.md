@@ -13,4 +13,4 @@ which fails without the fix.
 
 **Cost.** A bucket that always needs over 30 s to list or write now gives an error.
 
-**Review.** The first reproduction was rerun, and the fix was otherwise only read. `scripts/test-clouds` passes.
+**Review.** A bucket went silent in the middle of its headers, and of its body. `tag`, `versions` and `resolve` each went on after 31 s. `scripts/test-clouds` passes.

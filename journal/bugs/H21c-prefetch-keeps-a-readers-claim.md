@@ -11,3 +11,6 @@ space, waited for the whole prefetch, or with `--no-wait` exited with 75. It was
 **Test.** `crates/cli/tests/cluster/local/meetings.rs::a_prefetch_that_has_joined_a_cancelled_readers_load_still_yields`, which fails without the fix.
 
 **Cost.** Such a prefetch is interrupted once, as when it yields. It keeps its chunks.
+
+**Review.** Killed one reader, two in turn, and an early one, after a prefetch had joined. A `--no-wait` reader of another version got in each time, and rightly did not
+while a second reader still waited. The prefetch ended later.

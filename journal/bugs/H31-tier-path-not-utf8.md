@@ -12,4 +12,5 @@ fix.
 
 **Cost.** None.
 
-**Review.** Only reran the first reproduction, which says fixed.
+**Review.** Tried links, a relative path, `..`, each tier, the state folder and the socket. A link to a missing folder still hung:
+[H31a](H31a-link-to-a-missing-folder.md). With such a socket, `run --early` fails at once, and says why.

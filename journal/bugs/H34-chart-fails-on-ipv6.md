@@ -11,5 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Only read, and its test rerun. The changed chart test is as strict: it now runs the real init script, and makes the
-same checks.
+**Review.** Two real agents started from what the init script writes for two IPv6 addresses. They met through etcd, `/readyz` answered, and one loaded from the other with
+storage gone. The changed chart test is as strict: it now runs the real init script, and makes the same checks.

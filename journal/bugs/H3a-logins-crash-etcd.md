@@ -11,4 +11,4 @@ instant.
 fix.
 **Cost.** One more round trip for each login. An agent whose round trip to etcd is over 0.5 s takes up to 4 minutes to log in.
 
-**Review.** Read, and ran its test. The wait for a lull is bounded, and a refusal counts as a prompt answer. The run of 2,400 was not repeated.
+**Review.** 150 real agents with logins came back after a restart of an etcd that had one core, and it did not crash. The run of 2,400 was not repeated.

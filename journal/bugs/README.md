@@ -22,4 +22,5 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **Not yet run:** the whole suite on two cores, or ten times beside a heavy load; the outside check and the project's checker on three seeds of one final build;
   the external judge's plain restart, its restart with faults, and `swap`.
 - **Many second and third fixes were only read by a second person.** Each file's last line says which.
-- **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times.
+- **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124,
+  and reading found no race. It had exited with 1 within 0.2 s. `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.

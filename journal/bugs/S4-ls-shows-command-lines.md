@@ -13,5 +13,6 @@ does not wait for the reader's memory either.
 
 **Cost.** `command` in `ls --json` is only that name.
 
-**Review.** Read, and reran both reproductions, which say fixed. The changed test in `cache` still demands the exact message.
-A real reader's `--api-key` was sought by another user in `ls`, `ls --fleet` and `status`, and in `evict`'s error, the metrics and the log. It was in none.
+**Review.** Read, and reran both reproductions, which say fixed. The changed test in `cache` still demands the exact message. A real reader's `--api-key` was sought by
+another user in `ls`, `ls --fleet` and `status`, and in `evict`'s error, the metrics and the log. It was in none. Another person gave readers a name with escapes, and a
+key as their first word. No escape or key reached `ls`, `doctor`, `evict` or the log.

@@ -16,3 +16,5 @@ without the fix. Only the first reproduction races for the draft.
 **Cost.** Behind a link that another user could have made, the command starts without its cache, and with a warning.
 
 **Review.** Read for renames and `..`: the owner of a folder can still choose among the folders in it, but can lead root to no other. The first reproduction says fixed.
+In 300 runs as root with umask 0, the owner kept swapping the place, the draft and its subfolders for links to root's private files. 44 warned, and nothing of root's was
+changed or copied.

@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of W11b. Nobody else has tried it.
+**Review.** Found and fixed in the review of W11b. Another person let a C engine with `) Z ` in its name end its first thread, then pass from thread to thread 3,000
+times, or exec from a second thread. `evict` was refused throughout, and obeyed once the engine was an unreaped zombie.

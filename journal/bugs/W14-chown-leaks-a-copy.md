@@ -14,5 +14,5 @@ fails the load and names the folders that root must delete. It cannot remove the
 **Cost.** Loads that once passed the cap now fail. Once such a version is dropped, loads that need its space queue for "evicted files that
 are still open or cannot be removed", and the log names the folder.
 
-**Review.** Random `chown` of files under an agent that is not root gave right bytes. Set-aside charges beside a load on credit: only read.
-Listed W14a.
+**Review.** Random `chown` of files under an agent that is not root gave right bytes. Listed W14a. With other loads beside each `chown -R`, the tier stayed under its cap,
+and they queued until root deleted the folders. A load on credit was not forced.

@@ -15,5 +15,6 @@ tiers read-only for readers stops their own accidents.
 
 **Test.** `crates/cache/src/tests/rot.rs::a_running_reader_does_not_see_roots_write`, which is expected to fail.
 
-**Review.** Only read. The argument holds for root with all its capabilities. An agent with `CAP_LINUX_IMMUTABLE` could stop the root of a
-default container, as a read-only mount does; ours has none.
+**Review.** The argument holds for root with all its capabilities. An agent with `CAP_LINUX_IMMUTABLE` could stop the root of a default container, as a read-only mount
+does; ours has none. A real reader saw root's write even in a private mapping. The log named its pid, a later reader got the right bytes, and then so did the first. A
+read-only mount stopped the write.

@@ -13,4 +13,5 @@ without the fix.
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of W1a. A second reviewer only read the fix, and found nothing.
+**Review.** Spoilt either copy and both, with the agent up and killed, and deleted a file. All were mended. Spoiling both again and again found
+[W1g](W1g-both-copies-lose-files.md).

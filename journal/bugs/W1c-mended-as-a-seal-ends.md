@@ -11,3 +11,5 @@ before that reader was answered. The reader was then served, while the mended fi
 **Test.** `crates/cache/src/tests/last_look.rs::a_file_that_is_mended_as_a_seal_ends_is_not_handed_over_before_it_opens`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** 150 readers began, five at a time, within 40 ms of a write to a file. Each opened every file and got the right bytes. The agent's threads were not held up.

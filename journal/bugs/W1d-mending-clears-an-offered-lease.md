@@ -13,3 +13,5 @@ failed to open it.
 at a quarter of its present length. The look at start has no test of its own.
 
 **Cost.** None.
+
+**Review.** 161 loads ran four at a time beside some 60 losses in two leased copies. None lost its offer. Four passed a timeout of 10 s while the writes went on.

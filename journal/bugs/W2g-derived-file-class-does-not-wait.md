@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** As before, a metaclass that is not derived from `ABCMeta` raises `TypeError`, and `type(file) is io.FileIO` is false for what `open` makes. `isinstance` is true.
 
-**Review.** Found and fixed in the review of W2f, and tried on Python 3.10 to 3.13. Nobody else has tried it.
+**Review.** Found and fixed in the review of W2f, and tried on Python 3.10 to 3.13. Another person opened a late file through 11 derived classes at once, with mixins,
+diamonds, slots, `Generic` and metaclasses, on 3.11. All waited.

@@ -11,5 +11,5 @@ Status: fixed
 
 **Cost.** A version that is sharded differently now needs a restart.
 
-**Review.** Read the comparison, and reran its tests. The changed test is stricter: it keeps its three cases, with real
-safetensors files, and adds five.
+**Review.** Tried 11 versions on a stand-in for the engine: moved, retyped, reshaped and missing tensors, and empty or cut shards. One that was cut was taken:
+[W4a](W4a-live-swap-takes-a-cut-shard.md). The changed test is stricter: it keeps its three cases, with real safetensors files, and adds five.

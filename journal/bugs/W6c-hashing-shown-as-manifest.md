@@ -13,4 +13,5 @@ fails without the fix.
 
 **Cost.** None.
 
-**Review.** Only read, and reran its test. Nothing found.
+**Review.** Kept a 400 MB file hashing by touching it. Plain, early and `--no-wait` readers, and those of two versions in either order, all named the verifying at their
+timeout. With 0.15 s and a starved agent, they still named the manifest.

@@ -121,9 +121,11 @@ class Cluster:
 
 
 @pytest.fixture
-def cluster():
+def cluster(monkeypatch):
     # Not pytest's own directory, whose path can be too long for a socket.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        if os.geteuid():  # `run --early` writes to such a user's home.
+            monkeypatch.setenv("HOME", directory)
         cluster = Cluster(Path(directory))
         yield cluster
         for agent in cluster.agents:

@@ -32,6 +32,8 @@ CHANGES = {
     "another shard": {"model-3.safetensors": shard(name="c")},
     "lacks a shard": {SHARD: None},
     "lacks a tensor": {SHARD: save({"bias": numpy.zeros(1)})},
+    "cut short": {SHARD: shard(1)[:-1]},
+    "no header": {SHARD: b"version 1"},
     "shape": {SHARD: shard(shape=(3, 2))},
     "type": {SHARD: shard(dtype="int32")},
 }

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 import pytest
-from conftest import BINARY, require
+from conftest import BINARY, known_bug, require
 
 # One that every user can run.
 PYTHON = "/usr/bin/python3"
@@ -24,8 +24,9 @@ TMPDIR=/run/tmp exec env -u PYTHONPATH -u PYTHONDONTWRITEBYTECODE "$@"
 """
 
 
-def become(user):
-    return ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
+def become(user, powers=""):
+    kept = [f"--inh-caps={powers}", f"--ambient-caps={powers}"] if powers else []
+    return ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups", *kept]
 
 
 @pytest.fixture
@@ -36,10 +37,10 @@ def start(cluster, held):
     agent = cluster.add_agent(store=held.url, socket_mode=666)
     ref = cluster.publish("m", {"config.json": b"{}", "w.safetensors": b"w"})
 
-    def start(script, user=0, home="/nowhere", read_only="", around=(), **kwargs):
+    def start(script, user=0, home="/nowhere", read_only="", around=(), powers="", **kwargs):
         afresh = ["env", f"READ_ONLY={read_only}", "unshare", "--mount", "sh", "-ec", AFRESH, "sh"]
         run = ["/run/chainload", "run", ref, "--socket", agent.socket, "--early", "--", "sh", "-c", script]
-        argv = [*afresh, shutil.which(BINARY), f"HOME={home}", *around, *become(user), *run]
+        argv = [*afresh, shutil.which(BINARY), f"HOME={home}", *around, *become(user, powers), *run]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         agent.children.append(subprocess.Popen(argv, text=True, cwd="/", **pipes | kwargs))
         return agent.children[-1]
@@ -116,6 +117,29 @@ def test_it_reaches_a_command_that_changes_its_user(start, read_only):
 def test_from_a_home_it_reaches_a_command_in_a_user_namespace(start):
     script = 'unshare --user test -r "$PYTHONPATH/sitecustomize.py"'
     assert start(script, **PLACES["at home"]).wait() == 0
+
+
+@pytest.mark.parametrize(
+    ("place", "powers", "launcher"),
+    [
+        ("at home", "+setuid,+setgid", " ".join(become(65534))),
+        ("no home", "+setuid,+setgid", " ".join(become(65534))),
+        ("no home", "+ipc_lock", "setpriv --inh-caps=-all --ambient-caps=-all"),
+    ],
+    ids=["user at home", "user", "capability"],
+)
+def test_a_command_may_give_up_what_run_has_without_being_root(start, held, place, powers, launcher):
+    script = f"{launcher} {SEES}; echo ended >&2"
+    engine = start(script, powers=powers, stderr=subprocess.PIPE, **PLACES[place])
+    assert any("waiting for all the weights" in line or "ended" in line for line in engine.stderr)
+    held.release_all()
+    assert engine.stdout.read() == "True\n"
+
+
+def test_without_a_home_it_reaches_a_command_in_a_user_namespace(start):
+    said = start(f"unshare --user {SEES}", **PLACES["no home"]).stdout.read()
+    with known_bug("W2a", "it said False"):
+        assert said == "True\n", f"it said {said}"
 
 
 @pytest.mark.parametrize("place", [{"read_only": "/run /dev"}, {"user": 1234, "read_only": "/run/tmp"}])

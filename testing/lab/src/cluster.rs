@@ -198,7 +198,8 @@ impl Cluster {
                 command.env_remove(name);
             }
         }
-        command.envs(self.spec.env.iter().cloned());
+        // `run --early` would write there.
+        command.env_remove("HOME").envs(self.spec.env.iter().cloned());
         command
     }
 

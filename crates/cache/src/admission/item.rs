@@ -47,15 +47,15 @@ impl Item {
     /// queue may be waiting for that reader.
     pub fn reserved<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
         let loading = self.suitable(ledger).find(|entry| entry.is_loading() && entry.is_writable());
-        let lacking = |it: &&Entry<_>| self.placement == Placement::Only(Tier::Ram) && it.is_awaited();
+        let awaited = || self.suitable(ledger).filter(|entry| entry.is_awaited());
+        // No copy in the accelerator is any use to the readers of one in RAM that has lost files.
+        let wants_ram = self.placement == Placement::Only(Tier::Ram);
+        let lacking = awaited().find(|it| wants_ram && it.replica.layout.home == Tier::Ram);
         match self.whole(ledger) {
             // The load is its promotion.
             Some(whole) if self.prefers_higher_than(whole) => loading.or(Some(whole)),
-            // One in the accelerator is no use to the readers of a copy in RAM that has lost files.
-            Some(whole) if whole.replica.layout.home == Tier::Accel => {
-                self.suitable(ledger).find(lacking).or(Some(whole))
-            }
-            whole => whole.or(loading).or_else(|| self.suitable(ledger).find(|entry| entry.is_awaited())),
+            Some(whole) if whole.replica.layout.home != Tier::Accel => Some(whole),
+            whole => lacking.or(whole).or(loading).or_else(|| awaited().next()),
         }
     }
 

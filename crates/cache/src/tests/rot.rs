@@ -17,7 +17,9 @@ fn rot(cache: &Cache, dir: &Path, model: &Model, file: usize) {
     opened.write_all_at(&[!model.files[file][0]], 0).and_then(|()| opened.set_modified(modified)).unwrap();
     drop(opened);
     set_mode(&path, 0o444).unwrap();
-    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    let mut replicas = cache.ledger().versions[&model.digest()].replicas().into_iter();
+    let replica =
+        replicas.find(|it| dir.to_string_lossy().contains(&format!("-{}/", it.layout.home))).unwrap();
     replica.model_dir.tracker.begin(file, replica.model_dir.observe_afresh(file).unwrap().unwrap());
     replica.model_dir.finish(file).unwrap();
 }
@@ -36,6 +38,18 @@ async fn one_true_report_finds_all_the_rot_before_the_next_reader_and_a_false_on
     assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
     assert_eq!(Vec::from_iter(fill.missing().iter()), [0, 8]);
     assert_eq!(model.finish(fill).await.dir, reader.dir);
+}
+
+#[tokio::test]
+async fn a_leased_copy_in_ram_is_mended_while_its_twin_in_the_accelerator_is() {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+    let (cache, ram) = (node.open(), Placement::Only(Tier::Ram));
+    let readers = [model.load_in(&cache, ram).await, model.load_in(&cache, ACCEL).await];
+    readers.iter().for_each(|reader| rot(&cache, &reader.dir, &model, 0));
+    cache.report_mismatch(model.digest(), 0);
+    wait_until(|| cache.leased_with_gaps().len() == 2);
+    let _twins = cache.admit(model.request(ACCEL), |_| {}).await.unwrap();
+    assert_eq!(model.load_in(&cache, ram).await.dir, readers[0].dir);
 }
 
 #[tokio::test]

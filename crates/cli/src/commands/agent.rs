@@ -277,7 +277,7 @@ impl Tiers {
 /// Readers are told where a memory tier is in JSON, which holds only UTF-8.
 fn nameable(tier: TierConfig) -> io::Result<TierConfig> {
     let dir = std::path::absolute(&tier.dir)?;
-    let behind_links = dir.ancestors().find_map(|part| part.canonicalize().ok());
+    let behind_links = chainload_paths::make_dirs(&dir).ok();
     match [dir].into_iter().chain(behind_links).find(|path| path.to_str().is_none()) {
         Some(path) => {
             Err(io::Error::other(format!("a memory tier's path must be UTF-8, and {path:?} is not")))

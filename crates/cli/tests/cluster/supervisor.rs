@@ -38,7 +38,9 @@ fn early(
     let mut run = Command::new("bash");
     run.args(["-c", launcher, "launcher", BINARY, "run", &model.reference, "--early", "--timeout", timeout]);
     Background::start(
-        run.args(["--", "bash", "-c", script]).env("CHAINLOAD_SOCKET", &cluster.nodes[0].socket),
+        run.args(["--", "bash", "-c", script])
+            .env_remove("HOME")
+            .env("CHAINLOAD_SOCKET", &cluster.nodes[0].socket),
     )
 }
 
@@ -122,7 +124,7 @@ fn it_does_the_same_as_process_1() -> Result<()> {
     let launcher = &launcher.replace("LOG", &log.path().to_string_lossy());
     let script = r#"echo $PPID; bash -c 'trap "echo worker told; exit" TERM; sleep 100 & wait' & wait"#;
     let mut run = early(&cluster, &model, launcher, "5", script)?;
-    // A 1 may be `unshare`'s own, as when it cannot map the user, or something has killed its child.
+    // A 1 may be `unshare`'s own, as when it cannot map the user, or (in util-linux 2.38) its child got SIGKILL.
     assert_eq!(run.exit_code()?, 124, "{}", fs::read_to_string(&log)?);
     assert_eq!(run.lines().collect::<Vec<_>>(), ["1", "worker told"]);
     Ok(())

@@ -57,7 +57,8 @@ fn a_memory_tier_that_readers_could_not_be_told_of_is_refused() -> Result<()> {
     let latin = host.path("home").join(OsStr::from_bytes(b"caf\xe9"));
     fs::create_dir(&latin)?;
     std::os::unix::fs::symlink(&latin, host.path("link"))?;
-    for dir in [latin, host.path("link/ram")] {
+    std::os::unix::fs::symlink(latin.join("new"), host.path("dangling"))?;
+    for dir in [latin, host.path("link/ram"), host.path("dangling")] {
         let mut agent = host.command(&["agent", "--ram-dir"]);
         agent.arg(dir);
         assert!(host.start(agent, "home/socket").is_err());

@@ -36,6 +36,10 @@ fn state(pid: &str) -> Option<char> {
     stat.rsplit(") ").next()?.chars().next().filter(|&state| state != 'Z')
 }
 
+fn has_word(pid: u32, word: &str) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.split('\0').any(|it| it == word))
+}
+
 #[test]
 fn a_signal_arrives_once_whether_it_is_sent_to_run_to_its_group_or_by_name() -> Result<()> {
     let host = Host::new()?;
@@ -65,10 +69,30 @@ fn a_signal_that_is_sent_by_the_commands_words_arrives_once() -> Result<()> {
     let mut run = Background::start(&mut early(&host, &model, &["python3", "-c", COUNTER, "{}", "serve"]))?;
     let (mut lines, mut sender) = (run.lines(), host.program(None, "bash"));
     lines.next();
+    wait_until("run has dropped them", || !has_word(run.0.id(), "serve"))?;
     let send = r#"pkill -RTMIN -g $0 -f 'python3|serve' && pkill -RTMIN+1 -g $0 -f "run $1 --early""#;
     sender.args(["-c", send, &run.0.id().to_string(), &model]);
     succeeds(sender)?;
     assert_eq!(lines.count(), 1);
+    Ok(())
+}
+
+#[test]
+fn the_commands_words_find_run_until_they_can_find_the_command() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = slow(&host)?;
+    for _ in 0..5 {
+        let mut run = Background::start(&mut early(&host, &model, &["/bin/sh", "-c", "read _", "serve"]))?;
+        let pid = run.0.id();
+        // Without a pause, since the gap was a few milliseconds.
+        while !has_word(pid, "--early") || has_word(pid, "serve") {
+            assert_eq!(run.0.try_wait()?, None);
+        }
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"))?;
+        let shell = fs::canonicalize("/bin/sh")?;
+        let is_shell = |pid| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it == shell);
+        assert!(children.split_whitespace().any(is_shell), "no process has the words");
+    }
     Ok(())
 }
 

@@ -19,6 +19,7 @@ use chainload_model::Digest;
 use rustix::{
     io::fcntl_dupfd_cloexec,
     process::{Resource, geteuid, getrlimit},
+    thread::{CapabilitySet, capabilities},
 };
 
 use crate::output;
@@ -63,7 +64,7 @@ impl PythonFolder {
     /// If there is no place for it, starting early is not safe.
     pub fn write() -> Option<Self> {
         // Root's command may change its user, and must still reach it. `/dev` is writable in a read-only container.
-        let places: Vec<PathBuf> = if geteuid().is_root() {
+        let places: Vec<PathBuf> = if powers().contains(CapabilitySet::SETUID) {
             vec!["/run".into(), "/dev".into()]
         } else {
             let cache = env::var_os("HOME").map(|home| Path::new(&home).join(".cache"));
@@ -94,9 +95,9 @@ impl PythonFolder {
             return Ok(Self { path, _open: None });
         }
         // The kernel lets only root, and the user that a process runs as, through its descriptors. So if a
-        // stranger has our pid later, this leads nowhere.
+        // stranger has our pid later, this leads nowhere. Nor would it for a command with fewer capabilities than ours.
         let descriptors = fs::canonicalize("/proc/self/fd")?;
-        if geteuid().is_root() || fs::metadata(&descriptors)?.uid() != geteuid().as_raw() {
+        if !powers().is_empty() || fs::metadata(&descriptors)?.uid() != geteuid().as_raw() {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         let folder = fs::File::open(path)?;
@@ -104,6 +105,12 @@ impl PythonFolder {
         let open = fcntl_dupfd_cloexec(folder, RARE_DESCRIPTOR.min(highest) as i32)?;
         Ok(Self { path: descriptors.join(open.as_raw_fd().to_string()), _open: Some(open) })
     }
+}
+
+/// Root counts as having them all.
+fn powers() -> CapabilitySet {
+    let found = capabilities(None).ok().filter(|_| !geteuid().is_root());
+    found.map_or(CapabilitySet::all(), |it| it.permitted)
 }
 
 /// Into a folder that no other user can change, and that all can read, since the command may change its user.

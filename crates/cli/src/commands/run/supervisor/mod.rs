@@ -37,11 +37,12 @@ const FOR_THE_LOG: Duration = Duration::from_millis(250);
 /// Returns only if the command cannot be started.
 pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<Duration>) -> anyhow::Error {
     let descendants = Descendants::from_now_on();
-    _ = title::drop_the_commands_words(1 + command.get_args().len());
     let mut child = match Child::spawn(&mut command) {
         Ok(child) => child,
         Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
     };
+    // No sooner, or for a moment no process would have them.
+    _ = title::drop_the_commands_words(1 + command.get_args().len());
     let (report, failures) = mpsc::channel();
     for version in versions {
         let reporter = report.clone();
