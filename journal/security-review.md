@@ -41,3 +41,27 @@ Another person, who had written none of it either, went through every row again,
 The fuzzers `questions`, `relay`, `frames` and `fleet` ran for 240 s each, and found nothing.
 
 Not tried: forged packets, a real Kubernetes or systemd, and posing as the agent. Only their author has tried the fixes that came of this.
+
+## A third time
+
+A third person, who had written none of it, tried those fixes and every row, on a release build of real agents in private network namespaces, at a load of 30 to 85.
+**Nobody without the secret got anything that the table denies them.** A member could still take memory without end, and builds that could not talk admitted each other. Both are fixed.
+
+| attacker | what was tried | what came of it |
+| --- | --- | --- |
+| reaches a port | 3,000 greetings of six versions and five modes, with wrong keys and a request behind them; half-open calls from 6,000 addresses | at most 57 bytes came back, and never a proof. A load from that agent took 0.4 s |
+| reads the network | a whole recorded call again, from the same port | no chunk. Neither the secret nor its key was in the recording |
+| alters the network | a router overwrites bytes in long or in short packets, with and without TLS | the reader got the right bytes, after 4 to 21 s |
+| | a machine on the path, with each agent's address towards the other, takes over the call, or changes either greeting to "plain" | with TLS, refused, with or without a secret. Without TLS it read a chunk, as the table and [S1b](bugs/S1b-same-addresses-on-two-machines.md) say |
+| writes to storage | a changed chunk, two swapped, a short file, a changed manifest | each load failed with 65 |
+| writes to etcd | a bait that passes the call on; 14 entries that name the agents themselves, etcd, or nonsense | nobody was admitted. Loads got the right bytes, one after 15 s |
+| a local user who may not load | an agent with the chart's rendered flags, user, group and tmpfs, and no capabilities: each command, every file, `/proc`, signals, links, a user namespace | all refused. It could read only the config file and the list of peers |
+| | taking both ports and every lock within reach while that agent was down | it restarted, and kept its lease |
+| | posing as the agent at nine paths (shared folders, links, `..`, root of a user namespace), to the command and to Python, as root, a user, and in user and pid namespaces | all refused. It was believed only in a folder that root had given it, as documented |
+| a local user who may load | the same against that agent, as the chart's example user | it could load and read models, and nothing else |
+| a compromised agent | followers that bring large sets and hang up, on one version or 250 | [S8b](bugs/S8b-planner-keeps-what-the-gone-had.md) |
+| none | IPv6, NAT, a container, a hidden `/proc/sys`, 48 agents at one address, and agents of bc0019a | only the last failed: [S17a](bugs/S17a-two-protocols-called-6.md) |
+
+The fuzzers missed two of three planted loops, [and now find them](fuzzing.md). After that all 13 ran for 20 to 300 s each, and found nothing.
+
+Not tried: a real Kubernetes or systemd, and packets forged from off the path. Only their author has tried the fixes for S8b and S17a.

@@ -13,4 +13,4 @@ tries again by itself, and so does everyone in an inquiry. A read that we gave u
 A proof is only as good as its evidence (R1, R7).
 **Test.** `plan/grants/account.rs::a_chunk_is_granted_again_only_with_both_proofs_and_only_once_and_that_is_logged`. In every run
 without failures, the simulator now demands a logged proof for each read of a dropped chunk.
-**Cost.** Protocol 6 has `Regrant` for `Relieve`, and `Alone`. The mean wait in `lopsided` rose from 3.5 to 3.6 s.
+**Cost.** Protocol 8 has `Regrant` for `Relieve`, and `Alone`. The mean wait in `lopsided` rose from 3.5 to 3.6 s.

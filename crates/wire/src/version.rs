@@ -6,10 +6,10 @@
 use crate::WireError;
 
 /// Raise this when any message between agents changes its meaning or its encoding, once for each release.
-pub const PROTOCOL_VERSION: u16 = 6;
+pub const PROTOCOL_VERSION: u16 = 8;
 
-/// Those before it had a handshake that could be passed on. There was no 5, which builds of 4 would have admitted.
-const FIRST_NEIGHBOURLY: u16 = 6;
+/// Builds of 4 and of 6 send other messages, even among themselves. There was no 5 or 7, which they would have admitted.
+const FIRST_NEIGHBOURLY: u16 = 8;
 
 pub(crate) fn agree(ours: u16, theirs: u16) -> Result<u16, WireError> {
     let older = ours.min(theirs);
@@ -26,7 +26,8 @@ mod tests {
 
     #[test]
     fn neighbours_speak_the_older_version_and_others_do_not_speak() {
-        let spoken = [(6, 6), (6, 7), (7, 6), (9, 8), (6, 8), (6, 4), (6, 5)].map(|(a, b)| agree(a, b).ok());
-        assert_eq!(spoken, [Some(6), Some(6), Some(6), Some(8), None, None, None]);
+        let spoken =
+            [(8, 8), (8, 9), (9, 8), (11, 10), (8, 10), (8, 6), (8, 7)].map(|(a, b)| agree(a, b).ok());
+        assert_eq!(spoken, [Some(8), Some(8), Some(8), Some(10), None, None, None]);
     }
 }

@@ -189,14 +189,14 @@ async fn a_version_that_is_altered_on_the_way_admits_nobody() {
 }
 
 #[tokio::test]
-async fn the_builds_whose_handshake_could_be_passed_on_are_refused_by_name() {
+async fn the_builds_from_before_the_first_release_are_refused_by_name() {
     let server = Server::start(secret("s"));
-    for old in [4u16, 5] {
+    for old in [4u16, 5, 6, 7] {
         let greeting = [&b"CHAINL"[..], &old.to_be_bytes()].concat();
         let error = dial_impostor(secret("s"), |_| greeting.clone()).await;
         assert!(matches!(error, WireError::Version { theirs, .. } if theirs == old), "{error}");
-        // A build of 4 admits its neighbours, and names any other version.
+        // A build of 4 or 6 admits its neighbours, and names any other version.
         let ours = exchange(server.addr, &greeting).await;
-        assert!(u16::from_be_bytes([ours[6], ours[7]]) > 5);
+        assert!(u16::from_be_bytes([ours[6], ours[7]]) > 7);
     }
 }
