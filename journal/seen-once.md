@@ -32,5 +32,5 @@ The reviews of fe1f93d listed faults that had no reproduction, and hangs that on
 | Loads stood at 97% beside whole copies, with storage hung. | gone | The checker's `mirrors` passed on seeds 1010 and 1011. [P1](bugs/P1-pausing-holder.md)'s backstop now ends such a wait. |
 | One flipped bit from a peer held a load for 67 s. | gone, cause unknown | The checker's `coded`, in which a proxy spoils a peer's answers, passed on the same seeds. |
 | A fleet never went idle, in 3 seeds of a million. | one gone, two unchecked | `roomy` 1065893 passes. The two `uneven` seeds were never written down, and the million was not played again for this table. |
-| A prefetch ends at full speed after a `run` joins it and is cancelled. | known issue | [P4a](bugs/P4a-cancelled-run-unpaces-a-prefetch.md) |
+| A prefetch ends at full speed after a `run` joins it and is cancelled. | fixed | [P4a](bugs/P4a-cancelled-run-unpaces-a-prefetch.md) |
 | In the checker's `stalls`, a far node planned alone, and its rack read 30 chunks again. | fixed | [R7a](bugs/R7a-short-pauses-send-a-node-alone.md). The logs fit it, and the simulator showed it. |

@@ -1,13 +1,15 @@
 # P4a. A prefetch that a `run` has joined stays at full speed after that `run` is cancelled
-Status: open
+Status: fixed
 
 **How it showed.** Found when pacing was built: serving nodes then use their whole link until that version has landed.
 
 **Cause.** A node inherits urgency from those that fetch from it, and round a ring that sustains itself.
 
-**Fix.** None tried. Each request would have to say how long ago a reader last waited, in place of one bit, which changes the protocol.
-To cancel the prefetch, wait a few seconds and start it again should restore the pace; that was not run.
+**Fix.** Each request says how old its word of a reader is, in eight bits that were unused. The age counts in eighths of a second, and
+grows by at least one with each hop, so round any ring it runs out. That takes 32 s, and more by the time that requests spend on their way.
 
-**Test.** `crates/relay/src/background/foreground.rs::a_ring_returns_to_the_background_once_its_only_reader_has_gone`, which is expected to fail.
+**Test.** `crates/relay/src/background/foreground.rs::a_ring_returns_to_the_background_once_its_only_reader_has_gone`, which failed before the fix.
 
-**Cost.** None.
+**Cost.** Protocol 7. A peer that speaks 6 is sent no age, and its requests count as fresh, so a ring with such an agent in it behaves as before.
+A reader's urgency now reaches 255 hops upstream, at one hop for each domain, and fewer where requests are more than an eighth of a second apart:
+32 where they are a second apart. A serving node beyond that uses half of its link.

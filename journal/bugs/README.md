@@ -16,7 +16,6 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 
 ## What is left to do
 
-- P4a, P7a, P7b, P9a have been reasoned about, but no fix was built.
 - **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
 - **Checks that are still weaker than they were:** `scripts/test` does not run the checker's `crawl`.
 - **Not yet run:** the whole suite on two cores, or ten times beside a heavy load; the outside check and the project's checker on three seeds of one final build;

@@ -92,7 +92,12 @@ impl Background {
     }
 
     pub fn contains(&self, version: Digest) -> bool {
-        !self.state.lock().foreground.contains(version, Instant::now())
+        self.urgency(version).is_none()
+    }
+
+    /// How old our word of a waiting reader is, if we have any: see [`Foreground`].
+    pub fn urgency(&self, version: Digest) -> Option<u8> {
+        self.state.lock().foreground.age(version, Instant::now())
     }
 
     /// Due a few times a second, while a version with chunks of this size is moving.
@@ -157,14 +162,14 @@ impl Pacer {
     pub fn admit(
         &mut self,
         connection: &Connection,
-        (version, len, is_background): (Digest, u32, bool),
+        (version, len, urgency): (Digest, u32, Option<u8>),
         background: &Arc<Background>,
     ) -> io::Result<impl Future<Output = ()> + use<>> {
         let now = Instant::now();
-        if !is_background {
-            background.state.lock().foreground.handle_request(version, now);
+        if let Some(age) = urgency {
+            background.state.lock().foreground.handle_request(version, age, now);
         }
-        let limit = is_background.then(|| background.fetch_limit(version)).flatten();
+        let limit = urgency.is_none().then(|| background.fetch_limit(version)).flatten();
         let limit = limit.map(|limit| limit.max(least_rate(len)));
         if std::mem::replace(&mut self.limit, limit) != limit {
             socket_option::set_pacing_rate(connection.tcp(), limit.map_or(u64::MAX, |limit| limit as u64))?;

@@ -152,7 +152,9 @@ pub async fn lend(
     let Some(_reading) = shared.departure.begin_read() else {
         return frame::write(connection, &Reply::Failed).await;
     };
-    let turn = pacer.admit(connection, (model.digest, len, is_background), &shared.background)?;
+    // A lender fetches from no peer, so the age of this word goes no further.
+    let turn =
+        pacer.admit(connection, (model.digest, len, (!is_background).then_some(0)), &shared.background)?;
     let allowance = shared.allowances.of(connection, Use::LentBytes)?;
     let mut read = std::pin::pin!(async {
         turn.await;

@@ -142,7 +142,7 @@ async fn stream(
     if is_bulk {
         congestion::recover_quickly(&connection);
     }
-    let mut decoder = Decoder::new(Alarm::new(&connection)?);
+    let (mut decoder, protocol) = (Decoder::new(Alarm::new(&connection)?), connection.protocol());
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
@@ -152,10 +152,10 @@ async fn stream(
             for job in &mut batch {
                 shared.background.pace_fetch(version, job.chunk.len).await;
             }
-            let is_background = shared.background.contains(version);
+            let urgency = shared.background.urgency(version);
             let takes_coding = shared.config.coding
                 && coding::may_decode(batch.iter().map(|job| job.chunk.len as usize).sum());
-            let request = |job: &Job| Request { chunk: job.id, takes_coding, is_background }.to_bytes();
+            let request = |job: &Job| Request { chunk: job.id, takes_coding, urgency }.to_bytes(protocol);
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));
             writer.write_all(&requests).await?;

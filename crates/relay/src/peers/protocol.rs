@@ -3,7 +3,7 @@
 use std::{future::Future, io, net::SocketAddr, sync::Arc};
 
 use chainload_chain::Node;
-use chainload_model::{ChunkId, Digest, ModelRef};
+use chainload_model::{ChunkId, Digest, MAX_CHUNKS, ModelRef};
 use serde::{Deserialize, Serialize};
 
 use crate::Shared;
@@ -34,21 +34,33 @@ pub enum Hello {
     LendManifest(ModelRef),
 }
 
-/// A chunk's number, whose top two bits say whether the answer may be coded, and whether it can wait.
-#[derive(Clone, Copy)]
+/// From the top: a bit for whether the answer may be coded, one for whether it can wait, eight for the age of its
+/// urgency if it cannot, and the chunk's number.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Request {
     pub chunk: ChunkId,
     pub takes_coding: bool,
-    pub is_background: bool,
+    /// See [`Background::urgency`](crate::background::Background::urgency).
+    pub urgency: Option<u8>,
 }
 
+const CHUNK_BITS: u32 = 22;
+const _: () = assert!(MAX_CHUNKS <= 1 << CHUNK_BITS);
+
 impl Request {
-    pub fn to_bytes(self) -> [u8; 4] {
-        (self.chunk | u32::from(self.takes_coding) << 31 | u32::from(self.is_background) << 30).to_le_bytes()
+    pub fn to_bytes(self, protocol: u16) -> [u8; 4] {
+        let urgency = match self.urgency {
+            None => 1 << 30,
+            // It would take an age for part of the chunk's number.
+            Some(_) if protocol < 7 => 0,
+            Some(age) => u32::from(age) << CHUNK_BITS,
+        };
+        (self.chunk | urgency | u32::from(self.takes_coding) << 31).to_le_bytes()
     }
 
     pub fn from_bits(bits: u32) -> Self {
-        Self { chunk: bits << 2 >> 2, takes_coding: bits >> 31 == 1, is_background: bits >> 30 & 1 == 1 }
+        let urgency = (bits >> 30 & 1 == 0).then_some((bits >> CHUNK_BITS) as u8);
+        Self { chunk: bits % (1 << CHUNK_BITS), takes_coding: bits >> 31 == 1, urgency }
     }
 }
 
@@ -70,4 +82,16 @@ impl Shared {
 /// One step of a transfer, which fails if it stalls. A whole transfer may take as long as it needs.
 pub async fn step<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::time::timeout(Node::STALL, work).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_tells_its_age_only_to_a_peer_that_knows_of_ages() {
+        let request = Request { chunk: MAX_CHUNKS - 1, takes_coding: true, urgency: Some(200) };
+        let [old, new] = [6, 7].map(|protocol| u32::from_le_bytes(request.to_bytes(protocol)));
+        assert_eq!((old, Request::from_bits(new)), (1 << 31 | request.chunk, request));
+    }
 }

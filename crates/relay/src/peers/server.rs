@@ -127,9 +127,7 @@ async fn serve_chunks(
             last = shared.cache.chunk_in_memory(version, request.chunk);
             let whole = || shared.cache.manifest(version).map(|manifest| manifest.chunk_bytes());
             let len = last.as_ref().map(|extent| extent.len).or_else(whole).ok_or(io::ErrorKind::NotFound)?;
-            pacer
-                .admit(connection.get_ref(), (version, len, request.is_background), &shared.background)?
-                .await;
+            pacer.admit(connection.get_ref(), (version, len, request.urgency), &shared.background)?.await;
             match &last {
                 Some(extent) => {
                     shared.link.serve(version, by, extent.len);

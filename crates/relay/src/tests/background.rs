@@ -35,12 +35,12 @@ pub async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
     (relay, fill)
 }
 
-async fn fetch(from: &Shared, version: Digest, is_background: bool) {
+async fn fetch(from: &Shared, version: Digest, urgency: Option<u8>) {
     let mut connection = from
         .call(from.me, &Hello::Chunks { version, by: ([127, 0, 0, 1], 1).into(), is_bulk: false })
         .await
         .unwrap();
-    connection.write_all(&Request { chunk: 0, takes_coding: false, is_background }.to_bytes()).await.unwrap();
+    connection.write_all(&Request { chunk: 0, takes_coding: false, urgency }.to_bytes(7)).await.unwrap();
     let mut chunk = [0; CHUNK.len()];
     connection.read_exact(&mut chunk).await.unwrap();
     assert_eq!(chunk, CHUNK);
@@ -67,9 +67,10 @@ async fn a_serving_node_keeps_half_its_link_unless_a_reader_waits_here_or_downst
     );
     drop(awaited);
 
-    fetch(&relay, version, true).await;
+    fetch(&relay, version, None).await;
+    fetch(&relay, version, Some(u8::MAX)).await;
     assert_eq!(relay.background.fetch_limit(version), Some(500_000.0));
-    fetch(&relay, version, false).await;
+    fetch(&relay, version, Some(0)).await;
     assert_eq!(relay.background.fetch_limit(version), None);
 }
 
