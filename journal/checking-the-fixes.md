@@ -37,7 +37,7 @@ which had the quietest machine. Later commits were not checked in this way, amon
 | 10, 19, 20, 21, 26, 27, 34, 38, 47, 48, 54, 57, 58, 59 | all | not exercised | The list names what checks each of them here. |
 
 Nothing checked the count of readers in promise 20, or a cap on storage that several nodes share. Both now have tests, and the first
-found [P7a](bugs/P7a-small-budget-of-readers.md), which is open.
+found [P7a](bugs/P7a-small-budget-of-readers.md), which has since been fixed.
 
 ## The first reproductions
 

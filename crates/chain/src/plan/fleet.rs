@@ -7,6 +7,7 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{
     grants::{
+        handover::Handover,
         inquiry::{Hope, Inquiry, Missing},
         lending::Lending,
         permits,
@@ -33,6 +34,7 @@ pub struct FleetPlanner {
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
     lending: Lending,
+    handover: Handover,
     /// Chunks that a census has asked about. A domain that joins later may have imported them.
     missed: ChunkSet,
     inquiry: Inquiry,
@@ -81,7 +83,7 @@ impl FleetPlanner {
             return true;
         }
         let is_dirty = self.roster.take_dirty();
-        if is_dirty {
+        if is_dirty || (is_tick && self.handover.poll(&self.roster)) {
             self.reroute(budget, lines);
         }
         if is_dirty || is_tick {
@@ -227,8 +229,9 @@ impl FleetPlanner {
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         // If every loader blames its storage, one of them still has to borrow.
-        let mut permits =
+        let dealt =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
+        let mut permits = self.handover.settle(dealt, budget.readers, &self.roster);
         self.lending.withhold(&mut permits, !self.can_anyone_read(), &self.roster, lines);
 
         let old = mem::take(&mut self.routes);

@@ -1,6 +1,5 @@
 //! `--storage-readers`: how many hosts read storage at once, lenders included.
 
-use chainload_abilities::known_bug;
 use chainload_sim::Step;
 
 use crate::{LOAD_ALL, load, play, racks};
@@ -24,6 +23,13 @@ fn a_mass_start_stays_within_twice_the_default_budget() {
 
 #[test]
 fn a_mass_start_stays_within_twice_a_small_budget() {
-    let peak = peak(&[8; 6], 4, LOAD_ALL);
-    known_bug("P7a", "read at once", || assert!(peak <= 8, "{peak} read at once"));
+    for shape in [&[8; 6][..], &[1; 12]] {
+        for readers in [1, 4] {
+            let peak = peak(shape, readers, LOAD_ALL);
+            assert!(
+                peak <= 2 * readers as usize,
+                "{peak} read at once in {shape:?}, on a budget of {readers}"
+            );
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Who reads what from storage: permits, grants, stealing, and the inquiry when a chunk cannot be read.
 
 pub mod account;
+pub mod handover;
 pub mod inquiry;
 pub mod lending;
 pub mod permits;
