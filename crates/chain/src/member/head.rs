@@ -151,9 +151,9 @@ impl Head {
         self.backlogged.is_some_and(|since| lines.waited(since) >= BEAT * 2)
     }
 
-    /// Whether a read of our own has been under way for so long that an operator should hear of it.
-    pub fn is_unanswered(&self, now: Time) -> bool {
-        self.own_failures() == 0 && self.own_reads().0.oldest().is_some_and(|(_, asked)| now > asked + STALL)
+    /// Whether a read of our own has been under way for so long, and none has failed.
+    pub fn is_unanswered_for(&self, time: Time, now: Time) -> bool {
+        self.own_failures() == 0 && self.own_reads().0.oldest().is_some_and(|(_, asked)| now > asked + time)
     }
 
     /// Whether a lender that has not failed us is taking its time over a read.

@@ -50,6 +50,11 @@ impl ManifestFetcher {
             && !self.has_waited_in_vain
     }
 
+    /// Whether our own storage is taking its time over it, and has not failed us.
+    pub fn is_unanswered(&self, now: Time) -> bool {
+        self.is_reading && self.failures == 0 && self.began + PATIENCE * 2 < now
+    }
+
     /// Whether a node whose storage fails it has waited long enough for a planner that neither helps nor gives up.
     pub fn has_run_out(&self, now: Time) -> bool {
         self.began + LONGEST < now

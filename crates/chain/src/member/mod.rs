@@ -20,7 +20,7 @@ use crate::{
     Action, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
-    timing::{DEAD, IDLE_BEAT, PENALTY},
+    timing::{DEAD, IDLE_BEAT, PENALTY, STALL},
     transfer::Uploader,
 };
 
@@ -51,6 +51,8 @@ pub struct Member {
     /// The last chunk that we were asked to check. A lender takes turns until it has failed on that one.
     checked: Option<ChunkId>,
     checked_at: Time,
+    /// Another node is in the middle of a slow read, so no clock fails our load until then. Our storage is still tried.
+    waits_until: Time,
     /// When a chunk last landed.
     gained_at: Option<Time>,
     /// We stay off duty as an importer for a while, after failing as one.
@@ -179,7 +181,8 @@ impl Member {
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
             // Unless a planner says that nobody can help, others are waited for as long as any load waits for them.
             let lapsed = self.blame.take_if(|blame| blame.has_lapsed(lines.now));
-            let is_over = lapsed.is_some_and(|blame| blame.is_hopeless() || load.backstop.has_run_out(lines));
+            let has_run_out = load.backstop.has_run_out(lines) && self.waits_until < lines.now;
+            let is_over = lapsed.is_some_and(|blame| blame.is_hopeless() || has_run_out);
             self.blame_storage(failure, lines);
             if is_over {
                 return self.obey(Command::GiveUp, lines);
@@ -378,7 +381,7 @@ impl Member {
         let upstreams = load.map(|load| load.downloader.status(&self.traffic, now)).unwrap_or_default();
         let waiting_for = match (self.want, load) {
             (Want::Nothing, _) => None,
-            (_, Some(load)) if load.head.is_unanswered(now) => Some("storage to answer"),
+            (_, Some(load)) if load.head.is_unanswered_for(STALL, now) => Some("storage to answer"),
             (_, Some(load)) if load.is_fetching() && load.head.failures() == 0 => None,
             _ if self.follower.planner().is_none() => Some("a planner"),
             _ if self.blame.is_some() => Some("other nodes, because storage fails this one"),
@@ -405,6 +408,7 @@ impl Member {
             (Command::ManifestFrom(source), None) if self.want == Want::Manifest => {
                 self.manifest_fetcher.fetch(source, lines);
             }
+            (Command::Wait, _) => self.waits_until = lines.now + PENALTY,
             (Command::Census(_), _) => self.follower.news.answers += 1,
             (Command::Lend(is_lending), _) => self.is_lending = is_lending,
             (Command::Dismiss, _) => {
@@ -474,7 +478,9 @@ impl Member {
             }
             // A manifest fetcher has kept trying its own storage.
             None if self.want == Want::Manifest => {
-                if self.follower.planner().is_none() || self.manifest_fetcher.has_run_out(lines.now) {
+                let has_run_out =
+                    self.manifest_fetcher.has_run_out(lines.now) && self.waits_until < lines.now;
+                if self.follower.planner().is_none() || has_run_out {
                     self.obey(Command::GiveUp, lines);
                 }
             }
@@ -518,11 +524,13 @@ impl Member {
         let is_behind = self.traffic.is_jammed || (self.traffic.is_trickling && self.traffic.in_flight > 0);
         // Once a load is about to fail for want of a reader, a slow lender is better than none.
         let is_fit = !is_behind || self.checked.is_some();
-        let is_borrowing = is_blaming
-            && match running {
-                Some(load) => load.head.is_borrowing(lines.now),
-                None => self.manifest_fetcher.is_borrowing(lines.now),
-            };
+        let is_reading = match (running, is_blaming) {
+            (Some(load), true) => load.head.is_borrowing(lines.now),
+            // Well before any load's clock runs out. Each change of state costs a new plan.
+            (Some(load), false) => load.head.is_unanswered_for(PENALTY * 3 / 4, lines.now),
+            (None, true) => self.manifest_fetcher.is_borrowing(lines.now),
+            (None, false) => self.want == Want::Manifest && self.manifest_fetcher.is_unanswered(lines.now),
+        };
         let can_lend = self.want == Want::Nothing && self.blame.is_none() && is_fit;
         FollowerState {
             want: self.want,
@@ -540,7 +548,7 @@ impl Member {
                 Want::Manifest => self.manifest_fetcher.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),
             },
-            blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_borrowing, chunk },
+            blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_reading, chunk },
             accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.map(|(_, proof)| proof),
             ..FollowerState::default()

@@ -188,7 +188,9 @@ impl DomainPlanner {
                 self.needs_any_lender = true;
                 self.roster.tell_all(&Message::Command(command), lines)
             }
-            Command::GiveUp | Command::Lend(_) => self.roster.tell_all(&Message::Command(command), lines),
+            Command::GiveUp | Command::Wait | Command::Lend(_) => {
+                self.roster.tell_all(&Message::Command(command), lines)
+            }
             Command::Plan(_) | Command::Covered { .. } => {}
         }
     }

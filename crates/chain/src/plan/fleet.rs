@@ -20,7 +20,7 @@ use crate::{
     health::Health,
     ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
-    timing::FAR,
+    timing::{FAR, IDLE_BEAT},
 };
 
 /// Everyone stays in touch this long after the last load, in case another follows.
@@ -38,6 +38,8 @@ pub struct FleetPlanner {
     /// Chunks that a census has asked about. A domain that joins later may have imported them.
     missed: ChunkSet,
     inquiry: Inquiry,
+    /// When those who blame their storage were last told to wait.
+    reassured: Time,
     last_wanted: Time,
 }
 
@@ -164,13 +166,18 @@ impl FleetPlanner {
     }
 
     fn inquire(&mut self, lines: &mut Lines) {
+        let blames = || self.roster.present().map(|entry| entry.state.blame);
+        let is_reading = blames().any(|blame| blame.is_reading);
+        if is_reading && blames().any(|blame| blame.by_any) && self.reassured + IDLE_BEAT <= lines.now {
+            self.reassured = lines.now;
+            self.roster.tell_all(&Message::Command(Command::Wait), lines);
+        }
         // A census holds the inquiry up, and does not begin it again.
         if self.roster.awaits_census() {
             return;
         }
-        let is_borrowing = self.roster.present().any(|entry| entry.state.blame.is_borrowing);
         let hope = match (self.roster.unblamed().next(), self.lenders().next()) {
-            _ if is_borrowing || self.can_anyone_read() => Hope::Readers,
+            _ if is_reading || self.can_anyone_read() => Hope::Readers,
             (Some(_), _) => Hope::Loaders,
             (None, Some(_)) => Hope::Lenders,
             (None, None) => Hope::Nobody,

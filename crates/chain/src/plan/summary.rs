@@ -74,7 +74,7 @@ impl DomainPlanner {
         let by_any = blames().any(|blame| blame.by_any);
         Blame {
             by_any,
-            is_borrowing: blames().any(|blame| blame.is_borrowing),
+            is_reading: blames().any(|blame| blame.is_reading),
             by_all: by_any && self.roster.roll_call.is_over() && self.roster.unblamed().next().is_none(),
             chunk: blames().filter_map(|blame| blame.chunk).filter(|&c| !self.roster.held.contains(c)).min(),
         }

@@ -92,6 +92,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether an agent of this protocol knows it. One that does not can do without it.
+    pub fn is_known_to(&self, protocol: u16) -> bool {
+        protocol >= 7 || !matches!(self, Self::Command(Command::Wait))
+    }
+
     /// Every set of chunks in it, and how many chunks it says that the version has.
     pub fn claims(&self) -> (Vec<&ChunkSet>, Option<u32>) {
         let (mut sets, state) = match self {
@@ -194,8 +199,8 @@ pub struct FollowerState {
 pub struct Blame {
     pub by_any: bool,
     pub by_all: bool,
-    /// One of them is waiting for a lender that is slow, and has not failed it.
-    pub is_borrowing: bool,
+    /// One of them is waiting for a lender, or for storage that it does not blame, which is slow and has not failed it.
+    pub is_reading: bool,
     /// A chunk that one of them could not read, and that none holds.
     pub chunk: Option<ChunkId>,
 }
@@ -285,6 +290,8 @@ pub enum Command {
     Check(ChunkId),
     /// Nobody can supply the version. Fail your load if your own storage has failed it too.
     GiveUp,
+    /// Some node is in the middle of a slow read. Do not fail your load by the clock.
+    Wait,
 }
 
 /// A member's place in its domain.

@@ -171,13 +171,14 @@ fn a_host_whose_storage_fails_it_waits_for_one_that_takes_half_a_minute_over_eac
 
 #[test]
 fn a_host_whose_storage_fails_it_waits_for_one_that_takes_ten_minutes_over_a_chunk() {
-    let mut scenario = racks(&[2]).at(0.0, for_good(Who::Host(0), Fault::Denied));
-    scenario.models[0] = Model { bytes: 100_000, files: 1, chunk_bytes: 100_000 };
-    scenario.fleet.storage_per_node = 100_000.0 / 600.0;
-    scenario.starved *= 40;
-    chainload_abilities::known_bug("P9a", "loading from peers broken", || {
-        assert_all_finish(2, 20.0, scenario.at(0.1, LOAD_ALL))
-    });
+    // The second is so slow that even the manifest takes a minute.
+    for (shape, bytes) in [(&[2][..], 100_000), (&[1, 1], 560)] {
+        let mut scenario = racks(shape).at(0.0, for_good(Who::Host(0), Fault::Denied));
+        scenario.models[0] = Model { bytes, files: 1, chunk_bytes: 100_000 };
+        scenario.fleet.storage_per_node = bytes as f64 / 600.0;
+        scenario.starved *= 40;
+        assert_all_finish(2, 20.0, scenario.at(0.1, LOAD_ALL));
+    }
 }
 
 #[test]
