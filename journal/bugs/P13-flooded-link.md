@@ -1,25 +1,25 @@
-# P13. Beside flows that fill a deep queue, a load gets as little as a fourteenth of a plain download
-Status: open
+# P13. Beside flows that fill a deep queue, a load gets a small part of what a plain download does
+Status: partly fixed
 
-**How it showed.** Eight endless flows into a link of 4 MB/s with a queue of 1 s, and chunks of 32 KiB. Loads got 42 to 75 kB/s,
-where a plain download got 240 to 440. They never stop, and a queue of 0.1 s does no harm. It has not been tried with 4 MiB chunks.
-**Cause.** Traces of real agents show three.
-- A window allows for the *quickest* fetch. Lost packets make most take two to six times as long, so it settles at 2 to 6 chunks.
-- A new connection loses its first burst in the full queue, and takes 12 s for its first three chunks. That is TCP's doing.
-- After about 40 s a stream from a peer stops and starts as slowly again, probably because its link is taken to have collapsed.
+**How it showed.** Eight endless flows into a link of 4 MB/s with a queue of 1 s, and chunks of 32 KiB. Loads got 28 to 75 kB/s, where a plain download got 240 to 440.
+**Cause.** Traces of real agents show four.
+- A window allows for the *quickest* fetch. Lost packets make most take two to six times as long, so it settled at 2 to 6 chunks, and grants at 6.
+- A new connection loses its first burst in the full queue, and takes 10 s to recover. A peer had only one.
+- The test for a collapse stopped all fetches for 4 s in every 25, and could give up the connection.
+- More in flight would harm a link that has collapsed, and nothing told the two apart. Two earlier attempts failed on that.
 
-**Attempts.** Each had 16 trials on real links, of the four kinds that can fail. A trial fails below a third of the plain download.
+**Fix.** On a collapsed link the queue is our own, so the first byte after a rest comes at once. In a flood even that is late (`crates/chain/src/health/first_byte.rs`).
+A link that trickles for 6 s is rested to find out. While such a delay stands, a window grows for as long as that pays, up to 30% of what the free link would carry in the delay,
+and 5 s of reads or 10 s of fetches. Grants grow with it, a peer gets up to eight connections, and the test for a collapse waits. A peer that may be filling its own link gets none of this.
 
-| build | trials that failed |
-| --- | --- |
-| as it is | 7 |
-| the window to storage, and grants, also allow for the present round trip | 6, and 4 in a second run |
-| and every window may hold up to 1 MiB, if the link's peak rate times that round trip is ten times as much | 2 |
+| trials on real links, below a third of the fair share | before | after |
+| --- | --: | --: |
+| one loader, in the five kinds of flood that can fail | 14 of 20 | 0 of 45 |
+| four loaders in two racks, one rack's link flooded | 4 of 16 | 0 of 16 |
 
-Neither is kept. The second still fails, by the last two causes. And a node cannot tell this flood from a collapse of its own link,
-where more reads in flight are more chunks that healthy nodes must wait for. That promise comes first.
-**Next.** Tell the two apart: in a flood, the round trip does not change when we ask for more or for less. Then keep the stream
-that is being tested, and open several.
-**Test.** `crates/chain/tests/flooded_link.rs::a_load_gets_a_third_of_its_share_of_a_flooded_link`, expected to fail. It shows the first cause.
-**Cost.** None.
-**Review.** Only read. It stays open.
+The outside check's `flood` held on each seed that was tried. 24 MB took 36 to 54 s. In 160 traced collapses, one node took a delay for foreign, and was held up for 2.6 s.
+**What is left.** An agent that has never seen its link free has no peak rate to go by. To it the flood looks like a slow, far link, where a larger window would only
+deepen the queue. Healthy racks still wait up to half a minute for a flooded one, as before. A lent chunk was once lost in the flood and read again. Chunks of 4 MiB were not tried.
+**Test.** `crates/chain/tests/flooded_link.rs::a_load_gets_a_third_of_its_share_of_a_flooded_link`, which failed before the fix.
+`an_agent_that_has_never_seen_its_link_free_gets_as_much`, beside it, is expected to fail.
+**Cost.** A head whose storage takes over 450 ms to answer, and gives it little of its link, may begin 5 s of reads, which nobody can steal. A trickling link idles for a round trip every 6 s or so.

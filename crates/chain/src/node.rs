@@ -5,7 +5,8 @@ use std::{mem, sync::Arc};
 use chainload_model::{ChunkSet, Digest};
 
 use crate::{
-    Action, Config, ConnId, Directory, Event, Level, Message, Meter, Outcome, Source, Status, Time, Traffic,
+    Action, Addr, Config, ConnId, Directory, Event, Level, Message, Meter, Outcome, Source, Status, Time,
+    Traffic,
     health::{Crawl, Queue},
     member::Member,
     ms,
@@ -108,6 +109,11 @@ impl Node {
     /// Whether this node is sharing out the storage budget, which versions then have to share too.
     pub fn is_granting(&self) -> bool {
         self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
+    }
+
+    /// Whether our fetches from this peer compete with other people's traffic, and so need several connections.
+    pub fn is_contested(&self, peer: Addr) -> bool {
+        self.member.is_contested(peer, self.lines.now)
     }
 
     /// What this agent has read from storage. Promise 5 outlasts a node, so the next one must be told.

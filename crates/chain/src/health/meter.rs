@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{Rate, SLOW, Speed, TRICKLE, inflow::Inflow};
+use super::{Rate, SLOW, Speed, TRICKLE, first_byte::FirstByte, inflow::Inflow};
 use crate::{
     Addr, Time, WINDOW_SLACK as SLACK,
     timing::{BEAT, IDLE_BEAT, PENALTY, STALL},
@@ -32,6 +32,7 @@ pub struct Meter {
     /// On the wire, whether or not their chunks are whole yet.
     arrived_bytes: u64,
     inflow: Inflow,
+    first_byte: FirstByte,
     /// When nothing was last on its way, if that is so now.
     idle_since: Option<Time>,
     /// A chunk is taken to be on its way until the next is asked for.
@@ -95,6 +96,10 @@ pub struct Traffic {
     pub inflow: Option<f64>,
     /// The same, if it came evenly. Only that can show that a link has fallen.
     pub steady_inflow: Option<f64>,
+    /// How long even a fetch with none before it waits for its first byte, if that is long and our link has room.
+    pub foreign_delay: Time,
+    /// It trickles, and to let what is in flight land would show whether there is such a delay.
+    pub should_rest: bool,
     /// How far back those rates look.
     pub memory: Time,
     pub peaks: PeakRates,
@@ -136,6 +141,9 @@ impl Meter {
         if self.idle_since.take().is_some_and(|since| since + SLACK < now) {
             self.inflow.clear();
         }
+        if self.inward.in_flight() == 0 {
+            self.first_byte.handle_asked(now < self.sent_by, now);
+        }
         self.inward.begin(bytes, now);
         if is_far {
             self.from_afar.begin(bytes, now);
@@ -144,6 +152,7 @@ impl Meter {
 
     pub fn end_fetch(&mut self, bytes: u32, is_far: bool, has_landed: bool, now: Time) {
         self.inward.end(bytes, has_landed, now);
+        self.first_byte.handle_ended(has_landed, now);
         self.idle_since = (self.inward.in_flight() == 0).then_some(now);
         if is_far {
             self.from_afar.end(bytes, has_landed, now);
@@ -201,6 +210,7 @@ impl Meter {
     /// All the bytes that fetches have ever brought in on the wire, even of chunks that are not whole. Due before each reading.
     pub fn note_arrived(&mut self, total: u64, now: Time) {
         self.arrived_bytes = total;
+        self.first_byte.note_arrived(total, now);
         if self.inward.in_flight() > 0 {
             self.inflow.note(total, now);
         }
@@ -277,6 +287,7 @@ impl Meter {
         if self.inward.in_flight() == 0 || receiving > peak * TRICKLE * 2.0 {
             self.flowed = now;
         }
+        self.first_byte.note_share(receiving.min(by_chunk) / peak.max(1.0), now);
         let is_starved = self.flowed + BEAT.max(memory) * 2 < now;
         Traffic {
             speed,
@@ -290,6 +301,8 @@ impl Meter {
             arrived: (self.arrived_bytes as f64 * gain) as u64,
             inflow,
             steady_inflow: inflow.filter(|_| self.inflow.is_steady()),
+            foreign_delay: self.first_byte.delay(),
+            should_rest: is_trickling && !may_be_sending && self.first_byte.is_due(now),
             memory,
             peaks: self.coded_peaks(),
             is_trickling,

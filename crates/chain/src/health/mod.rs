@@ -2,6 +2,7 @@
 
 mod backoff;
 mod crawl;
+mod first_byte;
 mod inflow;
 mod liveness;
 mod meter;
@@ -12,6 +13,7 @@ mod verdict;
 
 pub use backoff::Backoff;
 pub use crawl::{Complaints, Crawl, Queue};
+pub use first_byte::LATE;
 pub use liveness::Liveness;
 pub use meter::{BUFFER_BYTES, Meter, PeakRates, Traffic};
 pub use shortfall::Shortfall;

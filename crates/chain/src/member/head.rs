@@ -12,7 +12,7 @@ use crate::{
     ms,
     talk::{ConnId, Lines, Permit},
     timing::{BEAT, RETRY, STALL},
-    transfer::{Needs, Window},
+    transfer::{Contest, Needs, Window},
 };
 
 /// We ask for this much work at a time: few messages, and little to recover if we die.
@@ -40,6 +40,8 @@ pub struct Head {
     /// Our link has fallen, so we borrow nothing that we can read ourselves.
     has_fallen: bool,
     has_let_go: bool,
+    /// Our reads are left to land, so that the next one shows whose delay it is.
+    is_resting: bool,
     /// Since when we have always had more to read than room to.
     backlogged: Option<Time>,
 }
@@ -68,6 +70,7 @@ impl Default for Head {
             only_borrows: false,
             has_fallen: false,
             has_let_go: false,
+            is_resting: false,
             checked: None,
             backlogged: None,
         }
@@ -190,6 +193,7 @@ impl Head {
     ) -> u32 {
         let (now, use_lenders) = (lines.now, use_lenders && (self.only_borrows || !self.has_fallen));
         let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
+        self.is_resting &= !self.must_check() && self.windows().any(|window| !window.is_empty());
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
         self.returned.add_all(&self.granted.common(&needs.have));
         self.granted.remove_all(&needs.have);
@@ -205,6 +209,7 @@ impl Head {
             )
             .chain(self.granted.iter())
             .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
+            .filter(|_| !self.is_resting)
         {
             // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
             // Nothing is hoped for from reads of storage that we blame, so they are not waited for.
@@ -226,7 +231,9 @@ impl Head {
             }
             self.read(chunk, source, needs, lines);
         }
-        let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS);
+        // Grants come through the same queue as chunks, and we ask when a third is left.
+        let contested = self.own_reads().0.contested_bytes(now) / needs.mean_chunk_bytes() * 3.0;
+        let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS).max(contested);
         let is_rested =
             self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));
         let is_busy = self.windows().any(|window| !window.is_empty());
@@ -256,6 +263,14 @@ impl Head {
                 lines.act(Action::Abort(source));
             }
         }
+    }
+
+    /// Makes up for a delay that is none of our making, or finds out whether there is one.
+    pub fn contest(&mut self, traffic: &Traffic, lines: &Lines) {
+        let is_alone = self.windows().map(Window::bytes).sum::<f64>() >= traffic.in_flight as f64;
+        let own = &mut self.channels.entry(Source::Storage).or_default().window;
+        own.set_contest(Contest::for_storage(traffic).filter(|_| !lines.is_lagging()));
+        self.is_resting = traffic.should_rest && is_alone && own.is_sluggish();
     }
 
     /// Takes reads back from lenders that are far behind our own link, and do not answer.

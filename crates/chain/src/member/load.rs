@@ -189,6 +189,7 @@ impl Load {
             self.downloader.abort_all(lines);
             self.head.abort_borrowing(|_| true, lines);
         }
+        self.head.contest(traffic, lines);
         self.head.probe_lenders(self.is_running, traffic, lines);
         let ((reads, granted), none) = (self.head.own_reads(), ChunkSet::default());
         self.downloader.tick(

@@ -17,7 +17,7 @@ use self::{
     blame::OwnBlame, gauge::Gauge, load::Load, manifest_fetcher::ManifestFetcher, self_test::SelfTest,
 };
 use crate::{
-    Action, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic, Want,
+    Action, Addr, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
     timing::{DEAD, IDLE_BEAT, PENALTY, STALL},
@@ -108,6 +108,11 @@ impl Member {
     /// Bytes a second that the quickest upstream delivers, when it has something to.
     pub fn best_speed(&self, now: Time) -> f64 {
         self.load.as_ref().map_or(0.0, |load| load.downloader.best_speed(now))
+    }
+
+    pub fn is_contested(&self, peer: Addr, now: Time) -> bool {
+        let mut sources = self.load.iter().flat_map(|load| load.downloader.sources());
+        sources.any(|(source, window)| source == Source::Peer(peer) && window.contested_bytes(now) > 0.0)
     }
 
     pub fn spent(&self) -> &ChunkSet {

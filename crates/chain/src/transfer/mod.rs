@@ -19,4 +19,4 @@ pub use needs::Needs;
 pub use spare::Allowance;
 pub use uploader::Uploader;
 pub use upstream::{Fetches, Trouble, Upstream};
-pub use window::{SLACK as WINDOW_SLACK, Window};
+pub use window::{Contest, SLACK as WINDOW_SLACK, Window};

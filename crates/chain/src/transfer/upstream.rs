@@ -8,11 +8,11 @@ use super::{
     drain::{self, Drain},
     needs::Needs,
     spare::Allowance,
-    window::Window,
+    window::{Contest, Window},
 };
 use crate::{
     Action, Cause, Node, Outcome, Proof, Source, Time, Traffic,
-    health::{Backoff, FALLEN},
+    health::{Backoff, FALLEN, SLOW},
     talk::{ConnId, Feed, Lines, Message, Offer, Role},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY},
 };
@@ -68,6 +68,8 @@ pub struct Upstream {
     /// Since when it has always had more for us than we had room to ask for.
     backlogged: Option<Time>,
     drain: Drain,
+    /// Our fetches are left to land, so that the next one shows whose delay it is.
+    is_resting: bool,
     /// Others have taken chunks from it since the test began.
     was_shared: bool,
     /// When a test last found the link fallen.
@@ -102,6 +104,7 @@ impl Upstream {
             paid_until: Time::ZERO,
             backlogged: None,
             drain: Drain::Idle,
+            is_resting: false,
             was_shared: false,
             fell: None,
             is_queued: false,
@@ -162,6 +165,12 @@ impl Upstream {
         let round_trip =
             self.conn.map_or(Time::ZERO, |conn| lines.round_trip_of(conn)).max(lines.typical_round_trip());
         self.window.set_conditions(round_trip, traffic.peaks.link as f64, self.feed.is_meshed);
+        let is_contested = self.is_contested(traffic, lines);
+        self.window.set_contest(Contest::for_peer(traffic).filter(|_| is_contested));
+        self.is_resting = matches!(self.drain, Drain::Far(_))
+            && traffic.should_rest
+            && self.window.is_sluggish()
+            && self.window.bytes() >= traffic.in_flight as f64;
         self.batches.retain(|(_, batch)| !batch.is_disjoint(&self.ready));
         let is_busy = !self.window.is_empty() || self.drain.is_on() || self.has_fallen();
         // The last chunks count too, once they are late.
@@ -195,11 +204,26 @@ impl Upstream {
         let sliver = if self.is_queued { ours.max(theirs) } else { ours };
         // If its link works and others are using it up, our trickle says nothing of either link.
         let is_free = (capacity as f64) < sliver || spare as f64 > sliver * 2.0;
-        let is_held_up =
-            (is_trickling || self.is_queued) && is_free && !lines.is_lagging() && self.is_backlogged(lines);
+        let is_held_up = (is_trickling || self.is_queued)
+            && is_free
+            && !lines.is_lagging()
+            && self.is_backlogged(lines)
+            && !self.is_contested(traffic, lines);
         self.was_shared = self.allowance.is_shared || (self.was_shared && self.drain != Drain::Idle);
         self.drain.tick((is_held_up, sliver), !self.window.is_empty(), traffic, conn, lines);
         self.fell = self.has_fallen().then_some(lines.now).or(self.fell);
+    }
+
+    /// Whether other people's queue lies between us, so that asking for less would show nothing. Its own fetches, or those
+    /// of its other takers, may be filling a link that has fallen. They explain no delay on our other lines.
+    fn is_contested(&self, traffic: &Traffic, lines: &Lines) -> bool {
+        let Allowance { capacity, peak, is_shared, .. } = self.allowance;
+        let is_unburdened = !is_shared && capacity as f64 >= peak as f64 * SLOW / 2.0;
+        !traffic.foreign_delay.is_zero()
+            // A source that is only slow to begin, as from its disk, answers pings at once.
+            && self.conn.is_some_and(|conn| lines.round_trip_of(conn) > BEAT)
+            && !lines.is_lagging()
+            && (is_unburdened || lines.are_peers_late(QUEUE))
     }
 
     /// Whether its test would wait too long for our fetches. Across domains, the other's planner needs their queue as evidence.
@@ -321,7 +345,9 @@ impl Upstream {
 
     /// Whether its allowance covers another fetch, and we are not letting its queue drain.
     pub fn may_fetch(&self, now: Time) -> bool {
-        !self.drain.is_on() && self.allowance.limit.is_none_or(|limit| limit > 0 && self.paid_until <= now)
+        !self.drain.is_on()
+            && (!self.is_resting || self.window.is_empty())
+            && self.allowance.limit.is_none_or(|limit| limit > 0 && self.paid_until <= now)
     }
 
     /// A link in a ring has a chunk on its way, and its share of one more. In a mesh, other links fill the gaps.

@@ -5,17 +5,21 @@ use std::collections::BTreeMap;
 use chainload_model::ChunkId;
 
 use crate::{
-    Time,
-    health::{Rate, Speed, TRICKLE},
+    Time, Traffic,
+    health::{LATE, Rate, Speed, TRICKLE},
     ms,
     plan::MESH_WIDTH,
-    timing::FARTHEST,
+    timing::{BEAT, FARTHEST, PENALTY, PROOF},
 };
 
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
 pub const SLACK: Time = ms(30);
 /// Our own fetches add to the queues that they make up for, so that is held to this many chunks.
 const MAX_QUEUEING_CHUNKS: f64 = 5.0;
+/// A contested window holds at most this share of what a free link would carry in one delay,
+const CONTESTED_SHARE: f64 = 0.3;
+/// and at most what it has been getting through in this many.
+const CONTESTED_ROUNDS: u32 = 8;
 
 #[derive(Default)]
 pub struct Window {
@@ -32,10 +36,33 @@ pub struct Window {
     least_bytes: f64,
     /// One of many that share our link, and so it keeps only a fraction of the usual queue.
     is_one_of_many: bool,
+    contest: Option<Contest>,
     /// The quickest that a whole chunk has come.
     fastest: Option<Time>,
     /// How long the last fetch took, whether or not it landed.
     latest: Option<Time>,
+}
+
+/// A [delay that is none of our making](Traffic::foreign_delay), and how far a window may go to make up for it.
+#[derive(Clone, Copy)]
+pub struct Contest {
+    delay: Time,
+    peak: f64,
+    most_time: Time,
+    least_chunks: f64,
+}
+
+impl Contest {
+    /// Any one connection may lose its first packets and take ten seconds to recover, so several begin at once.
+    pub fn for_peer(traffic: &Traffic) -> Option<Self> {
+        let (delay, peak) = (traffic.foreign_delay, traffic.peaks.link as f64);
+        (!delay.is_zero()).then_some(Self { delay, peak, most_time: PENALTY / 2, least_chunks: 8.0 })
+    }
+
+    /// A read of storage cannot be taken back, and other nodes wait for it.
+    pub fn for_storage(traffic: &Traffic) -> Option<Self> {
+        Self::for_peer(traffic).map(|it| Self { most_time: PROOF, least_chunks: 0.0, ..it })
+    }
 }
 
 impl Window {
@@ -48,6 +75,29 @@ impl Window {
         );
         self.is_empty()
             || self.bytes() + chunk / 2.0 < spare_chunks * chunk + path.min(self.landed_bytes as f64)
+            || self.bytes() + chunk <= self.contested_bytes(now)
+    }
+
+    /// Behind someone else's queue, a source gives us about as much in each round trip as we have asked of it, and lost packets
+    /// make most fetches take several. So the quickest is no guide, and the window grows for as long as that pays.
+    pub fn contested_bytes(&self, now: Time) -> f64 {
+        let Some(Contest { delay, peak, most_time, least_chunks }) = self.contest else { return 0.0 };
+        // The delay may have been another source's.
+        let delay = delay.min(self.latest.unwrap_or_default());
+        if delay < BEAT || self.landed_bytes == 0 {
+            return 0.0;
+        }
+        let paying = self.speed(now) * (delay * CONTESTED_ROUNDS).min(most_time).as_secs_f64();
+        paying.max(self.speed.chunk_bytes() * least_chunks).min(peak * CONTESTED_SHARE * delay.as_secs_f64())
+    }
+
+    pub fn set_contest(&mut self, contest: Option<Contest>) {
+        self.contest = contest;
+    }
+
+    /// Whether the last fetch took so long that its first byte may have been late.
+    pub fn is_sluggish(&self) -> bool {
+        self.latest.is_some_and(|took| took > LATE * 3 / 2)
     }
 
     /// The bytes in flight that sustain this speed.

@@ -1,5 +1,5 @@
-//! Fetching chunks from one peer. One stream on the agent's own thread carries a slow link; as more
-//! is kept in flight, streams with threads of their own are added. Those that one stream could do without
+//! Fetching chunks from one peer. One stream on the agent's own thread carries a slow link, or several if others flood it.
+//! As more is kept in flight, streams with threads of their own are added. Those that one stream could do without
 //! are left idle, since streams that share a full link overflow its queue and crowd out other sources.
 
 use std::{
@@ -41,6 +41,8 @@ const PROVEN_STREAMS: usize = 2;
 const STREAMS_A_CORE: f64 = 0.625;
 /// Where the network limits each connection, even a few cores can use ten. Forty should fill 200 Gb/s.
 const MAX_STREAMS: RangeInclusive<usize> = 10..=40;
+/// A connection that begins in a full queue loses its first packets, and takes minutes to get its share.
+const CONTESTED_STREAMS: usize = 8;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.
@@ -55,6 +57,12 @@ struct Stream {
     queue: Arc<Queue>,
     is_bulk: bool,
     _open: oneshot::Sender<()>,
+}
+
+impl Stream {
+    fn queued(&self) -> u64 {
+        self.queue.bytes.load(Relaxed)
+    }
 }
 
 #[derive(Default)]
@@ -86,28 +94,37 @@ impl Pipe {
         self.streams.iter().all(|stream| stream.jobs.is_closed())
     }
 
-    pub fn fetch(&mut self, job: Job, shared: &Arc<Shared>) {
+    pub fn fetch(&mut self, job: Job, is_contested: bool, shared: &Arc<Shared>) {
         self.streams.retain(|stream| !stream.jobs.is_closed());
-        let place = self.choose(threads::cores()).unwrap_or_else(|| {
-            self.streams.push(self.open(!self.streams.is_empty(), shared.clone()));
+        let is_bulk = self.streams.iter().any(|stream| stream.is_bulk)
+            || self.streams.iter().map(Stream::queued).sum::<u64>() >= STREAM_BYTES;
+        let chosen = if is_bulk { self.choose(threads::cores()) } else { self.choose_light(is_contested) };
+        let place = chosen.unwrap_or_else(|| {
+            self.streams.push(self.open(is_bulk, shared.clone()));
             self.streams.len() - 1
         });
         self.streams[place].queue.bytes.fetch_add(job.chunk.len.into(), Relaxed);
         _ = self.streams[place].jobs.send(job);
     }
 
-    /// The stream for the next chunk, or `None` if it should have a new one.
+    /// The stream on the agent's own thread for the next chunk, or `None` if it should have a new one.
+    fn choose_light(&self, is_contested: bool) -> Option<usize> {
+        let (place, least_busy) =
+            self.streams.iter().enumerate().min_by_key(|(_, stream)| stream.queued())?;
+        (!is_contested || least_busy.queued() == 0 || self.streams.len() >= CONTESTED_STREAMS)
+            .then_some(place)
+    }
+
+    /// The bulk stream for the next chunk, or `None` if it should have a new one.
     fn choose(&self, cores: usize) -> Option<usize> {
-        let queued = |stream: &Stream| stream.queue.bytes.load(Relaxed);
         // Once there are bulk streams, the agent's own thread is left to plan.
         let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
         let most = ((cores as f64 * STREAMS_A_CORE) as usize).clamp(*MAX_STREAMS.start(), *MAX_STREAMS.end());
-        let in_use =
-            self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk == (bulk > 0)).take(most);
+        let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk).take(most);
         let full_bytes = if bulk < PROVEN_STREAMS { STREAM_BYTES } else { STREAM_BYTES / 2 };
-        let least_busy = in_use.clone().min_by_key(|(_, stream)| queued(stream));
+        let least_busy = in_use.clone().min_by_key(|(_, stream)| stream.queued());
         let chosen = in_use.clone().find(|(_, stream)| stream.queue.has_room());
-        let chosen = chosen.or(least_busy.filter(|(_, stream)| queued(stream) < full_bytes || bulk >= most));
+        let chosen = chosen.or(least_busy.filter(|(_, stream)| stream.queued() < full_bytes || bulk >= most));
         chosen.map(|(place, _)| place)
     }
 
@@ -206,6 +223,10 @@ mod tests {
     }
 
     fn chosen_with(cores: usize, queued: &[u64], best_speed: f64, is_waiting: bool) -> Option<usize> {
+        pipe(queued, best_speed, is_waiting).choose(cores)
+    }
+
+    fn pipe(queued: &[u64], best_speed: f64, is_waiting: bool) -> Pipe {
         let stream = |&megabytes: &u64| {
             let queue = Queue { bytes: (megabytes * 1_000_000).into(), ..Queue::default() };
             queue.set_room(best_speed * 1e6, is_waiting);
@@ -214,7 +235,14 @@ mod tests {
         };
         let mut pipe = Pipe::new(([127, 0, 0, 1], 1).into(), Digest::of(b""));
         pipe.streams = queued.iter().map(stream).collect();
-        pipe.choose(cores)
+        pipe
+    }
+
+    #[test]
+    fn a_slow_link_gets_more_streams_only_while_it_is_contested_and_all_are_busy() {
+        let chosen = |queued: &[u64], is_contested| pipe(queued, 0.0, false).choose_light(is_contested);
+        assert_eq!([false, true].map(|is_contested| chosen(&[1], is_contested)), [Some(0), None]);
+        assert_eq!([chosen(&[1, 0], true), chosen(&[1; CONTESTED_STREAMS], true)], [Some(1), Some(0)]);
     }
 
     #[test]

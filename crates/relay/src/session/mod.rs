@@ -449,10 +449,11 @@ impl Session {
         let mut job = Job::new(source, id, chunk, slot, self.inbox.clone());
         job.arrived = self.shared.link.arrived.clone();
         if let Source::Peer(peer) = source {
-            self.pipes
-                .entry(peer)
-                .or_insert_with(|| Pipe::new(peer, self.status.version))
-                .fetch(job, &self.shared);
+            self.pipes.entry(peer).or_insert_with(|| Pipe::new(peer, self.status.version)).fetch(
+                job,
+                self.node.is_contested(peer),
+                &self.shared,
+            );
         } else {
             let file = fill.manifest().files()[chunk.file].path.clone();
             origin.read(source, file, job);
