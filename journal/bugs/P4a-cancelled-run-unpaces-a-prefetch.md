@@ -10,6 +10,6 @@ grows by at least one with each hop, so round any ring it runs out. That takes 3
 
 **Test.** `crates/relay/src/background/foreground.rs::a_ring_returns_to_the_background_once_its_only_reader_has_gone`, which failed before the fix.
 
-**Cost.** Protocol 7. A peer that speaks 6 is sent no age, and its requests count as fresh, so a ring with such an agent in it behaves as before.
+**Cost.** A change to requests, in protocol 8.
 A reader's urgency now reaches 255 hops upstream, at one hop for each domain, and fewer where requests are more than an eighth of a second apart:
 32 where they are a second apart. A serving node beyond that uses half of its link.

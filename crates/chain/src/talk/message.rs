@@ -92,11 +92,6 @@ pub enum Message {
 }
 
 impl Message {
-    /// Whether an agent of this protocol knows it. One that does not can do without it.
-    pub fn is_known_to(&self, protocol: u16) -> bool {
-        protocol >= 7 || !matches!(self, Self::Command(Command::Wait))
-    }
-
     /// Every set of chunks in it, and how many chunks it says that the version has.
     pub fn claims(&self) -> (Vec<&ChunkSet>, Option<u32>) {
         let (mut sets, state) = match self {

@@ -159,7 +159,7 @@ async fn stream(
     if is_bulk {
         congestion::recover_quickly(&connection);
     }
-    let (mut decoder, protocol) = (Decoder::new(Alarm::new(&connection)?), connection.protocol());
+    let mut decoder = Decoder::new(Alarm::new(&connection)?);
     let (mut reader, mut writer) = tokio::io::split(connection);
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
@@ -172,7 +172,7 @@ async fn stream(
             let urgency = shared.background.urgency(version);
             let takes_coding = shared.config.coding
                 && coding::may_decode(batch.iter().map(|job| job.chunk.len as usize).sum());
-            let request = |job: &Job| Request { chunk: job.id, takes_coding, urgency }.to_bytes(protocol);
+            let request = |job: &Job| Request { chunk: job.id, takes_coding, urgency }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));
             writer.write_all(&requests).await?;

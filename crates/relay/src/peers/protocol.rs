@@ -48,13 +48,8 @@ const CHUNK_BITS: u32 = 22;
 const _: () = assert!(MAX_CHUNKS <= 1 << CHUNK_BITS);
 
 impl Request {
-    pub fn to_bytes(self, protocol: u16) -> [u8; 4] {
-        let urgency = match self.urgency {
-            None => 1 << 30,
-            // It would take an age for part of the chunk's number.
-            Some(_) if protocol < 7 => 0,
-            Some(age) => u32::from(age) << CHUNK_BITS,
-        };
+    pub fn to_bytes(self) -> [u8; 4] {
+        let urgency = self.urgency.map_or(1 << 30, |age| u32::from(age) << CHUNK_BITS);
         (self.chunk | urgency | u32::from(self.takes_coding) << 31).to_le_bytes()
     }
 
@@ -89,9 +84,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_request_tells_its_age_only_to_a_peer_that_knows_of_ages() {
-        let request = Request { chunk: MAX_CHUNKS - 1, takes_coding: true, urgency: Some(200) };
-        let [old, new] = [6, 7].map(|protocol| u32::from_le_bytes(request.to_bytes(protocol)));
-        assert_eq!((old, Request::from_bits(new)), (1 << 31 | request.chunk, request));
+    fn a_requests_fields_do_not_overlap() {
+        for urgency in [None, Some(0), Some(u8::MAX)] {
+            let request = Request { chunk: MAX_CHUNKS - 1, takes_coding: true, urgency };
+            assert_eq!(Request::from_bits(u32::from_le_bytes(request.to_bytes())), request);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::{future::Future, io, net::IpAddr, sync::Arc, time::Duration};
 
 use chainload_chain::{ConnId, Message};
 use chainload_model::Digest;
-use chainload_wire::{Connection, PROTOCOL_VERSION, frame};
+use chainload_wire::{Connection, frame};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::{mpsc, oneshot},
@@ -33,8 +33,7 @@ const PAUSE: Duration = Duration::from_millis(5);
 /// What a queued message takes besides its own bytes.
 const OVERHEAD_BYTES: usize = 128;
 
-/// With whether the protocol before ours has the message too.
-type Unsent = ((Vec<u8>, bool), Backlog, Share);
+type Unsent = (Vec<u8>, Backlog, Share);
 
 /// Dropping it closes the connection. A peer that does not read is not heard either, so it earns no more
 /// answers, and the node hangs up on it as on any that is silent. That bounds the queue.
@@ -85,11 +84,7 @@ impl Control {
             frame::encode(message, &mut bytes);
             bytes.len() + OVERHEAD_BYTES
         })?;
-        _ = self.outbox.send((
-            (bytes, message.is_known_to(PROTOCOL_VERSION - 1)),
-            self.backlog.clone(),
-            room,
-        ));
+        _ = self.outbox.send((bytes, self.backlog.clone(), room));
         Ok(())
     }
 }
@@ -104,7 +99,6 @@ async fn converse(
 ) -> io::Result<()> {
     let heard = shared.allowances.messages(&connection)?;
     let mut claims = Claims::new(&connection, version, shared)?;
-    let is_older = connection.protocol() < PROTOCOL_VERSION;
     let (reader, mut writer) = tokio::io::split(connection);
     // It owns the queue, so that a failed write clears the backlog.
     let speak = async move {
@@ -112,10 +106,8 @@ async fn converse(
         while queued.recv_many(&mut messages, 64).await > 0 {
             shared.counters.add(Count::ControlMessages, messages.len() as u64);
             let (mut bytes, mut rooms) = (Vec::new(), Vec::new());
-            for ((message, is_old), _, room) in messages.drain(..) {
-                if is_old || !is_older {
-                    bytes.extend_from_slice(&message);
-                }
+            for (message, _, room) in messages.drain(..) {
+                bytes.extend_from_slice(&message);
                 rooms.push(room);
             }
             shared.counters.add(Count::ControlBytes, bytes.len() as u64);

@@ -87,10 +87,7 @@ impl Loader {
         };
         let (mut connection, mut answer) =
             (self.relay.call(self.relay.me, &hello).await.unwrap(), Vec::new());
-        connection
-            .write_all(&Request { chunk: 0, takes_coding, urgency: Some(0) }.to_bytes(7))
-            .await
-            .unwrap();
+        connection.write_all(&Request { chunk: 0, takes_coding, urgency: Some(0) }.to_bytes()).await.unwrap();
         connection.shutdown().await.unwrap();
         connection.read_to_end(&mut answer).await.unwrap();
         answer
