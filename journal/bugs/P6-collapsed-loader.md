@@ -13,6 +13,7 @@ and loses its permit and its grant. Later:
 Of 648 simulated collapses to a 160th, in nine roles, with three sizes of chunk and with and without a queue, 110 held a healthy node up for over 10 s. Now 10 do.
 **Still open.** Behind a queue of 4 s, the news itself takes that long, and a collapsed planner is left and followed again: 11 to 22 s.
 With no queue, a node that is still asked for chunks cannot test itself: 11 to 12 s, and once 52 s beside a first load. Probing a lender after 2 s instead of 3 lost: 24 of the 648.
+On real links at a load of 30 to 80, 3 of 176 of the outside check's trials passed 10 s, by 0.7 s at most. The external judge's `collapse` met its 6 s in one run of five: its only mate took 5.5 to 11.2 s.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_loader_is_not_waited_for_by_its_mate`, `..._in_another_rack` and `a_collapsed_lender_is_not_waited_for`,
 whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail.
 **Cost.** The reads that are given up are made again. The protocol gains `Test`. A node whose storage is very slow sends a mate up to 4 MiB of ballast every few seconds.

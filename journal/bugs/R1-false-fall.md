@@ -9,8 +9,8 @@ of the peak, on a link that is not busy sending. A false verdict lifts as soon a
 - A burst that had only just come, beside a fetch that an uplink had held up for long (5000185). The queue must have stood for half the wait.
 - A holder whose link was busy the other way (5002059), and a loader that was busy lending (5003300). Neither now counts as idle.
 
-The simulator's model was not changed. In 6,000 fresh `tenth` seeds, promise 5 broke in 5 before and in none after.
-**Still open.** False verdicts are rarer and not gone: 13 of those seeds have one in a domain, against 23. Bytes that leave are not counted, so a
+The simulator's model was not changed. In the same 8,000 `tenth` seeds, promise 5 broke in 8 before and in none after. Those traced were among them.
+**Still open.** False verdicts are rarer and not gone: 13 of the first 6,000 have one in a domain, against 23. Bytes that leave are not counted, so a
 link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938). A peak is measured to about a tenth, so a link at a twentieth may be waited for.
 **Test.** `testing/sim/tests/sim/rereads.rs::a_link_at_six_or_seven_percent_is_no_failure`, and those seeds in
 `seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, which fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.

@@ -8,7 +8,8 @@ joining. Each small chunk had an offer of its own.
 **Fix.** A node that trades with a peer over 180 ms away is not judged by its speed, nor is its domain. A planner waits for a far domain whose kernel
 has answered, unless reads are under way and most domains are near. Offers are batched beyond 250 a tick. The simulator has no excuse left.
 Keeping the verdicts, and only not reading for them, lost: 2 of 495 seeds then crossed an uplink twice.
-**Still open.** An uplink that drops to a tenth gets its domain judged slow, and several others then each read what it holds: 2 of 6,000 `tenth` seeds.
+**Still open.** An uplink that drops to a tenth gets its domain judged slow, and several others then each read what it holds: 3 of 8,000 `tenth` seeds.
+Granting a slow domain nothing that a peer offers cured two of them, but took racks behind one crawling uplink to 22 s, against a limit of 18.
 Two rare seeds, of a site that took chunks in twice and of a burst of summonses, pass now, but nothing was done for their causes.
 **Test.** `testing/sim/tests/sim/seeds.rs::a_thousand_random_fleets_keep_the_promises` and `seeds_that_once_wasted_work_pass` fail without the fix.
 `no_seed_wastes_work` is expected to fail.

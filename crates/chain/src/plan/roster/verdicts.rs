@@ -9,7 +9,7 @@ use crate::{
     Addr, Cause, Note, Proof, Time, Want,
     health::{Health, OutlierDetector},
     talk::{Level, Lines, LinkStats},
-    timing::{ANSWER, BEAT, IDLE_BEAT, PENALTY, PROOF},
+    timing::{ANSWER, BEAT, FAR, IDLE_BEAT, PENALTY, PROOF},
 };
 
 /// Heartbeats slow down with each so many followers, so that a planner hears about 100 a second at most.
@@ -34,6 +34,8 @@ impl Roster {
         );
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let (collapsed, outrun, mut changed) = (self.collapsed(lines), self.outrun(), Vec::new());
+        // A slow peer's queue looks like distance. But our lines to members were measured before any chunk flowed.
+        let may_be_far = self.level == Level::Fleet || self.present().any(|it| lines.distance(it.conn) > FAR);
         let mut departed = Vec::new();
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
@@ -42,8 +44,9 @@ impl Roster {
                 entry.tested_speed = entry.stats.speed;
             }
             let has_fallen = entry.stats.has_fallen || collapsed.contains(&entry.addr);
-            let stats =
-                LinkStats { speed: entry.stats.speed.max(entry.tested_speed), has_fallen, ..entry.stats };
+            let (speed, is_far) =
+                (entry.stats.speed.max(entry.tested_speed), may_be_far && entry.stats.is_far);
+            let stats = LinkStats { speed, has_fallen, is_far, ..entry.stats };
             let finding = detector.grade(entry.addr, &stats, entry.is_loading(), entry.grade.health());
             entry.grade.update(finding, lines);
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
@@ -56,7 +59,7 @@ impl Roster {
             }
             let is_crawling = lines.now < entry.outrun_until
                 || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
-            let is_suspect = late > IDLE_BEAT || (is_crawling && !entry.stats.is_far);
+            let is_suspect = late > IDLE_BEAT || (is_crawling && !is_far);
             let is_gone = is_silent && late > IDLE_BEAT;
             let death = is_gone.then(|| self.roll_call.failure(entry.addr, entry.heard, lines)).flatten();
             // With no proof it is only forgotten. The roll call then misses it, so nothing is read again.
