@@ -23,11 +23,24 @@ that every command ended, and that no file, descriptor, watch or mapping was lef
 
 The stress met no wrong bytes, lost pin, passed cap, hang or panic.
 
-**Seen, and left as it is.**
-- Without inotify, readers of a set can make each other hash again. Two of eight once waited 4 s for what takes 0.2 s. Tries to make that last failed.
-- Turning the accelerator tier on or off leaves dangling links in the other tier's root, one for each version. They take no pages.
-- A lone agent warns that its domain "has read chunks from storage again" when it loads a version that it has only just evicted.
-- From reading: a mending load that fails is tried again only by the next reader, loss or agent.
+It left four defects, which the second pass fixed: [H21d](bugs/H21d-readers-make-each-other-hash.md), [H20a](bugs/H20a-links-left-by-another-tier.md),
+[R10a](bugs/R10a-warnings-after-an-eviction.md) and [W1f](bugs/W1f-failed-mend-is-not-repeated.md).
+
+### The second pass
+
+**Power cuts.** Another stress, not kept, put the disk tier on ext4 on a loop device, with room for two to four of seven versions, half of them coded. It cut the power
+over 200 times, among readers, pins, evictions, prefetches to disk and to memory, restarts, and upgrades from fe1f93d. It checked each confirmed pin, that pinned copies stayed,
+that what `ls` called whole loaded with storage gone, and the disk's real use every 10 ms. None of those failed, and use stayed under the cap. Pins were made only by this build.
+
+**Python.** Five threads opened versions plainly and early, with timeouts and cancellations, while their agent was killed some 200 times. There was no wrong byte, name or size,
+no hang, and no descriptor or lease left. Forks, `exec` and the plug-in for vLLM were not tried.
+
+| found | how |
+| --- | --- |
+| [T4b](bugs/T4b-absent-pin-counts-as-staged.md): a pin with no copy counted as staged | the stress's own check made the same mistake |
+| [L6d](bugs/L6d-doubtful-twin-ousts-a-synced-copy.md): a copy in doubt ousted a synced one | reading, then a real agent |
+| [L13c](bugs/L13c-old-staged-copy-keeps-its-room.md): a staged copy kept its room for ever | reading, then a real agent |
+| [L13d](bugs/L13d-promotion-displaces-what-was-staged.md): a promotion deleted a staged copy | reading, then a real agent |
 
 ## Many nodes
 

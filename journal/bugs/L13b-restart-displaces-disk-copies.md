@@ -13,3 +13,6 @@ of what is idle and was not staged. An empty file `prefetched` in a copy's folde
 `idle_versions_do_not_take_turns_on_the_disk_at_each_restart`. Each fails without the fix.
 
 **Cost.** A served version that a prefetch has displaced stays off the disk, and is reported so, until there is room, it is loaded anew, or [the mark ends](L13c-old-staged-copy-keeps-its-room.md). Earlier builds ignore the new file.
+
+**Review.** On a real agent, the mark never ended ([L13c](L13c-old-staged-copy-keeps-its-room.md)), and a promotion still displaced a staged copy
+([L13d](L13d-promotion-displaces-what-was-staged.md)). After those fixes, a stress with power cuts and a tight disk saw no version left off it in silence, or beside free room, and no two take turns.

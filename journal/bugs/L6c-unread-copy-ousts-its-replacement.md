@@ -11,3 +11,5 @@ copy, which had lost most of its data, and deleted the one that it had confirmed
 **Test.** `crates/cli/tests/cluster/local/disks/failures.rs::of_two_copies_on_disk_the_next_agent_keeps_the_better_whichever_is_older`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** On a real agent, a later copy whose marks had outrun its data won the tie: [L6d](L6d-doubtful-twin-ousts-a-synced-copy.md).

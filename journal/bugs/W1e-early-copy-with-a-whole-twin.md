@@ -11,3 +11,5 @@ The next agent logged "an early load is whole", and the server never got the fil
 **Test.** `crates/cli/tests/cluster/local/rot.rs::so_is_one_whose_reader_started_early_if_it_loses_a_file_between_two_agents`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** On a real agent, such a copy with no twin was never mended if the resumed load failed once: [W1f](W1f-failed-mend-is-not-repeated.md).

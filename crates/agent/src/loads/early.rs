@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, task::AbortHandle, time::sleep};
 use tracing::{info, warn};
 
-use super::{Load, Loader};
+use super::{Load, Loader, mend::mend_copies_of};
 
 /// The kernel announces no end of a lease. A load that has gone on for long is checked less often.
 const LEAST_BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
@@ -106,7 +106,14 @@ impl EarlyLoad {
 pub fn resume(loader: &Arc<Loader>) {
     for model in loader.cache.leased_early() {
         let load = Arc::new(Load::begin(loader, model, Priority::Reader));
-        tokio::spawn(async move { while_leased(&load, "an early load", wait(&load, Until::Whole)).await });
+        tokio::spawn(async move {
+            if while_leased(&load, "an early load", wait(&load, Until::Whole)).await {
+                // Its readers may have had all the files once, and so wait for none.
+                let (loader, model) = (load.loader.clone(), load.model.clone());
+                drop(load);
+                mend_copies_of(&loader, &model).await;
+            }
+        });
     }
 }
 

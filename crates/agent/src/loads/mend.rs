@@ -37,6 +37,12 @@ pub async fn mend_leased(loader: Arc<Loader>) {
     }
 }
 
+pub(super) async fn mend_copies_of(loader: &Arc<Loader>, model: &ModelRef) {
+    for (model, tier) in gaps(loader).await.into_iter().filter(|(it, _)| it.digest == model.digest) {
+        mend(loader.clone(), model, tier).await;
+    }
+}
+
 async fn mend(loader: Arc<Loader>, model: ModelRef, tier: Tier) {
     let mut pause = LEAST_PAUSE;
     loop {

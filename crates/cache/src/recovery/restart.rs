@@ -159,11 +159,11 @@ impl Found {
         }
     }
 
-    /// A version is written anew beside a copy that could not be read, or not be removed. Of the two, the one with more
-    /// chunks stays, or else the later.
+    /// A version is written anew beside a copy that could not be read, or not be removed. Of the two, the one that is
+    /// known to be whole stays, or else the one with more chunks, or else the later.
     fn keep_one_on_disk(&mut self, digest: Digest) {
         let twins = || self.replicas.iter().enumerate().filter(|(_, it)| it.manifest.digest() == digest);
-        if let Some((at, _)) = twins().min_by_key(|(_, it)| (it.held().len(), it.id))
+        if let Some((at, _)) = twins().min_by_key(|(_, it)| (it.is_safely_whole(), it.held().len(), it.id))
             && twins().count() > 1
         {
             let worse = self.replicas.remove(at);

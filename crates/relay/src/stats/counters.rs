@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chainload_chain::{Health, Level, Note, Trouble};
+use chainload_chain::{Cause, Health, Level, Note, Trouble};
 use chainload_model::Digest;
 use parking_lot::Mutex;
 use tracing::{info, warn};
@@ -87,26 +87,30 @@ impl Count {
 }
 
 #[derive(Default)]
-pub struct Counters(Mutex<BTreeMap<Count, u64>>);
+pub struct Counters {
+    counts: Mutex<BTreeMap<Count, u64>>,
+    /// The latest version that every node had dropped, and how many of its chunks are still to be read for that.
+    dropped: Mutex<Option<(Digest, u64)>>,
+}
 
 impl Counters {
     /// Returns the new total.
     pub fn add(&self, count: Count, amount: u64) -> u64 {
-        *self.0.lock().entry(count).and_modify(|value| *value += amount).or_insert(amount)
+        *self.counts.lock().entry(count).and_modify(|value| *value += amount).or_insert(amount)
     }
 
     pub fn get(&self, count: Count) -> u64 {
-        self.0.lock().get(&count).copied().unwrap_or(0)
+        self.counts.lock().get(&count).copied().unwrap_or(0)
     }
 
     /// From all suppliers.
     pub fn received_bytes(&self) -> u64 {
-        let counts = self.0.lock();
+        let counts = self.counts.lock();
         counts.iter().filter(|(count, _)| matches!(count, Count::ReceivedBytes(_))).map(|(_, n)| n).sum()
     }
 
     pub fn list(&self) -> Vec<(Count, u64)> {
-        self.0.lock().iter().map(|(&count, &value)| (count, value)).collect()
+        self.counts.lock().iter().map(|(&count, &value)| (count, value)).collect()
     }
 
     /// Logs and counts a decision.
@@ -129,11 +133,19 @@ impl Counters {
                 self.add(Count::Steals(name(level)), 1)
             }
             Note::Reread { chunks } => {
-                warn!(?version, chunks, "this domain has read chunks from storage again");
+                match &mut *self.dropped.lock() {
+                    Some((of, left)) if *of == version && *left >= chunks => *left -= chunks,
+                    _ => warn!(?version, chunks, "this domain has read chunks from storage again"),
+                }
                 self.add(Count::StorageRereads, chunks)
             }
             Note::Proven { proof, chunks } => {
                 info!(?version, chunks, %proof, "this domain may read chunks from storage again");
+                if proof.cause() == Cause::Dropped {
+                    let mut dropped = self.dropped.lock();
+                    let left = dropped.filter(|&(of, _)| of == version).map_or(0, |(_, left)| left);
+                    *dropped = Some((version, left + chunks.unwrap_or(0)));
+                }
                 0
             }
             Note::Starved => {

@@ -103,3 +103,14 @@ fn turning_the_accelerator_on_and_off_leaves_no_link_that_leads_nowhere() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn loading_a_version_that_was_just_evicted_is_no_cause_for_a_warning() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[16 * CHUNK])?, host.agent(&[])?);
+    host.load(&model)?;
+    succeeds(host.command(&["evict", &model]))?;
+    host.load(&model)?;
+    assert!(!host.log().contains("has read chunks from storage again"), "{}", host.log());
+    Ok(())
+}

@@ -215,3 +215,28 @@ fn a_mending_load_that_fails_is_tried_again_though_no_other_reader_comes() -> Re
     let right = fs::read(host.path("store/a/0"))?;
     wait_until("it is mended", || fs::read(dir.join("0")).is_ok_and(|bytes| bytes == right))
 }
+
+#[test]
+fn so_is_an_early_load_that_the_next_agent_has_taken_up() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish_as("a", &[("w.bin", 16 * CHUNK)])?;
+    let agent = host.agent(&["--max-storage-rate", "10kB"])?;
+    let mut reader =
+        Background::start(&mut host.early(&model, &[], "echo $0; while [ -d store ]; do sleep 0.1; done"))?;
+    let file = Path::new(&reader.lines().next().unwrap_or_default()).join("w.bin");
+    drop(agent);
+    let agent = host.agent(&[])?;
+    host.load(&model)?;
+    // Its `run` must not be the one that tries again.
+    kill_process(Pid::from_child(&reader.0), Signal::STOP)?;
+    drop(agent);
+    let place = file.canonicalize()?;
+    fs::set_permissions(place.with_file_name("."), Permissions::from_mode(0o755))?;
+    fs::remove_file(place)?;
+    flip(&host.path("store/a/w.bin"), 5)?;
+    let _agent = host.agent(&[])?;
+    wait_until("it fails", || host.log().contains("an early load has failed"))?;
+    flip(&host.path("store/a/w.bin"), 5)?;
+    let right = fs::read(host.path("store/a/w.bin"))?;
+    wait_until("it is mended", || fs::read(&file).is_ok_and(|bytes| bytes == right))
+}

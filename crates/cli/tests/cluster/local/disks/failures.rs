@@ -197,3 +197,20 @@ fn of_two_copies_on_disk_the_next_agent_keeps_the_better_whichever_is_older() ->
     }
     Ok(())
 }
+
+#[test]
+fn a_copy_that_was_synced_is_better_than_a_later_one_whose_marks_outran_its_data() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &MODEL)?, host.boot(&[])?);
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let older = host.disk_folder(&model)?;
+    let id: u64 = older.extension().unwrap_or_default().to_string_lossy().parse()?;
+    let later = older.with_extension((id + 1).to_string());
+    fs::create_dir(&later)?;
+    fs::copy(older.join("record"), later.join("record"))?;
+    fs::write(later.join("marks"), vec![1; fs::read(older.join("marks"))?.len()])?;
+    File::create(later.join("data"))?.set_len(older.join("data").metadata()?.len())?;
+    let _agent = host.boot_without_storage(&[])?;
+    host.load(&model).map(drop)
+}

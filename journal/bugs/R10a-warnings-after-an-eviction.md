@@ -1,0 +1,12 @@
+# R10a. A lone agent warns, once for each chunk, when it loads a version that it has just evicted
+Status: fixed
+
+**How it showed.** `evict` and then `run` of 62 chunks gave 62 warnings that the domain "has read chunks from storage again". That was true, and within promise 5.
+
+**Cause.** Every second read was a warning, whatever its proof.
+
+**Fix.** An agent that has logged a proof that no copy is left does not warn of that many reads of that version. `storage_rereads_total` still counts them.
+
+**Test.** `crates/cli/tests/cluster/local/meetings.rs::loading_a_version_that_was_just_evicted_is_no_cause_for_a_warning`, which fails without the fix.
+
+**Cost.** None. Only a planner has the proof, and remembers it for one version. So other members of a domain may still warn, truly, of their own second reads.
