@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/threads.rs::an_agent_that_can_start_no_thread_at_all_says_so`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** With three tiers and limits of 1 to 14 processes, a real agent never panicked. Up to 6 it exited with 1, and from 7 it served a load.

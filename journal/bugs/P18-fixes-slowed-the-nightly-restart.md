@@ -53,4 +53,4 @@ at once, just after the agent did, around a cancelled load, or behind 18,000 oth
 with a link. By reading, every check catches up first, so only W8b's merged close is left. Folders of a loading version were swapped for links out of either tier: readers got
 the right bytes, and nothing was written outside. But `Linker` remembers a folder without its tier, so by reading such a link might get a placeholder put outside: see [P18a](P18a-link-outside-the-tier.md).
 The reuse of Python files was only read: their whole text is compared.
-No second person has tried the second fix.
+No second person has tried the second fix. Giving watches back in batches was read, and ran under the reviews of W8b and W14a.

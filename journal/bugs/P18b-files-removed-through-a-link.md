@@ -11,3 +11,5 @@ Through a link in the place of `arrived/` or `filling/`, files that had a number
 **Test.** `crates/cache/src/tests/mishaps.rs::nothing_is_removed_or_made_through_a_link_in_the_place_of_one_of_a_replicas_folders`, which fails without each of the three changes.
 
 **Cost.** One `stat` for each file at a restart, and two for each that goes bad.
+
+**Review.** 30 times, one of six folders of a spread early load was swapped for a link, in both tiers, with or without a restart. Nothing outside changed, and the next reader got the right bytes.

@@ -17,4 +17,4 @@ the charge lasts until the leases of that time have ended. Other versions are ev
 Format: an empty file `orphan.FILE.INODE`,
 which earlier builds ignore. One `statx` and one `stat` for each file at a restart, and no call in a load. Before Linux 5.18, a copy that is put in a file's place while no agent runs is taken for that file.
 
-**Review.** 66 random histories of 12 steps on a real agent: readers, deletions, copies, cuts, links and kills, with tight caps and loose. Once the readers had gone, the version always loaded, and the charge and the notes had gone. 14 loads were refused, each while a reader ran. The charge came and went on five other file systems too. The unwrapped test is stricter.
+**Review.** 66 random histories of 12 steps on a real agent: readers, deletions, copies, cuts, links and kills, with tight caps and loose. Once the readers had gone, the version always loaded, and the charge and the notes had gone. 14 loads were refused, each while a reader ran. The charge came and went on five other file systems too. The unwrapped test is stricter. A file deleted by a second link stayed charged on Linux 7.3. An older kernel may end its watch at once, and the charge with it: that was not tried.
