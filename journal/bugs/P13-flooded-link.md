@@ -17,7 +17,7 @@ and 5 s of reads or 10 s of fetches. Grants grow with it, a peer gets up to eigh
 | one loader, in the five kinds of flood that can fail | 14 of 20 | 0 of 45 |
 | four loaders in two racks, one rack's link flooded | 4 of 16 | 0 of 16 |
 
-The outside check's `flood` held on each seed that was tried. 24 MB took 36 to 54 s. In 160 traced collapses, one node took a delay for foreign, and was held up for 2.6 s.
+The outside check's `flood` held on seven seeds of seven. Its collapses passed 10 s in 3 of 308 trials, by up to 2.4 s, against 1 of 132 before; those three were not traced. 24 MB took 36 to 54 s. In 160 traced collapses, one node took a delay for foreign, and was held up for 2.6 s.
 **What is left.** An agent that has never seen its link free has no peak rate to go by. To it the flood looks like a slow, far link, where a larger window would only
 deepen the queue. Healthy racks still wait up to half a minute for a flooded one, as before. A lent chunk was once lost in the flood and read again. Chunks of 4 MiB were not tried.
 **Test.** `crates/chain/tests/flooded_link.rs::a_load_gets_a_third_of_its_share_of_a_flooded_link`, which failed before the fix.
