@@ -29,8 +29,8 @@ It left four defects, which the second pass fixed: [H21d](bugs/H21d-readers-make
 ### The second pass
 
 **Power cuts.** Another stress, not kept, put the disk tier on ext4 on a loop device, with room for two to four of seven versions, half of them coded. It cut the power
-over 200 times, among readers, pins, evictions, prefetches to disk and to memory, restarts, and upgrades from fe1f93d. It checked each confirmed pin, that pinned copies stayed,
-that what `ls` called whole loaded with storage gone, and the disk's real use every 10 ms. None of those failed, and use stayed under the cap. Pins were made only by this build.
+over 300 times, among readers, pins, evictions, prefetches to disk and to memory, restarts, and upgrades from fe1f93d. It checked each confirmed pin, that pinned copies stayed,
+that what `ls` called whole loaded with storage gone, and the disk's real use every 10 ms. None of those failed, and use stayed under the cap. Only nine of the pins were made by fe1f93d.
 
 **Python.** Five threads opened versions plainly and early, with timeouts and cancellations, while their agent was killed some 200 times. There was no wrong byte, name or size,
 no hang, and no descriptor or lease left. Forks, `exec` and the plug-in for vLLM were not tried.

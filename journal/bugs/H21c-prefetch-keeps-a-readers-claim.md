@@ -12,10 +12,8 @@ space, waited for the whole prefetch, or with `--no-wait` exited with 75. It was
 
 **Cost.** Such a prefetch is interrupted once, as when it yields. It keeps its chunks.
 
-<<<<<<< HEAD
 **Review.** Killed one reader, two in turn, and an early one, after a prefetch had joined. A `--no-wait` reader of another version got in each time, and rightly did not
 while a second reader still waited. The prefetch ended later.
-=======
-**Review.** A `run` was killed under a prefetch 37 times, plain and `--early`, on one to three agents, with reads in flight at a slow store that logged each.
+
+**Second review.** A `run` was killed under a prefetch 37 times, plain and `--early`, on one to three agents, with reads in flight at a slow store that logged each.
 Every prefetch ended, and every byte was read exactly once.
->>>>>>> f56fa5e (Keep a synced disk copy before one in doubt, mend after a resumed load fails, and do not warn of reads that follow an eviction)
