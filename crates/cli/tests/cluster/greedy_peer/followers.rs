@@ -28,6 +28,21 @@ pub async fn ping(mut line: Connection) -> io::Result<Connection> {
     Ok(line)
 }
 
+/// Renews its promise, however long a test takes. The closure says whether it is still on the line.
+pub fn stay(mut line: Connection, runtime: &Runtime) -> impl FnOnce() -> bool {
+    let (stop, mut stopped) = tokio::sync::oneshot::channel::<()>();
+    let task = runtime.spawn(async move {
+        while timeout(Duration::from_secs(10), &mut stopped).await.is_err() {
+            frame::write(&mut line, &Message::Heartbeat { every_ms: u16::MAX }).await?;
+        }
+        ping(line).await
+    });
+    move || {
+        drop(stop);
+        runtime.block_on(task).is_ok_and(|line| line.is_ok())
+    }
+}
+
 pub fn seeker() -> FollowerState {
     FollowerState { want: Want::Manifest, ..FollowerState::default() }
 }
@@ -44,16 +59,17 @@ pub fn with_one_planner<T>(
     set_up: impl Fn() -> Result<(Cluster, Digest)>,
     trial: impl Fn(&Cluster, Digest) -> Result<T>,
 ) -> Result<T> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     for _ in 0..TRIALS {
         let (cluster, version) = set_up()?;
         hasten(&cluster)?;
         let (peer, nothing) = (Peer::at(68, &cluster)?, ChunkSet::default());
         let witness = runtime.block_on(join(&peer, (version, Level::Domain), &seeker(), &nothing));
         let Ok(witness) = runtime.block_on(async { ping(witness?).await }) else { continue };
+        let has_stayed = stay(witness, &runtime);
         let outcome = trial(&cluster, version);
         cluster.check_agents()?;
-        if runtime.block_on(ping(witness)).is_ok() {
+        if has_stayed() {
             return outcome;
         }
     }

@@ -20,12 +20,14 @@ fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) ->
     };
     with_one_planner(set_up, |cluster, version| {
         let (peer, other) = (Peer::at(66, cluster)?, Peer::at(67, cluster)?);
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let join = |peer| runtime.block_on(join(peer, version, state, set)).ok();
         // On a busy machine a few may fail for other reasons.
-        let lines = Vec::from_iter((0..count + 20).filter_map(|_| join(&peer)).take(count));
+        let lines = Vec::from_iter(
+            (0..count + 20).filter_map(|_| Some(followers::stay(join(&peer)?, &runtime))).take(count),
+        );
         ensure!((0..20).any(|_| join(&other).is_some()), "another address is refused too");
-        Ok(lines.into_iter().filter_map(|line| runtime.block_on(followers::ping(line)).ok()).count() == count)
+        Ok(lines.len() == count && lines.into_iter().all(|has_stayed| has_stayed()))
     })
 }
 
