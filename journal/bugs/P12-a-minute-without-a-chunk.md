@@ -5,12 +5,12 @@ Status: partly fixed
 **Cause.** A slow loader's chunks were counted on, and a load's first fetch was never moved, for want of a time to compare it
 with.
 **Fix.** A member that takes seconds over a chunk, on a link under a fourteenth of a waiting loader's, is a suspect, so other
-domains may read what it has. A first fetch is compared with a default. Once a peer is known to have died or paused, upstreams that answer and have nothing no longer slow the backstop (`lopsided` 2036175). A holder that is quarantined twice no longer keeps loads from failing whose storage is bad (`wide` 842). While next to nothing comes, one standby is tried at a time.
+domains may read what it has. A first fetch is compared with a default. Once a failure is known, upstreams that answer and have nothing no longer slow the backstop (`lopsided` 2036175). A holder that is quarantined twice no longer keeps loads from failing whose storage is bad (`wide` 842). While next to nothing comes, one standby is tried at a time.
 **Still open.** A minute can pass where several loads share a link that takes over 10 s for a chunk. Four first fetches then fill the minute, before anyone knows the link.
 We tried beginning no fetch across an uplink while another had taken 10 s. Of 2,500 `tenth` seeds, 9 went a minute without it and 10 with it, so it was dropped.
 A cure needs one queue for a whole domain and all its versions. The backstop of P1 bounds the wait. The outside check's `calm-uneven` showed it in 2 runs of 8 before, and in 2 of 8 after.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_rack_reads_for_itself_what_lies_with_a_far_slower_node_of_another` and that seed, which fail without the fix.
 `testing/sim/tests/sim/seeds.rs::no_seed_goes_a_minute_without_a_chunk` is expected to fail.
-**Cost.** Up to one more read of such a chunk in each other domain. After a death or a pause, storage that takes half a minute over a chunk is read by those who wait.
+**Cost.** Up to one more read of such a chunk in each other domain. After a failure, storage that takes half a minute over a chunk is read by those who wait.
 
 **Review.** The `tenth` family still allows 240 s without a chunk, and every other one 60. The later fixes have had no second reader.

@@ -306,14 +306,14 @@ impl Load {
         })
     }
 
-    /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong. After a death or a pause
+    /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong. After a failure
     /// that shows little, since they may be waiting in vain too.
     fn has_hope(&self, lines: &Lines) -> bool {
         let now = lines.now;
         self.head.windows().any(|window| !window.is_empty())
             || self.head.is_capped(now)
             || self.downloader.is_crawling(now)
-            || (self.downloader.is_sound() && !lines.has_any_stopped())
+            || (self.downloader.is_sound() && lines.any_failure().is_none())
     }
 
     /// Whether a fetch is late enough to be given up for reads that have failed so often in a row.

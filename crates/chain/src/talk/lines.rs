@@ -184,11 +184,6 @@ impl Lines {
         self.failed.get(&addr).filter(|&&(at, _)| at >= since).map(|&(_, proof)| proof)
     }
 
-    /// Whether any process has lately been found dead or paused. No queue can make it seem so.
-    pub fn has_any_stopped(&self) -> bool {
-        self.failed.values().any(|(_, proof)| matches!(proof.cause(), Cause::Stopped(_)))
-    }
-
     /// The latest, of anyone.
     pub fn any_failure(&self) -> Option<Proof> {
         self.failed.values().max_by_key(|(at, _)| at).map(|&(_, proof)| proof)
