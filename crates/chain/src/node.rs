@@ -295,11 +295,12 @@ impl Node {
             Event::Reached(conn) => return lines.handle_reached(conn),
             Event::Stopped(addr) => return lines.handle_stopped(addr),
             Event::Traffic(traffic) => {
-                (lines.is_choked, lines.is_jammed) = (traffic.is_choked, traffic.is_jammed);
+                lines.is_choked = traffic.is_choked;
                 lines.is_clogged = traffic.is_choked && traffic.inflow.is_some_and(|rate| rate > 0.0);
                 lines.peak = traffic.peaks.link;
                 lines.note_backlog(traffic.backlog());
                 traffic.heard.iter().for_each(|&(peer, ago)| lines.handle_word(peer, ago));
+                lines.is_jammed = traffic.is_jammed && !lines.is_cut_off();
                 return self.member.handle_traffic(traffic, lines.now);
             }
             Event::Inventory(inventory) => self.member.handle_inventory(inventory, lines),

@@ -9,7 +9,7 @@ use super::{Level, Message, Standing};
 use crate::{
     Action, Addr, Cause, Event, Node, Note, Proof, Time,
     health::{BUFFER_BYTES, FALLEN, Liveness, Queue},
-    timing::{BEAT, FAR, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
+    timing::{BEAT, DEAD, FAR, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -221,6 +221,11 @@ impl Lines {
         let slowed = round_trip.min(Time::from_secs_f64(drain)).div_f64(FALLEN);
         let is_ours = self.now < self.clogged_until && !self.has_prompt_peer_besides(addr);
         if is_ours { Time::MAX } else { slowed }.min(PENALTY * 3 / 2)
+    }
+
+    /// A cut makes every peer late, as a jam does. But a queue lets something through: a word, or the bytes of a chunk.
+    pub fn is_cut_off(&self) -> bool {
+        !self.is_clogged && self.spoke.iter().all(|(&addr, &at)| addr == self.me || self.waited(at) > DEAD)
     }
 
     /// A message to us may wait so long behind the chunks that are coming.

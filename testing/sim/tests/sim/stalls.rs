@@ -98,3 +98,15 @@ fn a_node_that_pauses_for_under_a_second_goes_on_waiting_for_its_rack() {
     let pause = |scenario: Scenario, at| scenario.at(at, for_seconds(0.8, Who::Host(2), Fault::Freeze));
     assert_copies_at_most(1.0, [3.0, 6.0, 9.0].into_iter().fold(scenario, pause));
 }
+
+#[test]
+fn a_node_that_is_cut_off_in_mid_load_reads_for_itself_within_ten_seconds() {
+    for (host, at) in [(4, 1.05), (5, 1.2), (6, 1.5), (7, 2.0)] {
+        let cut = for_good(Who::Host(host), Fault::Cut(Cut::Both));
+        let scenario = racks(&[4, 4]).at(1.0, LOAD_ALL).at(at, cut);
+        let alone = scenario.models[0].bytes as f64 / scenario.fleet.storage_per_node;
+        for report in play(scenario) {
+            assert!(report.slowest(true) < alone + 10.0, "host {host} was cut off at {at} s: {report}");
+        }
+    }
+}
