@@ -36,6 +36,7 @@ mod sealed {
     impl Witness for crate::transfer::Fetches {}
     impl Witness for crate::plan::Verdict {}
     impl Witness for crate::plan::Census {}
+    impl Witness for crate::plan::Lapse {}
 }
 
 impl Proof {

@@ -556,6 +556,7 @@ impl Member {
             blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_reading, chunk },
             accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.map(|(_, proof)| proof),
+            detour: running.and_then(|load| self.follower.detour(load.stall_detector.progressed(), lines)),
             ..FollowerState::default()
         }
     }

@@ -36,7 +36,7 @@ pub struct DomainPlanner {
     owed: Option<(u32, Time)>,
     /// Where to get the manifest, and how many members to send there.
     manifest_from: (Source, usize),
-    grew: Time,
+    pub(super) grew: Time,
     /// Since the last tick. The fleet planner must hear why before we ask it for more.
     has_declined: bool,
     /// A load is about to fail for want of a reader, so a slow lender is better than none.

@@ -10,5 +10,5 @@ mod topology;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;
-pub use roster::{Census, Roster, Verdict};
+pub use roster::{Census, Lapse, Roster, Verdict};
 pub use topology::ring::MESH_WIDTH;

@@ -128,6 +128,7 @@ impl DomainPlanner {
             blame: self.blame(),
             accused,
             cut_off: None,
+            detour: loaders().next().and_then(|_| self.follower.detour(self.grew, lines)),
             slow: self
                 .roster
                 .present()

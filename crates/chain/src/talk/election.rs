@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use super::{ConnId, Level, Lines, Message, Role, Standing};
 use crate::{
-    Addr, Time,
+    Addr, Proof, Time,
     timing::{ANSWER, DEAD, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 
@@ -33,8 +33,8 @@ pub struct Election {
 struct Knock {
     conn: Option<ConnId>,
     at: Time,
-    /// An earlier one went unanswered, so this is not waited for.
-    is_repeated: bool,
+    /// When the first was made, if that went unanswered. This one is then not waited for.
+    first_at: Option<Time>,
     answer: Option<Standing>,
     /// A grant may still be on its way, which must not be taken for an answer to our joining again.
     is_leaving: bool,
@@ -59,7 +59,15 @@ impl Election {
 
     /// Whether someone senior to our planner may have been too far away to answer yet.
     pub fn expects_answer(&self) -> bool {
-        self.knocks.values().any(|knock| knock.conn.is_some() && knock.answer.is_none() && !knock.is_repeated)
+        self.knocks
+            .values()
+            .any(|knock| knock.conn.is_some() && knock.answer.is_none() && knock.first_at.is_none())
+    }
+
+    /// The failure of a senior whom we have passed over.
+    pub fn detour(&self, lines: &Lines) -> Option<Proof> {
+        let mut unanswered = self.knocks.iter().filter(|(_, knock)| knock.answer.is_none());
+        unanswered.find_map(|(&addr, knock)| lines.failure(addr, knock.first_at?, Time::ZERO))
     }
 
     pub fn leave(&mut self, conn: ConnId, lines: &mut Lines) {
@@ -119,7 +127,7 @@ impl Election {
             match knock.live(lines) {
                 Some((conn, Standing::Ready)) => winner = Some((addr, conn)),
                 Some((conn, _)) => aside.push((addr, conn)),
-                None if knock.answer.is_some() || knock.conn.is_none() || knock.is_repeated => {}
+                None if knock.answer.is_some() || knock.conn.is_none() || knock.first_at.is_some() => {}
                 None => is_open |= lines.waited_for_answer(knock.at) <= ANSWER,
             }
             if winner.is_some() || aside.len() == MAX_ASIDE {
@@ -147,8 +155,8 @@ impl Election {
         let last = self.knocks.get(&addr);
         if last.is_none_or(|knock| knock.conn.is_none() && knock.at + ANSWER * 2 < lines.now) {
             let conn = Some(lines.open(Role::Follower(self.level), addr, Message::Knock(self.level)));
-            self.knocks
-                .insert(addr, Knock { conn, at: lines.now, is_repeated: last.is_some(), ..Knock::default() });
+            let first_at = last.map(|last| last.first_at.unwrap_or(last.at));
+            self.knocks.insert(addr, Knock { conn, at: lines.now, first_at, ..Knock::default() });
         }
         &self.knocks[&addr]
     }

@@ -7,7 +7,7 @@ use chainload_model::ChunkSet;
 use super::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, election::Election};
 use crate::{
     Addr, Directory, Note, Proof, Time,
-    timing::{IDLE_BEAT, PENALTY},
+    timing::{IDLE_BEAT, PENALTY, PROOF},
 };
 
 #[derive(Default)]
@@ -43,6 +43,11 @@ impl Follower {
 
     pub fn why_alone(&self) -> Option<Proof> {
         self.alone_until.map(|(_, proof)| proof)
+    }
+
+    /// Our planner needs that only if we get nowhere. `progressed` is when we last did.
+    pub fn detour(&self, progressed: Time, lines: &Lines) -> Option<Proof> {
+        (lines.waited(progressed) > PROOF * 2).then(|| self.election.detour(lines))?
     }
 
     /// Returns the message if it is our planner's.

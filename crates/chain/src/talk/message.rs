@@ -181,6 +181,8 @@ pub struct FollowerState {
     pub accused: Vec<Addr>,
     /// Why it gets nothing from other domains.
     pub cut_off: Option<Proof>,
+    /// Why it does not follow a more senior planner, whom the others may.
+    pub detour: Option<Proof>,
     /// Chunks that a slow or silent member of a domain may have. They are reported as lost, and yet are not.
     pub trapped: ChunkSet,
     /// Those of them that it may still be reading. They stay granted, and another domain may be granted them too.

@@ -110,3 +110,29 @@ fn a_node_that_is_cut_off_in_mid_load_reads_for_itself_within_ten_seconds() {
         }
     }
 }
+
+/// Hosts 3 and 4 load a minute after `trouble` has struck, with each of the others in turn.
+fn assert_no_backstop(trouble: impl Fn(Scenario, usize) -> Scenario) {
+    for other in 0..3 {
+        let mut scenario = trouble(racks(&[5]), other).at(60.0, load(3)).at(60.0, load(4));
+        scenario.models[0].bytes /= 10;
+        for report in play(scenario) {
+            assert!(!report.notes.contains_key("backstop"), "{report}");
+        }
+    }
+}
+
+#[test]
+fn nodes_that_cannot_reach_their_senior_do_not_wait_for_the_backstop() {
+    assert_no_backstop(|it, other| {
+        it.at(1.0, for_good(Who::Hosts(vec![3, 4]), Fault::Cut(Cut::From(other))))
+    });
+}
+
+#[test]
+fn nodes_that_go_by_an_old_order_of_seniority_do_not_wait_for_the_backstop() {
+    assert_no_backstop(|it, other| {
+        let stale = it.at(1.0, for_good(Who::Hosts(vec![3, 4]), Fault::NoEtcd));
+        stale.at(2.0, for_seconds(0.5, Who::Host(other), Fault::Crash))
+    });
+}

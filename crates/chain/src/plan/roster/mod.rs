@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, mem};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
-pub use self::{census::Census, verdicts::Verdict};
+pub use self::{census::Census, roll_call::Lapse, verdicts::Verdict};
 use self::{entry::Entry, manifest_scheduler::ManifestScheduler, roll_call::RollCall};
 use crate::{
     Addr, Note, Proof, Source, Time, Want,
@@ -176,6 +176,11 @@ impl Roster {
         };
         let unlisted = self.entries.keys().filter(is_absent).filter(|addr| !known.contains(addr));
         let absent: Vec<_> = known.iter().filter(is_absent).chain(unlisted).copied().collect();
+        let detour = self.present().find_map(|entry| entry.state.detour);
+        let mut others =
+            self.by_conn.values().filter(|&&addr| self.level == Level::Domain && addr != lines.me);
+        let unregistered = others.find(|addr| !known.contains(addr));
+        self.roll_call.explain_split(detour, unregistered.copied(), lines);
         self.roll_call.poll(&absent, known, lines);
     }
 

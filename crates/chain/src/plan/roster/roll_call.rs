@@ -8,10 +8,13 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Addr, Node, Note, Proof, Time,
+    Addr, Cause, Node, Note, Proof, Time,
     talk::{ConnId, Level, Lines, Message, Role},
     timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
+
+/// The witness to a follower's absence from the registry.
+pub struct Lapse(());
 
 #[derive(Default)]
 pub struct RollCall {
@@ -20,6 +23,10 @@ pub struct RollCall {
     is_over: bool,
     is_complete: bool,
     absent: BTreeMap<Addr, Call>,
+    /// A failure that has brought a follower to us, instead of to the planner of the rest.
+    split: Option<Proof>,
+    /// A follower whom the registry does not list, and since when.
+    unregistered: Option<(Addr, Time)>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,8 +60,18 @@ impl RollCall {
             self.keeps_away(addr, since, lines).then_some(())?;
             let mut others = self.absent.iter();
             let other = others.find_map(|(&addr, call)| lines.failure(addr, call.first_at, call.round_trip));
-            other.or_else(|| lines.any_failure())
+            other.or_else(|| lines.any_failure()).or(self.split)
         })
+    }
+
+    /// We may hear everyone, and see no failure ourselves. But a follower may have found a senior silent. Or it has been
+    /// silent to the registry, and goes by an old order of seniority.
+    pub fn explain_split(&mut self, detour: Option<Proof>, unregistered: Option<Addr>, lines: &Lines) {
+        let before = self.unregistered.filter(|&(addr, _)| Some(addr) == unregistered);
+        self.unregistered = before.or(unregistered.map(|addr| (addr, lines.now)));
+        let lapsed = before.filter(|&(_, since)| lines.waited(since) > PROOF);
+        let lapse = lapsed.map(|(addr, _)| Proof::new(Lapse(()), Cause::Silent(addr)));
+        self.split = self.split.or(detour).or(lapse);
     }
 
     pub fn keeps_away(&self, addr: Addr, since: Time, lines: &Lines) -> bool {
