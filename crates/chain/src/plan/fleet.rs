@@ -20,7 +20,7 @@ use crate::{
     health::Health,
     ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
-    timing::{FAR, IDLE_BEAT},
+    timing::{BEAT, FAR, IDLE_BEAT},
 };
 
 /// Everyone stays in touch this long after the last load, in case another follows.
@@ -40,12 +40,13 @@ pub struct FleetPlanner {
     inquiry: Inquiry,
     /// When those who blame their storage were last told to wait.
     reassured: Time,
+    born: Time,
     last_wanted: Time,
 }
 
 impl FleetPlanner {
     pub fn new(stealing: bool, now: Time) -> Self {
-        Self { roster: Roster::new(Level::Fleet), stealing, last_wanted: now, ..Self::default() }
+        Self { roster: Roster::new(Level::Fleet), stealing, born: now, last_wanted: now, ..Self::default() }
     }
 
     /// Whether this version is drawing on the storage budget.
@@ -75,7 +76,9 @@ impl FleetPlanner {
                 self.roster.call_roll(seats, lines);
             }
         }
-        if self.roster.is_deserted() || self.last_wanted + LINGER < lines.now {
+        // While seniority changes, domains come and go one by one. A new planner for each would summon everyone again.
+        let is_deserted = self.roster.is_deserted() && self.born + BEAT < lines.now;
+        if is_deserted || self.last_wanted + LINGER < lines.now {
             self.roster.dismiss(lines);
             return false;
         }

@@ -1,5 +1,5 @@
 use chainload_abilities::known_bug;
-use chainload_sim::{Family, run};
+use chainload_sim::{Family, Scenario, run};
 
 /// Four tests for each family, since a thousand seeds of one can take minutes on a busy machine.
 mod a_thousand_random_fleets_keep_the_promises {
@@ -81,7 +81,11 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
 #[test]
 fn no_seed_reads_a_chunk_twice() {
     known_bug("R1", "all but stopped", || assert_pass(&[(Family::Uneven, 1_047_938)]));
-    known_bug("R7", "written off", || assert_pass(&[(Family::Uneven, 1_050_739)]));
+    // Five orders of messages in six show it, so one is too few to be sure of that.
+    let scenario = Family::Uneven.draw(1_050_739);
+    let play = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err().map(|it| it.to_string());
+    let failures: Vec<_> = (1_050_739..1_050_747).filter_map(play).collect();
+    known_bug("R7", "proof: Silent", || assert!(failures.is_empty(), "{}", failures.join("\n")));
 }
 
 #[test]
