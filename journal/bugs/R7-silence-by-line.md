@@ -10,6 +10,6 @@ and while they come slowly to us and no peer is prompt (`talk/lines.rs`).
 from 6.9 to 14.6 s, and the second read from 9.4 to 28.8 s. But its followers stay unheard once the chunk is through, probably behind their own messages.
 **Test.** `talk/lines.rs::a_peer_that_is_heard_about_another_version_is_not_silent`, and `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`,
 whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
-**Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. On links under 2 MB/s, a node that vanishes may be waited for 30 s.
+**Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. Behind a slow uplink, an upstream that is heard elsewhere slows the backstop, though its own line is down (`tenth` 8077). On links under 2 MB/s, a node that vanishes may be waited for 30 s.
 
 **Review.** The first fix was only read, and its tests were run. The later ones have had no second reader.

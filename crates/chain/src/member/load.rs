@@ -313,7 +313,7 @@ impl Load {
         self.head.windows().any(|window| !window.is_empty())
             || self.head.is_capped(now)
             || self.downloader.is_crawling(now)
-            || (self.downloader.is_sound() && lines.any_failure().is_none())
+            || (self.downloader.is_sound(lines) && lines.any_failure().is_none())
     }
 
     /// Whether a fetch is late enough to be given up for reads that have failed so often in a row.

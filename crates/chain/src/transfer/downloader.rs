@@ -31,6 +31,8 @@ pub struct Downloader {
     /// Chunks whose last fetch failed. Any upstream is asked for these, whatever it can spare.
     failed: ChunkSet,
     bypass: Bypass,
+    /// The last chunk to come from another domain took seconds.
+    is_uplink_slow: bool,
     /// How many chunks were left when fetches were last given up for a test, and when. One must land before the next.
     made_way: Option<(u32, Time)>,
 }
@@ -93,6 +95,10 @@ impl Downloader {
     ) {
         if let Some(place) = self.find(peer) {
             self.upstreams[place].handle_fetched(chunk, outcome, traffic.memory, now);
+            let upstream = &self.upstreams[place];
+            if upstream.feed.distance > 0 && *outcome == Outcome::Landed {
+                self.is_uplink_slow = upstream.window.latest() > Some(STALL);
+            }
         }
     }
 
@@ -228,10 +234,10 @@ impl Downloader {
         self.upstreams.iter().find(is_it).map(|up| up.feed.from)
     }
 
-    /// Whether we have a chain, and every link of it has answered and is without fault.
-    pub fn is_sound(&self) -> bool {
+    /// Whether we have a chain, and every link of it has answered and has not failed.
+    pub fn is_sound(&self, lines: &Lines) -> bool {
         let primaries = self.upstreams.iter().filter(|upstream| upstream.is_primary());
-        primaries.map(|upstream| upstream.has_answered && upstream.fault.is_none()).min() == Some(true)
+        primaries.map(|upstream| upstream.is_sound(self.is_uplink_slow, lines)).min() == Some(true)
     }
 
     /// Stops asking an upstream whose link has collapsed, for a while, if there is a new one.

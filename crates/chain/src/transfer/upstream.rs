@@ -238,6 +238,15 @@ impl Upstream {
             .then(|| Proof::new(Fetches(()), Cause::Fallen(self.feed.from)))
     }
 
+    /// Whether it has answered and done no wrong, or is heard elsewhere while our line to it may wait in a queue.
+    pub fn is_sound(&self, is_queued: bool, lines: &Lines) -> bool {
+        match self.fault {
+            Some((_, Trouble::Stalled | Trouble::Corrupt)) => false,
+            None if self.has_answered => true,
+            _ => is_queued && lines.silence(self.feed.from).is_none(),
+        }
+    }
+
     /// If its fault is a failure. Silence on this one line is none.
     pub fn failure(&self, lines: &Lines) -> Option<Proof> {
         match self.fault?.1 {
