@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use crate::{
-    Peer, RegistryError, Rollouts, View, escape,
+    LEAVE_TIMEOUT, Peer, RegistryError, Rollouts, View, escape,
     publisher::{Reporter, Term},
     rollouts::{Choice, NewRollout, has_expired},
     unescape,
@@ -119,6 +119,10 @@ impl Directory {
             }
         }));
         answered.await.expect("the reader outlives its directory")
+    }
+
+    pub async fn finish_poll(&self) {
+        _ = timeout(LEAVE_TIMEOUT, self.on_reader(|_| ())).await;
     }
 
     async fn read<T: Send + 'static>(

@@ -34,6 +34,7 @@ use crate::{
 
 /// A directory on a sound disk is read well within this.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
@@ -256,8 +257,16 @@ impl Registry {
             task.abort();
         }
         self.0.reporter.failed();
-        if let Service::Etcd(etcd) = &self.0.service {
-            etcd.leave(&self.0.me).await;
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.leave(&self.0.me).await,
+            Service::Directory(directory) => {
+                // Our places go with the task, or with the poll that it had begun.
+                while self.0.membership.as_ref().is_some_and(|task| !task.is_finished()) {
+                    tokio::task::yield_now().await;
+                }
+                directory.finish_poll().await;
+            }
+            Service::Alone => {}
         }
     }
 }

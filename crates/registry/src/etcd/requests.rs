@@ -17,7 +17,7 @@ use super::{
     messages::*,
 };
 use crate::{
-    Peer, RegistryError, Rollouts, Roster,
+    LEAVE_TIMEOUT, Peer, RegistryError, Rollouts, Roster,
     publisher::Reporter,
     rollouts::{Choice, NewRollout},
 };
@@ -26,7 +26,6 @@ use crate::{
 const ELECTION: Duration = Duration::from_secs(1);
 /// A member with an old log can spoil election after election.
 const MOST_ELECTIONS: usize = 30;
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd's limit.
 const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
 /// Each lost race is another's start or cancellation that went through.

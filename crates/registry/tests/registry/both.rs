@@ -56,6 +56,30 @@ async fn the_seat_passes_on_when_its_holder_leaves_or_dies(backend: &Backend) {
 }
 
 #[tokio::test]
+async fn in_a_directory_an_agent_that_leaves_in_mid_poll_has_left() {
+    let dir = tempfile::tempdir().unwrap();
+    let backend = &Backend::Directory(dir.path().into());
+    let (a1, b1) = (join(backend, "a1").await, join(backend, "b1").await);
+    // A poll stops at this pipe, for as long as it is held open.
+    let pipe = dir.path().join("rollouts/pipe");
+    std::fs::create_dir_all(dir.path().join("rollouts")).unwrap();
+    b1.leave().await;
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let open = move || {
+        let writer = std::fs::File::options().write(true).open(&pipe).unwrap();
+        std::fs::remove_file(pipe).map(|()| writer).unwrap()
+    };
+    let writer = tokio::task::spawn_blocking(open).await.unwrap();
+    tokio::spawn(async move {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        drop(writer);
+    });
+    a1.leave().await;
+    tokio::task::yield_now().await;
+    assert_eq!(b1.all_members().await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn in_a_directory_juniors_know_eight_seats_until_they_are_promoted() {
     let dir = tempfile::tempdir().unwrap();
     let backend = &Backend::Directory(dir.path().into());

@@ -117,6 +117,7 @@ fn a_file_that_is_spoilt_and_then_made_immutable_is_replaced_under_a_lease() -> 
         return Ok(());
     }
     let loaded = host.load(&model);
-    as_root(&host, "find home/ram -type f -exec chattr -i {} +")?;
+    // Only to clear up. A lease's file may go in the meantime.
+    as_root(&host, "find home/ram -type f -exec chattr -f -i {} + || true")?;
     loaded.map(drop)
 }
