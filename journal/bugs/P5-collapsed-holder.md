@@ -13,7 +13,7 @@ from 138 s to 4 to 9 s in the simulator.
 Promise 5 forbids a read in the second case, so no fix is possible. With a queue of 4 s and chunks of 4 MiB, a first load takes up to 13 s, where it took 17.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_holder_is_not_waited_for_by_its_mate` and two more there, which fail without the fix.
 Two more, one for each open case, are expected to fail.
-**Cost.** The protocol gains `Crawl`, and fields in `Plan`, `LinkStats` and `Allowance`. Up to 2 MiB of ballast for each of three tries. A link that sends twenty times
+**Cost.** The protocol gains `Crawl`, and fields in `Plan`, `LinkStats` and `Allowance`. Up to 2 MiB of ballast for each try. A link that sends twenty times
 faster than it receives would be taken for fallen.
 
 **Review.** The first reproduction took 10 s and 6 s on a busy machine. Beside a holder at a 200th that also kept pausing, 399 simulated nodes loaded in 9 s and read one copy.

@@ -6,13 +6,14 @@
 use crate::{
     Addr, Time, ms,
     talk::{ConnId, Lines, Message, Role},
-    timing::QUEUE,
+    timing::{PROOF, QUEUE},
 };
 
 const FIRST_BYTES: usize = 16 << 10;
 /// With those before it, more than a slow link's shaper lets through in a burst.
 const LAST_BYTES: usize = 1 << 20;
-const MAX_TRIES: usize = 3;
+/// So many nodes are tried in a row. They may all have been busy, so more follow after a rest, which doubles.
+const TRIES: usize = 3;
 /// For the call, and then for each piece.
 const PATIENCE: [Time; 2] = [ms(500), QUEUE.saturating_mul(2)];
 
@@ -21,6 +22,7 @@ pub struct Gauge {
     /// The line, and when we last sent how many bytes on it.
     line: Option<(ConnId, Time, usize)>,
     tries: usize,
+    rests_until: Time,
     /// Bytes a second that our link has carried.
     pub rate: u64,
 }
@@ -39,18 +41,21 @@ impl Gauge {
     }
 
     /// `others` is empty unless a fetch crawls from a mate that has carried far more than we have.
-    pub fn tick(&mut self, mut others: impl Iterator<Item = Addr>, lines: &mut Lines) {
+    pub fn tick(&mut self, others: impl Iterator<Item = Addr> + Clone, lines: &mut Lines) {
         let is_late = |&mut (_, sent, bytes): &mut _| lines.waited(sent) > PATIENCE[usize::from(bytes > 0)];
         if let Some((conn, ..)) = self.line.take_if(is_late) {
             lines.close(conn);
         }
         if self.line.is_none()
             && self.rate == 0
-            && self.tries < MAX_TRIES
-            && let Some(other) = others.nth(self.tries)
+            && self.rests_until <= lines.now
+            && let Some(other) = others.cycle().nth(self.tries % 64)
         {
             self.line = Some((lines.open(Role::Probe, other, Message::Ballast(Vec::new())), lines.now, 0));
             self.tries += 1;
+            if self.tries >= TRIES {
+                self.rests_until = lines.now + PROOF * (1 << (self.tries - TRIES).min(6));
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use chainload_abilities::known_bug;
 use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who};
 
-use crate::{for_good, load, play};
+use crate::{for_good, for_seconds, load, play};
 
 /// A load takes under a second, and two minutes on the collapsed link.
 fn fleet(racks: &[usize], chunk_kib: u32, small_first: bool) -> Scenario {
@@ -61,6 +61,15 @@ fn a_collapsed_holder_is_not_waited_for_by_its_mate() {
 #[test]
 fn a_collapsed_holder_is_not_waited_for_on_an_agents_first_load() {
     assert_prompt(&ALL[..5], Who::Host(0), holder);
+}
+
+#[test]
+fn a_first_load_gauges_its_link_again_if_nobody_answered_at_first() {
+    let scenario = fleet(&[4], 1024, true).at(0.0, Step::Load(Who::Host(0), 1));
+    let scenario = holder(scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0))));
+    for report in play(scenario.at(11.0, for_seconds(5.0, Who::Hosts(vec![2, 3]), Fault::Freeze))) {
+        assert!(report.slowest(false) <= 20.0, "{report}");
+    }
 }
 
 #[test]
