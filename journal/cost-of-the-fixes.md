@@ -33,7 +33,7 @@ Both builds missed some times there. No promise was broken, and these are the di
   so agents are registering again, in a new order of seniority. In about half of the runs a domain then has two planners for a second, and its roll call waits.
   Without the offline phase, they missed in one and two runs of six, for a latecomer's own wait, with the same median.
 - **A node that is cut off from all but storage after it has met its domain** waits before it reads: 16 s with fe1f93d, and 21 s now. If the cut comes
-  first, it waits 5 or 6 s. That race made `partitions` take 82 s once, against a limit of 70.
+  first, it waits 5 or 6 s. That race made `partitions` take 82 s once, against a limit of 70. Both builds had the cause, which is [now fixed](bugs/P6a-cut-taken-for-a-jam.md).
 - **A lone loader in a rack of three** takes 27 s instead of 13, since other domains no longer lend. That has no limit.
 - **One chunk is sometimes read twice** when 32 heads share two racks, by either build: a connection to the full store is silent for 8 s.
 - **While any process reads `/proc/locks`, the kernel holds up file leases,** and so the agent's thread. A file takes two where it took one. With other

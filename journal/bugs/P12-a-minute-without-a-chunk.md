@@ -13,4 +13,4 @@ A cure needs one queue for a whole domain and all its versions. The backstop of 
 `testing/sim/tests/sim/seeds.rs::no_seed_goes_a_minute_without_a_chunk` is expected to fail.
 **Cost.** Up to one more read of such a chunk in each other domain. After a failure, storage that takes half a minute over a chunk is read by those who wait.
 
-**Review.** The `tenth` family still allows 240 s without a chunk, and every other one 60. The later fixes have had no second reader.
+**Review.** The `tenth` family still allows 240 s without a chunk, and every other one 60. The later fixes were only read.

@@ -23,3 +23,5 @@ deepen the queue. Healthy racks still wait up to half a minute for a flooded one
 **Test.** `crates/chain/tests/flooded_link.rs::a_load_gets_a_third_of_its_share_of_a_flooded_link`, which failed before the fix.
 `an_agent_that_has_never_seen_its_link_free_gets_as_much`, beside it, is expected to fail.
 **Cost.** A head whose storage takes over 450 ms to answer, and gives it little of its link, may begin 5 s of reads, which nobody can steal. A trickling link idles for a round trip every 6 s or so.
+
+**Review.** The windows and the changed test were only read. That test now gives the agent a peak rate, and the old case, with none, is the one that is expected to fail.

@@ -13,3 +13,5 @@ grows by at least one with each hop, so round any ring it runs out. That takes 3
 **Cost.** A change to requests, in protocol 8.
 A reader's urgency now reaches 255 hops upstream, at one hop for each domain, and fewer where requests are more than an eighth of a second apart:
 32 where they are a second apart. A serving node beyond that uses half of its link.
+
+**Review.** Only read. Its test now waits a minute for the ring to calm down, where the one that was expected to fail waited 40 s. Word of a reader lasts 32 s.

@@ -18,4 +18,4 @@ On real links at a load of 30 to 80, 3 of 176 of the outside check's trials pass
 whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail.
 **Cost.** The reads that are given up are made again. The protocol gains `Test`. A node whose storage is very slow sends a mate up to 4 MiB of ballast every few seconds.
 
-**Review.** The first fix was only read, and its tests were run. The later ones have had no second reader.
+**Review.** The later fixes were read. Every case that the tests held to 10 s still is, and more are. The self-test can be fooled: see [R1](R1-false-fall.md).

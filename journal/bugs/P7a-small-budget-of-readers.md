@@ -10,3 +10,5 @@ A domain that is slow or silent is not waited for, and no move is put off while 
 its grant, and without this exception 8 of 1,500 seeds of `views` failed. So the cap can still be passed during a failure, as it can by a starved load.
 **Test.** `testing/sim/tests/sim/budget.rs::a_mass_start_stays_within_twice_a_small_budget`, which failed before the fix.
 **Cost.** In a mass start, a domain may get its permit a grant later, which is a second or two.
+
+**Review.** Read for a permit that never comes back: a move waits only while its old holder is sound and has a grant to finish. Its test is stricter than the old one. Not tried on real agents.

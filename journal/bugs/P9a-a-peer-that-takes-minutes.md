@@ -12,3 +12,5 @@ and the load goes on trying its own storage, so promise 4 does not depend on the
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_host_whose_storage_fails_it_waits_for_one_that_takes_ten_minutes_over_a_chunk`, which failed before the fix.
 
 **Cost.** One message in protocol 8. A planner or peer that lies can keep a denied load waiting, as it already could by sending a chunk slowly.
+
+**Review.** Only read. Its test keeps the old case, and adds one.

@@ -16,4 +16,5 @@ link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938). A 
 `seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, which fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** A link that falls to just a twentieth is less often taken for failed.
 
-**Review.** The first fix was only read, and its tests were run. The four later ones have had no second reader.
+**Review.** Of 2,000 warm fleets with very slow storage, links at 7% or 10%, and messages held up to 0.9 s, 4 read a chunk twice after a false fall. At bc0019a, 7 of the first 1,000 did.
+Demanding two failed self-tests cured 2 of the 4, but held loads up for 22 and 29 s in the tests of P6, so it was dropped.

@@ -14,3 +14,7 @@ A proof is only as good as its evidence (R1, R7).
 **Test.** `plan/grants/account.rs::a_chunk_is_granted_again_only_with_both_proofs_and_only_once_and_that_is_logged`. In every run
 without failures, the simulator now demands a logged proof for each read of a dropped chunk.
 **Cost.** Protocol 8 has `Regrant` for `Relieve`, and `Alone`. The mean wait in `lopsided` rose from 3.5 to 3.6 s.
+
+**Review.** Fleets with one cut, or with stale views, showed loads that waited for the backstop: [R10a](R10a-planner-without-a-proof.md). The types keep other modules from making a proof, but not from
+asking for one too lightly: a line to a peer that keeps failing counts as "errors", and so does 5 s of silence on a border's line alone. The new rule of the judge only adds to the old ones,
+and failures are still taken from the injected faults alone.

@@ -10,4 +10,4 @@ takes longer than that to be announced is one that no node can reach.
 that seed in `seeds.rs::seeds_that_once_read_a_chunk_twice_pass`. Both fail without the fix.
 **Cost.** A load waits up to a second for chunks whose last copy has just been evicted.
 
-**Review.** Only read, and its tests were run.
+**Review.** Only read, with its later fix, and its tests were run.

@@ -12,4 +12,5 @@ from 6.9 to 14.6 s, and the second read from 9.4 to 28.8 s. But its followers st
 whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. Behind a slow uplink, an upstream that is heard elsewhere slows the backstop, though its own line is down (`tenth` 8077). On links under 2 MB/s, a node that vanishes may be waited for 30 s.
 
-**Review.** The first fix was only read, and its tests were run. The later ones have had no second reader.
+**Review.** That seed came to pass by chance, after the fix of [P6a](P6a-cut-taken-for-a-jam.md). Over 40 orders of messages its fleet failed 33 times before that fix and 34 after, so its test now plays eight.
+Its reason is now any false proof of silence, and not only a write-off. The later fixes were only read.

@@ -10,9 +10,10 @@ has answered, unless reads are under way and most domains are near. Offers are b
 Keeping the verdicts, and only not reading for them, lost: 2 of 495 seeds then crossed an uplink twice.
 **Still open.** An uplink that drops to a tenth gets its domain judged slow, and several others then each read what it holds: 3 of 8,000 `tenth` seeds.
 Granting a slow domain nothing that a peer offers cured two of them, but took racks behind one crawling uplink to 22 s, against a limit of 18.
-Two rare seeds, of a site that took chunks in twice and of a burst of summonses, pass now, but nothing was done for their causes.
+A rare seed, of a site that took chunks in twice, passes now, but nothing was done for its cause.
 **Test.** `testing/sim/tests/sim/seeds.rs::a_thousand_random_fleets_keep_the_promises` and `seeds_that_once_wasted_work_pass` fail without the fix.
 `no_seed_wastes_work` is expected to fail.
 **Cost.** A slow holder that is far away is waited for, unless its link has fallen or it answers a second late.
 
-**Review.** No family's draw has changed, and no seed was dropped. The rules for far nodes have had no second reader.
+**Review.** No family's draw has changed, no seed was dropped, and the test of `delayed` has lost its excuse. The burst of summonses came back, and is now fixed: [R9a](R9a-a-planner-for-each-joiner.md).
+The rules for far nodes were only read.
