@@ -15,6 +15,7 @@ use crate::{
     Counters, Holder, ManageError, Obstacle, PinLasts, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT},
+    leases::LockTable,
     ledger::{backend::PendingRemoval, version::Backup},
     load::backup::lacks_disk_copy,
     shared::{Entry, Ledger, SharedLedger, Version},
@@ -58,8 +59,9 @@ impl Manager {
         found.extend(ledger.absent_pins().map(|model| (absent(model), Vec::new())));
         drop(ledger);
         found.sort_by(|(a, _), (b, _)| a.model.cmp(&b.model));
+        let locks = LockTable::default();
         let with_holders = |(status, replicas): (VersionStatus, Vec<_>)| VersionStatus {
-            holders: if status.leased { holders(&replicas) } else { Vec::new() },
+            holders: if status.leased { holders(&replicas, &locks) } else { Vec::new() },
             ..status
         };
         found.into_iter().map(with_holders).collect()
@@ -138,7 +140,7 @@ impl Manager {
                 Err(Obstacle::Leased) => {
                     let replicas = ledger.versions[&digest].replicas();
                     drop(ledger);
-                    return Err(ManageError::Leased(holders(&replicas)));
+                    return Err(ManageError::Leased(holders(&replicas, &LockTable::default())));
                 }
             }
         }
@@ -262,6 +264,6 @@ fn status(version: &Version) -> VersionStatus {
     }
 }
 
-fn holders(replicas: &[Arc<Replica>]) -> Vec<Holder> {
-    replicas.iter().filter_map(|replica| replica.leases()).flat_map(|leases| leases.holders()).collect()
+fn holders(replicas: &[Arc<Replica>], locks: &LockTable) -> Vec<Holder> {
+    replicas.iter().filter_map(|replica| replica.leases()).flat_map(|leases| leases.holders(locks)).collect()
 }

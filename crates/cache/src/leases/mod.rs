@@ -8,13 +8,16 @@
 mod process;
 
 use std::{
-    collections::HashSet,
+    cell::OnceCell,
+    collections::{BTreeSet, HashSet},
+    ffi::OsString,
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::{DirEntryExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
+use parking_lot::Mutex;
 use process::Process;
 
 use crate::{Holder, crash};
@@ -29,6 +32,13 @@ const HEIR_PREFIX: &str = "heir-of-";
 /// In a replica's folder in its other tier, a link to the root of the tier that has the leases.
 const HOME_LINK: &str = "home";
 
+/// The names of the files that our own [`Offer`]s have locked, which need not be tried.
+static ON_OFFER: Mutex<BTreeSet<OsString>> = Mutex::new(BTreeSet::new());
+
+/// `/proc/locks`, read once if at all. Reading it holds up every `flock` and file lease on the machine.
+#[derive(Default)]
+pub(crate) struct LockTable(OnceCell<String>);
+
 /// The leases on the replica in a folder. They are offered, checked and ended under the ledger's lock.
 #[derive(Clone, Copy)]
 pub(crate) struct Leases<'a>(pub &'a Path);
@@ -36,6 +46,7 @@ pub(crate) struct Leases<'a>(pub &'a Path);
 /// A file for one reader to take a shared `flock` on. The agent holds one too, until this is dropped.
 pub struct Offer {
     pub path: PathBuf,
+    name: OsString,
     lock: File,
 }
 
@@ -73,10 +84,11 @@ impl Leases<'_> {
 
     /// `shown` is the folder's path for the reader.
     pub fn offer(self, shown: &Path) -> io::Result<Offer> {
-        let name = format!("{LEASE}-{}", chainload_paths::unguessable()?);
+        let name = OsString::from(format!("{LEASE}-{}", chainload_paths::unguessable()?));
         let lock = File::options().write(true).create_new(true).mode(0o444).open(self.0.join(&name))?;
         lock.try_lock_shared()?;
-        Ok(Offer { path: shown.join(name), lock })
+        ON_OFFER.lock().insert(name.clone());
+        Ok(Offer { path: shown.join(&name), name, lock })
     }
 
     pub fn tie_to_process(self, pid: u32) -> io::Result<Option<Tie>> {
@@ -141,12 +153,12 @@ impl Leases<'_> {
         }
     }
 
-    pub fn holders(self) -> Vec<Holder> {
+    pub fn holders(self, locks: &LockTable) -> Vec<Holder> {
         let entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
         let tied = entries.iter().filter_map(|entry| tied_process(entry).filter(|it| may_be_tied(entry, it)));
         let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_in_another_namespace);
         let mut pids: Vec<_> =
-            locking_processes(&entries).into_iter().chain(seen.iter().map(|it| it.pid)).collect();
+            locking_processes(&entries, locks).into_iter().chain(seen.iter().map(|it| it.pid)).collect();
         pids.sort_unstable();
         pids.dedup();
         let advise = |it: Process| Holder {
@@ -191,6 +203,7 @@ impl Leases<'_> {
         let may_be_alive = |entry: &fs::DirEntry| {
             let is_alive = match tied_process(entry) {
                 Some(process) => may_be_tied(entry, &process),
+                None if ON_OFFER.lock().contains(&entry.file_name()) => true,
                 None if is_lock(entry) => may_be_locked(&entry.path()),
                 None => return false,
             };
@@ -206,6 +219,7 @@ impl Leases<'_> {
 
 impl Drop for Offer {
     fn drop(&mut self) {
+        ON_OFFER.lock().remove(&self.name);
         // Closing would not do if a fork has just copied the descriptor.
         let _ = self.lock.unlock();
     }
@@ -240,7 +254,7 @@ fn tied_process(entry: &fs::DirEntry) -> Option<Process> {
     Process::parse(entry.file_name().to_str()?.strip_prefix(TIE_PREFIX)?)
 }
 
-fn locking_processes(entries: &[fs::DirEntry]) -> Vec<u32> {
+fn locking_processes(entries: &[fs::DirEntry], locks: &LockTable) -> Vec<u32> {
     let describe = |file: fs::Metadata| {
         format!("{:02x}:{:02x}:{}", rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()), file.ino())
     };
@@ -250,5 +264,6 @@ fn locking_processes(entries: &[fs::DirEntry]) -> Vec<u32> {
         [_, "FLOCK", _, _, pid, file, ..] if ours.contains(file) => pid.parse().ok(),
         _ => None,
     };
-    fs::read_to_string("/proc/locks").unwrap_or_default().lines().filter_map(holder).collect()
+    let table = locks.0.get_or_init(|| fs::read_to_string("/proc/locks").unwrap_or_default());
+    table.lines().filter_map(holder).collect()
 }

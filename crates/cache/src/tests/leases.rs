@@ -20,7 +20,7 @@ async fn a_lease_outlives_the_agent_and_evict_names_its_holder() {
     let cache = node.open();
     let Err(ManageError::Leased(holders)) = cache.manage().evict(a.digest()) else { panic!("it is leased") };
     assert_eq!(holders.iter().map(|holder| holder.pid).collect::<Vec<_>>(), [std::process::id()]);
-    assert_eq!(a.status(&cache).unwrap().holders, holders);
+    assert_eq!(cache.manage().list()[0].holders, holders);
 
     let (admission, reason) = queue(&cache, b.request(Placement::Memory)).await;
     let expected = format!("270.3 kB of space, held by a@{} (leased)", a.digest().short());

@@ -12,6 +12,7 @@ mod early;
 mod flags;
 mod last_look;
 mod leases;
+mod locks;
 mod mishaps;
 mod passing;
 mod places;

@@ -145,8 +145,9 @@ impl Model {
         (0..self.manifest.chunk_count()).filter(served).count()
     }
 
+    /// Without holders, since finding those would hold up the locks of every other test.
     pub fn status(&self, cache: &Cache) -> Option<VersionStatus> {
-        cache.manage().list().into_iter().find(|status| status.model.digest == self.digest())
+        cache.manage().versions().into_iter().find(|status| status.model.digest == self.digest())
     }
 
     pub fn tiers(&self, cache: &Cache) -> Vec<Tier> {

@@ -43,7 +43,7 @@ pub(crate) struct ModelDir {
 
 impl ModelDir {
     pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, tiers: &Tiers) -> Self {
-        let tracker = Tracker::new(tiers.watcher.clone(), contents.layout.files.len());
+        let tracker = Tracker::new(tiers.watcher.clone(), contents.manifest.clone());
         let orphans = Orphans::new(contents.clone(), folders.clone(), tiers.watcher.clone(), tiers.granules);
         let tree = ModelTree::new(contents.clone(), folders.clone());
         Self { contents, folders, tree, tracker, orphans, moving: Mutex::default() }
@@ -145,7 +145,7 @@ impl ModelDir {
                 None => return Ok(None),
             }
         }
-        self.tracker.observe_closed(&place).map(Some)
+        self.tracker.observe_closed(file, &place).map(Some)
     }
 
     /// Gives readers a file whose chunks are all verified, unless it has been changed since. Returns whether it did.

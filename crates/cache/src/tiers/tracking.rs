@@ -4,8 +4,9 @@
 //! watched without a break since it was empty, or since it was last hashed. Any other is hashed before a reader
 //! gets it. That includes all that an earlier agent left, since nobody watched in between.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{fs::File, io, sync::Arc, time::Duration};
 
+use chainload_model::Manifest;
 use parking_lot::Mutex;
 use rustix::fs::{Stat, fstat, inotify::ReadFlags};
 
@@ -23,6 +24,7 @@ const SPAWN_GRACE: Duration = Duration::from_millis(500);
 /// For the files of one replica, by their places in the manifest.
 pub(crate) struct Tracker {
     pub watcher: Arc<FileWatcher>,
+    manifest: Arc<Manifest>,
     states: Mutex<Vec<State>>,
 }
 
@@ -52,8 +54,8 @@ enum State {
 }
 
 impl Tracker {
-    pub fn new(watcher: Arc<FileWatcher>, files: usize) -> Self {
-        Self { watcher, states: Mutex::new(vec![State::Unopened; files]) }
+    pub fn new(watcher: Arc<FileWatcher>, manifest: Arc<Manifest>) -> Self {
+        Self { watcher, states: Mutex::new(vec![State::Unopened; manifest.files().len()]), manifest }
     }
 
     /// `open` opens the file for writing, once, by the name `own`, which is of no other file.
@@ -93,9 +95,9 @@ impl Tracker {
     }
 
     /// Due before a file is hashed. A writer that is there already may have come by a name that nobody watches.
-    pub fn observe_closed(&self, path: &TierPath) -> io::Result<Observed> {
+    pub fn observe_closed(&self, file: usize, path: &TierPath) -> io::Result<Observed> {
         let (observed, opened) = (self.observe(path, true)?, open_for_reading(path)?);
-        if fstat(&opened)?.st_nlink != 1 || may_have_writer(&opened, Duration::ZERO) {
+        if fstat(&opened)?.st_nlink != 1 || self.may_have_intruder(file, &opened, Duration::ZERO) {
             observed.watch.blind();
         }
         Ok(observed)
@@ -132,7 +134,7 @@ impl Tracker {
         }
         crate::crash::point("file made read-only");
         // Only now, since a link that was made during the stamp went unheard. A writer that has gone left its event.
-        if !watch.is_blind() && may_have_writer(&opened, SPAWN_GRACE) {
+        if !watch.is_blind() && self.may_have_intruder(file, &opened, SPAWN_GRACE) {
             return Ok(());
         }
         self.watcher.catch_up();
@@ -197,11 +199,19 @@ impl Tracker {
         // In this order: a writer that has gone by now has left its event.
         if !watch.is_blind() {
             require(found.st_nlink == 1, "it has another name")?;
-            require(!may_have_writer(&opened, Duration::ZERO), "it is open for writing")?;
+            require(!self.may_have_intruder(file, &opened, Duration::ZERO), "it is open for writing")?;
         }
         self.watcher.catch_up();
         require(!watch.has_fired(), "it was written, linked, moved or deleted")?;
         if watch.is_blind() { Err(Doubt::Unwatchable) } else { Ok(()) }
+    }
+
+    /// For an empty file its size says all, which saves a file lease. Any user can make those slow.
+    fn may_have_intruder(&self, file: usize, opened: &File, grace: Duration) -> bool {
+        match self.manifest.files()[file].size {
+            0 => !fstat(opened).is_ok_and(|found| found.st_size == 0),
+            _ => may_have_writer(opened, grace),
+        }
     }
 
     fn observe(&self, path: &TierPath, writes: bool) -> io::Result<Observed> {

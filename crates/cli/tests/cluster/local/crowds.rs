@@ -136,3 +136,21 @@ fn only_the_agents_user_can_lock_an_entry_of_the_registry() -> Result<()> {
     assert!(entries().iter().flat_map(fs::metadata).all(|entry| entry.permissions().mode() & 0o077 == 0));
     Ok(())
 }
+
+/// A delay in each `flock` stands in for the readers of `/proc/locks`. Real ones would hold up all other tests too.
+#[test]
+fn a_user_who_holds_up_the_kernels_locks_does_not_hold_up_a_cached_load() -> Result<()> {
+    if !chainload_abilities::can_trace() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let (model, mut agent) = (host.publish("a", &[10])?, host.program(None, "strace"));
+    agent.args(["-Df", "-o/dev/null", "--trace=flock", "--inject=flock:delay_enter=100ms", BINARY, "agent"]);
+    let _agent = host.start(agent, "home/socket")?;
+    host.load(&model)?;
+    let began = std::time::Instant::now();
+    assert_eq!(host.connect()?.ask("load", &model)?["event"], "ready");
+    let took = began.elapsed();
+    chainload_abilities::known_bug("S18", "held up", || assert!(took.as_millis() < 100, "it was held up"));
+    Ok(())
+}
