@@ -37,4 +37,4 @@ Both builds missed some times there. No promise was broken, and these are the di
 - **A lone loader in a rack of three** takes 27 s instead of 13, since other domains no longer lend. That has no limit.
 - **One chunk is sometimes read twice** when 32 heads share two racks, by either build: a connection to the full store is silent for 8 s.
 - **While any process reads `/proc/locks`, the kernel holds up file leases,** and so the agent's thread. A file takes two where it took one. With other
-  tests doing that constantly, at a load of 120, 32 FP8 nodes once took 59 s where fe1f93d took 49.
+  tests doing that constantly, at a load of 120, 32 FP8 nodes once took 59 s where fe1f93d took 49. See [S18](bugs/S18-readers-of-proc-locks.md).
