@@ -3,8 +3,10 @@ Status: fixed
 
 **How it showed.** Two starts, each of which should replace the other, were both confirmed, and both stayed. Nodes would stage both versions.
 **Cause.** Each listed the rollouts before the other had written. In etcd they [take turns](L10-cancelled-rollout-returns.md).
-**Fix.** They take turns here too, by a lock on the directory.
-**Test.** `crates/registry/tests/registry/both.rs::of_rollouts_that_replace_each_other_at_once_in_a_directory_one_stands`, which fails without the fix.
-**Cost.** An agent that is frozen in its turn delays another's start by 15 s. That one then goes ahead, and both may stand.
+**Fix.** They take turns here too, by a lock on a private file, `turn`. A first fix went ahead after 15 s, so both still stood if an agent froze in its turn.
+**Test.** `crates/registry/tests/registry/both.rs::of_rollouts_that_replace_each_other_at_once_in_a_directory_one_stands`, which fails without the fix, and
+`of_two_rollouts_in_a_directory_one_stands_though_an_agent_freezes_in_its_turn`, which fails with the first.
+**Cost.** While an agent is frozen in its turn, which lasts a few syncs, each other start fails after 15 s and says why. Loads and `--cancel` take no turn.
 
-**Review.** Found and fixed in review; nobody else has read the fix.
+**Review.** A second person had three agents start at once, 15 times, and one stood each time. With one frozen in its write, two stood, so that person made the present fix.
+The other start was then refused, and worked once the frozen agent had been thawed or killed. Nobody else has tried that part.

@@ -12,4 +12,5 @@ time of day. A node remembers a rollout that it is done with, also while that is
 **Cost.** Two more requests to etcd for each rollout that is replaced. L8b is open again where the new lifetime is the shorter. A node that evicted the
 old version to make room for a spoilt one stages it again only after another `prefetch`.
 
-**Review.** Found and fixed in review; nobody else has read the fix.
+**Review.** A second person tried, with etcd: a disk with room for one version, chains of three with a cancellation, a repeat with a shorter lifetime, lifetimes a second apart,
+a stale mirror, spoilt files that were mended, and two starts at once. A chain of three with mixed lifetimes gave [L8e](L8e-rollout-outlives-its-holder.md). The rest held.

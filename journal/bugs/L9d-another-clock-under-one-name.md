@@ -8,3 +8,6 @@ the rollout was over. A copy of a running virtual machine is in the same positio
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_copy_of_the_starters_machine_does_not_end_a_rollout_by_its_own_time_since_boot`, which fails without
 the fix. The time namespaces were tried by hand, before and after.
 **Cost.** The record has the starter's name.
+
+**Review.** A second person restarted the agent of a directory seven times, under the starter's name and another, in time namespaces from 100 s behind to two days ahead.
+A rollout of 25 s outlasted each, and ended after 25 s.

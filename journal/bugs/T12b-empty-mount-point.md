@@ -12,3 +12,6 @@ waits, and `doctor` fails. Making every read of it an outage was tried first. A 
 
 **Cost.** `doctor` fails on a new store with no file in it. A mount point with a stray file in it still looks like a store, and the error then says only that
 the version is not published in that directory.
+
+**Review.** A second person tried eleven commands on an empty mount point. `tag` still said "not published", with 66: that is fixed, with one more line in the test, which fails without it.
+`versions` lists nothing and exits with 0, as for a new store. Once the store was mounted, the same agent loaded.

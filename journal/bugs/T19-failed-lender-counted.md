@@ -8,4 +8,6 @@ still counts as read when grants are decided, which is the safe side.
 **Test.** `crates/cli/tests/cluster/storage_views.rs::a_read_that_a_lender_was_refused_is_not_reported_as_a_second_read`, which
 fails without the fix.
 **Cost.** One more field in a report.
-**Review.** The first reproduction says "fixed". Otherwise only read.
+
+**Review.** The first reproduction says "fixed". A second reviewer tried a denied planner, three denied lenders, an empty mount, a refused connection, two loaders, a denied loader
+and a new planner. Storage sent no chunk twice and nothing warned. A true second read still did.

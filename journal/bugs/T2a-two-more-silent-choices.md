@@ -12,3 +12,6 @@ a directory, an upload or a bucket, and taken from a hub or a registry.
 `test_publish_says_that_it_leaves_out_a_folder_with_our_own_name`, which fail without the fix.
 
 **Cost.** Two more requests to publish a bucket's folder.
+
+**Review.** A second person tried 12 more buckets. A clash was refused with a trailing slash, nested, or inside the folder. An empty object beside a folder of its name counts as its marker.
+`.chainload` was reported as a file and as a deep folder, and `.chainload2` was taken.

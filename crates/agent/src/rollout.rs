@@ -166,6 +166,7 @@ impl Rollouts {
         let storage_trouble = self.check_published(&new.model).await?;
         let mut earlier = decode(&self.registry.list_rollouts().await.map_err(refuse)?);
         earlier.retain(|old| has_same_place(old, &new) && old.model != new.model);
+        let mut nodes = Vec::new();
         // Where it would do no harm, it is left to each target to try.
         if let Some(old) = earlier.first() {
             let keep_old = |kind, why: String| {
@@ -188,7 +189,7 @@ impl Rollouts {
             if let Ok(Err(loss)) = files {
                 return keep_old(RefusalKind::Failed, loss.to_string());
             }
-            let nodes = fleet.unwrap_or_default().nodes;
+            nodes = fleet.unwrap_or_default().nodes;
             if nodes
                 .iter()
                 .map(|node| capacity(node, tier))
@@ -200,10 +201,16 @@ impl Rollouts {
         }
         let lifetime = Duration::from_secs(lifetime_seconds);
         // One that would outlast this one cannot wait on hold, since it would then come back.
+        let mut ended = Vec::new();
         for old in earlier {
-            let left = self.registry.time_left(&old.id).await.map_err(refuse)?;
-            new.replaces.extend(left.is_some_and(|left| left <= lifetime).then_some(old.id));
+            match self.registry.time_left(&old.id).await.map_err(refuse)? {
+                Some(left) if left <= lifetime => new.replaces.push(old.id),
+                _ => ended.push(old),
+            }
         }
+        // What those held ends with them, as if they had been cancelled.
+        let orphans = on_hold(&ended, |it| is_spoilt(it, &nodes));
+        new.replaces.retain(|id| !orphans.contains(id));
         let wish = NewRollout {
             id: &new.id,
             value: &serde_json::json!(new),

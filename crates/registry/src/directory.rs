@@ -4,6 +4,7 @@
 //! members/DOMAIN/NUMBER    a peer, alive while its file is locked; lower numbers are senior
 //! seats/NUMBER             likewise
 //! rollouts/ID
+//! turn                     locked while a rollout is started
 //! ```
 //!
 //! The kernel drops a lock however its process dies, so there are no leases to renew. A disk may
@@ -145,11 +146,12 @@ impl Directory {
     }
 
     pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {
-        let _turn = self.take_turn().await?;
-        // Listed first, so that even out of turn two rollouts cannot delete each other.
+        let turn = self.take_turn().await?;
         let mut ended = new.make_room(&self.rollouts().await?)?;
         let (name, json) = (escape(new.id), new.value.to_string());
         self.change_rollouts(move |folder| {
+            // The writing goes on even if the caller gives up.
+            let _turn = turn;
             ended.extend(read_rollouts(folder)?.into_iter().filter(|it| has_expired(&it.1)).map(|it| it.0));
             let (draft, mut file) = new_draft(folder)?;
             file.write_all(json.as_bytes())?;
@@ -162,13 +164,23 @@ impl Directory {
         .await
     }
 
-    /// Among those who start rollouts. One that is frozen holds up the rest only for a while.
+    /// Among those who start rollouts. Nobody goes out of turn, since one that is frozen in its own may yet write.
     async fn take_turn(&self) -> Result<File, RegistryError> {
-        let (root, began) = (self.read(|root| File::open(root)).await?, Instant::now());
-        while matches!(root.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < LONGEST_TURN {
-            sleep(POLL).await;
+        // Private, since whoever can open it can lock it.
+        let open =
+            |root: &Path| File::options().append(true).create(true).mode(0o600).open(root.join("turn"));
+        let (turn, began) = (self.read(open).await?, Instant::now());
+        loop {
+            match turn.try_lock() {
+                Ok(()) => return Ok(turn),
+                Err(TryLockError::WouldBlock) if began.elapsed() < LONGEST_TURN => sleep(POLL).await,
+                Err(TryLockError::WouldBlock) => {
+                    let cause = "another rollout is still being started; see if an agent or the disk hangs";
+                    return Err(self.error(io::Error::other(cause)));
+                }
+                Err(TryLockError::Error(cause)) => return Err(self.error(cause)),
+            }
         }
-        Ok(root)
     }
 
     pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {

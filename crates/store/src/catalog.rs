@@ -102,7 +102,10 @@ impl Store {
     /// Points `NAME:label` at a published version, atomically.
     pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
         let tag: Tag = format!("{}:{label}", model.name).parse()?;
-        retrying(|| self.record(model)).await?;
+        match retrying(|| self.record(model)).await {
+            Err(error) if error.is_not_found() => return self.check_is_mounted().await.and(Err(error)),
+            other => other?,
+        };
         self.sync(&record_path(model)).await?;
         self.write(&tag.path(), format!("{}\n", model.digest).into_bytes()).await?;
         Ok(tag)

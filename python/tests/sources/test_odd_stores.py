@@ -137,6 +137,7 @@ def test_a_mount_point_with_nothing_on_it_is_named_as_the_cause(cluster):
     point.mkdir()
     agent = cluster.add_agent(store=point)
     assert_fails(cluster.command("resolve", "m:prod", "--store", point), 1, "is empty")
+    assert_fails(cluster.command("tag", ref, "prod", "--store", point), 1, "is empty")
     assert_fails(agent.command("run", ref, "--", "true", stderr=subprocess.PIPE), 1, "is empty")
     assert "is empty" in agent.command("doctor").stdout
 

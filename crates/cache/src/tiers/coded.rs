@@ -69,6 +69,14 @@ pub(crate) fn read_place(file: &File, mut offset: u64, mut place: &mut [u8]) -> 
     Ok(())
 }
 
+/// Blocks. How much of its place a chunk takes, by its header if it has a whole one.
+pub(crate) fn stored_len(file: &File, offset: u64, chunk: Chunk) -> io::Result<u64> {
+    let mut header = [0; HEADER_BYTES];
+    read_place(file, offset, &mut header)?;
+    let coded_len = header.strip_prefix(&chunk.hash.0[..TAG_BYTES]).and_then(<[u8]>::first_chunk);
+    Ok(coded_len.map_or(chunk.len.into(), |&len| HEADER_BYTES as u64 + u64::from(u32::from_le_bytes(len))))
+}
+
 fn pack(raw: &[u8], hash: Digest) -> Option<Vec<u8>> {
     let codec = chainload_codec::best();
     raw.chunks(PIECE_BYTES).any(|piece| codec.is_promising(piece)).then_some(())?;

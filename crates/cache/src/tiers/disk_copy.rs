@@ -21,6 +21,7 @@ use crate::{
     crash,
     ledger::contents::Contents,
     tiers::{
+        coded::stored_len,
         files::{kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat},
         folders::{DATA, Folders},
         record::{RECORD, Record},
@@ -164,13 +165,21 @@ impl DiskCopy {
     /// Blocks. Forgets what has been deleted from under us, or cut off.
     pub fn check_data(&self) -> io::Result<()> {
         let (held, data_bytes) = (self.contents.held(), data_bytes(self.folders.home())?);
-        let gone: ChunkSet = held.iter().filter(|&id| self.start_of(id) >= data_bytes).collect();
+        let gone: ChunkSet = held.iter().filter(|&id| self.ends_after(id, data_bytes)).collect();
         if !gone.is_empty() {
             let model = self.contents.model().short();
             tracing::warn!(%model, chunks = gone.len(), "its data on disk has been deleted or cut short");
             self.lose(|| gone);
         }
         Ok(())
+    }
+
+    /// Blocks. A coded chunk may end the file early. An error is left for a read to judge.
+    fn ends_after(&self, id: ChunkId, data_bytes: u64) -> bool {
+        let (chunk, start) = (self.contents.manifest.chunk(id), self.start_of(id));
+        let stored = || stored_len(&open_for_reading(&self.path(DATA))?, start, chunk);
+        let passes = |len: u64| start + len > data_bytes;
+        start >= data_bytes || passes(chunk.len.into()) && stored().is_ok_and(passes)
     }
 
     /// The first step of a sync. Returns the bytes of `data` that it must cover, and the chunks to be read back.

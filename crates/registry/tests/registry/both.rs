@@ -46,6 +46,10 @@ async fn the_seat_passes_on_when_its_holder_leaves_or_dies(backend: &Backend) {
     let b1 = join(backend, "b1").await;
     a1.leave().await;
     tokio::task::yield_now().await;
+    if matches!(backend, Backend::Directory(_)) {
+        // A poll that is under way holds a1's lock. This queues behind it.
+        a1.all_members().await.unwrap();
+    }
     assert_eq!(b1.all_members().await.unwrap(), ["a2", "a3", "b1"].map(peer));
     sees(&a3, &["a2", "a3"], &["b1", "a2"]).await;
     drop(a2);
@@ -147,4 +151,24 @@ async fn of_rollouts_that_replace_each_other_at_once_in_a_directory_one_stands()
     };
     tokio::join!(start(0), start(1));
     assert_eq!(registries[0].list_rollouts().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn of_two_rollouts_in_a_directory_one_stands_though_an_agent_freezes_in_its_turn() {
+    let dir = tempfile::tempdir().unwrap();
+    let backend = Backend::Directory(dir.path().into());
+    let start = async |id: &str, replaces: &(dyn Fn(&serde_json::Value) -> bool + Sync)| {
+        let new = NewRollout { id, value: &json!(id), lifetime: Duration::from_secs(3600), replaces };
+        join(&backend, id).await.start_rollout(new).await
+    };
+    // This is asked between the listing and the writing. It returns once another's start has ended, either way.
+    let freeze = |_: &serde_json::Value| {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        std::thread::scope(|scope| _ = scope.spawn(|| runtime().block_on(start("a3", &|_| true))));
+        true
+    };
+    start("a1", &|_| true).await.unwrap();
+    start("a2", &freeze).await.unwrap();
+    assert_eq!(join(&backend, "a4").await.list_rollouts().await.unwrap().len(), 1);
+    start("a5", &|_| true).await.expect("the turn is free again");
 }

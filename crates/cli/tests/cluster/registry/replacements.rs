@@ -137,3 +137,18 @@ fn a_rollback_ends_the_rollout_that_it_takes_back() -> Result<()> {
     assert!(cluster.all().all(|node| cached(&cluster, node, &bad).is_null()));
     Ok(())
 }
+
+#[test]
+fn a_rollout_on_hold_ends_with_the_one_that_holds_it() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
+    let [first, second] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap());
+    let spoilt = publish_spoilt(&cluster)?;
+    // The last outlasts the first, but not the second, which it therefore ends at once.
+    for (model, lifetime) in [(&first, "1h"), (&second, "3h"), (&spoilt, "2h")] {
+        let flags = ["--detach", "--nodes=late", "--lifetime", lifetime];
+        printed(&cluster, 0, &[&["prefetch", &model.reference], &flags[..]].concat())?;
+    }
+    let (code, said) = outcome(&cluster, 0, &["prefetch", &first.reference, "--cancel"])?;
+    assert!(code == 2 && said.contains("it has no rollout"), "the first could come back: {said}");
+    Ok(())
+}

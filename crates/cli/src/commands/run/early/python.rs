@@ -72,8 +72,9 @@ impl PythonFolder {
         };
         let folder = places.iter().filter(|it| it.is_absolute()).find_map(|place| Self::write_in(place).ok());
         if folder.is_none() {
+            let more = if powers().is_empty() { "" } else { ", and one that other users cannot write to" };
             output::note(format_args!(
-                "warning: waiting for all the weights, since --early needs to write to one of {places:?}"
+                "warning: waiting for all the weights, since --early needs to write to one of {places:?}{more}"
             ));
         }
         folder

@@ -74,3 +74,22 @@ fn a_pin_whose_copy_has_gone_does_not_count_as_staged() -> Result<()> {
     assert!(status.contains("lost files"), "{status}");
     Ok(())
 }
+
+#[test]
+fn a_chunk_that_was_cut_in_its_middle_is_fetched_again_before_it_counts_as_staged() -> Result<()> {
+    for files in [&[BYTES][..], &[BYTES, 10]] {
+        let host = Host::new()?;
+        let model = host.publish("a", files)?;
+        let _agent = host.boot(&["--scrub-every", "0"])?;
+        host.stage(&model)?;
+        let data = || host.disk_folder(&model).map(|folder| folder.join("data"));
+        let whole = std::fs::read(data()?)?;
+        File::options().write(true).open(data()?)?.set_len(100)?;
+        host.stage(&model)?;
+        // The folder of a copy that lost all may linger. No rollout or scrub is left to fetch anything.
+        wait_until("it has no hole", || {
+            data().is_ok_and(|it| std::fs::read(it).is_ok_and(|it| it == whole))
+        })?;
+    }
+    Ok(())
+}
