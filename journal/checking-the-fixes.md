@@ -4,15 +4,45 @@ Someone who wrote none of the code ran the outside check and the first reproduct
 from the documents alone. It plays 26 stretches on fleets of up to 24 real agents, records every call, and judges the record against
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
-**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. One promise was still broken in the last: 13.**
-Promises 4 and 6 broke in the run before it, and their bugs are still open.
+**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. The latest build checked, a82f114, broke promises 4, 5, 6 and 30.**
+Promise 13, which every earlier run broke, held. Later commits were not checked in this way, and some of them change the chain.
 
-## The outside check
+## The outside check on a82f114
 
-These are all the runs. Each build was a release build without link-time optimisation, on 32 cores that other work kept busy.
+Three whole runs, and twenty of `calm-uneven` alone, five at a time, all side by side on fresh seeds. None was repeated. It was a release build without link-time optimisation,
+on 32 cores at a load of 53 to 171. The rig saw no process starved.
+
+| seed | 92665 | 540491 | 759183 | twenty of `calm-uneven` |
+| --- | --- | --- | --- | --- |
+| calls, and `run`s among them | 12,779 and 5,574 | 12,696 and 5,304 | 12,640 and 5,391 | |
+| faults | 859 | 853 | 877 | none |
+| promises held, broken, inconclusive | 44, 2, 0 | 45, 0, 1 | 44, 2, 0 | |
+| 4. Loads finish | broken, 1 of 5,109 | held | held | broken, 2 of 465 |
+| 5. One read for each domain | held | inconclusive, 1 of 55 | held | broken 1 and inconclusive 11, of 41 |
+| 6. A slow node stalls nobody | broken, 1 of 152 | held | broken, 3 of 152 | |
+| 30. `evict` refuses just what is in use | held | held | broken, 1 of 2,420 | |
+| 33. `status` tells the truth: verdicts, all held | 1,325 | 1,491 | 1,374 | |
+
+The same 14 promises as below were not exercised. Promise 33 is judged only on listings that exit with 0, and an incomplete one now exits with 1. Of 2,814 fleet listings
+that reached an agent, 1,222 did so and went unjudged. Earlier runs gave 1,434 to 1,562 verdicts. The causes below come from the logs and the code; none was reproduced.
+
+| promise | seed | what happened |
+| --- | --- | --- |
+| 4 | 611529 | **Probably new.** A node at 25 kB/s was "fetching" its last chunk for 143 s, while a fast rack mate had the whole version. That chunk takes 11 s, and for 125 s no other load was left. The node logged nothing, and the rig saw no silent connection after 78 s. Cause unknown. |
+| 4 | 559257, 92665 | A fast node whose rack's planner had 25 kB/s waited 70.9 s and 62.9 s for its last chunk. [P12](bugs/P12-a-minute-without-a-chunk.md). |
+| 5 | 680642 | **New, or [R8](bugs/R8-slow-lender.md) again.** A lender that had always had 25 kB/s read a chunk, and a fast mate read it again 10.4 s later, with no proof logged. The lender's probe probably gave it up. In the same load, another slow planner took its mate's sound link for fallen ([R1](bugs/R1-false-fall.md)), and its rack read chunks again. |
+| 5, inconclusive | 561703, 852180, 949428 | The same pattern of a slow lender, but after a silent connection. |
+| 5, inconclusive | 432993 (twice), 540491 | A slow planner went alone, on the proof that another rack's planner "gives errors or wrong bytes". Nothing did: its own link was probably full. Akin to [R7](bugs/R7-silence-by-line.md). That proof was logged in 11 of the 23 plays of `calm-uneven`. |
+| 5, inconclusive | 2117, 273956, 319411, 365709, 611529, 852180 | A slow node gave up a read after 6 to 10 s without a byte, as its link lost packets. That silence counts as a failure. |
+| 6 | 92665, 759183 (twice) | An idle planner fell to 1 Mbit/s and lent a read of 1 MiB. Its borrower was held up for 19.2, 19.6 and 17.8 s. The first two ended as the rig mended the link, after 20 s, and might have lasted longer. [P6](bugs/P6-collapsed-loader.md), but worse than it states: those two had a queue of 1 s, not 4. |
+| 6 | 759183 | A loading planner fell behind a queue of 4 s, and held up its mate for 15.5 s. P6. |
+| 30 | 759183 | **New, and minor.** In `churn`, `evict --dry-run` exited with 76, "being loaded", on a node that was only starting a `prefetch` for another rack. `Rollouts::start` looks the manifest up through a load, which `evict` counts. |
+
+## Earlier runs of the outside check
+
+These are all the earlier runs. Each build was a release build without link-time optimisation, on 32 cores that other work kept busy.
 The rig itself was never starved. One run of a build shows little about rare faults: 4, 6 and 41 held in the first run, broke in the second and held in the third,
-which had the quietest machine. Later commits were not checked in this way, among them the fixes of
-[P18a](bugs/P18a-link-outside-the-tier.md) and [W2f](bugs/W2f-derived-file-class.md).
+which had the quietest machine.
 
 | | first run | second run | third run |
 | --- | --- | --- | --- |
@@ -59,3 +89,7 @@ On the third build, 141 ran: all but the three with real engines. **139 said fix
 as on the first build: the writer to etcd, and W3. The mended copies of both say fixed, as do the other 15 scripts in the set with the mended
 test peer, and one that starts vLLM through a folder of links. That one ran twice, with an older Python package and with the current one, and said fixed
 both times. P5's first load took 9 s.
+
+On a82f114, all 144 ran once, the three with real engines on that commit's Python package. **142 said fixed, and none showed a bug.** The same two failed their controls.
+The ten that use the test peer of protocol 4, the writer to etcd among them, prove nothing as they are. Their mended copies speak protocol 8, and those that attack first check that the agent decodes their messages.
+All 16 scripts of that set said fixed, as did the mended W3 and the one that starts vLLM through links.
