@@ -105,7 +105,7 @@ impl Disk {
     }
 
     /// A chunk of `source` has failed its checksum, or has gone.
-    pub fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
+    fn report_rot(&self, source: &Arc<Replica>, id: ChunkId) {
         self.drop_chunk(source, id, move |source| source.forget(id));
     }
 
@@ -190,7 +190,13 @@ impl Disk {
         replica.rot_met.store(0, Relaxed);
     }
 
-    fn verify(&self, replica: &Arc<Replica>, id: ChunkId, helper: &mut DiskThread) -> Option<VerifiedChunk> {
+    /// Forgets the chunk if it is rotten. A mismatch in a slot does not show that, since root can write there.
+    pub fn verify(
+        &self,
+        replica: &Arc<Replica>,
+        id: ChunkId,
+        helper: &mut DiskThread,
+    ) -> Option<VerifiedChunk> {
         let chunk = replica.manifest.chunk(id);
         let mut bytes = Vec::with_capacity(chunk.len as usize);
         self.read(replica, id, helper, |piece| bytes.write_all(piece)).ok()?.then_some(())?;

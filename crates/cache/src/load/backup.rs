@@ -65,11 +65,13 @@ impl Backups {
     }
 
     /// Keeps the disk's copy of a version up with memory's, until that stops growing.
-    /// Only one that is on its way into memory displaces others freely. Otherwise it goes by the rules of [`Self::catch_up`].
+    /// Only one that is on its way to its first reader displaces others freely. Otherwise, as when it is being mended,
+    /// it goes by the rules of [`Self::catch_up`].
     pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
         let Some(version) = ledger.versions.get(&digest) else { return };
         let is_whole = version.in_memory().any(|it| it.replica.is_complete());
         let may_displace: MayDisplace = match !is_whole && version.in_memory().any(Entry::is_loading) {
+            true if version.in_memory().any(Entry::is_leased) => is_spare,
             true => is_not_queued,
             false if !is_behind(version) => return,
             false if is_in_use(ledger, version) => is_spare,

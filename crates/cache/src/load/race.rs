@@ -85,7 +85,7 @@ impl Race {
             Some(Ok(())) => Ok(true),
             Some(Err(CommitError::Io(error))) => Err(error),
             Some(Err(CommitError::Mismatch)) => {
-                disk.report_rot(source, id);
+                disk.verify(source, id, helper);
                 Ok(false)
             }
         }

@@ -152,7 +152,7 @@ impl Copier {
             Some(Err(CommitError::Io(error))) => Err(error),
             Some(Err(CommitError::Mismatch)) => {
                 match source.is_on_disk() {
-                    true => self.disk.report_rot(source, pair.from),
+                    true => _ = self.disk.verify(source, pair.from, helper),
                     false => self.verifier.suspect(source, pair.from),
                 }
                 Ok(0)

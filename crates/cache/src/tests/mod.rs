@@ -20,6 +20,7 @@ mod properties;
 mod race;
 mod rig;
 mod rot;
+mod scribbles;
 mod tampering;
 mod tiers;
 mod together;

@@ -158,6 +158,13 @@ impl Reader {
         let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
         let path = place.path_of(file);
         let read = job.read(&self.store, &path).await;
+        // It was hashed in its tier, where root can write. So storage is blamed only for what a buffer of ours shows.
+        if job.outcome == Outcome::Corrupt
+            && self.store.read(&path, offset, len).await.is_ok_and(|bytes| Digest::of(&bytes) == hash)
+        {
+            tracing::warn!("a chunk of {path} was spoilt on its way or in its tier, so it is read again");
+            return Err(None);
+        }
         if job.outcome == Outcome::Corrupt || read.as_ref().is_err_and(StoreError::is_permanent) {
             let found = self.store.read_elsewhere(&self.model, &place, file, (offset, len, hash)).await;
             let Some((place, bytes)) = found.map_err(|error| attempt.failed(&error))? else {

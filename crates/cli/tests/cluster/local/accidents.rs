@@ -1,5 +1,10 @@
 //! What root does to a version's folder by mistake does not have to be undone by hand.
 
+use std::{
+    os::unix::fs::FileExt,
+    time::{Duration, Instant},
+};
+
 use rustix::fs::{IFlags, ioctl_setflags};
 
 use super::*;
@@ -46,5 +51,25 @@ fn a_spoilt_file_that_cannot_be_changed_fails_only_one_load() -> Result<()> {
         assert!(first.is_err_and(|error| error.to_string().contains("not permitted")));
         second?;
     }
+    Ok(())
+}
+
+#[test]
+fn storage_is_not_blamed_for_what_root_writes_into_a_chunk_as_it_arrives() -> Result<()> {
+    let host = Host::new()?;
+    fs::write(host.folder("store/a", 0o755)?.join("0"), vec![7; 40_000_000])?;
+    // Chunks of the usual size are received straight into their file.
+    let model = succeeds(host.command(&["publish", "a", "--name", "a"]))?;
+    let _agent = host.agent(&["--ram-size", "50MB"])?;
+    let mut reader = Background(host.run(&model, "diff -r $0 store/a").spawn()?);
+    let began = Instant::now();
+    while reader.0.try_wait()?.is_none() && began.elapsed() < Duration::from_secs(2) {
+        let roots = fs::read_dir(host.path("home/ram"))?.flatten();
+        for copy in roots.flat_map(|root| fs::read_dir(root.path())).flatten().flatten() {
+            let Ok(file) = File::options().write(true).open(copy.path().join("filling/0")) else { continue };
+            (0..4000).for_each(|at| _ = file.write_all_at(b"other", at % 40 * 1_000_000));
+        }
+    }
+    assert_eq!(reader.exit_code()?, 0, "{}", host.log());
     Ok(())
 }

@@ -1,7 +1,8 @@
 //! What becomes of a copy that a prefetch has staged on disk.
 
 use std::{
-    fs::File,
+    fs::{File, Permissions},
+    os::unix::fs::PermissionsExt,
     time::{Duration, SystemTime},
 };
 
@@ -55,6 +56,22 @@ fn a_promotion_does_not_displace_what_was_staged() -> Result<()> {
     let _agent =
         host.boot(&[&SMALL_DISK[..], &["--accel-dir", "home/accel", "--accel-size", "3MB"]].concat())?;
     host.must(&["run", &served, "--tier", "accel", "--", "true"])?;
+    let has_given_up = || host.must(&["status"]).is_ok_and(|it| it.contains("a reboot would lose served@"));
+    wait_until("its backup has ended", || has_given_up() || is_on_disk(&host, &served))?;
+    assert!(is_on_disk(&host, &staged));
+    Ok(())
+}
+
+#[test]
+fn nor_does_mending_a_version_that_is_served() -> Result<()> {
+    let host = Host::new()?;
+    let Displaced { agent, _reader, served, staged } = displace(&host)?;
+    let file = host.load(&served)?.join("0").canonicalize()?;
+    drop(agent);
+    std::fs::set_permissions(file.with_file_name("."), Permissions::from_mode(0o755))?;
+    std::fs::remove_file(file)?;
+    let _agent = host.boot(&SMALL_DISK)?;
+    wait_until("it is mended", || host.log().contains("a mending load is whole"))?;
     let has_given_up = || host.must(&["status"]).is_ok_and(|it| it.contains("a reboot would lose served@"));
     wait_until("its backup has ended", || has_given_up() || is_on_disk(&host, &served))?;
     assert!(is_on_disk(&host, &staged));
