@@ -24,7 +24,7 @@ that every command ended, and that no file, descriptor, watch or mapping was lef
 The stress met no wrong bytes, lost pin, passed cap, hang or panic.
 
 It left four defects, which the second pass fixed: [H21d](bugs/H21d-readers-make-each-other-hash.md), [H20a](bugs/H20a-links-left-by-another-tier.md),
-[R10a](bugs/R10a-warnings-after-an-eviction.md) and [W1f](bugs/W1f-failed-mend-is-not-repeated.md).
+[R10b](bugs/R10b-warnings-after-an-eviction.md) and [W1f](bugs/W1f-failed-mend-is-not-repeated.md).
 
 ### The second pass
 

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/meetings.rs::turning_the_accelerator_on_and_off_leaves_no_link_that_leads_nowhere`, which fails without the fix.
 
 **Cost.** None. A tier that stays off is never touched, so it keeps its links.
+
+**Review.** A real agent was killed 25 times, and started with RAM, the accelerator or both, between loads and evictions of two versions. Every load was right, and no link was left after the last evictions.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/last_look.rs::another_readers_hashing_is_not_taken_for_a_change`, which fails without the fix.
 
 **Cost.** The last looks at one version take turns. Only readers of a set, and early ones, have one.
+
+**Review.** With no inotify, three times twelve readers of a set, in both orders, all got the right bytes, also after a file was overwritten. All twelve took 1.3 s at most, on a busy machine.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/agent.rs::a_second_agent_leaves_the_first_its_socket_even_if_the_lock_file_was_deleted`, which fails without the fix.
 
 **Cost.** None. A second agent with tiers of its own still takes that socket over.
+
+**Review.** Three agents at once were started beside a live one, twice, with the lock file deleted. All were refused, and the first kept its socket. But one that had been replaced removed its successor's as it ended: [H7d](H7d-first-agent-removes-the-seconds-socket.md).

@@ -13,3 +13,5 @@ The rollout alone would not do: a lone agent forgets it at a restart, and etcd m
 `crates/cache/src/tests/disk_prefetch.rs::a_staged_copy_is_kept_for_a_day_or_while_its_rollout_lasts_and_no_longer` covers an agent that keeps running.
 
 **Cost.** A served version may stay off the disk for that day, even after `--cancel`; `evict` ends it. A clock that is a day fast at a start ends the mark early. Pin what must stay.
+
+**Review.** On a real agent, a mark of 23 hours, one from next year and an old one that was pinned or prefetched again kept their room. One of 30 days did not, and one with 6 s left gave way while the agent ran. A rollout that outlasts the day was not tried.

@@ -9,4 +9,6 @@ Status: fixed
 
 **Test.** `crates/cli/tests/cluster/local/disks/staged.rs::a_promotion_does_not_displace_what_was_staged`, which fails without the fix.
 
-**Cost.** None. A version that is being mended still counts as being loaded.
+**Cost.** None.
+
+**Review.** On a real agent, a promotion, an early reader and a prefetch into the accelerator left the staged copy. Mending did not: [L13e](L13e-mending-displaces-what-was-staged.md).

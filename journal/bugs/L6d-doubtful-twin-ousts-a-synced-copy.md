@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/failures.rs::a_copy_that_was_synced_is_better_than_a_later_one_whose_marks_outran_its_data`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** On a real agent with storage away, the twin with holes was made the later copy, the earlier one, and one with no marks. The load was right each time.

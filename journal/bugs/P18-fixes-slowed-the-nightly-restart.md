@@ -53,4 +53,6 @@ at once, just after the agent did, around a cancelled load, or behind 18,000 oth
 with a link. By reading, every check catches up first, so only W8b's merged close is left. Folders of a loading version were swapped for links out of either tier: readers got
 the right bytes, and nothing was written outside. But `Linker` remembers a folder without its tier, so by reading such a link might get a placeholder put outside: see [P18a](P18a-link-outside-the-tier.md).
 The reuse of Python files was only read: their whole text is compared.
-No second person has tried the second fix. Giving watches back in batches was read, and ran under the reviews of W8b and W14a.
+Of the second fix, the watches and `Linker` were tried. For 30 rounds, files of a version of 300 were watched again beside another load, while root wrote through links and mappings:
+every later reader got the right bytes, and eviction left no watch. In 6 early loads, folders and placeholders were swapped for links or files: nothing outside changed, and the last reader's bytes were right.
+The calls of `calls.rs`, counted again by a script, were 24,740 to 24,748 in 12 runs, 10 of them on two busy cores. The bound is 25,600. Watches went back at 5 times in each, of 10 allowed.

@@ -23,3 +23,4 @@ and `the_search_leaves_no_branch_in_which_eleven_files_would_fit`. `files_of_unl
 **Cost.** The longest search took 13 ms in a debug build, and 6 ms before.
 
 **Review.** Of 20,000 sets of up to four versions that were known to fit, with pages of three sizes, 19 were refused, none was said to never fit, and no layout passed its room. `what_would_fit_is_never_said_to_never_fit` had ceased to reach a search that gives up. It now draws a version for which it does, and fails if that is called `NeverFits`.
+By another reading that test is stricter: it demands `TooTight`, and its old case must now load. The six parts of `nor_does_it_for_a_large_set_in_any_order` have the old assertion, all six pairs of its parameters, and 402 cases for 400.

@@ -12,4 +12,4 @@ Status: fixed
 **Cost.** Each look at a copy that ends with a coded chunk reads 20 bytes.
 
 **Review.** Found and fixed in the review of [T4a](T4a-deleted-copies-count-as-staged.md). Its author cut raw and coded copies at three places, with the agent up and down: all 18 then loaded
-without storage, and uncut ones fetched nothing. Nobody else has tried it.
+without storage, and uncut ones fetched nothing. Another person had found the same under `status`, and [that case](T4b-absent-pin-counts-as-staged.md) passes with this fix.

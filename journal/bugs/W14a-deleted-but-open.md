@@ -13,7 +13,7 @@ the charge lasts until the leases of that time have ended. Other versions are ev
 **Test.** In `crates/cache/src/tests/mishaps.rs`: `a_file_that_root_deletes_or_replaces_is_charged_for_as_long_as_a_reader_has_it_open`, whose first case was expected to fail before the fix,
 `the_next_agent_charges_it_until_the_readers_of_that_time_have_ended` and `it_is_not_fetched_again_past_the_cap_but_is_once_its_reader_lets_go`. Each fails without the charge.
 
-**Cost.** Availability: a version that fills its tier is not mended while a reader holds the old file, or with no watch, while one from that time runs. Only the next load tries again, and an early load that is refused so ends its command.
+**Cost.** Availability: a version that fills its tier is not mended while a reader holds the old file, or with no watch, while one from that time runs. Mending [is tried again](W1f-failed-mend-is-not-repeated.md), but an early load that is refused so ends its command.
 Format: an empty file `orphan.FILE.INODE`,
 which earlier builds ignore. One `statx` and one `stat` for each file at a restart, and no call in a load. Before Linux 5.18, a copy that is put in a file's place while no agent runs is taken for that file.
 

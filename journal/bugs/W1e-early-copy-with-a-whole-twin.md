@@ -13,3 +13,4 @@ The next agent logged "an early load is whole", and the server never got the fil
 **Cost.** None.
 
 **Review.** On a real agent, such a copy with no twin was never mended if the resumed load failed once: [W1f](W1f-failed-mend-is-not-repeated.md).
+Another person then ran 24 rounds on a real agent, with an early reader in RAM and another in the accelerator. Files of either or both were deleted, cut or overwritten, mostly between agents. Both copies were whole again within 3 s each time. In a small tier the eleventh round was refused, as [W14a](W14a-deleted-but-open.md) says.

@@ -12,3 +12,5 @@ The same follows an early load that an agent takes up at its start, and that fai
 `so_is_an_early_load_that_the_next_agent_has_taken_up`. Each fails without the fix.
 
 **Cost.** While storage is wrong, such a node asks it for those chunks every 5 minutes.
+
+**Review.** In 6 of [W1e](W1e-early-copy-with-a-whole-twin.md)'s 24 rounds both copies lost a file while storage was away, with no restart, one or two. Both were whole within 3 s of its return.

@@ -12,4 +12,5 @@ the log said "a mending load is whole".
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of W1b. Both copies were then whole after each of three such runs. Nobody else has tried it.
+**Review.** Found and fixed in the review of W1b. Both copies were then whole after each of three such runs.
+Another person hurt both copies at once in [W1e](W1e-early-copy-with-a-whole-twin.md)'s rounds, and both were mended. By reading, the tests' `rot` is as strict: it picks the copy that it was given, where it took the first.

@@ -42,7 +42,8 @@ pub struct Socket {
     draft: PathBuf,
     /// An agent that was killed still has its sockets and ports, as when a thread of it is stuck on a disk.
     pub has_dead_holder: bool,
-    is_listening: bool,
+    /// Of the socket, once it listens. If the lock's file is deleted, another agent may put its own at the path.
+    inode: Option<u64>,
     _lock: MortalLock,
 }
 
@@ -85,7 +86,7 @@ impl Socket {
             ensure!(is_disposable, "{} exists and is not a socket; choose another --socket", path.display());
             fs::remove_file(path).with_context(unusable)?;
         }
-        Ok(Self { path: path.into(), draft, has_dead_holder, is_listening: false, _lock: lock })
+        Ok(Self { path: path.into(), draft, has_dead_holder, inode: None, _lock: lock })
     }
 
     /// The socket reaches its path with its permissions in place, since a client that is denied gives up.
@@ -100,10 +101,12 @@ impl Socket {
             chown(&self.draft, None, group)?;
             fs::set_permissions(&self.draft, Permissions::from_mode(mode))?;
             let listener = socket.listen(BACKLOG)?;
-            fs::rename(&self.draft, &self.path).map(|()| listener)
+            let inode = fs::symlink_metadata(&self.draft)?.ino();
+            fs::rename(&self.draft, &self.path).map(|()| (listener, inode))
         };
-        let listener = open().with_context(|| format!("cannot listen on {}", self.path.display()))?;
-        self.is_listening = true;
+        let (listener, inode) =
+            open().with_context(|| format!("cannot listen on {}", self.path.display()))?;
+        self.inode = Some(inode);
         Ok(listener)
     }
 
@@ -143,7 +146,7 @@ fn is_closed_soon(path: &Path) -> bool {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        if self.is_listening {
+        if fs::symlink_metadata(&self.path).is_ok_and(|it| Some(it.ino()) == self.inode) {
             let _ = fs::remove_file(&self.path);
         }
         let _ = fs::remove_file(&self.draft);

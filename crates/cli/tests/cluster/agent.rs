@@ -4,7 +4,7 @@ use std::{
     fs,
     mem::MaybeUninit,
     os::unix::{
-        fs::PermissionsExt,
+        fs::{MetadataExt, PermissionsExt},
         net::{UnixListener, UnixStream},
     },
     path::Path,
@@ -15,7 +15,7 @@ use anyhow::Result;
 use chainload_lab::{Cluster, Fault, Registry, Shape, Spec, wait_until};
 use rustix::{
     fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags},
-    process::Signal,
+    process::{Pid, Signal, kill_process},
 };
 
 use crate::{
@@ -112,6 +112,21 @@ fn a_second_agent_leaves_the_first_its_socket_even_if_the_lock_file_was_deleted(
         1,
         "another agent is using",
     );
+    Ok(UnixStream::connect(&socket).map(drop)?)
+}
+
+#[test]
+fn nor_does_the_first_remove_the_socket_of_a_second_that_has_taken_its_place() -> Result<()> {
+    let home = tempfile::tempdir()?;
+    let socket = home.path().join("agent.sock");
+    let mut first = serving(&mut lone_agent(home.path()), home.path())?;
+    let inode = || fs::metadata(&socket).map(|it| it.ino()).ok();
+    let firsts = inode();
+    fs::remove_file(socket.with_added_extension("lock"))?;
+    let _second = Background::start(lone_agent(home.path()).args(["--ram-dir", "other"]))?;
+    wait_until("the second listens", || inode() != firsts)?;
+    kill_process(Pid::from_child(&first.0), Signal::TERM)?;
+    assert_eq!(first.exit_code()?, 0);
     Ok(UnixStream::connect(&socket).map(drop)?)
 }
 

@@ -7,6 +7,9 @@ use chainload_model::Digest;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
+/// More than are loaded at once.
+const DROPPED_VERSIONS: usize = 64;
+
 /// A string is the reason, which becomes a label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Count {
@@ -89,8 +92,8 @@ impl Count {
 #[derive(Default)]
 pub struct Counters {
     counts: Mutex<BTreeMap<Count, u64>>,
-    /// The latest version that every node had dropped, and how many of its chunks are still to be read for that.
-    dropped: Mutex<Option<(Digest, u64)>>,
+    /// The latest versions that every node had dropped, and how many of their chunks are still to be read for that.
+    dropped: Mutex<Vec<(Digest, u64)>>,
 }
 
 impl Counters {
@@ -133,8 +136,8 @@ impl Counters {
                 self.add(Count::Steals(name(level)), 1)
             }
             Note::Reread { chunks } => {
-                match &mut *self.dropped.lock() {
-                    Some((of, left)) if *of == version && *left >= chunks => *left -= chunks,
+                match self.dropped.lock().iter_mut().find(|(of, _)| *of == version) {
+                    Some((_, left)) if *left >= chunks => *left -= chunks,
                     _ => warn!(?version, chunks, "this domain has read chunks from storage again"),
                 }
                 self.add(Count::StorageRereads, chunks)
@@ -143,8 +146,9 @@ impl Counters {
                 info!(?version, chunks, %proof, "this domain may read chunks from storage again");
                 if proof.cause() == Cause::Dropped {
                     let mut dropped = self.dropped.lock();
-                    let left = dropped.filter(|&(of, _)| of == version).map_or(0, |(_, left)| left);
-                    *dropped = Some((version, left + chunks.unwrap_or(0)));
+                    let left = dropped.extract_if(.., |(of, _)| *of == version).map(|it| it.1).sum::<u64>();
+                    dropped.insert(0, (version, left + chunks.unwrap_or(0)));
+                    dropped.truncate(DROPPED_VERSIONS);
                 }
                 0
             }

@@ -105,6 +105,20 @@ fn turning_the_accelerator_on_and_off_leaves_no_link_that_leads_nowhere() -> Res
 }
 
 #[test]
+fn loading_a_set_that_was_just_evicted_is_no_cause_for_a_warning() -> Result<()> {
+    let host = Host::new()?;
+    let (a, b) = (host.publish("a", &[16 * CHUNK])?, host.publish("b", &[16 * CHUNK])?);
+    // So that their reads overlap.
+    let _agent = host.agent(&["--max-storage-rate", "1MB"])?;
+    for _ in 0..2 {
+        succeeds(host.command(&["run", &a, "--with", &format!("draft={b}"), "--", "true"]))?;
+        [&a, &b].into_iter().try_for_each(|it| succeeds(host.command(&["evict", it])).map(drop))?;
+    }
+    assert!(!host.log().contains("has read chunks from storage again"), "{}", host.log());
+    Ok(())
+}
+
+#[test]
 fn loading_a_version_that_was_just_evicted_is_no_cause_for_a_warning() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[16 * CHUNK])?, host.agent(&[])?);

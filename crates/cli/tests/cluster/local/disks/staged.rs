@@ -110,3 +110,13 @@ fn a_chunk_that_was_cut_in_its_middle_is_fetched_again_before_it_counts_as_stage
     }
     Ok(())
 }
+
+#[test]
+fn a_copy_whose_last_chunk_has_been_cut_short_stops_counting_as_staged() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish("a", &[BYTES])?;
+    let _agent = host.boot(&[])?;
+    host.must(&["prefetch", &model, "--tier", "disk", "--timeout", "120s"])?;
+    File::options().write(true).open(host.disk_folder(&model)?.join("data"))?.set_len(BYTES as u64 - 100)?;
+    wait_until("it says so", || host.must(&["status"]).is_ok_and(|it| it.contains("lost files")))
+}
