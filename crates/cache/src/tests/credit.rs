@@ -44,7 +44,7 @@ async fn a_load_fills_the_space_of_each_file_as_that_is_unlinked_and_nobody_else
     for files_left in [3, 2, 1] {
         *linked.lock() = Space::only(Tier::Ram, files_left * FILE);
         assert_eq!(write_what_fits(&model, &fill), 4);
-        assert!(measure(&node.root(Tier::Ram)).unwrap() + files_left * FILE <= ONE);
+        assert!(node.occupied(Tier::Ram) + files_left * FILE <= ONE);
         node.check_ledger(&cache);
     }
     drop(running);
@@ -63,7 +63,7 @@ async fn a_load_that_is_cancelled_on_credit_resumes_on_credit() {
     *linked.lock() = Space::only(Tier::Ram, FILE);
     let fill = model.admit(&cache).await;
     assert_eq!(write_what_fits(&model, &fill), 8);
-    assert!(measure(&node.root(Tier::Ram)).unwrap() + FILE <= ONE);
+    assert!(node.occupied(Tier::Ram) + FILE <= ONE);
     node.check_ledger(&cache);
 }
 

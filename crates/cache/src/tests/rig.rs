@@ -1,9 +1,10 @@
 //! Small models, a node's directories, and a stand-in for the relay.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     fs::{self, File},
-    os::unix::fs::FileExt,
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     pin::Pin,
     sync::Arc,
@@ -16,7 +17,7 @@ use tempfile::TempDir;
 
 use crate::{
     ledger::version::Backup,
-    tiers::files::{measure, remove_tree},
+    tiers::files::{is_shortage, occupied, remove_tree},
     *,
 };
 
@@ -196,12 +197,28 @@ impl Node {
         self.open()
     }
 
+    /// Each file counts once, though the cache's threads may move it to where the walk meets it again.
+    pub fn occupied(&self, tier: Tier) -> u64 {
+        fn seen<T>(result: io::Result<T>) -> Option<T> {
+            result.inspect_err(|error| assert!(!is_shortage(error), "{error}")).ok()
+        }
+        let (mut folders, mut by_inode) = (vec![self.root(tier)], HashMap::new());
+        while let Some(folder) = folders.pop() {
+            for entry in seen(fs::read_dir(folder)).into_iter().flatten().filter_map(seen) {
+                let Some(found) = seen(entry.metadata()) else { continue };
+                folders.extend(found.is_dir().then(|| entry.path()));
+                let bytes = by_inode.entry((found.dev(), found.ino())).or_default();
+                *bytes = occupied(&found).max(*bytes);
+            }
+        }
+        by_inode.values().sum()
+    }
+
     /// What is really there is within what is charged, which is within the cap.
     pub fn check_ledger(&self, cache: &Cache) {
         let ledger = cache.ledger();
         for tier in Tier::ALL {
-            let folders = fs::read_dir(self.root(tier)).into_iter().flatten().flatten();
-            let real: u64 = folders.map(|folder| measure(&folder.path()).unwrap()).sum();
+            let real = self.occupied(tier);
             let (charged, cap) = (ledger.used()[tier], self.caps[tier as usize]);
             assert!(real <= charged && charged <= cap, "{tier}: {real} there, {charged} charged, cap {cap}");
         }

@@ -86,6 +86,12 @@ impl Folders {
         work()
     }
 
+    /// Keeps every file where it is meanwhile. A walk would miss one that moved to where it has already been.
+    pub fn without_moves<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _all = self.is_in_model.read();
+        work()
+    }
+
     pub fn is_in_model(&self, file: usize) -> bool {
         self.is_in_model.read()[file]
     }

@@ -374,7 +374,8 @@ impl StoredReplica for Replica {
             return Some(Space::only(Tier::Disk, occupied? + extent_list_bytes(&self.manifest)));
         }
         let in_tier = |tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))?));
-        Some(self.layout.tiers().map(in_tier).sum::<Option<Space>>()? - self.model_dir.tree.space_set_aside())
+        let found = self.folders.without_moves(|| self.layout.tiers().map(in_tier).sum::<Option<Space>>())?;
+        Some(found - self.model_dir.tree.space_set_aside())
     }
 
     fn set_aside(&self) -> Space {

@@ -157,8 +157,10 @@ impl Race {
         for (dir, cap) in self.cluster.nodes.iter().flat_map(tiers) {
             // A walk takes time. What two walks both find was all there in the moment between them.
             let (first, second) = (occupied(dir), occupied(dir));
-            let used: u64 =
-                first.iter().filter(|(path, _)| second.contains_key(*path)).map(|(_, bytes)| bytes).sum();
+            let in_both = first.iter().filter(|(path, _)| second.contains_key(*path));
+            // A file has two names while it is opened to be filled.
+            let by_inode: HashMap<_, _> = in_both.map(|(_, it)| (it.ino(), it.blocks() * 512)).collect();
+            let used: u64 = by_inode.values().sum();
             ensure!(used <= cap, "{} holds {used} bytes, over its cap of {cap}", dir.display());
         }
         Ok(())
@@ -239,10 +241,8 @@ fn tiers(node: &Node) -> [(&Path, u64); 3] {
     [(&node.accel_dir, TIERS.accel), (&node.ram_dir, TIERS.ram), (&node.disk_dir, TIERS.disk)]
 }
 
-/// The blocks of everything in the cache's folder under a tier's directory.
-fn occupied(dir: &Path) -> HashMap<PathBuf, u64> {
+/// Everything in the cache's folder under a tier's directory.
+fn occupied(dir: &Path) -> HashMap<PathBuf, fs::Metadata> {
     let entries = walkdir::WalkDir::new(dir).min_depth(2).into_iter().flatten();
-    entries
-        .filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.blocks() * 512)))
-        .collect()
+    entries.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?))).collect()
 }
