@@ -149,8 +149,8 @@ impl Rollouts {
         surveyor: &Surveyor,
     ) -> Result<Rollout, Refusal> {
         // A typing mistake must not replace a good rollout, or send the whole fleet looking for it.
-        let lookup = Load::begin(&self.loader, model.clone(), Priority::Prefetch);
-        let manifest = timeout(LOOKUP_TIMEOUT, lookup.manifest()).await.map_err(|_| {
+        let lookup = self.loader.look_up(&model, Instant::now());
+        let manifest = timeout(LOOKUP_TIMEOUT, lookup).await.map_err(|_| {
             refusal(
                 &self.me,
                 RefusalKind::Failed,
@@ -158,7 +158,6 @@ impl Rollouts {
                 "neither storage nor any peer answers; try again later",
             )
         })??;
-        drop(lookup);
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
         let mut new = Rollout { id, model, tier, targets, expires_unix_seconds, replaces: Vec::new() };

@@ -102,13 +102,7 @@ impl Load {
             return Ok(manifest);
         }
         self.enter(Step::Manifest);
-        let manifest = self.loader.manifest(&self.model, self.asked).await;
-        if manifest.as_ref().is_err_and(|refusal| refusal.kind == RefusalKind::UnknownVersion)
-            && let Err(trouble) = self.loader.store.check_is_mounted().await
-        {
-            return Err(self.loader.refusal(RefusalKind::Failed, &self.model, trouble));
-        }
-        manifest
+        self.loader.look_up(&self.model, self.asked).await
     }
 
     pub async fn admit(

@@ -66,11 +66,25 @@ impl Loader {
         self.cache.manifest(model.digest).is_none() && !self.table.has(model.digest)
     }
 
-    pub(super) async fn manifest(
+    /// A version's manifest, from wherever it is. That is no load of the version.
+    pub async fn look_up(
         self: &Arc<Self>,
         model: &ModelRef,
         asked: Instant,
     ) -> Result<Arc<Manifest>, Refusal> {
+        if let Some(manifest) = self.cache.manifest(model.digest) {
+            return Ok(manifest);
+        }
+        let manifest = self.manifest(model, asked).await;
+        if manifest.as_ref().is_err_and(|refusal| refusal.kind == RefusalKind::UnknownVersion)
+            && let Err(trouble) = self.store.check_is_mounted().await
+        {
+            return Err(self.refusal(RefusalKind::Failed, model, trouble));
+        }
+        manifest
+    }
+
+    async fn manifest(self: &Arc<Self>, model: &ModelRef, asked: Instant) -> Result<Arc<Manifest>, Refusal> {
         let fetch = |loader: Arc<Self>, model| async move {
             loader.relay.manifest(&model).await.map_err(|error| loader.relay_failed(&model, error))
         };

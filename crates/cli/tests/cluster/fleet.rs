@@ -111,6 +111,22 @@ fn a_version_whose_load_is_queued_is_not_called_gone() -> Result<()> {
 }
 
 #[test]
+fn a_node_that_only_starts_a_rollout_for_others_is_not_loading() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1, 1]))?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    let outage = cluster.strike(Fault::NoStorage, &[])?;
+    let prefetch = ["prefetch", &model.reference, "--detach", "--nodes", &cluster.nodes[1].name];
+    thread::scope(|scope| {
+        scope.spawn(|| outcome(&cluster, &prefetch));
+        wait_until("it looks for the manifest", || cluster.nodes[0].log().contains("following a planner"))?;
+        let (code, said) = outcome(&cluster, &["evict", &model.reference, "--dry-run"])?;
+        outage.heal()?;
+        assert_eq!(code, 66, "{said}");
+        Ok(())
+    })
+}
+
+#[test]
 fn a_paused_node_does_not_obey_on_waking_and_no_success_is_claimed_without_etcd() -> Result<()> {
     let cluster = start_joined(Spec { registry: Registry::Etcd, ..Spec::new(BINARY, &[1, 2]) })?;
     let model = cluster.publish("llama", Shape::of(100_000))?;

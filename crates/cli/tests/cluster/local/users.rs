@@ -48,6 +48,8 @@ fn another_user_cannot_stop_the_restart_by_taking_a_port_but_our_own_clash_is_an
     assert!(host.agent(&["--listen", &addr]).is_err());
     // A socket's owner is that of its inode.
     std::os::unix::fs::fchown(&ours, Some(STRANGER), None)?;
+    // Root has that port at another address too, which is no clash.
+    let _elsewhere = TcpListener::bind(("127.0.0.77", ours.local_addr()?.port()));
     let _agent = host.agent(&["--listen", &addr, "--metrics-listen", &addr])?;
     host.load(&host.publish("a", &[10])?)?;
     drop(ours);
