@@ -17,4 +17,4 @@ Two more, one for each open case, are expected to fail.
 faster than it receives would be taken for fallen.
 
 **Review.** The first reproduction took 10 s and 6 s on a busy machine. Beside a holder at a 200th that also kept pausing, 399 simulated nodes loaded in 9 s and read one copy.
-The gauge gave up too soon: [P5a](P5a-gauge-gives-up.md).
+The gauge gave up too soon ([P5a](P5a-gauge-gives-up.md)), or never began ([P5b](P5b-flattered-peak.md)). On real links and a busy machine, a first load takes 8 to 15 s.

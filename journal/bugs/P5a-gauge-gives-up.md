@@ -1,7 +1,7 @@
 # P5a. A first load gave up gauging its link after a moment's trouble
 Status: fixed
 
-**How it showed.** At a load average of 170, the first reproduction of [P5](P5-collapsed-holder.md) was not done after 40 s. That run was not traced, but it led to this:
+**How it showed.** At a load average of 170, the first reproduction of [P5](P5-collapsed-holder.md) was not done after 40 s. Its cause may well have been [P5b](P5b-flattered-peak.md), but it led to this:
 in the simulator, if the other mates paused for 5 s at the wrong moment, a first load beside a collapsed holder took 138 s.
 **Cause.** The gauge had three tries, one straight after another, and none after those.
 **Fix.** It goes on trying while the load crawls, after rests that double from 5 s (`member/gauge.rs`).

@@ -225,12 +225,17 @@ impl Downloader {
             && self.windows().filter_map(Window::oldest).any(|(_, asked)| now - asked > STALL + ANSWER)
     }
 
-    /// One in our domain that takes over a second for a fetch, though it has carried far more than we ever have.
+    /// One in our domain that takes over a second for a fetch, and gives a sliver of what it has carried. Our own peak
+    /// rate is too low to show that, even if a shaper's first burst has flattered it.
     pub fn crawling_mate(&self, traffic: &Traffic, now: Time) -> Option<Addr> {
-        let best = traffic.inflow?.max(traffic.peaks.link as f64);
+        let (inflow, ours) = (traffic.inflow?, traffic.peaks.link as f64);
         let is_late = |up: &Upstream| up.window.oldest().is_some_and(|(_, asked)| asked + IDLE_BEAT < now);
-        let is_it =
-            |up: &&Upstream| up.feed.distance == 0 && best < up.allowance.peak as f64 * FALLEN && is_late(up);
+        let outdoes_us =
+            |theirs: f64| ours < theirs * FALLEN || (ours < theirs / 2.0 && ours * FALLEN / 2.0 < inflow);
+        let is_it = |up: &&Upstream| {
+            let theirs = up.allowance.peak as f64;
+            up.feed.distance == 0 && inflow < theirs * FALLEN && outdoes_us(theirs) && is_late(up)
+        };
         self.upstreams.iter().find(is_it).map(|up| up.feed.from)
     }
 

@@ -72,6 +72,18 @@ fn a_first_load_gauges_its_link_again_if_nobody_answered_at_first() {
     }
 }
 
+/// On real links, a shaper's first burst leaves such a peak rate.
+#[test]
+fn a_collapsed_holder_is_not_waited_for_by_a_mate_that_has_seen_only_a_little_of_its_own_link() {
+    let scenario = fleet(&[4], 1024, true).at(0.0, for_seconds(15.0, Who::Host(1), Fault::Slow(0.07)));
+    let scenario = scenario.at(0.0, Step::Load(Who::Hosts(vec![0, 1]), 1)).at(20.0, load(0));
+    for report in play(scenario.at(25.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0))).at(25.5, load(1)))
+    {
+        let wait = report.waits.iter().find(|wait| (wait.host, wait.model) == (1, 0)).unwrap();
+        assert!(wait.took.as_secs_f64() <= 10.0, "held up: {wait:?}");
+    }
+}
+
 #[test]
 fn a_collapsed_holder_is_not_waited_for_in_another_rack() {
     assert_prompt(&ALL, Who::All, |it| it.clone().at(5.0, load(0)).at(10.5, load(other_rack(&it))));
