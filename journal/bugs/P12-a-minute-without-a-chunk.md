@@ -13,4 +13,5 @@ A cure needs one queue for a whole domain and all its versions. The backstop of 
 `testing/sim/tests/sim/seeds.rs::no_seed_goes_a_minute_without_a_chunk` is expected to fail.
 **Cost.** Up to one more read of such a chunk in each other domain. After a failure, storage that takes half a minute over a chunk is read by those who wait.
 
-**Review.** The `tenth` family still allows 240 s without a chunk, and every other one 60. The later fixes were only read.
+**Review.** The `tenth` family still allows 240 s without a chunk, and every other one 60. The later fixes were only read. In 100,000 fresh `lopsided` seeds, three more loads went a minute without a chunk, on ordinary links:
+8124132, 8147286 and 8159124. They do so at bc0019a too, and end after 309, 121 and 92 s. In the last two, a planner keeps pausing for just under a second while another node accepts no calls. No cure was tried.

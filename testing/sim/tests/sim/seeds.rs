@@ -91,6 +91,7 @@ fn no_seed_reads_a_chunk_twice() {
 #[test]
 fn no_seed_goes_a_minute_without_a_chunk() {
     known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Crowded, 1_033_535)]));
+    known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Lopsided, 8_159_124)]));
 }
 
 #[test]
