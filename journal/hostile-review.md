@@ -33,7 +33,7 @@ over 300 times, among readers, pins, evictions, prefetches to disk and to memory
 that what `ls` called whole loaded with storage gone, and the disk's real use every 10 ms. None of those failed, and use stayed under the cap. Only nine of the pins were made by fe1f93d.
 
 **Python.** Five threads opened versions plainly and early, with timeouts and cancellations, while their agent was killed some 200 times. There was no wrong byte, name or size,
-no hang, and no descriptor or lease left. Forks, `exec` and the plug-in for vLLM were not tried.
+no hang, and no descriptor or lease left. Forks, `exec` and the plug-in for vLLM were left for [later](#run-and-the-python-package).
 
 | found | how |
 | --- | --- |
@@ -41,6 +41,24 @@ no hang, and no descriptor or lease left. Forks, `exec` and the plug-in for vLLM
 | [L6d](bugs/L6d-doubtful-twin-ousts-a-synced-copy.md): a copy in doubt ousted a synced one | reading, then a real agent |
 | [L13c](bugs/L13c-old-staged-copy-keeps-its-room.md): a staged copy kept its room for ever | reading, then a real agent |
 | [L13d](bugs/L13d-promotion-displaces-what-was-staged.md): a promotion deleted a staged copy | reading, then a real agent |
+
+## `run` and the Python package
+
+**Read:** the whole package, and `run` but for its compile cache. **Run,** against a real agent whose store held a file back, with the package and without:
+nine sets of Python's flags; other `sitecustomize` files, before ours, after it and failing; `fork`, `spawn` and `forkserver`, before an opening and after; threads, asyncio,
+signal handlers, `exec`, daemons, copies of a `Model`, and no descriptors to spare.
+
+| found | how |
+| --- | --- |
+| [W2i](bugs/W2i-older-workers-miss-late-files.md), [W2j](bugs/W2j-sitecustomize-is-passed-over.md), [W2k](bugs/W2k-stand-ins-say-no.md): more ways to take a late file for an absent one | reading, then a real agent |
+| [W11d](bugs/W11d-python-daemon-loses-its-lease.md), [W11e](bugs/W11e-copy-ends-a-lease.md): a Python lease ended too soon | the same |
+| [H25a](bugs/H25a-failed-load-hangs-a-pool.md): a failed load hung a pool | the same |
+| [H27a](bugs/H27a-python-swallows-an-alarm.md): an alarm was swallowed | the same |
+
+With those fixes, a load failed under 32 commands that swallow errors: pools of each kind, an `exec`, a daemon, asyncio, a fast timer and a handler that exits with 0, as process 1 too.
+None went on without its file, `run` exited with 65, and nothing was left. Eight signals each reached asyncio once, whether sent to `run` or to its group, and through two `run`s.
+
+Under `run`, only the command's own process [keeps its lease without a descriptor](../docs/tiers.md#leases-and-pins). Python 3.14 and PyPy were not tried.
 
 ## Many nodes
 

@@ -10,6 +10,7 @@ All lost, and none is in the code.
 | [fanotify](early-start.md#the-gate) | The reader got zeros when the listener died. |
 | FUSE | Not built: a mount needs privileges that the agent does not have, and it dies with its daemon, taking the files from every running reader. |
 | a link that loops, or a FIFO, in the file's place | `stat` and `test -f` still say that it is no file. |
+| a link to a file that not even root may read, such as `/proc/sys/vm/compact_memory` | `test -f` and `is_regular_file` say yes, and `open` fails loudly. But `test -r`, `test -s` and `ifstream(path).good()` still say no, and whoever polls, as our clients do, is told that the file has arrived. |
 | a real file under a write lease | `stat` passes and `open` blocks, but the reader got zeros when the holder let go, as it does if it dies. |
 | seccomp, with `run` answering each `stat` and `open` | It reached every reader, but the filter can never be lifted. Under a 1 kHz timer, `isfile("/etc/passwd")` then said no 264 times in 100,000, from EINTR, and 235 with `WAIT_KILLABLE_RECV`. A daemon that outlived the listener could open nothing, and a nested one was refused. |
 
@@ -36,6 +37,17 @@ because merely listing the directory asks about each file.
   could be taught to see through it, but not other people's.
 - **A tracer reaches all, and could describe safely,** but it stops the command at every system call. Importing `vllm serve` made 560,000 stops, and took 41, 34 and 48 s where
   a run beside it took 33, 25 and 34 s, on a busy machine. That is 25 to 43% more, on a boot of 22 s, and the 90 s have 5 s to spare at best. It also keeps out every debugger.
+
+## Pythons that are still out of reach
+
+These were weighed on paper.
+
+| which | the option | what goes wrong |
+| --- | --- | --- |
+| `-E`, `-I`, or a cleared environment | none but those above | It takes no code from anything that `run` controls. |
+| in a sandbox that hides `run`'s folder | keep that code in the tier, which the reader must see | The agent's user could then run code as every reader, root included. |
+| a process that `open(early=True)` did not start | wait for all the weights if the opener has any child | It would still miss every process that is no child, such as Ray's, and most programs would never start early. |
+| the same | put the stand-ins in every Python that has the package | It changes `open` and `stat` for programs that never use Chainload, and they would not know which agent to ask. |
 
 ## Failing safe
 

@@ -11,6 +11,8 @@ and the command never got the signal.
 from a terminal. That was checked by hand on a static build, before and after.
 **Still open** for a sender that lists both pids, or whose pattern fits both, and that cannot be fixed by `run`. Whether or not the command is then sent a signal too,
 `run` has seen the same, and must pass its own on, or it would lose those that are for it alone. Only a tracer could take the second away, and that [slows every system call](../reaching-native-engines.md).
+Nor can `run` look: `/proc` shows a signal only until it is handled. The two could share one pid if `run` became its command, as it once did, but then a failed load
+[cannot end process 1, and may exit with 0](../ending-a-failed-start.md), which is worse. Two signals were sent, and no answer is wrong.
 Signal only `run`, as `KillMode=mixed` does, or only its group.
 
 **Test.** `crates/cli/tests/cluster/local/signals.rs::a_signal_that_is_sent_by_the_commands_words_arrives_once` fails without the fix.

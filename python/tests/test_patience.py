@@ -147,6 +147,32 @@ def test_the_commands_own_sitecustomize_and_path_still_count(start, bare, tmp_pa
     assert engine.stdout.read() == f"theirs True {tmp_path}\n"
 
 
+def test_a_sitecustomize_that_is_put_before_ours_does_not_hide_it(start, bare, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("print('theirs')")
+    launcher = ["sh", "-c", 'PYTHONPATH=$0:$PYTHONPATH exec "$@"', tmp_path]
+    engine = start(*launcher, bare, "-c", PRELUDE + "print(shard.is_file())")
+    assert engine.stdout.read() == "theirs\nTrue\n"
+
+
+def test_a_worker_whose_path_is_its_parents_sees_a_late_file(start, bare):
+    launcher = """
+import os, sys
+os.environ["PYTHONPATH"] = ":".join(sys.path)
+os.execl(sys.executable, sys.executable, "-c", *sys.argv[1:])
+"""
+    engine = start(bare, "-c", launcher, PRELUDE + "print(shard.is_file())")
+    assert engine.stdout.read() == "True\n"
+
+
+def test_a_python_without_site_sees_a_late_file_and_runs_nothing_else(start, bare, tmp_path):
+    (tmp_path / "path").mkdir()
+    for name in "path/sitecustomize.py", "json.py":
+        (tmp_path / name).write_text(f"print('{name}')")
+    script = PRELUDE + f"print([it for it in {QUESTIONS} if not eval(it)], sys.getprofile())"
+    engine = start(bare, "-Sc", script, env={"PYTHONPATH": f"{tmp_path}/path"}, cwd=tmp_path)
+    assert engine.stdout.read() == "[] None\n"
+
+
 def test_an_engine_that_swallows_errors_is_ended_before_it_can_go_on_without_a_file(
     cluster, start, bare, held
 ):

@@ -1,5 +1,6 @@
 import os
 import re
+import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -32,7 +33,8 @@ def open(
         ref: `NAME@DIGEST`, as `chainload publish` or `chainload resolve` prints it. 12 digits will do, if
             they leave no doubt.
         early: Return once every file but the weights is there. The `Model` can wait for those, and
-            so does any Python code that opens one.
+            so does any Python code that opens one. If this process has `multiprocessing` workers
+            already, which cannot be made to, it warns and waits for everything.
         socket: The agent's socket; by default `$CHAINLOAD_SOCKET`, or `DEFAULT_SOCKET`.
         tier: The slowest memory tier that will do.
         wait_for_room: Queue if the version does not fit now, instead of raising `NoRoom`.
@@ -46,20 +48,30 @@ def open(
     if "@" not in ref:
         advice = f"use NAME@DIGEST, as chainload.resolve({ref if ':' in ref else 'NAME:TAG'!r}) returns it"
         raise BadRequest(f"{ref!r} names no exact version; {advice}")
+
+    def time_left() -> float | None:
+        return timeout and max(timeout - (time.monotonic() - began), 0)
+
     if re.fullmatch(r".+@[0-9a-fA-F]{12,63}", ref):
         ref = _resolve(ref, path, timeout, on_progress)
-        timeout = timeout and max(timeout - (time.monotonic() - began), 0)
     model = ask(
         path,
         {"op": "load", "model": ref, "tier": tier, "no_wait": not wait_for_room, "early": early},
         "ready",
         lambda agent, reply: _take_lease(agent, ref, path, Path(reply["path"]), Path(reply["lease"])),
         subject=ref,
-        timeout=timeout,
+        timeout=time_left(),
         on_progress=on_progress,
     )
-    if early:
-        start_for(model)
+    with ExitStack() as on_failure:
+        on_failure.callback(model.close)
+        if early and start_for(model) and _has_workers():
+            import logging
+
+            cause = "this process has workers already, which would take a late file for an absent one"
+            logging.getLogger("chainload").warning("waiting for all the weights of %s: %s", ref, cause)
+            model.wait(time_left(), on_progress)
+        on_failure.pop_all()
     return model
 
 
@@ -83,6 +95,13 @@ def _resolve(
         timeout=timeout,
         on_progress=on_progress,
     )
+
+
+def _has_workers() -> bool:
+    """A fork server counts, since its workers get the environment that it was started with."""
+    processes = sys.modules.get("multiprocessing.process")
+    server = getattr(sys.modules.get("multiprocessing.forkserver"), "_forkserver", None)
+    return bool(getattr(processes, "active_children", list)() or getattr(server, "_forkserver_pid", None))
 
 
 def _socket_path(given: str | os.PathLike[str] | None) -> str:

@@ -94,6 +94,8 @@ class Connection:
         try:
             yield
         except TimeoutError:
+            if self._deadline is None or time.monotonic() < self._deadline:
+                raise  # A signal's handler did.
             raise DeadlinePassed from None
         # BlockingIOError is a full backlog.
         except (FileNotFoundError, ConnectionError, BlockingIOError):

@@ -15,6 +15,8 @@ from typing import Any
 from ._agent import ask
 from ._connection import Connection
 from ._errors import Error
+from ._lock import Lock
+from ._patience import rebind
 
 # If the agent is away for longer, is still checking its files, or cannot see us, a keeper holds the lease.
 TIE_SECONDS = 5
@@ -33,10 +35,10 @@ if not os.fork():
             time.sleep(0.2)
 """
 
-_leases: dict[object, tuple[str, str, int]] = {}
+_leases: dict[object, tuple[str, str, Lock]] = {}
 
 
-def keep_through_exec(holder: object, ref: str, socket: str, lock: int) -> None:
+def keep_through_exec(holder: object, ref: str, socket: str, lock: Lock) -> None:
     _wrap_exec()
     _leases[holder] = (ref, socket, lock)
 
@@ -47,7 +49,7 @@ def forget(holder: object) -> None:
 
 @functools.cache
 def _wrap_exec() -> None:
-    """The other `os.exec` functions call these two."""
+    """In `os`, whose other `exec` functions call these two, and wherever they have been imported."""
 
     def tying_first(original: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(original)
@@ -62,10 +64,10 @@ def _wrap_exec() -> None:
             os.supports_fd.add(execute)
         return execute
 
-    os.execv, os.execve = tying_first(os.execv), tying_first(os.execve)
+    rebind({id(it): tying_first(it) for it in (os.execv, os.execve)})
 
 
-def _tie(ref: str, socket: str, lock: int) -> None:
+def _tie(ref: str, socket: str, lock: Lock) -> None:
     def confirm(agent: Connection, ready: dict[str, Any]) -> bool:
         agent.send(op="leased", whole_process=True)
         agent.receive("done")
@@ -81,7 +83,7 @@ def _tie(ref: str, socket: str, lock: int) -> None:
             stdin=state,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
-            pass_fds=[lock],
+            pass_fds=[lock.fileno()],
             cwd="/",
             start_new_session=True,
         )

@@ -2,7 +2,6 @@
 
 import os
 import posix
-import threading
 import time
 from contextlib import suppress
 from typing import NamedTuple
@@ -34,6 +33,9 @@ class Found(NamedTuple):
                     raise WeightsLost(str(cause)) from cause
                 failed = True
                 time.sleep(FAILURE_DELAY_SECONDS)
+            except OSError as cause:
+                _raise_unless_from_the_kernel(cause)
+                time.sleep(POLL_SECONDS)
 
     def size(self) -> int:
         while True:
@@ -43,6 +45,15 @@ class Found(NamedTuple):
                 pass
             except Error:
                 self.wait()
+            except OSError as cause:
+                _raise_unless_from_the_kernel(cause)
+                self.wait()
+
+
+def _raise_unless_from_the_kernel(error: OSError) -> None:
+    """`isfile` would take our want of a socket for a "no". But a signal's handler may end a wait."""
+    if error.errno is None:
+        raise error
 
 
 class _Places:
@@ -109,24 +120,22 @@ class Awaited:
                 found.wait()
 
 
-class _Thread(threading.local):
-    is_resolving = False
-
-
-_thread = _Thread()
-
-
 def _resolve(path: object, dir_fd: int | None) -> str:
-    """Where the links end, or "". The stand-in for `lstat` calls this, and is called by it."""
+    """Where the links end, or "". It is not `os.path.realpath`, since that calls the stand-ins."""
     if isinstance(path, int):
         return _resolve(".", path)
-    if _thread.is_resolving or not isinstance(path, str | bytes | os.PathLike):
+    if not isinstance(path, str | bytes | os.PathLike):
         return ""
-    _thread.is_resolving = True
-    try:
-        start = "" if dir_fd is None else f"/proc/self/fd/{dir_fd}"
-        return os.path.realpath(os.path.join(start, os.fsdecode(path)))
-    except (OSError, ValueError):
-        return ""
-    finally:
-        _thread.is_resolving = False
+    with suppress(OSError, ValueError):
+        path = os.path.join("" if dir_fd is None else f"/proc/self/fd/{dir_fd}", os.fsdecode(path))
+        at, steps, links = "/" if os.path.isabs(path) else os.getcwd(), path.split("/"), 0
+        while steps and links <= MAX_LINKS:
+            following = os.path.normpath(os.path.join(at, steps.pop(0)))
+            try:
+                target = posix.readlink(following)
+            except OSError:
+                at = following
+            else:
+                at, steps[:0], links = "/" if os.path.isabs(target) else at, target.split("/"), links + 1
+        return "" if steps else at
+    return ""

@@ -14,6 +14,7 @@ from contextlib import suppress
 from types import ModuleType
 from typing import Any
 
+from .._errors import WeightsLost
 from .awaited import Awaited, Found
 
 # See `cache/src/tiers/model_tree.rs`.
@@ -49,7 +50,7 @@ def make_files_wait(awaited: Awaited) -> None:
                 it.add(stand_in)
     builtins.open = io.open = patient_open = _Open(io.open, awaited)
     replacements = {id(it.__wrapped__): it for it in (*stand_ins, patient_open)}
-    _rebind(replacements | {id(io.FileIO): _patient_file_class(io.FileIO, awaited)})
+    rebind(replacements | {id(io.FileIO): _patient_file_class(io.FileIO, awaited)})
     if accessor := getattr(pathlib, "_NormalAccessor", None):  # Python 3.10 keeps its own.
         accessor.open, accessor.stat = io.open, os.stat
         accessor.listdir, accessor.scandir, accessor.readlink = os.listdir, os.scandir, os.readlink
@@ -61,13 +62,19 @@ def make_files_wait(awaited: Awaited) -> None:
     def patch(safetensors: ModuleType) -> None:
         replace_everywhere(safetensors.safe_open, _patient_class(safetensors.safe_open, awaited))
 
-    if "safetensors" in sys.modules:
-        patch(sys.modules["safetensors"])
+    _once_imported("safetensors", patch)
+    # A pool's worker passes on only an `Exception`. It dies of any other, and its caller waits for ever.
+    _once_imported("multiprocessing.pool", lambda it: vars(it).update(Exception=(Exception, WeightsLost)))
+
+
+def _once_imported(name: str, then: Callable[[ModuleType], None]) -> None:
+    if module := sys.modules.get(name):
+        then(module)
     else:
-        sys.meta_path.insert(0, _AfterImport("safetensors", patch))
+        sys.meta_path.insert(0, _AfterImport(name, then))
 
 
-def _rebind(replacements: dict[int, Any]) -> None:
+def rebind(replacements: dict[int, Any]) -> None:
     """In modules that have imported the originals already, as `tarfile` does `open`, by any name."""
     native = (posix, sys.modules["_io"])
     for module in list(sys.modules.values()):

@@ -39,7 +39,7 @@ macro_rules! from_package {
 }
 
 /// `chainload._patience` and what it imports, under a name that hides no installed package. Python begins with
-/// `sitecustomize.py`, so that is written last.
+/// the last two, so they are written last.
 const PYTHON_FILES: &[(&str, &str)] = &[
     ("_chainload/__init__.py", ""),
     from_package!("_agent.py"),
@@ -52,6 +52,7 @@ const PYTHON_FILES: &[(&str, &str)] = &[
     from_package!("_patience/awaited.py"),
     from_package!("_patience/stand_ins.py"),
     ("sitecustomize.py", include_str!("sitecustomize.py")),
+    ("encodings.py", include_str!("encodings.py")),
 ];
 
 pub struct PythonFolder {

@@ -31,7 +31,7 @@ def start():
 def give_way():
     """Runs the `sitecustomize` that this one hides, if there is one."""
     here = os.path.dirname(__file__)
-    sys.path[:] = [it for it in sys.path if it != here]
+    sys.path[:] = [it for it in sys.path if it.rstrip("/") != here]
     ours = sys.modules.pop("sitecustomize")
     try:
         __import__("sitecustomize")
@@ -40,7 +40,11 @@ def give_way():
             raise
     finally:
         sys.modules.setdefault("sitecustomize", ours)
+        # Launchers make their workers' PYTHONPATH from `sys.path`. There we must come before the real `encodings`.
+        standard = os.path.dirname(os.__file__)
+        sys.path.insert(sys.path.index(standard) if standard in sys.path else 0, here)
 
 
 start()
-give_way()
+if __name__ == "sitecustomize":
+    give_way()
