@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from conftest import BINARY, wait_until
+from conftest import BINARY, known_bug, wait_until
 
 SHARD = "w.safetensors"
 PRELUDE = f"""
@@ -47,6 +47,16 @@ model.close()
 os.write(number, f"{is_leased()}".encode())
 """)
     assert daemon.stdout.read() == "True\nFalse"
+
+
+def test_a_daemon_under_run_that_closes_its_descriptors_keeps_its_lease(cluster):
+    ref, agent = cluster.publish("m", {"a": b"a"}), cluster.add_agent()
+    script = "import os; os.fork() and os._exit(0); os.closerange(3, 999); print(); os.read(0, 1)"
+    command = agent.spawn("run", ref, "--", sys.executable, "-uc", script)
+    with command.stdin:
+        assert (command.stdout.readline(), command.wait()) == ("\n", 0)
+        with known_bug("W11f", "it was evicted"):
+            assert agent.command("evict", ref).returncode != 0, "it was evicted"
 
 
 def test_closing_a_copy_of_a_model_ends_no_lease(start):
