@@ -342,6 +342,10 @@ impl Member {
         // A link that waits for our CPU shows nothing of itself.
         self.follower
             .set_stats(LinkStats { is_trickling: stats.is_trickling && !lines.is_lagging(), ..stats });
+        // The planner hears whom we accuse before we leave it, or the next node would have to find that out afresh.
+        if self.follower.state().accused.is_empty() {
+            return;
+        }
         match load.poll_stuck(lines) {
             Some((true, proof)) => self.follower.secede(proof, lines),
             Some((false, proof)) => self.cut_off_until = Some((lines.now + PENALTY, proof)),

@@ -7,6 +7,7 @@ use super::{
     needs::Needs,
     overdue::is_overdue,
     picker::Picker,
+    unanswered::Unanswered,
     upstream::{Trouble, Upstream},
     urgency::Urgency,
     window::Window,
@@ -31,6 +32,7 @@ pub struct Downloader {
     /// Chunks whose last fetch failed. Any upstream is asked for these, whatever it can spare.
     failed: ChunkSet,
     bypass: Bypass,
+    unanswered: Unanswered,
     /// The last chunk to come from another domain took seconds.
     is_uplink_slow: bool,
     /// How many chunks were left when fetches were last given up for a test, and when. One must land before the next.
@@ -93,6 +95,9 @@ impl Downloader {
         traffic: &Traffic,
         now: Time,
     ) {
+        if *outcome == Outcome::Landed {
+            self.unanswered = Unanswered::default();
+        }
         if let Some(place) = self.find(peer) {
             self.upstreams[place].handle_fetched(chunk, outcome, traffic.memory, now);
             let upstream = &self.upstreams[place];
@@ -179,6 +184,7 @@ impl Downloader {
             }
         }
         self.bypass.tick(&self.upstreams, traffic, lines);
+        self.unanswered.tick(&self.upstreams, lines);
     }
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
@@ -239,10 +245,12 @@ impl Downloader {
         self.upstreams.iter().find(is_it).map(|up| up.feed.from)
     }
 
-    /// Whether we have a chain, and every link of it has answered and has not failed.
+    /// Whether we have a chain, and every link of it has answered and has not failed. A mate that cannot be
+    /// called may have what they all wait for.
     pub fn is_sound(&self, lines: &Lines) -> bool {
         let primaries = self.upstreams.iter().filter(|upstream| upstream.is_primary());
         primaries.map(|upstream| upstream.is_sound(self.is_uplink_slow, lines)).min() == Some(true)
+            && !self.unanswered.is_any_out_of_reach()
     }
 
     /// Stops asking an upstream whose link has collapsed, for a while, if there is a new one.
@@ -472,6 +480,31 @@ mod tests {
         assert!(!downloader.can_replace(&reads, &needs, &lines));
         offer(&mut downloader, ring, of((2..3).collect()), &needs, &mut lines);
         assert!(downloader.can_replace(&reads, &needs, &lines));
+    }
+
+    /// Whether we still hope for an import whose line has closed, if its last chunk took so long.
+    fn is_sound_with_no_line(took: Time, is_heard: bool) -> bool {
+        let (mut needs, mut lines) = (Needs::of_chunks(2), Lines::new(addr(0), Time::ZERO));
+        let (mut downloader, import) =
+            (Downloader::default(), Feed { distance: 1, ..Feed::in_ring(addr(1), 0) });
+        let traffic = Traffic { memory: BEAT, ..Traffic::default() };
+        downloader.set_feeds(&[import], &needs, &mut lines);
+        let one = Offer { chunks: ChunkSet::all(1), left: None, allowance: Allowance::ALL };
+        offer(&mut downloader, import, one, &needs, &mut lines);
+        downloader.pump(&mut needs, &traffic, &mut lines);
+        downloader.handle_fetched(import.from, 0, &Outcome::Landed, &traffic, took);
+        downloader.upstreams[0].handle_closed(&mut lines);
+        if is_heard {
+            lines.handle_word(import.from, Time::ZERO);
+        }
+        downloader.is_sound(&lines)
+    }
+
+    #[test]
+    fn behind_a_slow_uplink_an_upstream_that_is_heard_elsewhere_is_still_hoped_for() {
+        assert!(is_sound_with_no_line(STALL * 2, true));
+        assert!(!is_sound_with_no_line(STALL * 2, false), "it is silent");
+        assert!(!is_sound_with_no_line(BEAT, true), "no queue explains the closed line");
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod overdue;
 mod picker;
 mod spare;
 mod trial;
+mod unanswered;
 mod uploader;
 mod upstream;
 mod urgency;

@@ -247,6 +247,10 @@ impl Upstream {
         }
     }
 
+    pub fn is_answering(&self) -> bool {
+        self.has_answered && !matches!(self.fault, Some((_, Trouble::Silent | Trouble::Unreachable)))
+    }
+
     /// If its fault is a failure. Silence on this one line is none.
     pub fn failure(&self, lines: &Lines) -> Option<Proof> {
         match self.fault?.1 {

@@ -79,6 +79,11 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
 }
 
 #[test]
+fn seeds_that_once_waited_minutes_for_a_pausing_mate_that_accepts_no_calls_pass() {
+    assert_pass(&[20_000_272, 20_054_842, 20_066_984].map(|seed| (Family::Lopsided, seed)));
+}
+
+#[test]
 fn no_seed_reads_a_chunk_twice() {
     known_bug("R1", "all but stopped", || assert_pass(&[(Family::Uneven, 1_047_938)]));
     // Five orders of messages in six show it, so one is too few to be sure of that.

@@ -136,3 +136,14 @@ fn nodes_that_go_by_an_old_order_of_seniority_do_not_wait_for_the_backstop() {
         stale.at(2.0, for_seconds(0.5, Who::Host(other), Fault::Crash))
     });
 }
+
+/// Only one loader at a time is sent to a holder, and each goes alone as soon as it has accused it.
+#[test]
+fn a_holder_that_accepts_no_calls_is_cast_out_though_its_accusers_come_one_by_one() {
+    for (sizes, at) in [(&[16][..], 4.0), (&[16], 6.0), (&[16, 16], 2.0)] {
+        let scenario = racks(sizes).at(0.0, for_good(Who::Host(0), Fault::Cut(Cut::NoInbound)));
+        for report in play(scenario.at(0.0, load(0)).at(at, LOAD_ALL)) {
+            assert!(report.slowest(false) < 40.0, "{report}");
+        }
+    }
+}

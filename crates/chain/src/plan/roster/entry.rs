@@ -31,6 +31,8 @@ pub struct Entry {
     /// Until when, and why.
     pub quarantine: Option<(Time, Proof)>,
     pub quarantines: u32,
+    /// Who last accused it while well enough to be believed, and when.
+    pub accuser: Option<(Addr, Time)>,
     /// Why the others cannot count on getting its chunks.
     pub failure: Option<Proof>,
     /// What it held or was reading when it was found slow or suspect. Storage may be quicker for these.

@@ -123,6 +123,7 @@ impl Roster {
                     is_seed: false,
                     quarantine,
                     quarantines: quarantine.is_some().into(),
+                    accuser: None,
                     failure: quarantine.map(|(_, proof)| proof),
                     trapped: ChunkSet::default(),
                     declined: ChunkSet::default(),

@@ -160,15 +160,25 @@ impl Roster {
         self.must_recount |= (entry.failure, &entry.trapped) != (was.0, &was.1);
     }
 
-    /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead.
+    /// One accuser may be the faulty one itself, so it takes two. One alone secedes instead, often before
+    /// the next has called, so its word stands for a while after it has gone.
     fn quarantine(&mut self, now: Time) {
-        // How many accuse each, and whether any of them is well enough to be believed.
-        let mut accusers = BTreeMap::<Addr, (usize, bool)>::new();
+        // How many accuse each, and one of them who is well enough to be believed.
+        let mut accusers = BTreeMap::<Addr, (usize, Option<Addr>)>::new();
         let is_witness = |entry: &&Entry| entry.is_loading() && entry.health != Health::Quarantined;
-        for witness in self.present().filter(is_witness) {
+        let has_just_left = self.entries.values().filter(|entry| entry.is_closed);
+        for witness in self.present().chain(has_just_left).filter(is_witness) {
+            let is_credible =
+                witness.is_able() || (witness.is_closed && witness.grade.health() <= Health::Halved);
             for addr in &witness.state.accused {
-                let (count, is_credible) = accusers.entry(*addr).or_default();
-                (*count, *is_credible) = (*count + 1, *is_credible || witness.is_able());
+                let (count, credible) = accusers.entry(*addr).or_default();
+                (*count, *credible) = (*count + 1, credible.or(is_credible.then_some(witness.addr)));
+            }
+        }
+        let earlier = self.entries.values().filter_map(|entry| Some((entry.addr, entry.accuser?)));
+        for (addr, (by, at)) in earlier {
+            if now < at + PENALTY && !self.entries.contains_key(&by) {
+                accusers.entry(addr).and_modify(|(count, _)| *count += 1);
             }
         }
         let mut loaders = self.present().filter(is_witness).filter(|entry| entry.is_able()).count();
@@ -176,9 +186,9 @@ impl Roster {
             let is_needed = loaders == 0 && entry.is_loading();
             entry.quarantine.take_if(|(until, _)| *until < now || is_needed);
             let others = loaders.saturating_sub(entry.is_loading().into());
-            let is_accused = accusers
-                .get(&entry.addr)
-                .is_some_and(|&(count, is_credible)| others > 0 && count > 1 && is_credible);
+            let (count, credible) = accusers.get(&entry.addr).copied().unwrap_or_default();
+            entry.accuser = credible.map(|by| (by, now)).or(entry.accuser);
+            let is_accused = others > 0 && count > 1 && credible.is_some();
             if is_accused && entry.quarantine.is_none() && entry.health != Health::Silent {
                 let proof = Proof::new(Verdict(()), Cause::Faulty(entry.addr));
                 (entry.quarantine, loaders) = (Some((now + PENALTY, proof)), others);

@@ -1,0 +1,11 @@
+# P12a. One holder that accepted no calls held up its whole domain for over a minute
+Status: fixed
+
+**How it showed.** In `uneven` 20001918, and then in plain simulated racks of 16. A node behind a firewall had begun a few seconds before the others.
+Their load of 4 s often took 60 to 88 s, and ended only by the backstop.
+**Cause.** It takes two accusers to cast a holder out, and only one loader at a time is sent to it. Each went alone as soon as it had accused the holder,
+often before telling the planner. So there were never two.
+**Fix.** A node tells its planner whom it accuses before it goes alone (`member/mod.rs`), and its word stands for 20 s after it has gone (`plan/roster/verdicts.rs`).
+Those loads now take about 19 s, and at most 37. In racks of 6 some still take up to 52 s, since those who have gone alone read at one node's pace.
+**Test.** `testing/sim/tests/sim/stalls.rs::a_holder_that_accepts_no_calls_is_cast_out_though_its_accusers_come_one_by_one`, which fails without the fix.
+**Cost.** Going alone may take one more tick. Two nodes that each cannot reach a third get it cast out for 20 s, even if they find that out 20 s apart.
