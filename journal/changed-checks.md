@@ -139,3 +139,10 @@ By someone who wrote none of it, from 884cc11 on. The rig was only read. One che
 | The intruder's judge | A read in `filling/` counts as one of weights. | As strict. Such a read must have the hash of a whole, right file. |
 | The scrub finds a changed byte | A file that goes as it is read means "look again". | As strict. That counts as not found, and the time limit is the same. |
 | Nothing is left after evicting all | Any empty `unpin.*` in memory passed, in every test. | **Weaker, and restored.** Nothing may be left, except in the one test that restarts with pins. That one demands exactly the notes that are due. |
+
+## Kills at each step of the cache
+
+`a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_none_away` failed once at a load of 99. The child's thread that verifies an adopted copy
+took a step after the script's last, so the child died with the whole version shown. The cache then rightly refused to show its reader the early view again.
+Delaying that thread by 150 ms, and the script's end, repeats it. In that one case the test now demands the refusal, and that every file opens. Its other assertions are unchanged.
+Once a thread has drawn the fatal step, the others now stop at their next, so that the script cannot end first and cut the series short.

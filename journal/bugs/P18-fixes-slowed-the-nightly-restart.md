@@ -37,6 +37,8 @@ Python files that are right, and under ten minutes old, are left alone.
   file. A long early load looks at its leases less often. Small chunks share a reading of the scheduler's counts. And the uploader no longer
   walks through a standby's whole backlog, in search of small files, at every turn.
 
+With that, 400 FP8 nodes served after 88.3, 88.9 and 89.2 s, against 87.9, 88.7 and 88.9 s for fe1f93d.
+
 **Test.** `crates/cache/src/tiers/watcher.rs::the_thread_takes_every_event_but_does_not_wake_for_each` (202 looks without the fix) and
 `crates/cli/src/commands/run/early/python.rs::a_second_run_writes_only_the_files_that_are_wrong_or_old`, which fail without the fix. Also
 `crates/relay/src/session/hearing.rs::a_turn_with_nothing_to_hear_reads_no_clock`.

@@ -23,9 +23,14 @@ const CAPS: [u64; 3] = [4 * CHUNK as u64, 3 * CHUNK as u64, 4 * ONE];
 pub(crate) fn point(step: &'static str) {
     static FATAL: LazyLock<Option<usize>> = LazyLock::new(|| env::var("KILL_AT").ok()?.parse().ok());
     static PASSED: AtomicUsize = AtomicUsize::new(0);
-    if *FATAL == Some(PASSED.fetch_add(1, Ordering::Relaxed)) {
+    let Some(fatal) = *FATAL else { return };
+    let passed = PASSED.fetch_add(1, Ordering::Relaxed);
+    if passed == fatal {
         println!("killed after: {step}");
         kill_process(getpid(), Signal::KILL).unwrap();
+    } else if passed > fatal {
+        // Another thread is about to kill us. The script must not end first, as if it had no more steps.
+        std::thread::sleep(std::time::Duration::MAX);
     }
 }
 

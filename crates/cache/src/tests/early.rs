@@ -91,7 +91,15 @@ async fn a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_n
             let cache = node.open();
             assert_eq!(cache.leased_early().len(), usize::from(has_reader));
             let fill = model.admit(&cache).await;
-            let lease = start_early(&fill).await;
+            // The thread that verifies the reader's copy may take its steps after the script's last.
+            let lease = if has_reader && fs::read_link(&dir).unwrap().ends_with("model") {
+                assert_eq!(after.len(), model.files.len(), "{said}");
+                fill.open_early().await.unwrap();
+                assert!(!fill.show(View::Early).unwrap(), "{said}");
+                (fill.stable_path(), fill.offer_lease().unwrap())
+            } else {
+                start_early(&fill).await
+            };
             let held = (0..4)
                 .filter(|&file| model.manifest.chunks_of_file(file).all(|id| !fill.missing().contains(id)));
             assert_eq!(look(), held.collect(), "{said}");
