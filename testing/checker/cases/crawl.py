@@ -10,7 +10,7 @@ from rig.load import Load, finish
 from rig.record import wait_until
 
 CRAWL_MBIT = 1  # A version takes 47 s at this rate.
-# Storage delivers a version in 1 s, and the README gives a bad node 1 s more. Five times that, for a busy machine.
+# Promise 6, for a version that storage delivers in 1 s. testing/sim/tests/sim/crawl.rs plays these cases too.
 LIMIT_SECONDS = 10
 
 

@@ -176,3 +176,12 @@ fn a_chunk_that_was_both_held_and_granted_when_its_domain_joined_can_be_read_aga
         play(rejoined.clone().at(at, Step::Evict(Who::All, 0)).at(at + 0.01, load(0)));
     }
 }
+
+#[test]
+fn an_outcast_that_must_read_is_not_granted_what_it_holds() {
+    let mut scenario = racks(&[4]).at(0.0, Step::Hold(Who::Host(0), 0, 0.5)).at(0.0, load(0));
+    scenario.fleet.cold_agents = true;
+    let others = || Who::Hosts(vec![1, 2, 3]);
+    let scenario = scenario.at(0.0, for_good(Who::Host(0), Fault::Corrupt(1.0)));
+    play(scenario.at(0.0, for_good(others(), Fault::NoStorage)).at(0.2, Step::Load(others(), 0)));
+}

@@ -4,6 +4,7 @@
 mod arrivals;
 mod budget;
 mod collapses;
+mod crawl;
 mod found;
 mod leases;
 mod line_rate;

@@ -84,6 +84,12 @@ fn seeds_that_once_waited_minutes_for_a_pausing_mate_that_accepts_no_calls_pass(
 }
 
 #[test]
+fn seeds_that_once_hung_pass() {
+    use Family::{Crowded, Roomy};
+    assert_pass(&[(Roomy, 20_319), (Crowded, 1918), (Crowded, 46_801), (Crowded, 70_938)]);
+}
+
+#[test]
 fn no_seed_reads_a_chunk_twice() {
     known_bug("R1", "all but stopped", || assert_pass(&[(Family::Uneven, 1_047_938)]));
     // Five orders of messages in six show it, so one is too few to be sure of that.

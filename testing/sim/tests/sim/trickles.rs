@@ -139,3 +139,10 @@ fn a_lender_that_is_busy_with_huge_chunks_of_its_own_is_waited_for() {
     scenario.models.push(Model { bytes: 80_000_000, files: 1, chunk_bytes: 40_000_000 });
     play(scenario);
 }
+
+#[test]
+fn chunks_that_take_seconds_do_not_look_like_an_idle_link() {
+    let mut scenario = racks(&[2]).at(0.0, Step::Hold(Who::Host(0), 0, 1.0)).at(0.1, load(1));
+    scenario.models[0] = Model { bytes: 400_000_000, files: 1, chunk_bytes: 50_000_000 };
+    assert_copies_at_most(0.0, scenario);
+}

@@ -1,0 +1,72 @@
+//! The checker's `crawl`, with its links, sizes, roles and limit, on a clock that a busy machine cannot slow.
+
+use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who, ms};
+
+use crate::{for_seconds, load, play};
+
+const LIMIT_SECONDS: f64 = 10.0;
+/// When the link falls, and the role begins.
+const FALL: f64 = 20.0;
+/// In a rack of which the crawler and the healthy host are not members.
+const ELSEWHERE: usize = 5;
+const OTHER_VERSION: usize = 1;
+const WARM_UP: usize = 2;
+
+/// Links of 120 Mbit/s, and storage that delivers a version in a second.
+fn fleet(chunk_kib: u32, has_etcd: bool) -> Scenario {
+    let mut fleet = Fleet::larkspur(vec![3, 2, 2], 1.0);
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (15e6, 60e6, 6e6, 6e6);
+    fleet.set_queues(ms(50), false);
+    let model = Model { bytes: 6 << 20, files: 8, chunk_bytes: chunk_kib << 10 };
+    let mut scenario = Scenario::new(fleet, model).at(0.0, Step::Load(Who::All, WARM_UP));
+    scenario.models.extend([model; 2]);
+    if has_etcd { scenario } else { scenario.at(10.0, for_seconds(40.0, Who::All, Fault::NoEtcd)) }
+}
+
+/// Each host of the first rack crawls in turn, so its planner does too. A mate loads, or a host in another rack.
+#[track_caller]
+fn assert_prompt(delays: &[f64], role: impl Fn(Scenario, usize) -> Scenario) {
+    for (crawler, chunk_kib) in [(0, 32), (1, 64), (2, 128)] {
+        for (healthy, has_etcd) in [(crawler + 1) % 3, 3].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            for delay in delays {
+                let crawl = for_seconds(2.0 * LIMIT_SECONDS, Who::Host(crawler), Fault::Slow(1.0 / 120.0));
+                let scenario = role(fleet(chunk_kib, has_etcd).at(FALL, crawl), crawler);
+                for report in play(scenario.at(FALL + delay, load(healthy))) {
+                    let wait = report.waits.iter().find(|it| (it.host, it.model) == (healthy, 0)).unwrap();
+                    assert!(
+                        wait.took.as_secs_f64() <= LIMIT_SECONDS,
+                        "{wait:?} beside host {crawler}, {delay} s later, etcd {has_etcd}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+const DELAYS: [f64; 3] = [0.0, 0.3, 2.0];
+
+#[test]
+fn a_fellow_loader_holds_up_nobody() {
+    assert_prompt(&DELAYS, |it, crawler| it.at(FALL, load(crawler)));
+}
+
+#[test]
+fn a_fellow_loader_with_a_copy_elsewhere_holds_up_nobody() {
+    assert_prompt(&DELAYS, |it, crawler| it.at(FALL - 3.0, load(ELSEWHERE)).at(FALL, load(crawler)));
+}
+
+#[test]
+fn a_loader_of_another_version_holds_up_nobody() {
+    assert_prompt(&DELAYS, |it, crawler| it.at(FALL, Step::Load(Who::Host(crawler), OTHER_VERSION)));
+}
+
+#[test]
+fn the_only_holder_holds_up_nobody() {
+    assert_prompt(&[0.0], |it, crawler| it.at(FALL - 3.0, load(crawler)));
+}
+
+#[test]
+fn an_idle_host_holds_up_nobody() {
+    assert_prompt(&[0.0], |it, _| it);
+}
