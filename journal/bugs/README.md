@@ -17,7 +17,8 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
-- **Checks that are still weaker than they were:** `scripts/test` does not run the checker's `crawl`.
+- **`scripts/test` has never run the checker's `crawl`,** which times real links, and [still fails now and then](../checking-the-fixes.md#the-projects-own-checker-on-58ed6a6). The simulator plays its cases there, to the same limit.
+- **One check is looser than at first, by one chunk:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests).
 - **Not yet run:** the whole suite on two cores, or ten times beside a heavy load; the outside check and the project's checker on three seeds of one final build;
   the external judge's plain restart, its restart with faults, and `swap`.
 - **Many second and third fixes were only read by a second person.** Each file's last line says which.

@@ -1,5 +1,6 @@
 //! The checker's `crawl`, with its links, sizes, roles and limit, on a clock that a busy machine cannot slow.
 
+use chainload_abilities::known_bug;
 use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who, ms};
 
 use crate::{for_seconds, load, play};
@@ -36,7 +37,7 @@ fn assert_prompt(delays: &[f64], role: impl Fn(Scenario, usize) -> Scenario) {
                     let wait = report.waits.iter().find(|it| (it.host, it.model) == (healthy, 0)).unwrap();
                     assert!(
                         wait.took.as_secs_f64() <= LIMIT_SECONDS,
-                        "{wait:?} beside host {crawler}, {delay} s later, etcd {has_etcd}"
+                        "held up: {wait:?} beside host {crawler}, {delay} s later, etcd {has_etcd}"
                     );
                 }
             }
@@ -69,4 +70,13 @@ fn the_only_holder_holds_up_nobody() {
 #[test]
 fn an_idle_host_holds_up_nobody() {
     assert_prompt(&[0.0], |it, _| it);
+}
+
+/// It has no peak rate to have fallen from.
+#[test]
+fn a_fellow_loader_that_has_only_just_started_holds_up_nobody() {
+    let restart = |crawler| for_seconds(0.5, Who::Host(crawler), Fault::Crash);
+    known_bug("P5", "held up", || {
+        assert_prompt(&DELAYS, |it, crawler| it.at(FALL - 1.0, restart(crawler)).at(FALL, load(crawler)));
+    });
 }
