@@ -394,6 +394,22 @@ mod tests {
     }
 
     #[test]
+    fn a_fall_is_forgotten_once_a_short_load_has_come_well() {
+        let mut meter = Meter::default();
+        receive(&mut meter, 0, 10);
+        meter.note_jam(true, ms(20_000));
+        // A second at 40% of its peak rate.
+        for (start, total) in (20_000..21_000).step_by(25).zip((1000..).step_by(1000)) {
+            meter.begin_fetch(1000, false, ms(start));
+            meter.note_arrived(total, ms(start + 25));
+            meter.read(version(), ms(start + 25));
+            meter.end_fetch(1000, false, true, ms(start + 25));
+        }
+        let has_fallen = meter.read(version(), ms(23_000)).has_fallen;
+        chainload_abilities::known_bug("P6b", "still fallen", || assert!(!has_fallen, "still fallen"));
+    }
+
+    #[test]
     fn a_disk_explains_a_trickle() {
         for is_from_disk in [false, true] {
             let mut meter =
