@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use chainload_model::{ChunkId, Digest};
+use chainload_model::{Chunk, ChunkId, Digest};
 
 use crate::{
     Window, crash,
@@ -45,6 +45,12 @@ pub enum CommitError {
     Mismatch,
     #[error("cannot write to its tier: {0}")]
     Io(#[from] io::Error),
+}
+
+/// Gathers a chunk where nobody else can write, for a window that is all ready.
+struct PrivateWindow {
+    bytes: Vec<u8>,
+    target: Box<dyn Window>,
 }
 
 struct Writer {
@@ -102,7 +108,7 @@ impl Slot {
             return Err(too_many_bytes());
         }
         self.filled += count;
-        let end = if self.filled == self.writer.claim.0.manifest.chunk(self.writer.id).len as usize {
+        let end = if self.filled == self.writer.chunk().len as usize {
             self.filled
         } else {
             self.filled / HASH_STEP_BYTES * HASH_STEP_BYTES
@@ -122,6 +128,20 @@ impl Slot {
         Ok(())
     }
 
+    /// Whether a mismatch could be root's doing, and so says nothing about the chunk's source.
+    pub fn is_exposed(&self) -> bool {
+        self.window.as_ref().is_some_and(|window| window.is_exposed())
+    }
+
+    /// If the chunk is all there and wrong, forgets it and returns true. The slot is then no longer exposed.
+    pub fn begin_again_if_wrong(&mut self) -> bool {
+        let is_wrong = self.is_full() && !self.is_right();
+        let Some(target) = self.window.take_if(|_| is_wrong) else { return false };
+        self.window = Some(Box::new(PrivateWindow { bytes: vec![0; self.filled], target }));
+        (self.hasher, self.filled) = Default::default();
+        true
+    }
+
     /// [`Self::commit`] for async code, whose thread must not wait for a disk.
     pub async fn land(self) -> Result<(), CommitError> {
         match self.writer.watched_by.clone() {
@@ -132,9 +152,7 @@ impl Slot {
 
     /// For a load into the disk tier, this blocks: it writes to the page cache, and fails if that hangs.
     pub fn commit(self) -> Result<(), CommitError> {
-        let chunk = self.writer.claim.0.manifest.chunk(self.writer.id);
-        let is_right =
-            self.filled == chunk.len as usize && Digest::from(self.hasher.finalize()) == chunk.hash;
+        let is_right = self.is_right();
         let mut window = self.window.filter(|_| is_right).ok_or(CommitError::Mismatch)?;
         let (replica, id) = (self.writer.claim.0.clone(), self.writer.id);
         // If this is left behind and ends late, it only repeats what the chunk's next writer does.
@@ -149,15 +167,38 @@ impl Slot {
         }
         Ok(())
     }
+
+    fn is_full(&self) -> bool {
+        self.filled == self.writer.chunk().len as usize
+    }
+
+    fn is_right(&self) -> bool {
+        self.is_full() && Digest::from(self.hasher.finalize()) == self.writer.chunk().hash
+    }
+}
+
+impl Window for PrivateWindow {
+    fn bytes(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.target.bytes().copy_from_slice(&self.bytes);
+        self.target.flush()
+    }
 }
 
 impl Writer {
+    fn chunk(&self) -> Chunk {
+        self.claim.0.manifest.chunk(self.id)
+    }
+
     fn watch<T: Send + 'static>(
         &self,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let Some(disk) = &self.watched_by else { return call() };
-        let mut helper = DiskThread::for_bytes(self.claim.0.manifest.chunk(self.id).len);
+        let mut helper = DiskThread::for_bytes(self.chunk().len);
         disk.ask_through(&mut helper, call).ok_or_else(hangs)?
     }
 

@@ -6,7 +6,6 @@ use chainload_model::{Digest, Manifest};
 
 use super::{
     rig::*,
-    rot::block_on,
     tampering::{first_file, writable},
 };
 use crate::*;
@@ -51,19 +50,20 @@ async fn the_disk_keeps_the_chunk_that_it_gave() {
     assert_eq!(fill.on_disk().len(), 16);
 }
 
-/// The relay holds a mismatch against the peer that sent the chunk.
-#[test]
-fn a_peer_is_not_blamed() {
-    let test = async {
-        let (node, mut model) = (Node::new([0, 4 << 20, 0]), Model::sized("a", &[1 << 20]));
-        let (files, hash) = (model.manifest.files().to_vec(), Digest::of(&model.files[0]));
-        model.manifest = Manifest::new(1 << 20, files, vec![hash]).unwrap().into();
-        let fill = model.admit(&node.open()).await;
-        let mut slot = fill.slot(0).unwrap();
+#[tokio::test]
+async fn a_second_try_is_out_of_roots_reach_until_it_is_verified() {
+    let (node, mut model) = (Node::new([0, 4 << 20, 0]), Model::sized("a", &[1 << 20]));
+    let (files, hash) = (model.manifest.files().to_vec(), Digest::of(&model.files[0]));
+    model.manifest = Manifest::new(1 << 20, files, vec![hash]).unwrap().into();
+    let fill = model.admit(&node.open()).await;
+    let mut slot = fill.slot(0).unwrap();
+    for is_first in [true, false] {
         slot.spare().unwrap().copy_from_slice(&model.files[0]);
         writable(&first_file(&node)).write_all_at(b"other", 0).unwrap();
+        assert!(!slot.begin_again_if_wrong());
         slot.advance(1 << 20).unwrap();
-        assert!(!matches!(slot.commit(), Err(CommitError::Mismatch)), "its sender is blamed");
-    };
-    chainload_abilities::known_bug("W8d", "its sender is blamed", || block_on(test));
+        assert_eq!((slot.is_exposed(), slot.begin_again_if_wrong()), (is_first, is_first));
+    }
+    slot.commit().unwrap();
+    model.check(&fill.seal().await.unwrap().unwrap());
 }

@@ -60,6 +60,11 @@ pub trait Window: Send {
         Ok(())
     }
 
+    /// Whether root can write to these bytes before they are hashed.
+    fn is_exposed(&self) -> bool {
+        false
+    }
+
     /// Called once the bytes have matched their checksum.
     fn flush(&mut self) -> io::Result<()>;
 }
@@ -247,6 +252,10 @@ impl Window for MappedWindow {
             self.ready_to = more.end;
         }
         Ok(())
+    }
+
+    fn is_exposed(&self) -> bool {
+        true
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -157,13 +157,14 @@ impl Reader {
             self.folder.get_or_try_init(locate).await.map_err(|error| attempt.failed(&error))?;
         let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
         let path = place.path_of(file);
-        let read = job.read(&self.store, &path).await;
-        // It was hashed in its tier, where root can write. So storage is blamed only for what a buffer of ours shows.
-        if job.outcome == Outcome::Corrupt
-            && self.store.read(&path, offset, len).await.is_ok_and(|bytes| Digest::of(&bytes) == hash)
-        {
-            tracing::warn!("a chunk of {path} was spoilt on its way or in its tier, so it is read again");
-            return Err(None);
+        let mut read = job.read(&self.store, &path).await;
+        if read.is_ok() && job.wants_second_try() {
+            read = job.read(&self.store, &path).await;
+            if job.outcome == Outcome::Landed {
+                tracing::warn!(
+                    "a chunk of {path} was spoilt on its way or in its tier, so it was read again"
+                );
+            }
         }
         if job.outcome == Outcome::Corrupt || read.as_ref().is_err_and(StoreError::is_permanent) {
             let found = self.store.read_elsewhere(&self.model, &place, file, (offset, len, hash)).await;

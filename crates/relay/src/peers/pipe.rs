@@ -133,6 +133,7 @@ impl Pipe {
         let (_open, aborted) = oneshot::channel();
         let queue = Arc::<Queue>::default();
         let (peer, version, queued) = (self.peer, self.version, queue.clone());
+        let taken = (taken, jobs.downgrade());
         let run = move || async move {
             tokio::select! {
                 Err(error) = stream(peer, (version, is_bulk), taken, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
@@ -151,7 +152,7 @@ impl Pipe {
 async fn stream(
     peer: SocketAddr,
     (version, is_bulk): (Digest, bool),
-    mut jobs: mpsc::UnboundedReceiver<Job>,
+    (mut jobs, again): (mpsc::UnboundedReceiver<Job>, mpsc::WeakUnboundedSender<Job>),
     queue: &Queue,
     shared: &Shared,
 ) -> io::Result<()> {
@@ -193,6 +194,12 @@ async fn stream(
             decoder.expect(job.chunk.len, takes_coding);
             let received = job.receive(&mut reader, &mut decoder).await;
             shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
+            if received.is_ok() && job.wants_second_try() {
+                tracing::warn!(%peer, chunk = job.id, "a chunk was spoilt at a peer, on its way or in its tier, so it is asked for again");
+                shared.counters.add(Count::CorruptChunks, 1);
+                _ = again.upgrade().map(|again| again.send(job));
+                continue;
+            }
             queue.bytes.fetch_sub(job.chunk.len.into(), Relaxed);
             if job.outcome == Outcome::Corrupt {
                 tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");

@@ -28,6 +28,8 @@ pub struct Job {
     source: Source,
     slot: Option<Slot>,
     pub outcome: Outcome,
+    /// Its first bytes were wrong, and its source is to be asked once more before it is blamed.
+    is_second_try: bool,
     /// Counts bytes as they come off the wire.
     pub arrived: Arc<AtomicU64>,
     inbox: Inbox,
@@ -35,7 +37,13 @@ pub struct Job {
 
 impl Job {
     pub fn new(source: Source, id: ChunkId, chunk: Chunk, slot: Slot, inbox: Inbox) -> Self {
-        Self { id, chunk, source, slot: Some(slot), outcome: Outcome::Failed, arrived: Arc::default(), inbox }
+        let (slot, outcome, arrived) = (Some(slot), Outcome::Failed, Arc::default());
+        Self { id, chunk, source, slot, outcome, is_second_try: false, arrived, inbox }
+    }
+
+    /// Whether the bytes that have just come were wrong, and the same source should send them again.
+    pub fn wants_second_try(&self) -> bool {
+        self.is_second_try && self.slot.is_some()
     }
 
     /// Reads the chunk straight into its place in the cache, and verifies it there.
@@ -87,10 +95,11 @@ impl Job {
     /// The whole chunk, after a read that failed. If that used up the slot, the chunk is left to the next attempt.
     pub async fn supply(&mut self, bytes: &[u8]) {
         self.outcome = Outcome::Failed;
-        let Some(mut slot) = self.slot.take() else { return };
-        match slot.write(bytes) {
-            Ok(()) => self.commit(slot).await,
-            Err(error) => self.fail_cache(&error),
+        while let Some(mut slot) = self.slot.take() {
+            match slot.write(bytes) {
+                Ok(()) => self.commit(slot).await,
+                Err(error) => self.fail_cache(&error),
+            }
         }
     }
 
@@ -98,7 +107,18 @@ impl Job {
         _ = self.inbox.send(Input::Fail(error));
     }
 
-    async fn commit(&mut self, slot: Slot) {
+    async fn commit(&mut self, mut slot: Slot) {
+        let deserves_second_try = match self.source {
+            // Or the load might fail for one bad read.
+            Source::Storage => !self.is_second_try,
+            Source::Peer(_) => slot.is_exposed(),
+            // It would read storage again with no grant, and is not blamed anyway.
+            Source::Lender(_) => false,
+        };
+        if deserves_second_try && slot.begin_again_if_wrong() {
+            (self.slot, self.is_second_try) = (Some(slot), true);
+            return;
+        }
         match slot.land().await {
             Ok(()) => self.outcome = Outcome::Landed,
             Err(CommitError::Mismatch) => self.outcome = Outcome::Corrupt,

@@ -25,14 +25,14 @@ use crate::{
 };
 
 /// A relay that is loading a version of one chunk.
-struct Loader {
-    relay: Arc<Shared>,
-    fill: Arc<Fill>,
-    _dir: TempDir,
+pub struct Loader {
+    pub relay: Arc<Shared>,
+    pub fill: Arc<Fill>,
+    pub dir: TempDir,
 }
 
 impl Loader {
-    async fn new(raw: &[u8]) -> Self {
+    pub async fn new(raw: &[u8]) -> Self {
         let dir = TempDir::new().unwrap();
         let files = vec![FileEntry { path: "a".into(), size: raw.len() as u64 }];
         let manifest = Arc::new(Manifest::new(raw.len() as u32, files, vec![Digest::of(raw)]).unwrap());
@@ -40,7 +40,7 @@ impl Loader {
         let request =
             chainload_cache::Request { name: "m".into(), manifest, placement, priority, no_wait: true };
         let fill = relay.cache.admit(request, |_| {}).await.unwrap();
-        Self { relay, fill, _dir: dir }
+        Self { relay, fill, dir }
     }
 
     /// Is sent `answer`, by a peer that then hangs up.

@@ -5,6 +5,7 @@ mod coding;
 mod floods;
 mod late_calls;
 mod lenders;
+mod scribbles;
 
 use std::{path::Path, sync::Arc};
 

@@ -1,0 +1,72 @@
+//! Root writes into a large chunk while a peer is sending it.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
+
+use chainload_chain::{Event, Outcome, Source};
+use chainload_wire::frame;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+    time::sleep,
+};
+
+use super::{coding::Loader, listener};
+use crate::{
+    Hello,
+    peers::{pipe::Pipe, protocol::Request},
+    session::{input::Input, job::Job},
+};
+
+const BYTES: usize = 1 << 20;
+/// Too few to be hashed yet.
+const FIRST_BYTES: usize = 100;
+
+/// Fetches a chunk of sevens from a peer that sends `byte`. Returns the outcome, and how often the peer was asked.
+async fn fetch_beside_root(byte: u8) -> (Outcome, usize) {
+    let (loader, mut peer) = (Loader::new(&[7; BYTES]).await, listener());
+    let (addr, manifest, (inbox, mut inputs)) =
+        (peer.local_addr(), loader.fill.manifest(), mpsc::unbounded_channel());
+    let job = Job::new(Source::Peer(addr), 0, manifest.chunk(0), loader.fill.slot(0).unwrap(), inbox);
+    let (arrived, mut pipe, mut asked) = (job.arrived.clone(), Pipe::new(addr, manifest.digest()), 0);
+    pipe.fetch(job, false, &loader.relay);
+    let serve = async {
+        let mut stream = peer.accept().await;
+        frame::read::<Hello>(&mut stream, 1 << 10).await.unwrap();
+        loop {
+            let request = Request::from_bits(stream.read_u32_le().await.unwrap());
+            asked += 1;
+            let header = if request.takes_coding { &[0; 4][..] } else { &[] };
+            let before = arrived.load(Relaxed);
+            stream.write_all(&[header, &[byte; FIRST_BYTES]].concat()).await.unwrap();
+            while arrived.load(Relaxed) < before + (header.len() + FIRST_BYTES) as u64 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let roots = fs::read_dir(loader.dir.path()).unwrap().flatten();
+            let mut copies = roots.flat_map(|root| fs::read_dir(root.path())).flatten().flatten();
+            let file =
+                copies.find_map(|it| File::options().write(true).open(it.path().join("filling/0")).ok());
+            file.unwrap().write_all_at(b"other", 0).unwrap();
+            stream.write_all(&vec![byte; BYTES - FIRST_BYTES]).await.unwrap();
+        }
+    };
+    let outcome = tokio::select! {
+        Some(Input::Event(Event::Fetched(_, _, outcome))) = inputs.recv() => outcome,
+        never = serve => never,
+    };
+    (outcome, asked)
+}
+
+#[tokio::test]
+async fn a_peer_is_not_blamed_for_what_root_writes() {
+    assert_eq!(fetch_beside_root(7).await, (Outcome::Landed, 2));
+}
+
+#[tokio::test]
+async fn a_peer_that_sends_wrong_bytes_twice_is_blamed() {
+    assert_eq!(fetch_beside_root(8).await, (Outcome::Corrupt, 2));
+}
