@@ -7,7 +7,7 @@ mod session;
 use std::{
     fs::{self, File, Permissions, TryLockError},
     os::{
-        fd::AsRawFd,
+        fd::{AsRawFd, OwnedFd},
         unix::{
             fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown},
             net::SocketAddr,
@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use chainload_watchdog::{MortalLock, Patience};
 use rustix::{
-    fs::OFlags,
+    fs::{Mode, OFlags, fstat},
     io::Errno,
     net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
     process::geteuid,
@@ -42,8 +42,9 @@ pub struct Socket {
     draft: PathBuf,
     /// An agent that was killed still has its sockets and ports, as when a thread of it is stuck on a disk.
     pub has_dead_holder: bool,
-    /// Of the socket, once it listens. If the lock's file is deleted, another agent may put its own at the path.
-    inode: Option<u64>,
+    /// The socket's, once it listens. If the lock's file is deleted, another agent may put its own at the path.
+    /// While this is open, that one cannot get the same number.
+    inode: Option<OwnedFd>,
     _lock: MortalLock,
 }
 
@@ -101,7 +102,7 @@ impl Socket {
             chown(&self.draft, None, group)?;
             fs::set_permissions(&self.draft, Permissions::from_mode(mode))?;
             let listener = socket.listen(BACKLOG)?;
-            let inode = fs::symlink_metadata(&self.draft)?.ino();
+            let inode = rustix::fs::open(&self.draft, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
             fs::rename(&self.draft, &self.path).map(|()| (listener, inode))
         };
         let (listener, inode) =
@@ -146,9 +147,34 @@ fn is_closed_soon(path: &Path) -> bool {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        if fs::symlink_metadata(&self.path).is_ok_and(|it| Some(it.ino()) == self.inode) {
+        let ours = self.inode.as_ref().and_then(|inode| fstat(inode).ok()).map(|it| it.st_ino);
+        if fs::symlink_metadata(&self.path).is_ok_and(|it| Some(it.ino()) == ours) {
             let _ = fs::remove_file(&self.path);
         }
         let _ = fs::remove_file(&self.draft);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As the first hands over, it no longer listens. ext4 would give its socket's number to the next file.
+    #[tokio::test]
+    async fn an_agent_that_has_ceased_to_listen_leaves_a_successor_its_socket() -> anyhow::Result<()> {
+        for _ in 0..20 {
+            let home = tempfile::tempdir()?;
+            let path = home.path().join("agent.sock");
+            let mut first = Socket::claim(&path)?;
+            drop(first.listen(0o600, None)?);
+            fs::remove_file(path.with_added_extension("lock"))?;
+            let mut second = Socket::claim(&path)?;
+            let _listener = second.listen(0o600, None)?;
+            drop(first);
+            assert!(path.exists());
+            drop(second);
+            assert!(!path.exists());
+        }
+        Ok(())
     }
 }
