@@ -4,6 +4,8 @@ import fcntl
 import json
 import socket
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -40,6 +42,32 @@ def test_an_offer_is_void_if_the_agent_dies_before_confirming_it(tmp_path):
         assert str(model.path) == "/fresh"
     with lock.open() as file:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_a_silent_agent_is_left_once_another_has_taken_its_socket(tmp_path):
+    """One that was killed while its disk hangs keeps its connections, and may have sent half a line."""
+    (tmp_path / "next").mkdir()
+    successor = play(tmp_path / "next", [{"event": "resolved", "model": "m@0"}])
+    with socket.socket(socket.AF_UNIX) as stuck, ThreadPoolExecutor() as pool:
+        stuck.bind(str(path := tmp_path / "socket"))
+        stuck.listen()
+        resolved = pool.submit(chainload.resolve, "m:prod", socket=path, timeout=30)
+        with stuck.accept()[0] as client:
+            client.sendall(b'{"event":')
+            successor.rename(path)
+            assert resolved.result() == "m@0"
+
+
+def test_a_reply_may_pause_for_longer_than_the_client_takes_to_look_for_a_successor(tmp_path):
+    with socket.socket(socket.AF_UNIX) as slow, ThreadPoolExecutor() as pool:
+        slow.bind(str(path := tmp_path / "socket"))
+        slow.listen()
+        resolved = pool.submit(chainload.resolve, "m:prod", socket=path, timeout=30)
+        with slow.accept()[0] as client:
+            client.sendall(b'{"event": "resolved",')
+            time.sleep(2.5)
+            client.sendall(b'"model": "m@0"}\n')
+            assert resolved.result() == "m@0"
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import json
 import os
+import posix
 import socket
 import struct
 import time
@@ -17,6 +18,8 @@ AGENT_UID = "CHAINLOAD_AGENT_UID"
 MAX_ADDRESS = 107
 # A socket refuses a longer timeout, such as `math.inf`.
 MAX_SECONDS = 10**9
+# An agent that was killed while its disk hangs keeps its connections, so a silent one may have a successor.
+BETWEEN_LOOKS_SECONDS = 2
 
 
 class AgentGone(Exception):
@@ -36,7 +39,8 @@ class Connection:
         self._path = path
         self._deadline = deadline
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
-        self._replies = self._socket.makefile("rb")
+        self._inode = _inode_of(path)
+        self._unread = b""
 
     def connect(self) -> None:
         """Whoever answers decides which bytes the reader gets, so it must be someone with that right."""
@@ -65,10 +69,7 @@ class Connection:
 
     def receive(self, *expected: str) -> dict[str, Any]:
         """The next reply, which must be one of the expected events. A refusal is raised."""
-        with self._io():
-            line = self._replies.readline()
-        if not line.endswith(b"\n"):
-            raise AgentGone
+        line = self._read_line()
         try:
             reply: dict[str, Any] = json.loads(line)
             if reply["event"] in expected:
@@ -82,8 +83,23 @@ class Connection:
         raise refusal
 
     def close(self) -> None:
-        self._replies.close()
         self._socket.close()
+
+    def _read_line(self) -> bytes:
+        while b"\n" not in self._unread:
+            with self._io():
+                self._socket.settimeout(min(self._socket.gettimeout() or MAX_SECONDS, BETWEEN_LOOKS_SECONDS))
+                try:
+                    more = self._socket.recv(1 << 16)
+                except TimeoutError:
+                    if _inode_of(self._path) in (None, self._inode):
+                        continue
+                    more = b""
+            if not more:
+                raise AgentGone
+            self._unread += more
+        line, _, self._unread = self._unread.partition(b"\n")
+        return line
 
     @contextmanager
     def _io(self) -> Iterator[None]:
@@ -105,3 +121,10 @@ class Connection:
             raise Denied(f"this user may not open {self._path}; {advice}") from cause
         except OSError as cause:
             raise Error(f"cannot use {self._path} as the agent's socket: {cause}") from cause
+
+
+def _inode_of(path: str) -> int | None:
+    try:
+        return posix.stat(path).st_ino
+    except OSError:
+        return None
