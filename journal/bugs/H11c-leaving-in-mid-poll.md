@@ -6,3 +6,6 @@ Status: fixed
 **Fix.** It waits for that poll, for up to 3 s.
 **Test.** `crates/registry/tests/registry/both.rs::in_a_directory_an_agent_that_leaves_in_mid_poll_has_left`, which fails without the fix.
 **Cost.** An agent whose registry directory hangs takes 3 s longer to stop.
+
+**Review.** The test failed with the wait taken out. It and the test that had failed passed 400 times, on two cores shared with 21 other test processes.
+A real agent stopped within 21 ms, 40 times of 40, and after 3.0 s while its directory hung. It keeps its socket's lock for that long.

@@ -8,7 +8,7 @@ Status: partly fixed
 **Fix.** The agent clears them every second, and when it hands over. The `tie-keeper` of [W12a](W12a-agent-moves-between-containers.md) marks
 the tie of a reader that ends later. **Still open** if that keeper is killed too, as with a pod, or if an earlier build made the tie. The reader then
 looks exactly like one that has closed its lock, and freeing that one would break promise 3. So `ls` and `evict` name the file to delete.
-A build that took such a tie for dead let `evict` succeed while the reader still ran. [W12a](W12a-agent-moves-between-containers.md) shows why no agent can tell the two apart, and has the attempt to do without ties.
+A build that took such a tie for dead let `evict` succeed while the reader still ran. [W12a](W12a-agent-moves-between-containers.md) shows why no agent can tell the two apart, and has the attempts to do without ties.
 
 **Test.** `crates/cli/tests/cluster/local/leases.rs::a_dead_readers_tie_is_not_left_for_an_agent_that_could_not_judge_it` and
 `a_lease_ends_with_a_reader_that_outlives_the_agents_move_into_a_container`, which fail without the fix.

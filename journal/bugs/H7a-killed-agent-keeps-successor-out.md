@@ -14,5 +14,6 @@ does without the ports as it does when another user has them. A client whose age
 **Cost.** Up to four idle threads. Such a successor starts 5 s late, and keeps another port, which firewalls may block, until it is restarted. It has no metrics or probes until the disk answers.
 To peers, the dead agent looks frozen. It needs `close_range` (Linux 5.9); without that, a killed agent keeps its locks as before.
 
-**Review.** Of four agents started at once on one tier, one lived, 40 times of 40. A stopped agent kept its tier, also from fe1f93d and the reverse, and so did one whose tier had been wiped. Deleting the socket's lock file showed [H7c](H7c-second-agent-takes-the-socket.md). The client's check was only read. The tests' wait for the `lock` threads is as strict, since the old build has none.
+**Review.** Of four agents started at once on one tier, one lived, 40 times of 40. A stopped agent kept its tier, also from fe1f93d and the reverse, and so did one whose tier had been wiped. Deleting the socket's lock file showed [H7c](H7c-second-agent-takes-the-socket.md). The tests' wait for the `lock` threads is as strict, since the old build has none.
 By another reading, the waits in `hangs.rs` drop no assertion: one waits for the line that it then reads, and the other for the locks to have gone.
+The client's test failed with its check taken out. Python had no such check: [H7f](H7f-python-waits-for-a-killed-agent.md).

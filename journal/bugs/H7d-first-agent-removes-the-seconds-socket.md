@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Nobody but its author has tried it.
+**Review.** The test failed with the fix taken out. On ext4 a successor got the very same inode number, and lost its socket: [H7e](H7e-successors-socket-has-the-same-number.md).

@@ -13,4 +13,4 @@ always answers just after a read of storage has begun. Without the head start it
 
 **Cost.** After a slow disk has hung and come back, each read of storage for a chunk that it holds may begin 2 s later.
 
-**Review.** The race is too narrow for the first test to fail reliably, so the second was written. Both pass on two busy cores.
+**Review.** The race is too narrow for the first test to fail reliably, so the second was written. Both pass on two busy cores. Another person saw the second fail with the head start taken out.

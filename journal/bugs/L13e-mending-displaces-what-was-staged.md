@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** An early load that the next agent takes up displaces nothing staged either, so it may stay off the disk for that day.
 
-**Review.** Its author had one copy, and then two, mended beside a staged one on a real agent, and that stayed. Nobody else has tried it.
+**Review.** Its author had one copy, and then two, mended beside a staged one on a real agent, and that stayed. Another person saw the test fail with the fix taken out.
+The staged copy also stayed when the mending was for a second reader, an early one, one in the accelerator, or an early lease after a kill. A new version, early or not, still displaced it.

@@ -12,3 +12,4 @@ Status: fixed
 **Cost.** None. Only a planner has the proof, and remembers it for 64 versions. So other members of a domain may still warn, truly, of their own second reads.
 
 **Review.** One version, or two in turns, gave no warning. A set of two gave 28 in 8 loads, since only one proof was remembered. Now it gives none: `loading_a_set_that_was_just_evicted_is_no_cause_for_a_warning` fails without that.
+Another person saw that fail too, and loaded and evicted a set of three five times, with no warning.

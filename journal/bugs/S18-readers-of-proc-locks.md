@@ -17,3 +17,6 @@ for each file that is not empty, on the agent's thread if there are up to 768. B
 **Test.** `cache/src/tests/locks.rs`, whose three counts fail without the fix. `crowds::a_user_who_holds_up_the_kernels_locks_does_not_hold_up_a_cached_load` is expected to fail.
 
 **Cost.** None.
+
+**Review.** Each of the three counts failed with its part of the fix taken out. Root opened, wrote, mapped, linked and allocated an empty file 240 times, mostly through descriptors that it kept, and each next reader got it empty.
+`evict` was refused while 30 readers started, and obeyed once they had ended. The timings were not repeated.

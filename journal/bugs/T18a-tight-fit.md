@@ -14,7 +14,8 @@ these many were refused:
 | within 8% of each other | 161, now 0 | 140, now 0 | 121, now 0 |
 | of any size up to 1 GB | 16, now 9 | 0 | 0 |
 
-**Still open.** No bounded search can be exact: with no page to spare this is the partition problem, which is NP-complete. A table of sums would have 2 × 10¹¹ bits for 640 GB in 1,200 files.
+**Still open.** No bounded search can be exact: with no page to spare this is the partition problem, which is NP-complete. A table of sums was tried on its own, for 640 GB in 1,200 files. It must count files too, since each that moves leaves a link behind.
+Filling it took 10 s and 156 MB, with no placement read off it yet, where the search runs under the cache's lock at each look at the queue.
 Of many versions, not every choice of those that lie wholly in the accelerator is tried. The refusal is at once, and says what to change.
 
 **Test.** In `crates/cache/src/tests/places.rs`: `what_would_only_just_fit_is_admitted`, which was expected to fail before the fix, `shards_of_few_sizes_or_like_ones_are_shared_out_with_a_megabyte_to_spare`,

@@ -20,6 +20,9 @@ a live reader and a dead one, and must be wrong about one. Both other ways were 
 | Take such a tie for alive. | This test passed. But when a container simply ended, with its agent and its reader, the model could not be evicted: the test of that waited its two minutes, and failed. |
 | Make no ties: `run` always stays as the parent, and holds the lock. | This test passed, and H23 cannot arise. But no `run` becomes its command any more. SIGSTOP left the command running, and H26a then holds for all. Each reader is four processes, and a cached start took 33 ms for 17, in a debug build. |
 
+Two holds that need no descriptor were tried on their own. A mapping keeps the lock through `close_range`, but not through the command's `exec`. A System V semaphore with `SEM_UNDO` lasts exactly as long as
+the process, and shows in another pid namespace. But it does not show in another IPC namespace, which a new container or pod has too, so it would pass the test and not cure the bug.
+
 **Test.** `crates/cli/tests/cluster/local/leases.rs::a_lease_outlasts_the_agents_move_from_its_readers_container_to_another`, which fails without the fix.
 `a_lease_outlasts_such_a_move_although_its_keeper_was_killed` is expected to fail.
 
@@ -29,4 +32,4 @@ nobody, each restart of the agent leaves a zombie. The systemd unit has
 
 **Review.** No keeper was left after five kills of the agent, it had 3 descriptors after 100 readers, and three restarts beside a reader left one, which
 ended with it. It held no port and no tier's lock, and a stopped or killed one held up no reader and no `evict`. Refusing `close_range` gave W12b.
-It keeps a file of the tier open, and so its mount busy, while the reader lives. Its effect on `systemctl stop` and on a container's exit was only read.
+It keeps a file of the tier open, and so its mount busy, while the reader lives. A pid namespace with a live keeper ended at once with its first process, and the next agent could evict the model. Its effect on `systemctl stop` was only read.

@@ -15,3 +15,6 @@ a rotten one have no claim, so the walk could miss that file. The tier could the
 `the_check_of_the_books_finds_one_page_that_is_not_charged` shows that the check is as strict. The history is among the saved cases.
 
 **Cost.** None in a load. A move waits for the walk of a copy whose load has ended, and that walk for a move.
+
+**Review.** The first test failed with the lock taken out. With a cache that charged one page too little, the test of histories failed 3 runs of 3 by the old check and by the new.
+With the true cache it passed 375 runs of 375, twelve at a time on two cores of a machine at a load of 60 to 100. By reading, nothing that moves a file waits for the ledger's lock.

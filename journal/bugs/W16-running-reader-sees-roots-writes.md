@@ -18,3 +18,4 @@ tiers read-only for readers stops their own accidents.
 **Review.** The argument holds for root with all its capabilities. An agent with `CAP_LINUX_IMMUTABLE` could stop the root of a default container, as a read-only mount
 does; ours has none. A real reader saw root's write even in a private mapping. The log named its pid, a later reader got the right bytes, and then so did the first. A
 read-only mount stopped the write.
+Root also changed a process's private buffer through `/proc/PID/mem`, so not even a copy for each reader would keep it out.

@@ -12,4 +12,4 @@ lasts (`--scrub-every`), and ECC memory corrects it.
 
 **Test.** `crates/cache/src/tests/rot.rs::a_bit_that_flips_in_memory_reaches_no_reader`, which is expected to fail.
 
-**Review.** Only read. The argument holds. While a file with such a bit is fetched again, a running reader finds it missing (W1a).
+**Review.** Only read, by two people. The argument holds: no check can come after the reader's own last read. While a file with such a bit is fetched again, a running reader finds it missing (W1a).

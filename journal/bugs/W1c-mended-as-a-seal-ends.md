@@ -14,4 +14,4 @@ before that reader was answered. The reader was then served, while the mended fi
 
 **Review.** 150 readers began, five at a time, within 40 ms of a write to a file. Each opened every file and got the right bytes. The agent's threads were not held up.
 
-**Second review.** Read, and not attacked at that very moment. Some 4,500 Python readers, over 200 restarts of their agent, each found every file that they opened, and right.
+**Second review.** The test, which stops a seal at that very moment, failed with the fix taken out. Some 4,500 Python readers, over 200 restarts of their agent, each found every file that they opened, and right.

@@ -16,4 +16,4 @@ at a quarter of its present length. The look at start has no test of its own.
 
 **Review.** 161 loads ran four at a time beside some 60 losses in two leased copies. None lost its offer. Four passed a timeout of 10 s while the writes went on.
 
-**Second review.** Only read: both looks are under the lock. The Python stress of [W1c](W1c-mended-as-a-seal-ends.md) met no lease that could not be opened.
+**Second review.** The test failed with the look moved out of the lock. The look at start was only read. The Python stress of [W1c](W1c-mended-as-a-seal-ends.md) met no lease that could not be opened.

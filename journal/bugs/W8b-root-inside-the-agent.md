@@ -24,4 +24,4 @@ failed, and blamed storage, since root kept writing into a chunk as that was rea
 from 2.54 to 2.63 s (medians of 7, which ranged from 2.2 to 3.0): about 10 µs a file, or 0.5% of what the nightly restart spends on one. That restart was not run again.
 A file that is opened again while a peer is reading it is hashed once more. Before Linux 5.14, every chunk is copied once more. `Device::allocate` is told the chunks' size.
 
-**Review.** Loads, early loads and killed agents gave the right bytes on tmpfs with and without huge pages, ramfs, ext4, btrfs and overlayfs, and with leases refused. Root opened filling files 250,000 times through `/proc`: the agent lived, 15 loads of 15 were right, and the slowest open took 7 ms. The witness under concurrent writers was only read. The unwrapped test has its old case and 31 more. After 38 cuts, racing mappings and deletions, every later reader got the right bytes. But 6 of the 19 loads that root kept writing into failed with 65, and blamed storage: [W8c](W8c-storage-blamed-for-roots-write.md).
+**Review.** Loads, early loads and killed agents gave the right bytes on tmpfs with and without huge pages, ramfs, ext4, btrfs and overlayfs, and with leases refused. Root opened filling files 250,000 times through `/proc`: the agent lived, 15 loads of 15 were right, and the slowest open took 7 ms. Another person cut a file of small chunks, many of them zeros, through `/proc` in each of 60 loads from a peer, and gave it its size back. Every reader got the right bytes. The unwrapped test has its old case and 31 more. After 38 cuts, racing mappings and deletions, every later reader got the right bytes. But 6 of the 19 loads that root kept writing into failed with 65, and blamed storage: [W8c](W8c-storage-blamed-for-roots-write.md).
