@@ -197,7 +197,9 @@ async fn stream(
             if received.is_ok() && job.wants_second_try() {
                 tracing::warn!(%peer, chunk = job.id, "a chunk was spoilt at a peer, on its way or in its tier, so it is asked for again");
                 shared.counters.add(Count::CorruptChunks, 1);
-                _ = again.upgrade().map(|again| again.send(job));
+                if let Some(again) = again.upgrade() {
+                    _ = again.send(job);
+                }
                 continue;
             }
             queue.bytes.fetch_sub(job.chunk.len.into(), Relaxed);
