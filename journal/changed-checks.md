@@ -146,3 +146,11 @@ By someone who wrote none of it, from 884cc11 on. The rig was only read. One che
 took a step after the script's last, so the child died with the whole version shown. The cache then rightly refused to show its reader the early view again.
 Delaying that thread by 150 ms, and the script's end, repeats it. In that one case the test now demands the refusal, and that every file opens. Its other assertions are unchanged.
 Once a thread has drawn the fatal step, the others now stop at their next, so that the script cannot end first and cut the series short.
+
+## The simulator's tests, from 6baa2bb to bbf0389
+
+By someone who wrote none of these changes. No draw, limit or rule of the simulator's judge changed, and no seed was dropped. One existing test changed, and the rest only add.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| The expected failure of R7 | It plays eight orders of messages, and expects any false proof of silence, where it expected a write-off. | As strict. The first order is the old seed, and the mark can go only once all eight pass. |

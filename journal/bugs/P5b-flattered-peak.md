@@ -8,3 +8,7 @@ and too high for the gauge to begin. In one of them the holder also seems to hav
 Then 48 of 48 runs ended, in 8 to 15 s, sixteen at a time on a busy machine.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_holder_is_not_waited_for_by_a_mate_that_has_seen_only_a_little_of_its_own_link`, which takes 138 s without the fix.
 **Cost.** Up to 2 MiB of ballast, in a few more cases.
+
+**Review.** Its test fails with the fix taken out. In 240 simulated loads, the loader had seen 3% to 70% of its link. Beside a holder at a 40th or less, 119 of 120 took up to 7 s, and one took 14.
+A holder at a 16th or a tenth was never taken for fallen. One at a 25th was always waited for, which is open under [P5](P5-collapsed-holder.md).
+On real links the first reproduction took 11 s, at a load of 100.

@@ -9,3 +9,6 @@ round trip that there is: 10 s for each election, and 25 s for a roll call.
 On real links, five cuts at 0 to 1 s then took 11 to 19 s, against 17 to 35.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_node_that_is_cut_off_in_mid_load_reads_for_itself_within_ten_seconds`, which fails without the fix.
 **Cost.** None seen. A proof still takes 5 s of silence.
+
+**Review.** Its test fails with the fix taken out. In 324 simulated loads, one node or two were cut off both ways, deaf or mute, at three moments, in three fleets.
+None waited for the backstop. A lone node took at most 8 s more than storage needs, or 12 s if it was only mute. Real links were not tried.

@@ -23,3 +23,6 @@ with no partition. It is not kept. Racks that are likely to be cut off together 
 **Test.** `testing/sim/tests/sim/thrift.rs::domains_that_are_cut_off_from_etcd_and_the_whole_council_read_one_copy_between_them`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** The test was run, and fails for its stated reason. The attempt and its figures were only read. They rule out having etcd tell every seat of every other, but not every cure:
+a fleet planner hears from all domains, and could hand them that list at no cost to etcd. That would help only after a first load, and has not been tried.

@@ -10,3 +10,7 @@ for 5 s has been silent to it. Either lets the roll call end after 15 s, as any 
 **Test.** `testing/sim/tests/sim/stalls.rs::nodes_that_cannot_reach_their_senior_do_not_wait_for_the_backstop` and
 `nodes_that_go_by_an_old_order_of_seniority_do_not_wait_for_the_backstop`, which fail without the fix.
 **Cost.** The protocol's `FollowerState` gains `detour`. A split that neither explains is still left to the backstop.
+
+**Review.** Each half of the fix was taken out in turn, and its own test then failed. In 1,296 simulated fleets the cut or the restart came long before the load, just before it or during it,
+with and without etcd, in one domain or several. None waited for the backstop or made a false proof. A senior's restart a second before the load still costs 36 s.
+By reading: a planner keeps such a proof for as long as it lives, where others lapse after 40 s. And the log then calls a follower silent that was silent only to the registry.

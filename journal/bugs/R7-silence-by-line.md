@@ -8,9 +8,11 @@ Silence on one line accuses nobody. Where our own chunks could explain it, silen
 and while they come slowly to us and no peer is prompt (`talk/lines.rs`).
 **Still open.** In `uneven` 1050739 a planner's link drops to 12.5 kB/s, and one chunk keeps it deaf for 11 s. That patience moved its first write-off
 from 6.9 to 14.6 s, and the second read from 9.4 to 28.8 s. But its followers stay unheard once the chunk is through, probably behind their own messages.
+Behind an uplink of 62 kB/s, lines to another domain time out, which counts as its errors (`tenth` 20006315). Or an importer is given a new exit every few seconds, sooner than a call
+gets through, so that its backstop reads after 25 s (`tenth` 20005091). [R7b](R7b-hope-lost-behind-a-queue.md) is a relative.
 **Test.** `talk/lines.rs::a_peer_that_is_heard_about_another_version_is_not_silent`, and `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`,
 whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
-**Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. Behind a slow uplink, an upstream that is heard elsewhere slows the backstop, though its own line is down (`tenth` 8077). On links under 2 MB/s, a node that vanishes may be waited for 30 s.
+**Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. On links under 2 MB/s, a node that vanishes may be waited for 30 s.
 
 **Review.** That seed came to pass by chance, after the fix of [P6a](P6a-cut-taken-for-a-jam.md). Over 40 orders of messages its fleet failed 33 times before that fix and 34 after, so its test now plays eight.
 Its reason is now any false proof of silence, and not only a write-off. The later fixes were only read.

@@ -1,7 +1,7 @@
 //! A link that all but stops holds up a healthy node for at most 10 s, whatever its role.
 
 use chainload_abilities::known_bug;
-use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who};
+use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Who};
 
 use crate::{for_good, for_seconds, load, play};
 
@@ -117,6 +117,20 @@ fn a_collapsed_holder_is_not_waited_for_on_the_first_load_in_a_fleet_of_two() {
     let scenario = holder(scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0))));
     let is_prompt = play(scenario).iter().all(|report| report.slowest(false) <= 10.0);
     known_bug("P5", "held up", || assert!(is_prompt, "held up"));
+}
+
+#[test]
+fn a_first_load_waits_for_no_holder_however_it_has_fallen_and_whatever_else_has_failed() {
+    let assert_prompt_with = |size, share, others: Vec<usize>, fault| {
+        let scenario = fleet(&[size], 1024, true).at(0.0, Step::Load(Who::Host(0), 1));
+        let scenario = scenario.at(9.0, for_good(Who::Hosts(others), fault));
+        let reports = play(holder(scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(share)))));
+        let mut waits = reports.iter().flat_map(|it| &it.waits).filter(|wait| wait.host == 1);
+        assert!(waits.all(|wait| wait.took.as_secs_f64() <= 10.0), "held up");
+    };
+    known_bug("P5", "held up", || assert_prompt_with(4, 1.0 / 25.0, vec![], Fault::Crash));
+    known_bug("P5", "held up", || assert_prompt_with(8, 1.0 / 160.0, (2..7).collect(), Fault::Crash));
+    known_bug("P5", "held up", || assert_prompt_with(4, 1.0 / 160.0, vec![2], Fault::Cut(Cut::From(1))));
 }
 
 #[test]

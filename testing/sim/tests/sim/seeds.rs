@@ -105,6 +105,49 @@ fn no_seed_goes_a_minute_without_a_chunk() {
     known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Lopsided, 8_159_124)]));
 }
 
+/// One for each cause that a sweep of fresh seeds has shown. The bugs' files tell them apart.
+mod no_fresh_seed {
+    use Family::{Delayed, Held, Lopsided, Tenth, Uneven, Views};
+
+    use super::*;
+
+    #[track_caller]
+    fn expect_failure(bug: &str, reason: &str, family: Family, seed: u64) {
+        known_bug(bug, reason, || assert_pass(&[(family, seed)]));
+    }
+
+    #[test]
+    fn reads_a_chunk_twice_after_a_false_fall() {
+        expect_failure("R1", "all but stopped", Tenth, 20_006_331);
+        expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
+        expect_failure("R1", "proof: Fallen", Uneven, 20_007_480);
+    }
+
+    #[test]
+    fn reads_a_chunk_twice_behind_a_slow_uplink() {
+        expect_failure("R7", "proof: Faulty", Tenth, 20_006_315);
+        expect_failure("R7", "backstop", Tenth, 20_005_091);
+    }
+
+    #[test]
+    fn goes_a_minute_without_a_chunk() {
+        expect_failure("P12", "promise 4 broken", Delayed, 20_004_533);
+        expect_failure("P12", "promise 4 broken", Lopsided, 20_071_187);
+        expect_failure("P12", "promise 4 broken", Views, 20_004_371);
+    }
+
+    #[test]
+    fn wastes_work() {
+        expect_failure("R9", "no stampede broken", Delayed, 20_003_667);
+        expect_failure("R9", "crossing once broken", Held, 20_003_959);
+    }
+
+    #[test]
+    fn keeps_planning_long_after_its_last_load() {
+        expect_failure("R9b", "going idle broken", Lopsided, 20_004_718);
+    }
+}
+
 #[test]
 fn seeds_that_once_wasted_work_pass() {
     // Distance taken for slowness, and a roll call that was over before a far holder could answer.
