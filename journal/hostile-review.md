@@ -64,7 +64,7 @@ Python 3.14 and PyPy were not tried.
 ## Many nodes
 
 **Read:** the store's publishing, records, trails, tags and directory backend; `crates/registry` but for its wire format and logins; the changes to `crates/model`;
-rollouts and fleet commands; and the relay's reads from storage. Not read: the hub and OCI sources, and the credentials of buckets.
+rollouts and fleet commands; and the relay's reads from storage.
 
 **Stores.** Some 20 histories were each loaded from a directory and over plain HTTP: this build and fe1f93d publishing in turn, moved links and folders, withdrawal and
 publishing again, twelve publishers that also tag, two halves in two places, a damaged record, and the longest names. Nothing was tried on NFS or a real bucket.
@@ -82,3 +82,17 @@ That failed within 108 steps before the fix to L8d, and in none of 307 after it.
 
 **Why `publish` is slower.** It hashes a folder in tmpfs twice ([T17](bugs/T17-publish-misses-changed-file.md)), and waits for files that are not yet on disk ([L1](bugs/L1-publish-lost-in-power-cut.md)).
 Large files that are on disk take as long as before.
+
+## Sources and buckets
+
+**Read:** all of `store/src/source/`, the listing of buckets, and the logins of buckets, web servers and registries. The rule was that `publish` takes exactly the files that were meant, or fails and says why.
+
+**Tried,** with the real binary against imitated servers: some 20 artifacts with repeated, clashing, escaping, linked and empty entries; five listings of the hub; ten of buckets, with odd keys and
+pages; five settings for a bucket's login, and four of Docker's. No secret was printed, and no bucket's credential was ignored. No real hub, registry or cloud was reached, and GCS and Azure were only read.
+
+| found | how |
+| --- | --- |
+| [T13a](bugs/T13a-more-listings-cut-short.md): a bucket's first page, or a mirror's top folder, was taken for the whole | reading, then the binary |
+| [T15b](bugs/T15b-layers-that-mean-two-things.md): layers that mean two things, and two that were left out | reading, then the binary |
+
+**Left as it is.** A layer named `sub/x.tar` is unpacked at the top, by the names inside it. A password in Docker's `auths` wins over `credsStore`, so a stale one fails the login, aloud.

@@ -17,6 +17,7 @@ from checks import (
     size,
 )
 from hub import Hub, sha256
+from server import Server
 
 import chainload
 
@@ -230,6 +231,22 @@ def test_a_listing_of_several_pages_is_published_whole_or_not_at_all(hub, cluste
         assert_fails(cluster.try_index("hf://org/llama"), BAD_REQUEST, "the listing of")
     else:
         assert cluster.index("hf://org/llama") == cluster.publish("m", files)
+
+
+def test_a_mirror_that_lists_only_the_top_folder_is_refused(hub, cluster):
+    hub.push("org/llama", {"config.json": b"{}", "experts/w.bin": b"weights"})
+
+    def answer(exchange):
+        status, headers, body = hub.answer(exchange)
+        if "/revision/" in exchange.path:
+            del body["siblings"]
+        elif "/tree/" in exchange.path:
+            headers, body = {}, [it for it in body if "/" not in it["path"]]
+        return status, headers, body
+
+    with Server(answer) as mirror, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("HF_ENDPOINT", mirror.url)
+        assert_fails(cluster.try_index("hf://org/llama"), BAD_REQUEST, "lacks what is in experts")
 
 
 def test_a_token_file_that_hangs_holds_up_no_other_load(hub, cluster, monkeypatch, tmp_path):

@@ -20,6 +20,7 @@ class Registry(Server):
     def __init__(self):
         super().__init__(self.answer)
         self.layers, self.forged, self.login = [], None, None
+        self.edit = lambda manifest: manifest
         self.artifact = f"oci://{self.host}/m:1"
 
     def answer(self, exchange):
@@ -29,7 +30,7 @@ class Registry(Server):
             if base64.b64decode(exchange.headers["Authorization"].split()[1]).decode() != self.login:
                 return 403, {}, b""
         if "/manifests/" in exchange.path:
-            return 200, {}, {"layers": [describe(*layer) for layer in self.layers]}
+            return 200, {}, self.edit({"layers": [describe(*layer) for layer in self.layers]})
         [content] = [content for _, content in self.layers if exchange.path.endswith(digest(content))]
         honest = ranged(exchange, content)
         return ranged(exchange, self.forged) if self.forged and len(honest[2]) < len(content) else honest
@@ -74,10 +75,19 @@ def sparse_archive():
     return packed.getvalue()
 
 
-def sized_folder():
+def folder(size):
     entry = tarfile.TarInfo("d")
-    entry.type, entry.size = tarfile.DIRTYPE, 1024
+    entry.type, entry.size = tarfile.DIRTYPE, size
     return entry.tobuf()
+
+
+def named_twice(second):
+    """Unpackers differ on which name wins."""
+    first = tarfile.TarInfo("a")
+    first.pax_headers = {"path": "b", "pbth": "c"} if second == "pax" else {"path": "b"}
+    packed = first.tobuf(tarfile.PAX_FORMAT).replace(b"pbth", b"path")
+    long_name = tarfile.TarInfo("c" * 101).tobuf(tarfile.GNU_FORMAT)[:-512] if second == "gnu" else b""
+    return long_name + packed + bytes(1024)
 
 
 SKIPPED_FRAME = b"\x50\x2a\x4d\x18\x04" + bytes(7)
@@ -89,7 +99,11 @@ MISLEADING = {
         [(None, archive({"a": b"1"})[:-512] + bytes(512) + archive({"b": b"2"})[512:])],
         "more follows",
     ),
-    "sized folder": ([(None, sized_folder() + archive({"a": b"1"})), ("b", b"2")], "folder that has a size"),
+    "sized folder": ([(None, folder(1024) + archive({"a": b"1"})), ("b", b"2")], "folder that has a size"),
+    "two PAX names": ([(None, named_twice("pax"))], "two names"),
+    "a GNU and a PAX name": ([(None, named_twice("gnu"))], "two names"),
+    "folder over a file": ([("d", b"1"), (None, folder(0) + archive({"a": b"1"}))], "a file and a folder"),
+    "zeros": ([("checkpoint.tar", bytes(2048)), ("b", b"2")], "has no entries"),
     "pzstd": ([("model.zst", SKIPPED_FRAME + b"\x28\xb5\x2f\xfd")], "compressed"),
     "bzip2 -1": ([("model", bz2.compress(archive(FILES), 1))], "compressed"),
     "gzip": ([("model.gz", gzip.compress(archive(FILES)))], "compressed"),
@@ -102,6 +116,23 @@ MISLEADING = {
 def test_a_layer_that_would_be_unpacked_otherwise_is_refused(registry, cluster, form):
     registry.layers, phrase = MISLEADING[form]
     assert_fails(cluster.try_index(registry.artifact), BAD_REQUEST, phrase)
+
+
+@pytest.mark.parametrize("flags", [[], ["--exclude=w.bin"]])
+def test_a_file_whose_labels_give_it_two_names_is_refused(registry, cluster, flags):
+    def edit(manifest):
+        manifest["layers"][0]["annotations"]["org.cncf.model.filepath"] = "vae/w.bin"
+        manifest["layers"][0]["mediaType"] = "application/vnd.cncf.model.weight.v1.raw"
+        return manifest
+
+    registry.layers, registry.edit = [("w.bin", b"weights"), ("b", b"2")], edit
+    assert_fails(cluster.try_index(registry.artifact, *flags), BAD_REQUEST, "two names")
+
+
+def test_a_config_that_is_named_as_a_file_is_taken_as_oras_takes_it(registry, cluster):
+    registry.layers = [("config.json", b"{}"), ("w", b"weights")]
+    registry.edit = lambda manifest: {"config": manifest["layers"].pop(0), **manifest}
+    assert cluster.index(registry.artifact) == cluster.publish("m", dict(registry.layers))
 
 
 @pytest.mark.parametrize("size", [0, 100, 100_000])

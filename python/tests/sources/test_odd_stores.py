@@ -140,6 +140,7 @@ def test_a_mount_point_with_nothing_on_it_is_named_as_the_cause(cluster):
     assert_fails(cluster.command("tag", ref, "prod", "--store", point), 1, "is empty")
     assert_fails(agent.command("run", ref, "--", "true", stderr=subprocess.PIPE), 1, "is empty")
     assert "is empty" in agent.command("doctor").stdout
+    assert "is empty" in cluster.command("versions", "--store", point).stderr
 
     def mount(progress):
         if "is empty" in (progress.waiting_for or "") and not any(point.iterdir()):

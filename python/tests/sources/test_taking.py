@@ -11,6 +11,7 @@ import pytest
 from bucket import Bucket
 from checks import BAD_REQUEST, assert_fails
 from conftest import BINARY, wait_until
+from server import Server
 
 
 def test_a_path_that_could_mean_two_folders_never_takes_the_wrong_one(cluster):
@@ -54,6 +55,43 @@ def test_publish_says_that_it_leaves_out_a_folder_with_our_own_name(cluster, fla
 def test_a_name_that_is_both_a_file_and_a_folder_in_a_bucket_is_refused(cluster):
     with Bucket({"m": b"weights", "m/w": b"others"}) as bucket:
         assert_fails(cluster.try_index("m", store=bucket.store), BAD_REQUEST, "both a file and a folder")
+
+
+def test_a_failed_request_does_not_hide_that_a_name_is_both(cluster):
+    with (
+        Bucket({"d/m": b"weights", "d/m/w": b"others"}) as bucket,
+        Server(lambda it: (503, {}, b"") if it.method == "HEAD" else bucket.answer(it)) as front,
+    ):
+        store = bucket.store.replace(bucket.url, front.url)
+        assert_fails(cluster.try_index("d/m", store=store), BAD_REQUEST, "both a file and a folder")
+
+
+@pytest.mark.parametrize("more", ["<NextMarker>m/a</NextMarker>", "<NextContinuationToken/>"])
+def test_a_listing_of_a_bucket_that_cannot_be_continued_is_not_taken_for_whole(cluster, more):
+    with Bucket({"m/a": b"first", "m/b": b"second"}) as bucket:
+        first_page = bucket.listing("m/a").replace(
+            b"<Contents>", f"<IsTruncated>true</IsTruncated>{more}<Contents>".encode()
+        )
+        bucket.listing = lambda prefix: first_page
+        assert_fails(cluster.try_index("m", store=bucket.store), BAD_REQUEST, "cut short")
+        assert_fails(cluster.command("versions", "--store", bucket.store), BAD_REQUEST, "cut short")
+
+
+def test_a_listing_of_a_bucket_is_continued_where_it_can_be(cluster):
+    files = {"a": b"first", "b": b"second"}
+    with Bucket({f"m/{name}": it for name, it in files.items()}) as bucket:
+        more = b"<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken><Contents>"
+
+        def answer(exchange):
+            if "continuation-token=t" in exchange.path:
+                return 200, {}, bucket.listing("m/b")
+            if "prefix=m" in exchange.path:
+                return 200, {}, bucket.listing("m/a").replace(b"<Contents>", more)
+            return bucket.answer(exchange)
+
+        with Server(answer) as front:
+            store = bucket.store.replace(bucket.url, front.url)
+            assert cluster.index("m", store=store) == cluster.publish("m", files)
 
 
 @pytest.mark.parametrize("target", ["config.json", "."])

@@ -21,7 +21,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let versions = args.store.with(async |store| store.versions(args.name.as_deref()).await)?;
+    let versions = args.store.with(async |store| {
+        // A new store is empty too, so that is no error.
+        if let Err(doubt) = store.check_is_mounted().await {
+            output::note(format_args!("warning: {doubt}"));
+        }
+        store.versions(args.name.as_deref()).await
+    })?;
     if args.json {
         return Ok(output::json(&versions)?);
     }

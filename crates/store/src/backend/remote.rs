@@ -8,7 +8,8 @@ use futures::{
     stream,
 };
 use object_store::{
-    ClientConfigKey, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, RetryConfig,
+    ClientConfigKey, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+    RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     azure::{AzureConfigKey, MicrosoftAzureBuilder},
     gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
@@ -210,15 +211,28 @@ impl Remote {
         }
     }
 
+    /// With bytes in it. A login for only the folder of that name cannot tell, and is told no.
+    async fn is_file(&self, path: &Path) -> Result<bool, StoreError> {
+        let failed = |error| StoreError::from_objects(format!("{}/{path}", self.name), error);
+        let found = match self.objects.head(path).await.map_err(failed) {
+            // Some servers always fail so for a folder.
+            Err(error) if !error.is_permanent() => {
+                let beside = self.objects.list_with_delimiter(path.parent().as_ref()).await.map_err(failed);
+                beside.map(|beside| beside.objects.iter().any(|it| it.location == *path && it.size > 0))
+            }
+            head => head.map(|object| object.size > 0),
+        };
+        found.or_else(|error| if error.is_permanent() { Ok(false) } else { Err(error) })
+    }
+
     /// Every file under `start`, or `start` itself if it is a file.
     pub async fn list(&self, start: &Path) -> Result<Vec<ListedFile>, StoreError> {
-        use object_store::ObjectStoreExt;
         let objects = self.objects()?;
         let failed = |error| StoreError::from_objects(format!("{}/{start}", self.name), error);
         let mut found: Vec<_> = objects.list(Some(start)).try_collect().await.map_err(failed)?;
         if found.is_empty() && !start.is_root() {
             found.push(objects.head(start).await.map_err(failed)?);
-        } else if !start.is_root() && objects.head(start).await.is_ok_and(|object| object.size > 0) {
+        } else if !start.is_root() && self.is_file(start).await? {
             return Err(StoreError::Invalid(format!(
                 "{start} is both a file and a folder in {}; rename one",
                 self.name

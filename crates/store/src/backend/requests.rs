@@ -64,12 +64,17 @@ impl Requests {
     /// For listing, writing and logging in, whose answers are small.
     async fn ask_within_limits(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let silent = |_| HttpError::new(HttpErrorKind::Timeout, std::io::Error::other("the store is silent"));
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
         let sending = Duration::from_secs(request.body().content_length() as u64 / LEAST_BYTES_PER_SECOND);
         let answer = timeout(SILENCE + sending, self.client.execute(request)).await.map_err(silent)??;
-        let (head, body) = answer.into_parts();
+        let (mut head, body) = answer.into_parts();
         let (mut pieces, mut body) = (body.bytes_stream(), Vec::new());
         while let Some(piece) = timeout(SILENCE, pieces.try_next()).await.map_err(silent)?? {
             body.extend_from_slice(&piece);
+        }
+        if is_listing && is_cut_short(&String::from_utf8_lossy(&body)) {
+            head.status = StatusCode::UNPROCESSABLE_ENTITY;
+            body = b"its listing is cut short, with no token to go on; it must support ListObjectsV2".into();
         }
         Ok(HttpResponse::from_parts(head, body.into()))
     }
@@ -99,6 +104,12 @@ impl Requests {
         }
         Ok(answer)
     }
+}
+
+/// `object_store` takes a page with no token for the last. A server that knows only S3's first kind of listing sends none.
+fn is_cut_short(page: &str) -> bool {
+    let text_of = |tag| Some(page.split_once(tag)?.1.split('<').next()?.trim());
+    text_of("<IsTruncated>") == Some("true") && text_of("<NextContinuationToken>").is_none_or(str::is_empty)
 }
 
 /// A `Content-Range` with the file's length in it. `None` unless it is what was asked for, or as much of that as the file has.

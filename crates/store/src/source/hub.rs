@@ -75,6 +75,7 @@ impl Revision {
         first.set_query(Some("recursive=true"));
         let unsound = |cause: String| StoreError::Invalid(format!("the listing of {self} {cause}"));
         let (mut blobs, mut page, mut seen) = (Vec::new(), Some(first), HashSet::new());
+        let mut folders = Vec::new();
         while let Some(url) = page {
             if !seen.insert(url.clone()) {
                 return Err(unsound("goes round in a circle".into()));
@@ -85,7 +86,7 @@ impl Revision {
                 let checksum = lfs.map_or(Checksum::Git(oid), |lfs| Checksum::Sha256(lfs.oid));
                 match &*kind {
                     "file" => blobs.push(Blob::of_one_file(format!("{commit}/{path}"), path, size, checksum)),
-                    "directory" => {}
+                    "directory" => folders.push(path),
                     _ => return Err(unsound(format!("has {path}, which is neither a file nor a folder"))),
                 }
             }
@@ -93,6 +94,12 @@ impl Revision {
         let listed: HashSet<_> = blobs.iter().flat_map(|blob| &blob.files).map(|file| &file.name).collect();
         if let Some(Sibling { rfilename }) = siblings.iter().find(|it| !listed.contains(&it.rfilename)) {
             return Err(unsound(format!("is cut short: it lacks {rfilename}")));
+        }
+        // Git has no empty folders.
+        let filled: HashSet<_> =
+            listed.iter().flat_map(|name| name.match_indices('/').map(|(at, _)| &name[..at])).collect();
+        if let Some(folder) = folders.iter().find(|it| !filled.contains(it.as_str())) {
+            return Err(unsound(format!("is cut short: it lacks what is in {folder}")));
         }
         Ok(Listing { folder: commit.to_string(), blobs })
     }

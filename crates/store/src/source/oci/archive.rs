@@ -19,13 +19,19 @@ const READ_AHEAD_BYTES: u64 = 16 << 10;
 /// `tar` pads an archive to 10 KiB, or to more with `--blocking-factor`.
 const MAX_PADDING_BYTES: u64 = 4 << 20;
 
+#[derive(Default)]
+pub struct Members {
+    pub files: Vec<BlobFile>,
+    pub folders: Vec<String>,
+}
+
 /// Also returns all that it read, which has yet to be verified.
 pub async fn list(
     sources: &Sources,
     path: &str,
     size: u64,
     selection: &Selection,
-) -> Result<(Vec<BlobFile>, Vec<Glimpse>), StoreError> {
+) -> Result<(Members, Vec<Glimpse>), StoreError> {
     let (sources, path, selection) = (sources.clone(), path.to_owned(), selection.clone());
     let runtime = Handle::current();
     blocking(move || {
@@ -40,8 +46,8 @@ pub async fn list(
     .await
 }
 
-fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Vec<BlobFile>> {
-    let (blob_size, mut members) = (blob.size, Vec::new());
+fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Members> {
+    let (blob_size, mut members) = (blob.size, Members::default());
     for entry in tar::Archive::new(&mut *blob).entries_with_seek()? {
         let mut entry = entry?;
         let name = String::from_utf8(entry.path_bytes().into_owned()).map_err(io::Error::other)?;
@@ -51,10 +57,11 @@ fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Vec<BlobF
             EntryType::Directory if size > 0 => {
                 return Err(io::Error::other(format!("{name} is a folder that has a size")));
             }
-            EntryType::Directory | EntryType::XGlobalHeader => {}
+            EntryType::Directory => members.folders.push(name.trim_end_matches('/').to_owned()),
+            EntryType::XGlobalHeader => {}
             _ if !selection.takes(name) => {}
             _ if start.saturating_add(size) > blob_size => return Err(io::ErrorKind::UnexpectedEof.into()),
-            EntryType::Regular => members.push(BlobFile { name: name.to_owned(), start, size }),
+            EntryType::Regular => members.files.push(BlobFile { name: name.to_owned(), start, size }),
             _ => return Err(io::Error::other(format!("{name} is not a regular file; --exclude it"))),
         }
     }
@@ -83,12 +90,19 @@ fn check_is_plain(entry: &mut tar::Entry<impl Read>) -> Result<(), &'static str>
     }
     let is_global = entry.header().entry_type() == EntryType::XGlobalHeader;
     let unreadable = |_| "has an extended header that makes no sense";
+    let (name, size) = (entry.path_bytes().into_owned(), entry.size());
     for extension in entry.pax_extensions().map_err(unreadable)?.into_iter().flatten() {
-        match extension.map_err(unreadable)?.key_bytes() {
+        let extension = extension.map_err(unreadable)?;
+        match extension.key_bytes() {
             key if key.starts_with(b"GNU.sparse.") => {
                 return Err("is a sparse file; pack it without --sparse");
             }
             b"path" | b"size" if is_global => return Err("sets a name or a size for all later files"),
+            // Our reader takes the first, and others the last.
+            b"path" if extension.value_bytes() != name => return Err("has two names"),
+            b"size" if extension.value().ok().and_then(|it| it.parse().ok()) != Some(size) => {
+                return Err("has two sizes");
+            }
             _ => {}
         }
     }

@@ -1,6 +1,6 @@
 //! Lists an artifact's files, for `publish`.
 
-use std::{fmt, str::FromStr};
+use std::{collections::HashSet, fmt, str::FromStr};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,7 +8,7 @@ use reqwest::header;
 use serde::Deserialize;
 
 use super::{
-    archive,
+    archive::{self, Members},
     descriptor::{Descriptor, Packing, SNIFF_BYTES},
     repository::{Repository, is_digest},
 };
@@ -35,6 +35,7 @@ pub struct Artifact {
 
 #[derive(Deserialize)]
 struct ImageManifest {
+    config: Option<serde_json::Value>,
     #[serde(default)]
     layers: Vec<Descriptor>,
     #[serde(default)]
@@ -48,15 +49,23 @@ impl Artifact {
         if is_digest(&self.reference) && found != self.reference {
             return Err(StoreError::NotAtSource(format!("the registry answers for {self} with {found}")));
         }
-        let ImageManifest { layers, manifests } = web::parse(self, &bytes)?;
+        let ImageManifest { config, mut layers, manifests } = web::parse(self, &bytes)?;
         if !manifests.is_empty() {
             let digests = manifests.into_iter().map(|it| it.digest).collect::<Vec<_>>().join(", ");
             return Err(StoreError::Invalid(format!(
                 "{self} is an index; name one of its manifests: {digests}"
             )));
         }
+        // `oras pull` writes out a config that has a title.
+        let config = config.and_then(|config| Descriptor::deserialize(config).ok());
+        layers.extend(config.filter(|config| config.name().is_some()));
         let blobs = stream::iter(layers).map(|layer| self.unpack(layer, sources, selection));
-        let blobs = blobs.buffered(LAYERS_IN_FLIGHT).try_filter_map(async |it| Ok(it)).try_collect().await?;
+        let blobs: Vec<Blob> =
+            blobs.buffered(LAYERS_IN_FLIGHT).try_filter_map(async |it| Ok(it)).try_collect().await?;
+        let folders: HashSet<_> = blobs.iter().flat_map(|blob| &blob.folders).collect();
+        if let Some(file) = blobs.iter().flat_map(|blob| &blob.files).find(|it| folders.contains(&it.name)) {
+            return Err(StoreError::Invalid(format!("{} is both a file and a folder in {self}", file.name)));
+        }
         Ok(Listing { folder: format!("{}@{found}", self.repository.shown), blobs })
     }
 
@@ -72,7 +81,7 @@ impl Artifact {
         sources: &Sources,
         selection: &Selection,
     ) -> Result<Option<Blob>, StoreError> {
-        if layer.name().is_some_and(|name| selection.rules_out(name)) {
+        if layer.name().is_some() && layer.names().all(|name| selection.rules_out(name)) {
             return Ok(None);
         }
         let (path, size) = (format!("{}@{}", self.repository.shown, layer.digest), layer.size);
@@ -85,9 +94,10 @@ impl Artifact {
                 ..Blob::of_one_file(path, name.to_owned(), size, checksum)
             })),
             Ok(Packing::Tar) => {
-                let (files, mut glimpses) = archive::list(sources, &path, size, selection).await?;
+                let (Members { files, folders }, mut glimpses) =
+                    archive::list(sources, &path, size, selection).await?;
                 glimpses.push(glimpse);
-                Ok(Some(Blob { path, size, checksum, files, glimpses, is_archive: true }))
+                Ok(Some(Blob { path, size, checksum, files, folders, glimpses, is_archive: true }))
             }
             Err(trouble) => Err(StoreError::Invalid(format!(
                 "layer {} of {self} {trouble} ({}); push each file as a layer of its own, as `oras push REF \

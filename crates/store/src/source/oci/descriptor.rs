@@ -37,13 +37,23 @@ pub enum Packing<'a> {
 
 impl Descriptor {
     pub fn name(&self) -> Option<&str> {
-        self.annotations.get(TITLE).or(self.annotations.get(FILE_PATH)).map(|it| it.trim_start_matches("./"))
+        self.names().next()
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        [TITLE, FILE_PATH]
+            .into_iter()
+            .filter_map(|key| Some(self.annotations.get(key)?.trim_start_matches("./")))
     }
 
     /// Or why we cannot take it. `start` is the layer's first [`SNIFF_BYTES`].
     pub fn packing(&self, start: &[u8]) -> Result<Packing<'_>, &'static str> {
         let (kind, name) = (&self.media_type, self.name().unwrap_or_default());
-        let file = self.name().map(|name| Packing::File { name }).ok_or("has no file name");
+        let file = match self.name() {
+            None => Err("has no file name"),
+            Some(_) if self.names().any(|other| other != name) => Err("has two names"),
+            Some(name) => Ok(Packing::File { name }),
+        };
         if kind.ends_with(".raw") {
             return file;
         }
@@ -61,6 +71,9 @@ impl Descriptor {
         let may_be_a_file = self.annotations.contains_key(TITLE) && !self.annotations.contains_key(FILE_PATH);
         let is_called_a_tar = is_folder || (kind.ends_with(".tar") && !may_be_a_file);
         match is_tar(start) {
+            _ if name.ends_with(".tar") && start.iter().all(|&byte| byte == 0) => {
+                Err("is named as a tar, but has no entries")
+            }
             _ if is_called_a_tar || name.ends_with(".tar") => Ok(Packing::Tar),
             true if name.is_empty() => Ok(Packing::Tar),
             true => Err("is a tar with a file's name, so it is unclear whether to unpack it"),
