@@ -10,13 +10,19 @@ by an earlier build, and an upgrade. Nothing is lost, and a second `unpin` holds
 
 If the disk tier is off, or both memory tiers are, it also leaves a durable note in `--state-dir`, or by default where a node with no disk tier keeps its state (`tiers/unpins.rs`). `pin` removes that.
 
-**Still open.** An earlier build's `unpin`. With an `evict` after it, that leaves exactly the files that a lost copy does, which a pin must outlast (L5), so no later build can tell the two apart.
-Without one, it leaves what a failed write of `pinned` does (L5a), and doubt must not drop a pin. A node with nowhere that lasts loses the note in a reboot.
+An earlier build's `unpin` deletes `pinned` in each copy. An empty `pinned.witness` is made beside that, once it is durable. If some copy has only the witness, none has `pinned`,
+and no pin is newer, a start takes that for an `unpin`, and logs it.
+
+**Still open.** An earlier build's `unpin` with an `evict` after it, or with the loss of every copy that this build had seen. That leaves exactly the files that a lost copy does, which a pin
+must outlast (L5), so no later build can tell the two apart. And a node with nowhere that lasts loses the note in a reboot: it has no place left to write.
 
 **Test.** In `crates/cache/src/tests/flags.rs`: `a_version_that_was_unpinned_while_a_tier_was_off_stays_so`, `an_unpin_with_the_disk_off_outlasts_a_reboot` and `an_unpin_with_no_memory_tier_holds`, which were expected
-to fail before their fixes. `a_second_pin_and_unpin_with_the_tier_still_off_bring_no_pin_back` failed too. `an_unpin_by_an_earlier_build_outlasts_an_upgrade` is expected to fail.
+to fail before their fixes. `a_second_pin_and_unpin_with_the_tier_still_off_bring_no_pin_back` failed too. So did `an_unpin_by_an_earlier_build_outlasts_an_upgrade`.
+`an_unpin_and_an_eviction_by_an_earlier_build_outlast_an_upgrade` is expected to fail.
 
 **Cost.** Format: the new files, which stay until the next `pin`, or in memory a reboot. Earlier builds ignore them. Files are ordered by the clock, so a pin could be lost if it
 is made after that was set back, while the tier that has the note is off, or with another `--state-dir`. A `--state-dir` that hangs delays `pin`, such an `unpin`, and a start with pins by 5 s.
+The witness takes one or two more syncs for each pinned copy. Someone who deletes `pinned` from every copy, while no agent runs, has unpinned the version.
 
 **Review.** Found two more ways back, by tests of the cache. A later agent's `pin` removed the file, and its `unpin` wrote none: fixed. An `unpin` with both memory tiers off: listed. The check for leaks had come to allow any empty `unpin.*` in any test, and now demands exactly those that are due. The durable note came later. Reading it showed that a failure to write or remove it failed no command: [L5c](L5c-unpin-confirmed-without-its-note.md). The two unwrapped tests assert what they did.
+The witness came later still. Only its author has tried it, with the real fe1f93d, a pin made again, and reboots.

@@ -27,7 +27,7 @@ use crate::{
         disk_copy::data_bytes,
         files::{self, is_shortage, measure, unless_shortage},
         open::Tiers,
-        pins::{self, OLD_PIN},
+        pins::{self, OLD_PIN, OldUnpin},
         record::{BOOT, RECORD, Record},
         removal::Removal,
         replica::{MARKS, PREFETCHED, Replica},
@@ -100,7 +100,18 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     }
     if !found.pins.is_empty() {
         let noted = BTreeMap::from_iter(ledger.tiers.unpins.times(found.pins.keys().copied().collect()));
-        found.pins.retain(|digest, _| !finish_unpin(&ledger.tiers, *digest, noted.get(digest).copied()));
+        found.pins.retain(|&digest, (_, has_it)| {
+            let (by_old_build, is_sure) = old_unpin(&ledger.tiers, digest);
+            if by_old_build.is_some() {
+                // If the pin stays, it is written anew, which wipes that sign.
+                has_it.clear();
+            }
+            !finish_unpin(
+                &ledger.tiers,
+                digest,
+                noted.get(&digest).copied().max(by_old_build.filter(|_| is_sure)),
+            )
+        });
     }
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
@@ -274,6 +285,16 @@ impl Found {
     }
 }
 
+/// When an earlier build unpinned it, if some copy shows that; and whether no other leaves a doubt.
+fn old_unpin(tiers: &Tiers, digest: Digest) -> (Option<SystemTime>, bool) {
+    let look = |tier| in_root(tiers, tier, move |root| pins::old_unpins(root, digest));
+    let signs = Tier::ALL.into_iter().filter_map(look).flat_map(|it| it.unwrap_or(vec![OldUnpin::Refuted]));
+    signs.fold((None, true), |(latest, is_sure), sign| match sign {
+        OldUnpin::NoLaterThan(time) => (latest.max(Some(time)), is_sure),
+        OldUnpin::Refuted => (latest, false),
+    })
+}
+
 /// Removes the pins that an `unpin` did not reach, unless any may be later than it. Returns whether it is unpinned.
 fn finish_unpin(tiers: &Tiers, digest: Digest, noted: Option<SystemTime>) -> bool {
     let unpins = Tier::MEMORY.into_iter().filter_map(|tier| pins::unpinned_at(tiers.root(tier)?, digest));
@@ -282,6 +303,7 @@ fn finish_unpin(tiers: &Tiers, digest: Digest, noted: Option<SystemTime>) -> boo
     if Tier::ALL.into_iter().filter_map(look).any(|is_later| is_later.unwrap_or(true)) {
         return false;
     }
+    tracing::info!(version = digest.short(), "removing what is left of a pin that was undone");
     for tier in Tier::ALL {
         if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::remove(root, digest)) {
             tracing::warn!(version = digest.short(), %tier, %error, "cannot remove a pin that was undone");

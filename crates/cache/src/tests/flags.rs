@@ -1,5 +1,7 @@
 //! A restart with a tier turned off.
 
+use std::path::PathBuf;
+
 use super::rig::*;
 use crate::*;
 
@@ -120,15 +122,66 @@ async fn a_later_pin_is_not_undone_by_that_note_even_if_the_clock_was_set_back()
     assert!(model.status(&node.reboot(cache)).unwrap().pinned);
 }
 
-#[tokio::test]
-async fn an_unpin_by_an_earlier_build_outlasts_an_upgrade() {
-    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+/// With the folders of its copies, in memory and on disk. No agent runs.
+async fn pinned() -> (Node, Model, [PathBuf; 2]) {
+    let (node, model) = (Node::new([0, ONE, 2 * ONE]), Model::new("a"));
     let cache = node.open();
-    let dir = model.load(&cache).await.dir.canonicalize().unwrap();
+    let in_memory = model.load(&cache).await.dir.canonicalize().unwrap().parent().unwrap().to_owned();
+    settle(&cache);
     cache.manage().pin(model.digest()).unwrap();
     drop(cache);
-    std::fs::remove_file(dir.with_file_name("pinned")).unwrap();
-    let is_pinned = is_pinned(&node, &model);
+    let mut on_disk = walk(node.disk.path()).into_iter().filter(|it| it.ends_with("pinned"));
+    let on_disk = on_disk.next().unwrap().parent().unwrap().to_owned();
+    (node, model, [in_memory, on_disk])
+}
+
+fn walk(dir: &std::path::Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { walk(&path) } else { vec![path] }).collect()
+}
+
+fn unpin_as_an_earlier_build(folders: &[PathBuf]) {
+    for folder in folders {
+        std::fs::remove_file(folder.join("pinned")).unwrap();
+        // The kernel's stamps are coarse, and no real restart takes less than their tick.
+        std::fs::File::open(folder).unwrap().set_modified(std::time::SystemTime::now()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_unpin_by_an_earlier_build_outlasts_an_upgrade() {
+    let (node, model, folders) = pinned().await;
+    unpin_as_an_earlier_build(&folders);
+    assert!(!is_pinned(&node, &model), "the pin is back");
+    assert!(!model.status(&node.reboot(node.open())).unwrap().pinned);
+}
+
+#[tokio::test]
+async fn no_pin_is_dropped_for_a_file_that_one_copy_lacks_or_that_was_never_written() {
+    let (node, model, folders) = pinned().await;
+    unpin_as_an_earlier_build(&folders[..1]);
+    assert!(is_pinned(&node, &model));
+    unpin_as_an_earlier_build(&folders);
+    folders.iter().for_each(|it| std::fs::remove_file(it.join("pinned.witness")).unwrap());
+    assert!(is_pinned(&node, &model));
+}
+
+#[tokio::test]
+async fn nor_is_one_that_was_made_after_an_earlier_builds_unpin() {
+    let (mut node, model, folders) = pinned().await;
+    unpin_as_an_earlier_build(&folders);
+    node.caps[Tier::Disk as usize] = 0;
+    node.open().manage().pin(model.digest()).unwrap();
+    node.caps[Tier::Disk as usize] = 2 * ONE;
+    assert!(model.status(&node.reboot(node.open())).unwrap().pinned);
+}
+
+#[tokio::test]
+async fn an_unpin_and_an_eviction_by_an_earlier_build_outlast_an_upgrade() {
+    let (node, model, folders) = pinned().await;
+    folders.iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+    let cache = node.open();
+    let is_pinned = model.status(&cache).is_some_and(|it| it.pinned);
     chainload_abilities::known_bug("L5b", "the pin is back", || assert!(!is_pinned, "the pin is back"));
 }
 

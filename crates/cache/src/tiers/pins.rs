@@ -21,6 +21,8 @@ const PREFIX: &str = "pin.";
 const UNPIN_PREFIX: &str = "unpin.";
 /// Earlier builds keep a pin under this name in each replica's folder. It is written for them, in case of a rollback.
 pub(crate) const OLD_PIN: &str = "pinned";
+/// Lies beside [`OLD_PIN`] once that is durable. Earlier builds ignore it, so by itself it shows their `unpin`.
+const WITNESS: &str = "pinned.witness";
 
 /// The pin that a name in a tier's root stands for, if any.
 pub(crate) fn parse(name: &str) -> Option<ModelRef> {
@@ -39,7 +41,7 @@ pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
     let folders = folders_of(root, model.digest).unwrap_or_default();
     // One with no record is being removed, or will inherit the pin. A failure costs this build nothing.
     for folder in folders.iter().filter(|folder| stat(&folder.join(RECORD)).is_ok()) {
-        _ = open_for_writing(&folder.join(OLD_PIN)).and_then(|_| File::open(folder)?.sync_all());
+        _ = write_old(folder);
     }
     root.sync_root()
 }
@@ -47,10 +49,40 @@ pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
 /// Gives a new replica's folder its [`OLD_PIN`], if its tier has the pin.
 pub(crate) fn inherit(folder: &TierPath, digest: Digest) {
     let is_pinned = || pins_of(&folder.root(), digest).is_ok_and(|pins| !pins.is_empty());
-    // An `unpin` may have come and gone meanwhile.
-    if is_pinned() && open_for_writing(&folder.join(OLD_PIN)).is_ok() && !is_pinned() {
-        _ = remove_for_good(folder, OLD_PIN);
+    // An `unpin` may have come and gone meanwhile, and then a `pin`.
+    while is_pinned() && write_old(folder).is_ok() && !is_pinned() {
+        _ = remove_old(folder);
     }
+}
+
+fn write_old(folder: &TierPath) -> io::Result<()> {
+    [OLD_PIN, WITNESS].into_iter().try_for_each(|name| {
+        open_for_writing(&folder.join(name)).and_then(|_| File::open(folder)?.sync_all())
+    })
+}
+
+fn remove_old(folder: &TierPath) -> io::Result<bool> {
+    remove_for_good(folder, WITNESS)?;
+    remove_for_good(folder, OLD_PIN)
+}
+
+/// What one copy says of an earlier build's `unpin`.
+pub(crate) enum OldUnpin {
+    NoLaterThan(SystemTime),
+    /// That build would still call the version pinned.
+    Refuted,
+}
+
+pub(crate) fn old_unpins(root: &TierPath, digest: Digest) -> io::Result<Vec<OldUnpin>> {
+    let mut signs = Vec::new();
+    for folder in folders_of(root, digest)? {
+        if folder.join(OLD_PIN).try_exists()? {
+            signs.push(OldUnpin::Refuted);
+        } else if folder.join(WITNESS).try_exists()? && folder.join(RECORD).try_exists()? {
+            signs.push(OldUnpin::NoLaterThan(fs::metadata(&folder)?.modified()?));
+        }
+    }
+    Ok(signs)
 }
 
 pub(crate) fn is_missing(root: &TierPath, model: &ModelRef) -> bool {
@@ -64,7 +96,7 @@ pub(crate) fn remove(root: &TierPath, digest: Digest) -> io::Result<bool> {
         was_there |= remove_for_good(root, &name)?;
     }
     for folder in folders_of(root, digest)? {
-        was_there |= remove_for_good(&folder, OLD_PIN)?;
+        was_there |= remove_old(&folder)?;
     }
     root.sync_root().map(|()| was_there)
 }
