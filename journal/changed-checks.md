@@ -154,3 +154,8 @@ By someone who wrote none of these changes. No draw, limit or rule of the simula
 | check | what changed | verdict |
 | --- | --- | --- |
 | The expected failure of R7 | It plays eight orders of messages, and expects any false proof of silence, where it expected a write-off. | As strict. The first order is the old seed, and the mark can go only once all eight pass. |
+
+## The registry's test of a passing seat
+
+By someone who did not write the change. It had come to queue behind the leaver's poll before it looked. That was **weaker:** it hid [H11c](bugs/H11c-leaving-in-mid-poll.md), whose fix
+makes `leave` itself wait for that poll. The test is as it was before.

@@ -5,9 +5,10 @@ Status: partly fixed
 **Cause.** A directory has no leases, so the rollout held only the time of day at which it ends.
 **Fix.** Within one boot it goes by the deadline of [L9b](L9b-rollout-outlives-lifetime.md). **Still open** after a reboot, where no fix is
 possible: a rollout must outlast one, and only the time of day tells how long the machine was off. An agent in a time namespace with another offset goes by
-that too.
+that too. Counting afresh after a reboot, as etcd does, would revive every expired rollout on machines whose clocks are right, which is worse.
 **Test.** `crates/cli/tests/cluster/registry/one_node.rs::in_a_directory_a_rollout_outlasts_a_jump_of_the_clock`, which fails without the fix.
 `in_a_directory_a_rollout_outlasts_a_reboot_with_a_wrong_clock` is expected to fail.
 **Cost.** That of L9b.
 
 **Review.** No fix had been tried. The review made this one. A second reviewer tried time namespaces, which gave L9d.
+A third looked for another clock, by reading. The files' times, like the record's, come from the time of day, and a directory has no second machine to ask.

@@ -13,3 +13,4 @@ Status: fixed
 
 **Review.** Found and fixed in the review of [T4a](T4a-deleted-copies-count-as-staged.md). Its author cut raw and coded copies at three places, with the agent up and down: all 18 then loaded
 without storage, and uncut ones fetched nothing. Another person had found the same under `status`, and [that case](T4b-absent-pin-counts-as-staged.md) passes with this fix.
+A third cut raw and coded copies at eight places, in and around the last chunk's header and one byte from the end. All 16 loaded without storage. The test fails with the fix undone.

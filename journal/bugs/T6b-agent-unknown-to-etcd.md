@@ -1,13 +1,18 @@
 # T6b. Fleet commands miss a live agent of which etcd has no record
-Status: open
+Status: partly fixed
 
 **How it showed.** An agent started with a wrong `--etcd`, and loaded a version. `evict --fleet` exited with 0. The same goes for one that
 cannot register and was struck off after 10 minutes of silence, or was lost over 30 s ago with an emptied or restored etcd.
 **Cause.** Nothing that the asked agent can see differs from a fleet without that agent.
-**Fix.** None is possible without a list of machines from the operator. `--nodes` is such a list, and fails for a name that is absent. The
-agent itself logs, fails `doctor`, and has `registry_connected` at 0.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_never_reached_etcd_is_commanded_or_missed_aloud`, which is
-expected to fail.
-**Cost.** None.
+**Fix.** An agent that cannot reach etcd asks up to three of the peers that it remembers, every 5 to 10 s, to put it on the roster (`fleet/enrol.rs`).
+A peer calls it back first. That covers one that was struck off, or lost with etcd's data.
+**Still open** for its first 10 s, and for an agent that remembers no peer who can help, as one that has never reached etcd. No fix is possible for that one without a list of machines from the
+operator: it knows no address, nobody knows its own, and agents cannot write to the store. `--nodes` is such a list, and fails for a name that is absent. Refusing to load would break promise 4.
+The agent itself logs, fails `doctor`, and has `registry_connected` at 0.
+**Test.** In `crates/cli/tests/cluster/registry/lost_members.rs`, `an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again` fails without the fix.
+`an_agent_that_has_never_reached_etcd_is_commanded_or_missed_aloud` is expected to fail.
+**Cost.** Protocol: the question `Enrol`, last in its list, which a build that lacks it answers with nothing, as a refusal. While etcd is down, each agent makes three short calls
+in 5 to 10 s. An agent that has the secret can add five names a second to the roster through each peer, which count while they answer.
 
-**Review.** Only read, and ran the expected failure. The argument holds: no message ever passes between that agent and the others.
+**Review.** The argument for an agent that has never registered holds: no message ever passes between it and the others. The fix for the rest came later, and only its author
+has tried it, also with an emptied etcd whose other agents remembered nothing.

@@ -10,6 +10,9 @@ use crate::{Registry, Service, deadline};
 
 /// Between tries to end a rollout, and between a councillor's looks for new ones.
 const PAUSE: Duration = Duration::from_secs(5);
+/// A rollout's lease is shortened about this often in its life, and every agent hears of it.
+const LEASE_STEPS: u32 = 16;
+const LEAST_LEASE_STEP: Duration = Duration::from_secs(15);
 /// Of a crowd that wants a rollout ended, twice as many ask in each step as in the one before.
 const CROWD_STEP: Duration = Duration::from_millis(500);
 /// So the first step has about one agent of 16,000.
@@ -53,12 +56,36 @@ impl Registry {
                 };
                 for (id, value) in unknown {
                     let Ok(left) = etcd.time_left(&id).await else { break };
-                    counted.insert(id);
+                    counted.insert(id.clone());
                     if let Some((left, inner)) = left.zip(inner.upgrade()) {
-                        Self(inner).end_after(deadline::sleep_at_least(left), value);
+                        let registry = Self(inner);
+                        registry.end_after(deadline::sleep_at_least(left), value);
+                        registry.keep_lease_short(id, left);
                     }
                 }
             }
+        });
+    }
+
+    /// Writes our count down now and then, as the length of the lease. That is all that outlasts a power cut.
+    fn keep_lease_short(&self, id: String, mut left: Duration) {
+        let (inner, step) = (Arc::downgrade(&self.0), (left / LEASE_STEPS).max(LEAST_LEASE_STEP));
+        tokio::spawn(async move {
+            while left > step {
+                // Councillors come at different times, and the first spares the rest.
+                let wait = step.mul_f64(0.5 + fastrand::f64() / 2.0);
+                deadline::sleep_at_least(wait).await;
+                left -= wait;
+                let registry = Self(inner.upgrade()?);
+                registry.watch_rollouts().borrow().as_ref()?.get(&id)?;
+                if let Service::Etcd(etcd) = &registry.0.service
+                    && registry.is_connected()
+                {
+                    let (etcd, id) = (etcd.clone(), id.clone());
+                    tokio::spawn(async move { etcd.shorten(&id, left, step / 2).await });
+                }
+            }
+            Some(())
         });
     }
 

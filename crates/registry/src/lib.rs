@@ -77,6 +77,8 @@ pub enum RegistryError {
     File { path: PathBuf, cause: io::Error },
     #[error("etcd is unavailable: {0}")]
     Etcd(String),
+    #[error("another rollout has been started meanwhile")]
+    Overtaken,
 }
 
 /// One agent's membership. Dropping the last clone ends it as a crash would.
@@ -187,6 +189,23 @@ impl Registry {
         let view = self.0.view.borrow();
         let views = view.iter().chain(self.0.reporter.lately_remembered());
         views.flat_map(|view| view.members.iter().chain(&view.seats)).cloned().collect()
+    }
+
+    /// Whether an agent can be missing from it while it lives.
+    pub fn has_roster(&self) -> bool {
+        matches!(self.0.service, Service::Etcd(_))
+    }
+
+    /// Puts an agent that cannot register on the roster, as a [former](Roster::former) member.
+    pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
+        check_label("a node's name", &peer.node)?;
+        check_label("a domain's name", &peer.domain)?;
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.enrol(peer).await,
+            Service::Directory(_) | Service::Alone => {
+                Err(RegistryError::Invalid("there is no roster".into()))
+            }
+        }
     }
 
     /// Takes [former](Roster::former) members off the roster.

@@ -23,12 +23,17 @@ pub struct NewRollout<'a> {
     pub value: &'a Value,
     pub lifetime: Duration,
     pub replaces: Choice<'a>,
+    /// If one of these is there, nothing is written, and the start is [overtaken](RegistryError::Overtaken).
+    pub unless: Choice<'a>,
 }
 
 impl NewRollout<'_> {
     /// The ids of those that it replaces, if there is room for it beside the rest.
     pub(crate) fn make_room(&self, live: &Rollouts) -> Result<Vec<String>, RegistryError> {
         let others = live.iter().filter(|(id, _)| *id != self.id);
+        if others.clone().any(|(_, value)| (self.unless)(value)) {
+            return Err(RegistryError::Overtaken);
+        }
         let (replaced, kept): (Vec<_>, Vec<_>) = others.partition(|(_, value)| (self.replaces)(value));
         let values = kept.iter().map(|(_, value)| *value).chain([self.value]);
         if values.map(|value| value.to_string().len()).sum::<usize>() > MAX_BYTES {

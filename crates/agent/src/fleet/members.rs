@@ -85,7 +85,7 @@ fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
 }
 
 /// Those who answer to their own name, at their address. The `suspects` count too if all is silent there.
-async fn hail(relay: &Relay, peers: Vec<Peer>, suspects: &[Peer]) -> HashSet<Peer> {
+pub(super) async fn hail(relay: &Relay, peers: Vec<Peer>, suspects: &[Peer]) -> HashSet<Peer> {
     let calls = stream::iter(peers).map(|peer| async move {
         let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
         let counts = match timeout(HAIL_TIMEOUT, call).await {

@@ -1,20 +1,24 @@
 //! What one agent asks of many others, on an operator's behalf.
 
 mod command;
+mod enrol;
 mod members;
 mod packing;
 mod question;
 mod status;
 
+use chainload_registry::Peer;
 use chainload_relay::Relay;
 use futures::FutureExt;
 
-use self::question::Question;
 pub use self::{command::Commander, status::Surveyor};
+use self::{enrol::Enroller, question::Question};
 
 pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
+    let enroller = Enroller::new(surveyor.registry.clone(), relay.clone());
+    tokio::spawn(enroller.clone().make_known(surveyor.me.clone()));
     relay.answer_with(move |question| {
-        let (surveyor, commander) = (surveyor.clone(), commander.clone());
+        let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
         async move {
             match Question::decode(&question) {
                 Some(Question::Status { others, with_versions }) => {
@@ -25,6 +29,9 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
                 Some(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),
+                Some(Question::Enrol { node, domain, addr }) => {
+                    enroller.answer_peer(Peer { node, domain, addr }).await
+                }
                 None => Vec::new(),
             }
         }

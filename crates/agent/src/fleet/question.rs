@@ -17,6 +17,8 @@ pub enum Question {
     Command { action: Action, model: ModelRef, node: String, domain: String },
     /// Answered with the asked agent's `Member`, in JSON.
     Identity,
+    /// Its sender cannot register. Answered with `ENROLLED` once it is on the roster, or else with nothing.
+    Enrol { node: String, domain: String, addr: SocketAddr },
 }
 
 impl Question {

@@ -213,6 +213,13 @@ pub struct Lease {
     pub ttl_seconds: i64,
 }
 
+/// Answers a question, with what a restart of etcd would give the lease.
+#[derive(Clone, Message)]
+pub struct LeaseTerm {
+    #[prost(int64, tag = "4")]
+    pub granted_seconds: i64,
+}
+
 #[derive(Clone, Message)]
 pub struct Watch {
     #[prost(message, optional, tag = "1")]

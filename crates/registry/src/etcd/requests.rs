@@ -74,6 +74,12 @@ impl Etcd {
         Ok(Roster { registered, lapsed, former, succeeded, rollouts: live(&rollouts), alarm })
     }
 
+    /// Writes only if it is not there. A late copy brings back a name that the next command strikes off.
+    pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
+        let entry = keys::put_on_roster(peer);
+        self.send(TXN, Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into()])).await
+    }
+
     /// Takes these off the roster, unless they have been registered lately.
     pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
         let strike = |peer| {
@@ -124,6 +130,20 @@ impl Etcd {
             }
         };
         self.ask(ask).await
+    }
+
+    /// Moves a rollout to a lease of `left`, if a restart of etcd would give it more than `slack` beyond that.
+    pub async fn shorten(&self, id: &str, left: Duration, slack: Duration) -> Result<(), RegistryError> {
+        let key = keys::of_rollout(id);
+        let [entries] = self.ask(async |client| list(&client, [&key]).await).await?;
+        let entry = entries.into_iter().find(|it| it.key == key.as_bytes() && it.lease != 0);
+        let Some(KeyValue { value, lease, mod_revision, .. }) = entry else { return Ok(()) };
+        let LeaseTerm { granted_seconds } = self.send(TIME_TO_LIVE, LeaseId { id: lease }).await?;
+        let is_due = granted_seconds > (left + slack).as_secs() as i64;
+        let Some(value) = String::from_utf8(value).ok().filter(|_| is_due) else { return Ok(()) };
+        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: left.as_secs() as i64 + 1 }).await?;
+        let is_unchanged = Compare::modified(&key, mod_revision);
+        self.send(TXN, Txn::only_if(is_unchanged, vec![Put { key, value, lease: lease.id }.into()])).await
     }
 
     /// In one transaction, which holds only if no rollout has been started or cancelled since we looked.

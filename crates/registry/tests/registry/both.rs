@@ -46,10 +46,6 @@ async fn the_seat_passes_on_when_its_holder_leaves_or_dies(backend: &Backend) {
     let b1 = join(backend, "b1").await;
     a1.leave().await;
     tokio::task::yield_now().await;
-    if matches!(backend, Backend::Directory(_)) {
-        // A poll that is under way holds a1's lock. This queues behind it.
-        a1.all_members().await.unwrap();
-    }
     assert_eq!(b1.all_members().await.unwrap(), ["a2", "a3", "b1"].map(peer));
     sees(&a3, &["a2", "a3"], &["b1", "a2"]).await;
     drop(a2);
@@ -146,7 +142,13 @@ async fn of_rollouts_that_replace_each_other_at_once_in_a_directory_one_stands()
     let registries = [join(&backend, "a1").await, join(&backend, "a2").await];
     let start = async |at: usize| {
         let (id, lifetime) = (&at.to_string(), Duration::from_secs(3600));
-        let new = NewRollout { id, value: &serde_json::json!(at), lifetime, replaces: &|_| true };
+        let new = NewRollout {
+            id,
+            value: &serde_json::json!(at),
+            lifetime,
+            replaces: &|_| true,
+            unless: &|_| false,
+        };
         registries[at].start_rollout(new).await.unwrap();
     };
     tokio::join!(start(0), start(1));
@@ -158,7 +160,13 @@ async fn of_two_rollouts_in_a_directory_one_stands_though_an_agent_freezes_in_it
     let dir = tempfile::tempdir().unwrap();
     let backend = Backend::Directory(dir.path().into());
     let start = async |id: &str, replaces: &(dyn Fn(&serde_json::Value) -> bool + Sync)| {
-        let new = NewRollout { id, value: &json!(id), lifetime: Duration::from_secs(3600), replaces };
+        let new = NewRollout {
+            id,
+            value: &json!(id),
+            lifetime: Duration::from_secs(3600),
+            replaces,
+            unless: &|_| false,
+        };
         join(&backend, id).await.start_rollout(new).await
     };
     // This is asked between the listing and the writing. It returns once another's start has ended, either way.

@@ -95,7 +95,9 @@ async fn a_rollout_whose_time_ran_out_while_etcd_was_down_is_ended_once_it_is_ba
     put(&a1, "renewed", value).await;
     until("it is seen", || a1.watch_rollouts().borrow().iter().flatten().count() == 1).await;
     let lifetime = Duration::from_secs(5);
-    a1.start_rollout(NewRollout { id: "m", value, lifetime, replaces: &|_| false }).await.unwrap();
+    a1.start_rollout(NewRollout { id: "m", value, lifetime, replaces: &|_| false, unless: &|_| false })
+        .await
+        .unwrap();
     etcd.kill();
     tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
     etcd.spawn("http", &[]);

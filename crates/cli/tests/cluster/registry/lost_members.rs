@@ -89,6 +89,25 @@ fn an_agent_that_is_restarted_and_cannot_register_is_still_commanded() -> Result
 }
 
 #[test]
+fn an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let model = held_by(&cluster, &[1])?;
+    let (state, peer) = (flag(&cluster, 1, "--state-dir"), &cluster.nodes[0].name);
+    let memory = || std::fs::read_to_string(format!("{state}/peers")).unwrap_or_default();
+    wait_until("it remembers a peer", || memory().contains(peer))?;
+    cluster.nodes[1].signal(Signal::TERM)?;
+    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
+    pass_ten_minutes(&cluster)?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    await_keys(&cluster, "roster", 1)?;
+    let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
+    await_keys(&cluster, "roster", 2)?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    assert!(cached(&cluster, 1, &model).is_null());
+    Ok(())
+}
+
+#[test]
 fn an_agent_that_has_never_reached_etcd_is_commanded_or_missed_aloud() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;

@@ -4,7 +4,10 @@ use std::fs;
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 
-use super::{rollouts::wanted, *};
+use super::{
+    rollouts::{rollout_entries, wanted},
+    *,
+};
 use crate::cli::{cached, printed};
 
 /// Node 0 has staged a version. Node 1 has yet to start.
@@ -15,6 +18,13 @@ fn rolled_out() -> Result<(Cluster, Model)> {
     let good = cluster.publish("llama", Shape::of(2_000_000))?;
     printed(&cluster, 0, &["prefetch", &good.reference])?;
     Ok((cluster, good))
+}
+
+/// Where later versions will not overwrite it.
+fn publish_apart(cluster: &Cluster, folder: &str) -> Result<Model> {
+    let shape = Shape::of(1000);
+    cluster.publish(folder, shape)?;
+    cluster.publish_folder(folder, "llama", shape.chunk_bytes)
 }
 
 fn publish_spoilt(cluster: &Cluster) -> Result<Model> {
@@ -106,8 +116,48 @@ fn a_spoilt_version_with_a_short_lifetime_replaces_no_rollout() -> Result<()> {
     let (cluster, good) = rolled_out()?;
     let spoilt = publish_spoilt(&cluster)?;
     assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference, "--lifetime=1h"])?.0, 65);
-    let is_kept = wanted(&cluster, 0).contains(&good.reference);
-    chainload_abilities::known_bug("L8b", "it was replaced", || assert!(is_kept, "it was replaced"));
+    assert!(wanted(&cluster, 0).contains(&good.reference), "it was replaced");
+    printed(&cluster, 0, &["prefetch", &spoilt.reference, "--cancel"])?;
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_when_its_lifetime_ends() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    let spoilt = publish_spoilt(&cluster)?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference, "--lifetime=1h"])?.0, 65);
+    await_keys(&cluster, "rollouts", 2)?;
+    expire(&cluster, &spoilt)?;
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
+    for (model, lifetime) in [(&old, "3h"), (&next, "1h")] {
+        let flags = ["--detach", "--nodes", &cluster.nodes[1].name, "--lifetime", lifetime];
+        printed(&cluster, 0, &[&["prefetch", &model.reference], &flags[..]].concat())?;
+    }
+    cluster.nodes[0].kill_agent();
+    expire(&cluster, &next)?;
+    cluster.start_agents([1])?;
+    assert_eq!(wanted(&cluster, 1), [""; 0]);
+    assert!(cached(&cluster, 1, &old).is_null());
+    Ok(())
+}
+
+/// Deletes the keys of its rollouts, as their leases would.
+fn expire(cluster: &Cluster, model: &Model) -> Result<()> {
+    for entry in rollout_entries(cluster)? {
+        let value: Value = serde_json::from_slice(&STANDARD.decode(entry["value"].as_str().unwrap())?)?;
+        if value["model"] == *model.reference {
+            etcd(cluster, "kv/deleterange", &json!({"key": entry["key"]}))?;
+        }
+    }
     Ok(())
 }
 
@@ -140,15 +190,52 @@ fn a_rollback_ends_the_rollout_that_it_takes_back() -> Result<()> {
 
 #[test]
 fn a_rollout_on_hold_ends_with_the_one_that_holds_it() -> Result<()> {
-    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
-    let [first, second] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap());
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let [first, second] = ["first", "second"].map(|folder| publish_apart(&cluster, folder).unwrap());
     let spoilt = publish_spoilt(&cluster)?;
-    // The last outlasts the first, but not the second, which it therefore ends at once.
+    // The last outlasts the first, but not the second.
     for (model, lifetime) in [(&first, "1h"), (&second, "3h"), (&spoilt, "2h")] {
-        let flags = ["--detach", "--nodes=late", "--lifetime", lifetime];
+        let flags = ["--detach", "--nodes", &cluster.nodes[1].name, "--lifetime", lifetime];
         printed(&cluster, 0, &[&["prefetch", &model.reference], &flags[..]].concat())?;
     }
-    let (code, said) = outcome(&cluster, 0, &["prefetch", &first.reference, "--cancel"])?;
-    assert!(code == 2 && said.contains("it has no rollout"), "the first could come back: {said}");
+    cluster.start_agents([1])?;
+    wait_until("it goes back to the second", || cached(&cluster, 1, &second)["ready"] == true)?;
+    let is_first_gone = || {
+        let entries = rollout_entries(&cluster).unwrap();
+        let values = entries.iter().map(|it| STANDARD.decode(it["value"].as_str().unwrap()).unwrap());
+        !values.map(|it| String::from_utf8(it).unwrap()).any(|it| it.contains(&first.reference))
+    };
+    wait_until("the first cannot come back", is_first_gone)?;
+    assert!(cached(&cluster, 1, &first).is_null());
     Ok(())
+}
+
+#[test]
+fn a_spoilt_version_does_not_replace_a_rollout_that_was_started_while_it_waited_its_turn() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[2]))?;
+    let [other, good] = ["other", "good"].map(|folder| publish_apart(&cluster, folder).unwrap());
+    let spoilt = publish_spoilt(&cluster)?;
+    let start = |node, model: &Model| printed(&cluster, node, &["prefetch", &model.reference, "--detach"]);
+    start(0, &other)?;
+    let path = fs::canonicalize(flag(&cluster, 0, "--registry-dir"))?.join("turn");
+    let turn = fs::File::open(&path)?;
+    turn.lock()?;
+    std::thread::scope(|scope| {
+        let late = scope.spawn(|| start(1, &spoilt));
+        let files = format!("/proc/{}/fd", cluster.nodes[1].pid().unwrap().as_raw_pid());
+        let has_it_open = || {
+            fs::read_dir(&files).unwrap().flatten().any(|it| it.path().read_link().is_ok_and(|it| it == path))
+        };
+        wait_until("it waits its turn", has_it_open)?;
+        // Between its tries, as another agent would.
+        let folder = path.with_file_name("rollouts");
+        let first = fs::read_dir(&folder)?.next().unwrap()?;
+        let text = fs::read_to_string(first.path())?.replace(&other.reference, &good.reference);
+        fs::write(folder.join("rival"), text.replace(first.file_name().to_str().unwrap(), "rival"))?;
+        turn.unlock()?;
+        late.join().unwrap().map(drop)
+    })?;
+    assert!(path.with_file_name("rollouts").join("rival").exists(), "it was replaced");
+    wait_until("it goes on", || wanted(&cluster, 0).contains(&good.reference))
 }

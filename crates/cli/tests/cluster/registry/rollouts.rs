@@ -29,7 +29,7 @@ fn put_rollout(cluster: &Cluster, id: &str, model: &Model, expiry: u64, lease: &
     put(cluster, &format!("/chainload/rollouts/{id}"), &rollout, lease)
 }
 
-fn rollout_entries(cluster: &Cluster) -> Result<Vec<Value>> {
+pub fn rollout_entries(cluster: &Cluster) -> Result<Vec<Value>> {
     let [key, end] = ["/chainload/rollouts/", "/chainload/rollouts0"].map(|key| STANDARD.encode(key));
     let found = etcd(cluster, "kv/range", &json!({"key": key, "range_end": end}))?;
     Ok(found["kvs"].as_array().cloned().unwrap_or_default())
@@ -206,6 +206,23 @@ fn a_restart_of_etcd_keeps_a_rollout_and_brings_back_none_that_was_cancelled() -
     assert_eq!(wanted(&cluster, 1), [kept.reference]);
     assert!(cached(&cluster, 1, &cancelled).is_null());
     Ok(())
+}
+
+#[test]
+fn the_time_that_a_rollout_has_had_still_counts_when_etcd_restarts_and_every_agent_is_gone() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    let began = Instant::now();
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=200"])?;
+    let term = || -> Option<u64> {
+        let lease = rollout_entries(&cluster).ok()?.first()?["lease"].clone();
+        etcd(&cluster, "lease/timetolive", &json!({"ID": lease})).ok()?["grantedTTL"].as_str()?.parse().ok()
+    };
+    wait_until("its age is written down", || term().is_some_and(|term| term < 198))?;
+    cluster.nodes[0].kill_agent();
+    let age = began.elapsed().as_secs() + 1;
+    cluster.strike(Fault::NoEtcd, &[])?.heal()?;
+    wait_until("it has no less than its due", || term().is_some_and(|term| (200 - age..198).contains(&term)))
 }
 
 #[test]

@@ -1,0 +1,72 @@
+//! A rollout on hold may have longer to live than the one that replaced it, and must not return when that expires.
+//! So an *ending* lies beside them in the registry, and outlives both. Whoever finds the new version spoilt deletes it.
+
+use std::{collections::HashSet, time::Duration};
+
+use chainload_client::{ModelRef, status::Rollout};
+use chainload_registry::{Registry, Rollouts};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+/// An ending lives this much longer than it should need to.
+pub const MARGIN: Duration = Duration::from_secs(3600);
+/// Longer than a target takes to delete an ending, so one that finds the version spoilt at the last moment is heard.
+const BETWEEN_SWEEPS: Duration = Duration::from_secs(15);
+
+/// Earlier builds pass it over.
+#[derive(Serialize, Deserialize)]
+pub struct Ending {
+    pub id: String,
+    /// The ids of rollouts that are over, once no rollout of `with` holds them.
+    pub ends: Vec<String>,
+    pub with: ModelRef,
+    pub expires_unix_seconds: u64,
+}
+
+impl Ending {
+    pub fn is_with(&self, rollout: &Rollout) -> bool {
+        self.with == rollout.model && self.ends.iter().any(|id| rollout.replaces.contains(id))
+    }
+}
+
+pub fn all(entries: &Rollouts) -> impl Iterator<Item = Ending> {
+    entries.values().filter_map(|value| Ending::deserialize(value).ok())
+}
+
+/// The rollouts that are not over. Leaves out what it cannot read, which a later release may have written.
+pub fn decode(entries: &Rollouts) -> Vec<Rollout> {
+    let mut rollouts = Vec::from_iter(entries.values().filter_map(|value| Rollout::deserialize(value).ok()));
+    let over: HashSet<_> = over(entries, &rollouts).collect();
+    rollouts.retain(|rollout| !over.contains(&rollout.id));
+    rollouts
+}
+
+fn over(entries: &Rollouts, rollouts: &[Rollout]) -> impl Iterator<Item = String> {
+    all(entries).filter(|ending| !rollouts.iter().any(|it| ending.is_with(it))).flat_map(|ending| ending.ends)
+}
+
+/// Deletes the rollouts that are over, and only then their endings. Never returns.
+pub async fn sweep(registry: &Registry) {
+    let mut seen = HashSet::new();
+    loop {
+        sleep(BETWEEN_SWEEPS).await;
+        let spent = match &*registry.watch_rollouts().borrow() {
+            Some(entries) if registry.is_connected() => spent(entries),
+            _ => HashSet::new(),
+        };
+        registry.end_rollouts_soon(&Vec::from_iter(spent.intersection(&seen).cloned()));
+        // A deletion that is under way is not asked for again at once.
+        seen = &spent - &seen;
+    }
+}
+
+fn spent(entries: &Rollouts) -> HashSet<String> {
+    let (idle, busy): (Vec<_>, Vec<_>) =
+        all(entries).partition(|ending| !ending.ends.iter().any(|id| entries.contains_key(id)));
+    let mut spent = HashSet::from_iter(idle.into_iter().map(|ending| ending.id));
+    if !busy.is_empty() {
+        let live: HashSet<_> = decode(entries).into_iter().map(|rollout| rollout.id).collect();
+        spent.extend(busy.into_iter().flat_map(|ending| ending.ends).filter(|id| !live.contains(id)));
+    }
+    spent
+}

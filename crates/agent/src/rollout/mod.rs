@@ -1,0 +1,181 @@
+//! Rollouts. The registry holds only the wish; each agent stages what concerns it, and is asked how far
+//! it has come. An agent stages a rollout once in its life, so it never fights a later eviction.
+//!
+//! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
+//! some target has staged its replacement. Only a target that finds that one's files spoilt takes the earlier one up again.
+
+mod ending;
+mod start;
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use chainload_cache::{Cache, Placement, Priority};
+use chainload_client::{
+    CachedVersion, RefusalKind, Tier,
+    status::{Member, NodeStatus, Rollout, Staging},
+};
+use chainload_registry::Registry;
+use chainload_store::Store;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{info, warn};
+
+pub use self::ending::decode;
+use crate::{
+    loads::{Load, Loader},
+    manage::describe,
+    refusal,
+};
+
+/// Between looks at a staged copy. One takes a `stat` for each file, and all get a hundredth of a core.
+const REST_PER_LOOK: u32 = 100;
+const LEAST_REST: Duration = Duration::from_secs(5);
+const MOST_REST: Duration = Duration::from_secs(60);
+
+pub struct Rollouts {
+    me: Member,
+    registry: Registry,
+    store: Store,
+    cache: Cache,
+    loader: Arc<Loader>,
+    /// How far this node has come with each rollout that concerns it.
+    staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
+    failed: Notify,
+}
+
+impl Rollouts {
+    pub fn new(me: Member, registry: Registry, store: Store, cache: Cache, loader: Arc<Loader>) -> Self {
+        Self { me, registry, store, cache, loader, staging: Mutex::default(), failed: Notify::new() }
+    }
+
+    /// A copy counts as staged only while it is there.
+    pub fn staging(&self) -> Vec<(String, Staging)> {
+        let all: Vec<_> = self.staging.lock().values().cloned().collect();
+        let versions = if all.is_empty() { Vec::new() } else { self.cache.manage().versions() };
+        let versions: Vec<_> = versions.into_iter().map(describe).collect();
+        let as_it_is = |(rollout, staging): (Rollout, _)| match staging {
+            Staging::Staged if !versions.iter().any(|copy| fulfils(copy, &rollout)) => {
+                let cause = "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it";
+                (rollout.id, Staging::Failed(refusal(&self.me, RefusalKind::Failed, &rollout.model, cause)))
+            }
+            staging => (rollout.id, staging),
+        };
+        all.into_iter().map(as_it_is).collect()
+    }
+
+    /// Starts and stops staging as the registry changes. Never returns.
+    pub async fn follow(self: &Arc<Self>) {
+        tokio::join!(self.follow_changes(), ending::sweep(&self.registry));
+    }
+
+    async fn follow_changes(self: &Arc<Self>) {
+        let mut changes = self.registry.watch_rollouts();
+        let (mut tasks, mut called_off) = (HashMap::new(), HashSet::new());
+        loop {
+            let read = |entries: &_| (decode(entries), Vec::from_iter(ending::all(entries)));
+            let (wanted, mut endings) = changes.borrow_and_update().as_ref().map(read).unwrap_or_default();
+            let staging = |it: &Rollout| self.staging.lock().get(&it.id).map(|(_, staging)| staging.clone());
+            let is_spoilt = |it: &Rollout| staging(it).as_ref().is_some_and(shows_spoilt);
+            let on_hold = on_hold(&wanted, is_spoilt);
+            endings.retain(|ending| wanted.iter().any(|it| ending.is_with(it) && is_spoilt(it)));
+            let endings = HashSet::from_iter(endings.into_iter().map(|ending| ending.id));
+            self.registry.end_rollouts_soon(&Vec::from_iter(&endings - &called_off));
+            called_off = endings;
+            let mut earlier = std::mem::take(&mut tasks);
+            for rollout in wanted.into_iter().filter(|it| it.targets.include(&self.me)) {
+                // One that is done with is remembered, so that it is not staged twice.
+                if on_hold.contains(&rollout.id) && matches!(staging(&rollout), None | Some(Staging::Running))
+                {
+                    continue;
+                }
+                let id = rollout.id.clone();
+                let task = earlier.remove(&id).unwrap_or_else(|| {
+                    self.staging.lock().insert(id.clone(), (rollout.clone(), Staging::Running));
+                    AbortOnDropHandle::new(tokio::spawn(self.clone().stage(rollout)))
+                });
+                tasks.insert(id, task);
+            }
+            drop(earlier);
+            self.staging.lock().retain(|id, _| tasks.contains_key(id));
+            tokio::select! {
+                changed = changes.changed() => changed.expect("the agent keeps its registry"),
+                () = self.failed.notified() => {}
+            }
+        }
+    }
+
+    async fn stage(self: Arc<Self>, rollout: Rollout) {
+        let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
+        let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
+        let outcome = load.ahead_of_readers(placement).await;
+        drop(load);
+        let staging = match outcome {
+            Ok(()) => {
+                info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
+                self.registry.end_rollouts_soon(&rollout.replaces);
+                Staging::Staged
+            }
+            Err(refusal) => {
+                warn!(rollout = %rollout.id, cause = %refusal, "cannot stage");
+                Staging::Failed(refusal)
+            }
+        };
+        let has_failed = matches!(staging, Staging::Failed(_));
+        let digest = rollout.model.digest;
+        self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
+        if has_failed {
+            return self.failed.notify_one();
+        }
+        // Someone may be counting on this copy, for as long as the rollout lasts.
+        let mut took = Duration::ZERO;
+        loop {
+            if placement == Placement::Only(Tier::Disk) {
+                self.cache.keep_staged(digest);
+            }
+            sleep((took * REST_PER_LOOK).clamp(LEAST_REST, MOST_REST)).await;
+            let began = Instant::now();
+            self.cache.look_for_deletions(digest).await;
+            took = began.elapsed();
+        }
+    }
+}
+
+/// Leaves out those that are on hold.
+pub fn in_force(mut rollouts: Vec<Rollout>, nodes: &[NodeStatus]) -> Vec<Rollout> {
+    let on_hold = on_hold(&rollouts, |it| is_spoilt(it, nodes));
+    rollouts.retain(|it| !on_hold.contains(&it.id));
+    rollouts
+}
+
+fn on_hold(rollouts: &[Rollout], is_spoilt: impl Fn(&Rollout) -> bool) -> HashSet<String> {
+    let holding = rollouts.iter().filter(|it| !it.replaces.is_empty() && !is_spoilt(it));
+    holding.flat_map(|it| it.replaces.clone()).collect()
+}
+
+/// Any other failure, such as a tier that is too small, says nothing of the version.
+fn shows_spoilt(staging: &Staging) -> bool {
+    matches!(staging, Staging::Failed(refusal) if refusal.kind == RefusalKind::BadSource)
+}
+
+/// One of these nodes has found it so, and none has staged it.
+fn is_spoilt(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
+    let mut stagings = nodes.iter().filter_map(|node| node.staging(rollout));
+    stagings.clone().any(shows_spoilt) && !stagings.any(|it| matches!(it, Staging::Staged))
+}
+
+/// A version that has moved up from RAM to the accelerator is as good.
+fn fulfils(copy: &CachedVersion, rollout: &Rollout) -> bool {
+    // A pin with no copy is listed with no tiers, and no bytes.
+    let is_all_in = |tier| copy.tiers.get(&tier) >= Some(&copy.total_bytes);
+    copy.model.digest == rollout.model.digest
+        && match rollout.tier {
+            None | Some(Tier::Ram) => copy.ready,
+            Some(Tier::Accel) => copy.ready && is_all_in(Tier::Accel),
+            Some(Tier::Disk) => is_all_in(Tier::Disk),
+        }
+}

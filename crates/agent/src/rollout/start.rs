@@ -1,0 +1,220 @@
+//! Starting and cancelling rollouts, on an operator's behalf.
+
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant, SystemTime},
+};
+
+use chainload_client::{
+    ModelRef, Refusal, RefusalKind, Tier,
+    status::{NodeStatus, Rollout, Targets},
+};
+use chainload_model::Manifest;
+use chainload_registry::{NewRollout, RegistryError};
+use chainload_store::StoreError;
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::time::timeout;
+
+use super::{
+    Rollouts, decode,
+    ending::{self, Ending},
+    is_spoilt,
+};
+use crate::{fleet::Surveyor, refusal};
+
+/// Together, these are inside the time for which a client awaits an answer.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
+const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Rollouts {
+    pub async fn start(
+        &self,
+        model: ModelRef,
+        tier: Option<Tier>,
+        targets: Targets,
+        lifetime_seconds: u64,
+        surveyor: &Surveyor,
+    ) -> Result<Rollout, Refusal> {
+        // A typing mistake must not replace a good rollout, or send the whole fleet looking for it.
+        let lookup = self.loader.look_up(&model, Instant::now());
+        let manifest = timeout(LOOKUP_TIMEOUT, lookup).await.map_err(|_| {
+            refusal(
+                &self.me,
+                RefusalKind::Failed,
+                &model,
+                "neither storage nor any peer answers; try again later",
+            )
+        })??;
+        let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
+        let expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
+        let mut new = Rollout { id, model, tier, targets, expires_unix_seconds, replaces: Vec::new() };
+        let storage_trouble = self.check_published(&new.model).await?;
+        let mut is_checked = false;
+        // Each further round is owed to another's start that went through.
+        loop {
+            let listed = self.registry.list_rollouts().await;
+            let listed = listed.map_err(|error| self.registry_refusal(&new.model, &error))?;
+            let mut earlier = decode(&listed);
+            earlier.retain(|old| are_rivals(old, &new));
+            // Where it would do no harm, it is left to each target to try.
+            if let Some(old) = earlier.first().filter(|_| !is_checked) {
+                is_checked = true;
+                if let Err((kind, why)) =
+                    self.check_can_work(&new, &manifest, &storage_trouble, surveyor).await
+                {
+                    let old = old.model.short();
+                    let cause =
+                        format!("{why}, so it does not replace the rollout of {old}; cancel that to insist");
+                    return Err(refusal(&self.me, kind, &new.model, cause));
+                }
+            }
+            new.replaces = earlier.iter().map(|old| old.id.clone()).collect();
+            match self.enter(&new, Duration::from_secs(lifetime_seconds), &earlier, &listed).await {
+                Ok(()) => return Ok(new),
+                Err(RegistryError::Overtaken) => {}
+                Err(error) => return Err(self.registry_refusal(&new.model, &error)),
+            }
+        }
+    }
+
+    async fn check_can_work(
+        &self,
+        new: &Rollout,
+        manifest: &Manifest,
+        storage_trouble: &Option<String>,
+        surveyor: &Surveyor,
+    ) -> Result<(), (RefusalKind, String)> {
+        if let Some(trouble) = storage_trouble {
+            return Err((
+                RefusalKind::Failed,
+                format!("storage cannot confirm that it is published ({trouble})"),
+            ));
+        }
+        let (files, fleet) = tokio::join!(
+            timeout(SURVEY_TIMEOUT, self.store.check_files(&new.model, manifest)),
+            timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, false)),
+        );
+        if let Ok(Err(loss)) = files {
+            return Err((RefusalKind::Failed, loss.to_string()));
+        }
+        let most = fleet.unwrap_or_default().nodes.iter().map(|node| capacity(node, new.tier)).max();
+        if most.is_some_and(|most| most < manifest.total_bytes()) {
+            return Err((RefusalKind::TooLarge, "no target that answers could ever hold it".into()));
+        }
+        Ok(())
+    }
+
+    /// Puts `earlier` on hold, unless a rival has started since `listed` was read.
+    async fn enter(
+        &self,
+        new: &Rollout,
+        lifetime: Duration,
+        earlier: &[Rollout],
+        listed: &chainload_registry::Rollouts,
+    ) -> Result<(), RegistryError> {
+        let (mut outlasting, mut longest) = (Vec::new(), lifetime);
+        for old in earlier {
+            let left = self.registry.time_left(&old.id).await?;
+            if left.is_none_or(|left| left > lifetime) {
+                let by_the_day = Duration::from_secs(old.expires_unix_seconds.saturating_sub(unix_seconds()));
+                longest = longest.max(left.unwrap_or(by_the_day));
+                outlasting.push(old.id.clone());
+            }
+        }
+        let seen: HashSet<_> = listed.values().filter_map(|value| value["id"].as_str()).collect();
+        let wish = NewRollout {
+            id: &new.id,
+            value: &serde_json::json!(new),
+            lifetime,
+            replaces: &|old| {
+                Rollout::deserialize(old)
+                    .is_ok_and(|old| has_same_place(&old, new) && !new.replaces.contains(&old.id))
+            },
+            unless: &|old| {
+                Rollout::deserialize(old).is_ok_and(|old| are_rivals(&old, new) && !seen.contains(&*old.id))
+            },
+        };
+        self.registry.start_rollout(wish).await?;
+        if outlasting.is_empty() {
+            return Ok(());
+        }
+        // Second, since by itself it would end them.
+        let (id, lifetime) = (format!("{}-ending", new.id), longest.saturating_add(ending::MARGIN));
+        let value = &serde_json::json!(Ending {
+            id: id.clone(),
+            ends: outlasting,
+            with: new.model.clone(),
+            expires_unix_seconds: unix_seconds().saturating_add(lifetime.as_secs()),
+        });
+        let ending = NewRollout { id: &id, value, lifetime, replaces: &|_| false, unless: &|_| false };
+        self.registry.start_rollout(ending).await
+    }
+
+    /// A manifest has no name, and outlasts its version's withdrawal. Returns why storage cannot tell, if so.
+    async fn check_published(&self, model: &ModelRef) -> Result<Option<String>, Refusal> {
+        match timeout(RECORD_TIMEOUT, self.store.locate(model)).await {
+            Ok(Ok(_)) => Ok(None),
+            Ok(Err(StoreError::UnknownVersion(_))) => {
+                let cause = "it is not published under this name; `chainload versions` lists what is";
+                Err(refusal(&self.me, RefusalKind::UnknownVersion, model, cause))
+            }
+            Ok(Err(error)) => Ok(Some(error.to_string())),
+            Err(_) => Ok(Some("it does not answer".into())),
+        }
+    }
+
+    /// What a rollout has replaced ends with it, unless that has been taken up again.
+    pub async fn cancel(&self, model: &ModelRef, surveyor: &Surveyor) -> Result<(), Refusal> {
+        let refuse = |error| self.registry_refusal(model, &error);
+        let entries = self.registry.list_rollouts().await.map_err(refuse)?;
+        let all = decode(&entries);
+        let mut doomed = Vec::new();
+        for rollout in all.iter().filter(|it| it.model == *model) {
+            if all.iter().any(|old| rollout.replaces.contains(&old.id)) {
+                let nodes = surveyor.survey(&rollout.targets, false).await.nodes;
+                match is_spoilt(rollout, &nodes) {
+                    true => {
+                        doomed.extend(ending::all(&entries).filter(|it| it.is_with(rollout)).map(|it| it.id))
+                    }
+                    false => doomed.extend(rollout.replaces.clone()),
+                }
+            }
+        }
+        // First, so that no target finds them released, or ended.
+        if !doomed.is_empty() {
+            let is_doomed = |value: &Value| doomed.iter().any(|id| value["id"] == *id);
+            self.registry.cancel_rollouts(&is_doomed).await.map_err(refuse)?;
+        }
+        let is_meant = |value: &Value| Rollout::deserialize(value).is_ok_and(|it| it.model == *model);
+        let cancelled = self.registry.cancel_rollouts(&is_meant).await.map_err(refuse)?;
+        // One that is over may have yet to be swept.
+        if cancelled == 0 || all.iter().all(|it| it.model != *model) {
+            let cause = "it has no rollout; `chainload status` lists those that there are";
+            return Err(refusal(&self.me, RefusalKind::BadRequest, model, cause));
+        }
+        Ok(())
+    }
+
+    fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {
+        refusal(&self.me, RefusalKind::Failed, model, format_args!("rollouts need the registry, but {error}"))
+    }
+}
+
+fn has_same_place(a: &Rollout, b: &Rollout) -> bool {
+    (&a.model.name, a.tier, &a.targets) == (&b.model.name, b.tier, &b.targets)
+}
+
+fn are_rivals(a: &Rollout, b: &Rollout) -> bool {
+    has_same_place(a, b) && a.model != b.model
+}
+
+fn capacity(node: &NodeStatus, tier: Option<Tier>) -> u64 {
+    let usable = node.tiers.iter().filter(|it| tier.map_or(it.tier != Tier::Disk, |tier| it.tier == tier));
+    usable.fold(0, |sum, it| it.cap_bytes.saturating_add(sum))
+}
+
+fn unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

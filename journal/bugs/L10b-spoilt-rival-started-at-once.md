@@ -1,0 +1,8 @@
+# L10b. A spoilt rollout ended a good one that had started at the same moment
+Status: fixed
+
+**How it showed.** Two agents started a sound and a spoilt version at once. Whenever the spoilt one wrote second, the sound one was gone, and the one before both went on.
+**Cause.** A start put on hold the rollouts that it had listed, before its checks and its turn. Any that had come since were deleted.
+**Fix.** Such a start writes nothing, lists again, and tries again.
+**Test.** `crates/cli/tests/cluster/registry/replacements.rs::a_spoilt_version_does_not_replace_a_rollout_that_was_started_while_it_waited_its_turn`, which fails without the fix.
+**Cost.** One more round of requests for each rival that gets in first.
