@@ -61,7 +61,7 @@ impl Enroller {
         let turn = self.turn.clone().try_acquire_owned().ok().filter(|_| self.registry.is_connected());
         let Some(turn) = turn else { return Vec::new() };
         let enrol = async {
-            !hail(&self.relay, vec![peer.clone()], &[]).await.is_empty()
+            hail(&self.relay, vec![peer.clone()], &[]).await.contains(&peer)
                 && self.registry.enrol(&peer).await.is_ok()
         };
         let is_enrolled = timeout(ANSWER_TIMEOUT, enrol).await == Ok(true);

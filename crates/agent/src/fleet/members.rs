@@ -39,12 +39,17 @@ impl Fleet {
         let unlisted = known.iter().filter(|peer| !listed.contains(peer));
         let mut unsure: HashSet<_> = roster.former.iter().chain(unlisted).collect();
         unsure.retain(|peer| targets.include(&member(peer)) && member(peer) != *me);
-        let alive = hail(relay, unsure.iter().copied().cloned().collect(), &roster.succeeded).await;
+        let heard = hail(relay, unsure.iter().copied().cloned().collect(), &roster.succeeded).await;
+        let (alive, others): (HashSet<_>, HashSet<_>) = heard.into_iter().partition(|it| unsure.contains(it));
+        // It may be of another fleet, so it is not commanded.
+        let stranger = others.iter().find(|it| !listed.contains(it) && member(it) != *me).map(|it| {
+            format!("{} answers at {}, where another was, and has not registered", it.node, it.addr)
+        });
 
         let is_lost = !roster.registered.iter().any(|peer| member(peer) == *me)
             || registry.was_lately_forgotten()
             || alive.iter().any(|peer| !listed.contains(peer));
-        let doubt = doubt(&roster, targets, is_lost);
+        let doubt = doubt(&roster, targets, is_lost).or(stranger);
         let gone = roster.former.iter().filter(|peer| unsure.contains(peer) && !alive.contains(peer));
         let gone: Vec<_> = gone.cloned().collect();
         if doubt.is_none() && !gone.is_empty() {
@@ -84,19 +89,21 @@ fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
     roster.alarm.clone().or(clash).or(returning)
 }
 
-/// Those who answer to their own name, at their address. The `suspects` count too if all is silent there.
+/// Those who answer at these peers' addresses. The `suspects` count too if all is silent there.
 pub(super) async fn hail(relay: &Relay, peers: Vec<Peer>, suspects: &[Peer]) -> HashSet<Peer> {
     let calls = stream::iter(peers).map(|peer| async move {
         let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
-        let counts = match timeout(HAIL_TIMEOUT, call).await {
-            Ok(Ok(answer)) => serde_json::from_slice::<Member>(&answer).is_ok_and(|it| it == member(&peer)),
+        match timeout(HAIL_TIMEOUT, call).await {
+            Ok(Ok(answer)) => {
+                let Member { node, domain, addr } = serde_json::from_slice(&answer).ok()?;
+                Some(Peer { node, domain, addr }).filter(|it| it.addr == peer.addr)
+            }
             // Where a machine would refuse the call, a proxy hangs up.
             Ok(Err(error)) if !matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) => {
-                false
+                None
             }
-            _ => suspects.contains(&peer),
-        };
-        counts.then_some(peer)
+            _ => suspects.contains(&peer).then_some(peer),
+        }
     });
     calls.buffer_unordered(MAX_QUESTIONS_AT_ONCE).filter_map(std::future::ready).collect().await
 }

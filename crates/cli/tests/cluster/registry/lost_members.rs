@@ -89,6 +89,24 @@ fn an_agent_that_is_restarted_and_cannot_register_is_still_commanded() -> Result
 }
 
 #[test]
+fn an_agent_that_is_restarted_under_another_name_and_cannot_register_is_missed_aloud() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 1]))?;
+    let model = held_by(&cluster, &[1])?;
+    cluster.nodes[1].signal(Signal::TERM)?;
+    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    std::fs::remove_dir_all(flag(&cluster, 1, "--state-dir")).ok();
+    let _renamed = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1"), ("--node", "renamed")])?;
+    let mut last = Default::default();
+    wait_until("it has been heard", || {
+        last = outcome(&cluster, 0, &["evict", &model.reference, "--fleet"]).unwrap();
+        last.1.contains("renamed")
+    })?;
+    assert_eq!(last.0, 1, "{}", last.1);
+    Ok(())
+}
+
+#[test]
 fn an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;
