@@ -38,6 +38,33 @@ that reached an agent, 1,222 did so and went unjudged. Earlier runs gave 1,434 t
 | 6 | 759183 | A loading planner fell behind a queue of 4 s, and held up its mate for 15.5 s. P6. |
 | 30 | 759183 | **New, and minor.** In `churn`, `evict --dry-run` exited with 76, "being loaded", on a node that was only starting a `prefetch` for another rack. `Rollouts::start` looks the manifest up through a load, which `evict` counts. |
 
+## The project's own checker on 58ed6a6
+
+Someone who wrote none of the code ran [`testing/checker`](../testing/checker/README.md) on a release build without link-time optimisation, on 32 cores at a load of 50 to 117.
+These are all the runs, and none was repeated to get a pass. **No run showed a wrong byte, a mix or a broken lease. Promise 5 broke once, and promise 6 in 3 of 280 races.**
+
+| stretches | seeds | outcome |
+| --- | --- | --- |
+| all but `upgrade`: 637 faults, 5,480 loads | 274241, 340118, 736393 | 340118 failed in `delays` |
+| `upgrade`, to this code built as protocol 9 | the same | passed |
+| `mirrors` | 7301, 105196, 118031, 168671, 346299, 470202, 470368, 532812, 580051, 899294, 977592 | passed |
+| `crawl` | the same | 105196, 470202 and 580051 failed |
+| `upgrade`, from fe1f93d and back | 274241 | failed, with 11 breaches |
+| `crawl`, with an attempt at P6b that was then dropped | the same eleven | 346299 and 580051 failed |
+
+| failure | cause |
+| --- | --- |
+| `delays` 340118: a rack read 3 chunks again | Links that had moved 1.2 s away, with jitter, were taken for fallen. [R1](bugs/R1-false-fall.md), in a way that it did not list. |
+| `crawl` 470202 and 105196: 21.9 s and 10.2 s | **New.** The healthy node had crawled in an earlier race, and was still taken for fallen: [P6b](bugs/P6b-healed-link-stays-fallen.md). The first ended only as the rig mended the link. In the second the fleet's planner crawled too, so that may not be the whole cause. |
+| `crawl` 580051: 10.1 s. With the attempt, 11.9 s, and 20.5 s on 346299 | The crawler had just been restarted, so its link had always been slow, and its rack waited for the few chunks that it had read. [P5](bugs/P5-collapsed-holder.md), which now has a test for that. |
+| From fe1f93d: 9 breaches for a split fleet | As documented: protocols 4 and 8 refuse each other, and each kind reads its own copy. Every load ended, with the right bytes, and every lease held. |
+| Back to fe1f93d: two tiers passed their caps, by under 1% | That build does not count the half-filled files that this one leaves. By hand, it held 30 MiB under a cap of 22 MB, and this build then freed them. The changelog says to let loads finish first. |
+
+So `crawl` would fail about one run of `scripts/test` in five, and stays out of it, as it always was. [The simulator plays its roles](../testing/sim/tests/sim/crawl.rs) instead, with the same links, sizes and limit:
+792 runs, of which the slowest takes under 9 s. Three of those five tests fail at fe1f93d. They do not show P6b, and TCP's losses are not in them.
+
+In a fresh clone, `scripts/test-quickstart`, `cargo lab demo` and `pip install ./python` worked. So did the README's other commands, for a user without rights.
+
 ## Earlier runs of the outside check
 
 These are all the earlier runs. Each build was a release build without link-time optimisation, on 32 cores that other work kept busy.
