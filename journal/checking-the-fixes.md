@@ -96,6 +96,30 @@ which had the quietest machine.
 Nothing checked the count of readers in promise 20, or a cap on storage that several nodes share. Both now have tests, and the first
 found [P7a](bugs/P7a-small-budget-of-readers.md), which has since been fixed.
 
+## Real engines on 58ed6a6 and 6280e57
+
+vLLM 0.32 on a CPU and transformers 5.19, with debug builds, at a load of 50 to 110. The first build was checked by someone who wrote none of it. The second has that person's
+[fixes to the Python package](hostile-review.md#run-and-the-python-package). These are all the runs.
+
+| what | 58ed6a6 | 6280e57 |
+| --- | --- | --- |
+| the 14 tests of `scripts/test-engines` | passed | passed, in two halves, with the package on `PYTHONPATH` |
+| W2's three first reproductions | fixed | fixed |
+| W3: vLLM through a folder of links, with a late projection | the same embedding, twice | the same, twice |
+| W4: a swap to a version that lacks a shard, with an index and without | refused; the same text and log-probability as before, and after a whole swap and back | only the test above, without an index |
+| W3's and W4's first reproductions | fixed, W3's with its control mended; as it is, that control fails | the same |
+
+Seconds until `vllm serve` and its workers were gone, on 58ed6a6. Each run had the right exit code, and left no process.
+
+| from | an ordinary process | process 1 |
+| --- | --- | --- |
+| the first corrupt byte that storage sent | 12.5, 13.3, 13.4 | 13.2, 13.1, 13.4 |
+| the deadline of `--timeout` | 10.4, 10.4, 10.6 | 10.3, 10.3, 10.4 |
+| the release of all nine shards, of which the last was corrupt | 18.4, 17.7, 16.9 | 16.0, 15.0, 16.4 |
+
+The last row ran first, and all six failed its limit of 15 s. Its clock started before anything had failed: in the first row's runs, the corrupt shard was read 3 to 5 s after the release.
+In all 18 runs, the end came 10.2 to 10.8 s after `run` gave the cause.
+
 ## The first reproductions
 
 All 144 ran on the first build, three of them with real engines. **140 said fixed.**
