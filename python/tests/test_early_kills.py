@@ -48,6 +48,8 @@ class Proxy:
 
     def __init__(self, path, agent, on_step):
         self.agent, self.on_step, self.pids = agent, on_step, {}
+        # A client that tries again must not have the agent restarted twice at once.
+        self.one_step = threading.Lock()
         self.listener = socket.create_server(str(path), family=socket.AF_UNIX)
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -65,7 +67,8 @@ class Proxy:
                 message = json.loads(line)
                 step = message.get("op") or message["event"]
                 self.pids[step] = pid
-                self.on_step(step)
+                with self.one_step:
+                    self.on_step(step)
                 target.sendall(line)
         for end in (source, target):
             with suppress(OSError):
