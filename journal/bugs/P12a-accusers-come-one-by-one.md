@@ -9,3 +9,4 @@ often before telling the planner. So there were never two.
 Those loads now take about 19 s, and at most 37. In racks of 6 some still take up to 52 s, since those who have gone alone read at one node's pace.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_holder_that_accepts_no_calls_is_cast_out_though_its_accusers_come_one_by_one`, which fails without the fix.
 **Cost.** Going alone may take one more tick. Two nodes that each cannot reach a third get it cast out for 20 s, even if they find that out 20 s apart.
+Going alone also got some loads out of [P12](P12-a-minute-without-a-chunk.md) by luck: the fleet of `lopsided` 21084811 now meets that in 4 of 40 orders of messages, and did in none.

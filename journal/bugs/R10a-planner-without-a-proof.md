@@ -13,4 +13,5 @@ for 5 s has been silent to it. Either lets the roll call end after 15 s, as any 
 
 **Review.** Each half of the fix was taken out in turn, and its own test then failed. In 1,296 simulated fleets the cut or the restart came long before the load, just before it or during it,
 with and without etcd, in one domain or several. None waited for the backstop or made a false proof. A senior's restart a second before the load still costs 36 s.
+A fresh seed then showed the same stall between domains: [R10c](R10c-old-list-of-seats.md).
 By reading: a planner keeps such a proof for as long as it lives, where others lapse after 40 s. And the log then calls a follower silent that was silent only to the registry.

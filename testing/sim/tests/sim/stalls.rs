@@ -137,6 +137,32 @@ fn nodes_that_go_by_an_old_order_of_seniority_do_not_wait_for_the_backstop() {
     });
 }
 
+/// The second rack has read the version before, so it may read again only once every domain has answered.
+fn assert_no_backstop_by_an_old_list_of_seats(sizes: &[usize]) {
+    for restarted in 0..sizes[0] {
+        let mut scenario = racks(sizes)
+            .at(0.0, load(sizes[0]))
+            .at(10.0, Step::Evict(Who::All, 0))
+            .at(20.0, for_good(Who::Rack(1), Fault::NoEtcd))
+            .at(21.0, for_seconds(0.5, Who::Host(restarted), Fault::Crash))
+            .at(60.0, load(sizes[0]));
+        scenario.models[0].bytes /= 10;
+        for report in play(scenario) {
+            assert!(!report.notes.contains_key("backstop"), "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop() {
+    assert_no_backstop_by_an_old_list_of_seats(&[2, 2]);
+}
+
+#[test]
+fn a_domain_that_follows_one_who_has_a_newer_seat_does_not_wait_for_the_backstop() {
+    known_bug("R10c", "backstop", || assert_no_backstop_by_an_old_list_of_seats(&[1, 2, 2]));
+}
+
 /// Only one loader at a time is sent to a holder, and each goes alone as soon as it has accused it.
 #[test]
 fn a_holder_that_accepts_no_calls_is_cast_out_though_its_accusers_come_one_by_one() {

@@ -178,9 +178,11 @@ impl Roster {
         let unlisted = self.entries.keys().filter(is_absent).filter(|addr| !known.contains(addr));
         let absent: Vec<_> = known.iter().filter(is_absent).chain(unlisted).copied().collect();
         let detour = self.present().find_map(|entry| entry.state.detour);
-        let mut others =
-            self.by_conn.values().filter(|&&addr| self.level == Level::Domain && addr != lines.me);
-        let unregistered = others.find(|addr| !known.contains(addr));
+        // Few know every seat. But a domain that follows us, though we have none, goes by an old list.
+        let is_stale =
+            |&addr: &Addr| !known.contains(if self.level == Level::Domain { &addr } else { &lines.me });
+        let unregistered =
+            self.by_conn.values().filter(|&&addr| addr != lines.me).find(|addr| is_stale(addr));
         self.roll_call.explain_split(detour, unregistered.copied(), lines);
         self.roll_call.poll(&absent, known, lines);
     }

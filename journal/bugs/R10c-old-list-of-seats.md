@@ -1,0 +1,11 @@
+# R10c. A domain that went by an old list of seats waited five minutes for the backstop
+Status: partly fixed
+
+**How it showed.** In `crowded` 21000953 a load took 290 s. One rack could not reach etcd, the most senior agent of another restarted, and the first then loaded a version that it had read before and evicted.
+**Cause.** It followed the restarted agent, which no longer had a seat, while the rest followed another. That planner's roll call needed a proof to end without them.
+[R10a](R10a-planner-without-a-proof.md) gave one only within a domain.
+**Fix.** A domain that for 5 s follows a fleet planner with no seat has been silent to the registry, too (`plan/roster/mod.rs`). The slowest load of that seed now takes 41 s.
+**Still open.** An agent that is alone in its domain gets a seat back, though not the senior one. Whoever still follows it is left to the backstop: 33 s for a lone loader, and up to five minutes for several.
+A jammed senior is passed over in just the same way with nothing failed, so that cannot count as a proof.
+**Test.** `testing/sim/tests/sim/stalls.rs::a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop`, which fails without the fix. The one after it is expected to fail.
+**Cost.** None seen.
