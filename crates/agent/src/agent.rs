@@ -1,7 +1,6 @@
 //! An agent's parts, and how they are joined. Each is given only what it needs, and none knows the whole.
 
 use std::{
-    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -13,7 +12,7 @@ use chainload_client::status::Member;
 use chainload_registry::{Backend, Peer, Registry, RegistryConfig};
 use chainload_relay::Relay;
 use chainload_store::Store;
-use chainload_wire::{Advertised, Dialer, Listener};
+use chainload_wire::Dialer;
 use rustix::process::getegid;
 use tracing::warn;
 
@@ -24,7 +23,7 @@ use crate::{
     fleet::{Commander, Surveyor},
     loads::{Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
-    ports::is_taken_by_another_user,
+    ports,
     report::Reporter,
     resolve::Resolver,
     rollout::Rollouts,
@@ -61,24 +60,10 @@ impl Agent {
         }
         let cache = Cache::open(config.tiers.clone())?;
         cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
-        let listener = match Listener::bind(config.listen, config.security.clone()) {
-            Err(error) if is_taken_by_another_user(config.listen, &error) => {
-                warn!(addr = %config.listen, "another user has taken --listen; using another port, which firewalls may block");
-                Listener::bind(SocketAddr::new(config.listen.ip(), 0), config.security.clone())
-            }
-            Err(error) if has_dead_holder && error.kind() == std::io::ErrorKind::AddrInUse => {
-                warn!(addr = %config.listen, "a killed agent that is stuck in the kernel keeps --listen; using another port, which firewalls may block");
-                Listener::bind(SocketAddr::new(config.listen.ip(), 0), config.security.clone())
-            }
-            bound => bound,
-        };
-        let mut listener =
-            listener.with_context(|| format!("cannot listen on {} (--listen)", config.listen))?;
+        let (addr, listener) = ports::listen(config, has_dead_holder)?;
         let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());
         let dialer = Dialer::new(config.security.clone(), source);
         let (node, domain) = (config.node.clone(), config.domain.clone());
-        let addr = config.advertised(listener.local_addr())?;
-        listener.advertise(Advertised { addr, trusts_proxy: config.trust_proxy });
 
         if let Backend::Directory(dir) = &config.registry {
             make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;

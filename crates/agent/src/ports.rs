@@ -3,12 +3,66 @@
 use std::{
     fs, io,
     net::{IpAddr, SocketAddr},
+    time::Duration,
 };
 
+use anyhow::Context;
+use chainload_wire::{Advertised, Listener};
 use rustix::process::geteuid;
+use tracing::warn;
+
+use crate::Config;
 
 /// How `/proc/net/tcp` marks a listening socket.
 const LISTENING: &str = "0A";
+
+/// The address for peers, and a listener as soon as one can be had.
+pub fn listen(
+    config: &Config,
+    has_dead_holder: bool,
+) -> anyhow::Result<(SocketAddr, impl Future<Output = Listener> + use<>)> {
+    let (wanted, security) = (config.listen, config.security.clone());
+    let bind = move |addr| Listener::bind(addr, security.clone());
+    let listener = match bind(wanted) {
+        Ok(listener) => Some(listener),
+        Err(error) => {
+            let cause = if wanted.port() != 0 && is_taken_by_another_user(wanted, &error) {
+                "another user has taken --listen"
+            } else if wanted.port() != 0 && has_dead_holder && error.kind() == io::ErrorKind::AddrInUse {
+                "a killed agent that is stuck in the kernel keeps --listen"
+            } else {
+                return Err(error).with_context(|| format!("cannot listen on {wanted} (--listen)"));
+            };
+            let other = bind(SocketAddr::new(wanted.ip(), 0));
+            match &other {
+                Ok(_) => warn!(addr = %wanted, "{cause}; using another port, which firewalls may block"),
+                Err(error) => {
+                    warn!(addr = %wanted, %error, "{cause}, and there is no other port; peers cannot call until it is free")
+                }
+            }
+            other.ok()
+        }
+    };
+    let addr = config.advertised(listener.as_ref().map_or(wanted, Listener::local_addr))?;
+    let advertised = Advertised { addr, trusts_proxy: config.trust_proxy };
+    Ok((addr, async move {
+        let mut listener = match listener {
+            Some(listener) => listener,
+            None => once_free(move || bind(wanted)).await,
+        };
+        listener.advertise(advertised);
+        listener
+    }))
+}
+
+pub async fn once_free<T>(bind: impl Fn() -> io::Result<T>) -> T {
+    loop {
+        if let Ok(listener) = bind() {
+            return listener;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
 
 /// Whether `error` comes from another user's socket. One of root's or ours is the operator's mistake instead.
 pub fn is_taken_by_another_user(addr: SocketAddr, error: &io::Error) -> bool {
@@ -34,8 +88,8 @@ fn parse(local: &str) -> Option<SocketAddr> {
     Some(SocketAddr::new(ip.ok()?, u16::from_str_radix(port, 16).ok()?))
 }
 
+/// A listener on `[::]` may leave IPv4 to others, which the table does not show. So only one family surely clashes.
 fn clash(a: SocketAddr, b: SocketAddr) -> bool {
     let [x, y] = [a, b].map(|addr| addr.ip().to_canonical());
-    let covers = |wide: IpAddr, other: IpAddr| wide.is_unspecified() && (wide.is_ipv6() || other.is_ipv4());
-    a.port() == b.port() && (x == y || covers(x, y) || covers(y, x))
+    a.port() == b.port() && x.is_ipv4() == y.is_ipv4() && (x == y || x.is_unspecified() || y.is_unspecified())
 }

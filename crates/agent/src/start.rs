@@ -13,8 +13,15 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::{
-    Config, agent::Agent, fleet, loads::early, monitoring::http, ports::is_taken_by_another_user, reload,
-    socket::Socket, upkeep,
+    Config,
+    agent::Agent,
+    fleet,
+    loads::early,
+    monitoring::http,
+    ports::{is_taken_by_another_user, once_free},
+    reload,
+    socket::Socket,
+    upkeep,
 };
 
 /// A thousand agents on one test machine share 32,768 process ids.
@@ -114,10 +121,5 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
 }
 
 async fn serve_metrics_once_free(agent: Arc<Agent>, addr: SocketAddr) {
-    loop {
-        match http::bind(addr) {
-            Ok(listener) => return http::serve(agent, listener).await,
-            Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
-        }
-    }
+    http::serve(agent, once_free(move || http::bind(addr)).await).await
 }

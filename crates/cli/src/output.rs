@@ -12,7 +12,7 @@ use tabwriter::TabWriter;
 
 /// A line of results, on standard output. A reader that has seen enough is no error.
 pub fn line(text: impl Display) -> io::Result<()> {
-    match writeln!(io::stdout(), "{text}") {
+    match writeln!(io::stdout(), "{}", harmless(text)) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result,
     }
@@ -24,7 +24,19 @@ pub fn json(value: &impl Serialize) -> io::Result<()> {
 
 /// A line for people, on standard error, in one write so that it stays whole in a shared log.
 pub fn note(text: impl Display) {
-    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
+    let _ = io::stderr().write_all((harmless(text) + "\n").as_bytes());
+}
+
+/// Names and causes come from etcd, peers and stores, and must not command a terminal. JSON keeps its meaning.
+pub fn harmless(text: impl Display) -> String {
+    let mut shown = String::new();
+    for it in text.to_string().chars() {
+        match it.is_control() && !matches!(it, '\n' | '\t') {
+            true => shown += &format!("\\u{:04x}", u32::from(it)),
+            false => shown.push(it),
+        }
+    }
+    shown
 }
 
 /// Whether standard error has room for a note, or gets it in this time. A pipe that nobody reads has none.

@@ -46,7 +46,7 @@ impl Meter {
                 state.set_len(total_bytes.max(1));
                 state.set_pos(done_bytes);
             });
-            bar.set_message(text);
+            bar.set_message(output::harmless(text));
         } else if self.last_line.is_none_or(|last| last.elapsed() >= BETWEEN_LINES) {
             self.last_line = Some(Instant::now());
             output::note(format_args!("{}: {text}", self.label));

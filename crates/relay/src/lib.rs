@@ -127,11 +127,11 @@ struct Shared {
 }
 
 impl Relay {
-    /// Starts serving peers, on the current runtime.
+    /// Starts serving peers, on the current runtime, once it has its listener.
     pub fn start(
         me: SocketAddr,
         config: RelayConfig,
-        listener: Listener,
+        listener: impl Future<Output = Listener> + Send + 'static,
         dialer: Dialer,
         cache: Cache,
         store: Store,
@@ -162,7 +162,8 @@ impl Relay {
             link,
             answerer: OnceLock::new(),
         });
-        tokio::spawn(server::serve(listener, shared.clone()));
+        let served = shared.clone();
+        tokio::spawn(async move { server::serve(listener.await, served).await });
         Self(shared)
     }
 

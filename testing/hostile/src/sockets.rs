@@ -65,8 +65,16 @@ impl Rig {
             let relay = listener.local_addr();
             // Without a view it makes no plans, so it never calls an address that the bytes name.
             let (views, view) = watch::channel(None);
-            Relay::start(relay, sample::relay_config(), listener, dialer.clone(), cache, store, view)
-                .answer_with(|question| Box::pin(async { question }));
+            Relay::start(
+                relay,
+                sample::relay_config(),
+                async { listener },
+                dialer.clone(),
+                cache,
+                store,
+                view,
+            )
+            .answer_with(|question| Box::pin(async { question }));
             (guarded, TcpListener::bind(anywhere).await.expect("a port"), relay, views)
         });
         Self { guarded, impostor, relay, dialer, _views: views, runtime, _root: root }

@@ -10,7 +10,7 @@ use crate::{
     Action, Addr, Failure, Outcome, Source, Time, Traffic,
     health::Backoff,
     ms,
-    talk::{ConnId, Lines, Permit},
+    talk::{ConnId, Lines, MAX_ADDRS, Permit},
     timing::{BEAT, RETRY, STALL},
     transfer::{Contest, Needs, Window},
 };
@@ -79,6 +79,13 @@ impl Default for Head {
 
 impl Head {
     pub fn set_permit(&mut self, permit: Permit) {
+        // Earlier lenders may come back, but a planner can name new ones without end.
+        if self.channels.len() > MAX_ADDRS {
+            self.channels.retain(|source, channel| match source {
+                Source::Lender(lender) => !channel.window.is_empty() || permit.lenders.contains(lender),
+                _ => true,
+            });
+        }
         for source in permit.lenders.iter().map(|&lender| Source::Lender(lender)) {
             self.channels.entry(source).or_default();
         }
@@ -368,5 +375,21 @@ impl Head {
             self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
         free.min_by_key(|(source, c)| (c.backoff.failures(), **source != Source::Storage, c.window.len()))
             .map(|(&source, _)| source)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lenders_that_are_named_without_end_are_forgotten() {
+        let mut head = Head::default();
+        for port in 0..10 {
+            let lenders = (0..1000).map(|host| (std::net::Ipv4Addr::from_bits(host), port).into()).collect();
+            head.set_permit(Permit { lenders, ..Permit::default() });
+            assert!((1001..=2001).contains(&head.sources().count()));
+        }
+        assert_eq!(head.own_failures(), 0);
     }
 }

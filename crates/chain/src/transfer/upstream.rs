@@ -17,6 +17,11 @@ use crate::{
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY},
 };
 
+/// Offers that a slow link takes 100 s to get to. A plan may name a thousand upstreams.
+const MAX_BATCHES_BYTES: usize = 256 << 10;
+/// What a batch takes besides its chunks.
+const BATCH_BYTES: usize = 128;
+
 /// Why an upstream is not giving us all that we need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trouble {
@@ -136,7 +141,19 @@ impl Upstream {
         self.ready.add_all(&chunks);
         match self.batches.back_mut() {
             Some((at, batch)) if now < *at + Node::TICK => batch.add_all(&chunks),
-            _ => self.batches.push_back((now, chunks)),
+            _ => {
+                self.bound_batches();
+                self.batches.push_back((now, chunks));
+            }
+        }
+    }
+
+    /// A peer may offer the same chunks without end, and a planner have them reviewed. Only their order is lost.
+    fn bound_batches(&mut self) {
+        if self.batches().map(|batch| batch.serialized_size() + BATCH_BYTES).sum::<usize>()
+            > MAX_BATCHES_BYTES
+        {
+            self.batches.clear();
         }
     }
 
@@ -310,6 +327,7 @@ impl Upstream {
     /// Starts again from all that was offered, after what we want has changed. What is ready again comes first.
     pub fn review(&mut self, needs: &Needs) {
         let ready = self.ours(&self.offered, needs);
+        self.bound_batches();
         self.batches.push_front((Time::ZERO, ready.without(&self.ready)));
         self.ready = ready;
     }
@@ -415,5 +433,26 @@ impl Upstream {
             chunks.remove_all(&needs.covered);
         }
         self.feed.lane.select(&chunks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_that_are_offered_or_reviewed_without_end_are_kept_in_few_batches() {
+        let (chunks, needs) = (ChunkSet::from_iter((0..160_000).step_by(2)), Needs::of_chunks(160_000));
+        let mut upstream = Upstream::new(Feed::in_ring(([10, 0, 0, 1], 1).into(), 0));
+        for tick in 0..100 {
+            let offer = Offer { chunks: chunks.clone(), left: None, allowance: Allowance::ALL };
+            upstream.handle_message(Message::Offer(offer), &needs, Node::TICK * tick);
+            assert!(upstream.batches().count() < 20, "offers");
+        }
+        for wanted in [Needs::of_chunks(1), needs].iter().cycle().take(100) {
+            upstream.review(wanted);
+            assert!(upstream.batches().count() < 40, "reviews");
+        }
+        assert_eq!(upstream.ready, chunks);
     }
 }

@@ -3,6 +3,7 @@
 mod costly;
 mod followers;
 mod kept;
+mod planner;
 mod statuses;
 
 use std::{

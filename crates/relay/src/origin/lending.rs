@@ -1,7 +1,7 @@
 //! An idle agent lends its link to storage: it reads a chunk, verifies it, passes it on and forgets
 //! it. It needs no manifest and no room in any tier, and nothing from the borrower's view of storage.
 
-use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_chain::{Event, Failure, Node};
 use chainload_model::{ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
@@ -18,7 +18,7 @@ use crate::{
     origin::{precheck::PATIENCE, storage::Attempt},
     peers::{
         alarm::Alarm,
-        allowance::Use,
+        allowance::{Share, Use},
         protocol::{Hello, step},
     },
     session::{self, input::Input, job::Job},
@@ -30,6 +30,8 @@ pub const BUFFER_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: usize = 16 << 10;
 const STILL_READING: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
+/// Twice the reads that a load has in flight.
+const MAX_IDLE: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 struct Errand {
@@ -54,9 +56,9 @@ pub enum Reply {
     ReadCoded,
 }
 
-/// Connections to lenders, between errands.
+/// Connections to lenders, between errands. The last to be used comes first.
 #[derive(Default)]
-pub struct Lenders(Mutex<HashMap<SocketAddr, Vec<Connection>>>);
+pub struct Lenders(Mutex<VecDeque<(SocketAddr, Connection, Share)>>);
 
 impl Lenders {
     pub async fn borrow(
@@ -67,10 +69,9 @@ impl Lenders {
         job: &mut Job,
         shared: &Shared,
     ) -> io::Result<()> {
-        let idle = self.0.lock().get_mut(&lender).and_then(Vec::pop);
-        let mut connection = match idle {
-            Some(connection) => connection,
-            None => shared.call(lender, &Hello::Lend).await?,
+        let (room, mut connection) = match self.take_idle(lender) {
+            Some(idle) => idle,
+            None => (shared.room_for_stream(1)?, shared.call(lender, &Hello::Lend).await?),
         };
         let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
         let takes_coding = shared.config.coding && coding::may_decode(len as usize);
@@ -94,9 +95,17 @@ impl Lenders {
                 Reply::ReadCoded => receive(&mut connection, lender, job, true, shared).await?,
                 Reply::Failed => {}
             }
-            self.0.lock().entry(lender).or_default().push(connection);
+            let mut idle = self.0.lock();
+            idle.push_front((lender, connection, room));
+            idle.truncate(MAX_IDLE);
             return Ok(());
         }
+    }
+
+    fn take_idle(&self, lender: SocketAddr) -> Option<(Share, Connection)> {
+        let mut idle = self.0.lock();
+        let place = idle.iter().position(|(other, ..)| *other == lender)?;
+        idle.remove(place).map(|(_, connection, room)| (room, connection))
     }
 }
 

@@ -75,6 +75,7 @@ impl Origin {
     }
 
     pub fn read(&mut self, source: Source, file: String, job: Job) {
+        self.aborts.retain(|_, abort| !abort.is_closed());
         let abort = self.aborts.entry(source).or_default().subscribe();
         let (len, read) = (job.chunk.len.into(), Read { source, file, job, abort });
         self.threads.retain(|thread| !thread.reads.is_closed());

@@ -40,6 +40,8 @@ pub enum Use {
     Connections,
     /// Ours, for all the versions that are loading here, since their planners say whom to call. One more fails.
     OwnCalls,
+    /// Ours, for their chunks: to upstreams, to lenders, and to tell of rot. One with a thread counts for four. One more fails.
+    OwnStreams,
     /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
     UnsentBytes,
     /// Those that it has started, for versions that we do not have. A call that would start one more is closed.
@@ -95,6 +97,7 @@ impl Use {
         match self {
             Self::Connections => one_in(2, 8192),
             Self::OwnCalls => one_in(8, 8192) * 3,
+            Self::OwnStreams => one_in(4, 8192),
             // Twice what a user of that peer may start at once.
             Self::Sessions => 256,
             Self::Threads => one_in(32, 256),

@@ -14,7 +14,10 @@ use tokio::{
 
 use crate::{
     Shared,
-    peers::protocol::{Hello, step},
+    peers::{
+        allowance::{Share, Use},
+        protocol::{Hello, step},
+    },
 };
 
 /// Promise 5 calls a process failed once it has not run for this long.
@@ -29,6 +32,11 @@ pub enum Sign {
 }
 
 impl Shared {
+    /// Room for a connection about chunks. A planner says whom to call, and may name any number in turn.
+    pub(crate) fn room_for_stream(&self, descriptors: u32) -> io::Result<Share> {
+        self.allowances.at(self.me.ip(), Use::OwnStreams).try_take(descriptors)
+    }
+
     /// Gives up on a peer that stalls, with an allowance for how far it is.
     pub(crate) async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
         self.call_and_watch(peer, hello, |_| {}).await

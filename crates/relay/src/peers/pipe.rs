@@ -43,6 +43,8 @@ const STREAMS_A_CORE: f64 = 0.625;
 const MAX_STREAMS: RangeInclusive<usize> = 10..=40;
 /// A connection that begins in a full queue loses its first packets, and takes minutes to get its share.
 const CONTESTED_STREAMS: usize = 8;
+/// Its socket, and its thread's runtime.
+const BULK_DESCRIPTORS: u32 = 4;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.
@@ -134,7 +136,12 @@ impl Pipe {
         let queue = Arc::<Queue>::default();
         let (peer, version, queued) = (self.peer, self.version, queue.clone());
         let taken = (taken, jobs.downgrade());
+        // Without room its fetches fail, as they do when a call does.
+        let Ok(room) = shared.room_for_stream(if is_bulk { BULK_DESCRIPTORS } else { 1 }) else {
+            return Stream { jobs, queue, is_bulk, _open };
+        };
         let run = move || async move {
+            let _room = room;
             tokio::select! {
                 Err(error) = stream(peer, (version, is_bulk), taken, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
                 _ = aborted => {}

@@ -62,8 +62,9 @@ impl Request {
 impl Shared {
     /// The peer may be giving the same bytes to its own readers.
     pub(crate) fn tell_of_rot(self: &Arc<Self>, peer: SocketAddr, version: Digest, chunk: ChunkId) {
-        let shared = self.clone();
+        let (shared, Ok(room)) = (self.clone(), self.room_for_stream(1)) else { return };
         tokio::spawn(async move {
+            let _room = room;
             for _ in 0..TRIES_TO_TELL {
                 if shared.call(peer, &Hello::Rotten(version, chunk)).await.is_ok() {
                     return;

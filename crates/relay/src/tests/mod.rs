@@ -6,6 +6,7 @@ mod floods;
 mod late_calls;
 mod lenders;
 mod scribbles;
+mod streams;
 
 use std::{path::Path, sync::Arc};
 
@@ -38,5 +39,14 @@ fn relay_with_store(dir: &Path, store: &Path) -> Arc<Shared> {
     let cache = Cache::open(Config { ram, ..Config::default() }).unwrap();
     let (listener, dialer) = (listener(), Dialer::new(Security::new(None, None).unwrap(), None));
     let store = Store::open(store.to_str().unwrap()).unwrap();
-    Relay::start(listener.local_addr(), config, listener, dialer, cache, store, watch::channel(None).1).0
+    Relay::start(
+        listener.local_addr(),
+        config,
+        async { listener },
+        dialer,
+        cache,
+        store,
+        watch::channel(None).1,
+    )
+    .0
 }

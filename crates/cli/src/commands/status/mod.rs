@@ -52,7 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (false, false) => "\n",
     };
     // It ends when nobody reads any more.
-    while writeln!(io::stdout(), "{before}{}", show(&fleet)?).is_ok() {
+    while writeln!(io::stdout(), "{before}{}", output::harmless(show(&fleet)?)).is_ok() {
         thread::sleep(pause(&fleet, Duration::from_secs(1)));
         fleet = poll(&client, &targets)?;
     }

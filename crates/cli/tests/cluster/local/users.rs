@@ -57,6 +57,48 @@ fn another_user_cannot_stop_the_restart_by_taking_a_port_but_our_own_clash_is_an
 }
 
 #[test]
+fn another_user_cannot_stop_the_restart_beside_a_listener_of_roots_for_ipv6_only() -> Result<()> {
+    use rustix::net::{AddressFamily, SocketType, bind, listen, socket, sockopt::set_ipv6_v6only};
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let taken = TcpListener::bind("127.0.0.1:0")?;
+    std::os::unix::fs::fchown(&taken, Some(STRANGER), None)?;
+    let addr = taken.local_addr()?;
+    // Without IPv6, or if somebody has that port already, there is no such listener.
+    let _roots = socket(AddressFamily::INET6, SocketType::STREAM, None).and_then(|roots| {
+        set_ipv6_v6only(&roots, true)?;
+        bind(&roots, &std::net::SocketAddr::from(([0; 16], addr.port())))?;
+        listen(&roots, 1).map(|()| roots)
+    });
+    host.agent(&["--listen", &addr.to_string(), "--metrics-listen", &addr.to_string()]).map(drop)
+}
+
+#[test]
+#[allow(unsafe_code, reason = "no safe call leaves a network namespace")]
+fn another_user_cannot_stop_the_restart_by_taking_every_port() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    // SAFETY: this unshares no descriptors. A thread of its own keeps the namespace from other tests.
+    let alone = || unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) };
+    let trial = move || {
+        let (host, ()) = (Host::new()?, alone()?);
+        let mut set_up = host.program(None, "sh");
+        set_up.args(["-c", "ip link set lo up && echo 40000 40001 >/proc/sys/net/ipv4/ip_local_port_range"]);
+        succeeds(set_up)?;
+        let take = |port: u16| {
+            let taken = TcpListener::bind(("127.0.0.1", port))?;
+            std::os::unix::fs::fchown(&taken, Some(STRANGER), None).map(|()| taken)
+        };
+        let taken = [take(7400)?, take(40000)?, take(40001)?];
+        let _agent = host.agent(&["--listen", "127.0.0.1:7400"])?;
+        host.load(&host.publish("a", &[10])?)?;
+        drop(taken);
+        wait_until("it has its port", || std::net::TcpStream::connect("127.0.0.1:7400").is_ok())
+    };
+    std::thread::spawn(trial).join().expect("it does not panic")
+}
+
+#[test]
 fn a_client_does_not_believe_another_user_in_a_shared_folder_unless_told_to() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let host = host.unprivileged()?;

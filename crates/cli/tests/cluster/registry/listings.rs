@@ -38,3 +38,16 @@ fn without_etcd_a_listing_fails_unless_it_is_of_this_node_alone() -> Result<()> 
     assert_eq!(outcome(&cluster, 0, &["ls"])?.0, 0);
     Ok(())
 }
+
+#[test]
+fn a_name_in_etcd_cannot_command_the_operators_terminal() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let entry = ["/chainload/members/rack-0/\x1b[2J\u{9b}", "127.0.0.1:1"].map(|it| STANDARD.encode(it));
+    etcd(&cluster, "kv/put", &json!({"key": entry[0], "value": entry[1]}))?;
+    wait_until("it is listed", || outcome(&cluster, 0, &["status"]).is_ok_and(|it| it.1.contains("[2J")))?;
+    for args in [&["status"][..], &["status", "--json"], &["ls", "--fleet"]] {
+        let (_, said) = outcome(&cluster, 0, args)?;
+        assert!(said.contains("[2J") && !said.contains(['\x1b', '\u{9b}']), "{said:?}");
+    }
+    Ok(())
+}

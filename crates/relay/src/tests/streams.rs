@@ -1,0 +1,40 @@
+//! A planner may name any number of upstreams and lenders in turn, and each is called.
+
+use std::{sync::Arc, time::Duration};
+
+use chainload_cache::{Placement, Priority, Request};
+use chainload_chain::Source;
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use tempfile::TempDir;
+use tokio::{sync::mpsc, time::timeout};
+
+use super::{listener, relay};
+use crate::{
+    origin::lending::Lenders,
+    peers::{allowance::Use, pipe::Pipe},
+    session::job::Job,
+};
+
+#[tokio::test]
+async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
+    let (dir, mut peer, version) = (TempDir::new().unwrap(), listener(), Digest::of(b"m"));
+    let (relay, addr) = (relay(dir.path()), peer.local_addr());
+    let files = vec![FileEntry { path: "a".into(), size: 1 }];
+    let manifest = Arc::new(Manifest::new(1024, files, vec![Digest::of(b"a")]).unwrap());
+    let (chunk, placement, priority) = (manifest.chunk(0), Placement::Memory, Priority::Reader);
+    let request = Request { name: "m".into(), manifest, placement, priority, no_wait: true };
+    let fill = relay.cache.admit(request, |_| {}).await.unwrap();
+    let job = || Job::new(Source::Peer(addr), 0, chunk, fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
+    let (model, mut pipe) = (ModelRef { name: "m".into(), digest: version }, Pipe::new(addr, version));
+
+    let all = relay.allowances.at(relay.me.ip(), Use::OwnStreams).try_take_up_to(|| usize::MAX).unwrap();
+    let refusal = Lenders::default().borrow(addr, &model, "a".into(), &mut job(), &relay).await.unwrap_err();
+    assert_eq!(refusal.kind(), std::io::ErrorKind::QuotaExceeded);
+    pipe.fetch(job(), false, &relay);
+    relay.tell_of_rot(addr, version, 0);
+    assert!(timeout(Duration::from_millis(300), peer.accept()).await.is_err());
+
+    drop(all);
+    pipe.fetch(job(), false, &relay);
+    peer.accept().await;
+}
