@@ -65,3 +65,35 @@ A third person, who had written none of it, tried those fixes and every row, on 
 The fuzzers missed two of three planted loops, [and now find them](fuzzing.md). After that all 13 ran for 20 to 300 s each, and found nothing.
 
 Not tried: a real Kubernetes or systemd, and packets forged from off the path. Only their author has tried the fixes for S8b and S17a.
+
+## A fourth time
+
+A fourth person, who had written none of it, tried every row on a release build of 58ed6a6, with real agents and a real etcd in private namespaces, at a load of 60 to 90. Each row had a control that worked.
+**Nobody got a model, a command or a wrong byte past the table.** A member that planned a running load could take all of an agent's descriptors, and memory without end. Both are fixed.
+
+| attacker | what was tried | what came of it |
+| --- | --- | --- |
+| reaches a port | 135 greetings of nine versions and five modes, with wrong keys and a request behind them; 6,000 held connections from 3,000 addresses, to both ports | at most 57 bytes came back, and never a proof. A load took 0.15 s, and the probe 0.07 s |
+| reads the network | a recorded call again from the same port; the answer, or the greeting's proof, as the last proof | no byte came back |
+| alters the network | a bit flipped in each of a greeting's 61 bytes; with TLS, an agent of another CA, one with none, and a reload of a foreign certificate | all refused, and the old certificate stayed |
+| writes to storage | swapped files, one byte, links out of the store and through `/proc`, a device, three records or notes that lead elsewhere, another version's manifest | each load failed with 65 |
+| writes to etcd | a bait that passes the call on; odd names, seats and councils; 307 rollouts, made up or malformed | nobody was admitted, and loads took 0.3 s. `status` printed escapes: [S4a](bugs/S4a-escapes-from-etcd.md) |
+| a local user who may not load | each command, the tiers, a user namespace; a squatted port that passes the call on; ports taken in seven ways; a full `/dev/shm` | [S14c](bugs/S14c-every-port-taken.md). A tier in `/dev/shm` that has no inodes left fails loads, but the agent starts |
+| a local user who may load | an admin's commands, also as root of a user namespace; writing, linking, and listing leases | all refused |
+| a compromised agent | as a follower, a downstream and a fleet planner: ever new names, lists, proofs and sets; 700,000 errands for made-up versions | at most 132 MB. Another load took at most 0.8 s, and SIGTERM 0.6 s |
+| | as the planner and the upstreams of a running load: ever new feeds, lanes, lenders and offers | [S10e](bugs/S10e-calls-about-chunks.md), [S8c](bugs/S8c-what-a-load-keeps.md) |
+
+Of the 17 first reproductions of this group, 16 say fixed, and the writer to etcd fails its control. Ten scripts in all use the test peer of protocol 4, and so prove nothing. With a peer of protocol 8, whose messages the agent
+was shown to decode, all ten say fixed. Each is also a test of the project's, and those in the last two rows have now been given a control:
+
+| script | test |
+| --- | --- |
+| the writer to etcd, the squatter | `wire/middleman.rs`, where the attack works through a trusted proxy |
+| the secret that servers read | `test_systemd.py`, where the agent's user can read it |
+| subscriptions, the census, the long route | `greedy_peer/costly.rs`: the message decodes, the census comes, and the agent makes the calls |
+| the idle planner | `useless_planner.rs`, whose node follows it throughout |
+| the wrong count | `hostile`'s `findings.rs`, which must have such a forgery |
+| the huge revocation, the claims that are passed on | `rude_planner.rs`, whose node must have joined |
+
+Only read: the chart and the units. Not tried: a real Kubernetes or systemd, a router that alters chunks, posing as the agent, `--registry-dir` as another user, and the fuzzers.
+Only their author has tried the fixes that came of this.

@@ -14,6 +14,11 @@ Side by side beside one loop, the first test took 2.3, 0.9 and 1.5 s against 3.9
 **What is left.** A reader's lease is a `flock`, and a file lease is the only way to see a writer's mapping, so neither can go. A cached load takes one `flock`, and two calls
 for each file that is not empty, on the agent's thread if there are up to 768. Beside three loops the first test still takes 8 to 11 s. Polling `ls` has a little of the same effect.
 
+Measured again at a load of 80: beside three loops, a cached load of one file took 140 to 280 ms instead of 20, and one of 200 files up to 2.1 s instead of 30 ms.
+No other lock would do, since `fcntl` locks take the same semaphore. inotify cannot stand in for the file lease, since it does not say whether a file was opened for writing.
+What could work has not been tried, because each replaces what promise 1 or 3 rests on: a read lease that the agent keeps on every file, which takes a descriptor each and makes root's
+writes wait for a frozen agent; and a named pipe in place of the reader's `flock`, which breaks every client. It would take both.
+
 **Test.** `cache/src/tests/locks.rs`, whose three counts fail without the fix. `crowds::a_user_who_holds_up_the_kernels_locks_does_not_hold_up_a_cached_load` is expected to fail.
 
 **Cost.** None.

@@ -9,6 +9,8 @@ end of the route. `--trust-proxy` no longer vouches for calls from elsewhere to 
 **What is left.** Two separate networks with one secret, where the attacker has a machine in each, at the very address that an agent has in the other.
 It then does what a router between them would do: each agent sees the same addresses and bytes as in an honest call, so no handshake can tell. Only
 protecting every later byte can. That is built, for proxies and as mutual TLS, and [adds 0.6 to 0.9 CPU-s a GB to each hop](../tls-cost.md), so it is not the default.
+Nothing cheaper closes it. A name for each network in the proof is a secret for each network, which operators can have now. etcd's cluster id follows from its addresses, so twins may share it, and an agent
+must talk while etcd is down. Protecting only what the caller sends would keep `sendfile`, and stop the attacker's own commands, but it could still read each chunk that it passed on.
 **Test.** `crates/wire/tests/wire/twins.rs`, with two network namespaces, and `route::tests::a_call_is_not_taken_for_its_twin_on_another_machine` fail without the fix.
 `a_call_is_not_taken_for_its_twin_in_another_network` is expected to fail.
 **Cost.** No new format. Calls within a machine are encrypted if one end is an earlier build, or has no `/proc`.

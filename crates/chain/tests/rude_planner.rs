@@ -17,6 +17,7 @@ fn a_planner_that_always_hangs_up_is_soon_passed_over() {
     let directory = Arc::new(Directory { members: vec![me], seats: vec![senior, me], site: Vec::new() });
     let inventory = Inventory { want: Want::Manifest, ..Inventory::default() };
     let mut events = vec![Event::Directory(directory), Event::Inventory(inventory)];
+    let mut hang_ups = 0;
     // The manifest is read unbidden after 5 s, so this much sooner shows that a planner has sent for it.
     for tick in 1..80 {
         events.push(Event::Tick);
@@ -26,8 +27,11 @@ fn a_planner_that_always_hangs_up_is_soon_passed_over() {
                 Action::Send(conn, Message::Knock(Level::Fleet)) => {
                     events.push(Event::Message(conn, Message::Present(Default::default())));
                 }
-                Action::Send(conn, Message::Join { .. }) => events.push(Event::Closed(conn)),
-                Action::FetchManifest(Source::Storage) => return,
+                Action::Send(conn, Message::Join { .. }) => {
+                    hang_ups += 1;
+                    events.push(Event::Closed(conn));
+                }
+                Action::FetchManifest(Source::Storage) => return assert!(hang_ups > 1, "it never joined"),
                 _ => {}
             }
         }
@@ -41,6 +45,7 @@ fn a_planner_that_takes_back_billions_of_chunks_and_hangs_up_leaves_no_loop_behi
     let [stranger, me] = [1, 2].map(|host| Addr::from(([10, 0, 0, host], 1)));
     let budget = Budget { readers: 1, bytes_per_second: None };
     for strikes_at in 10..30 {
+        let mut was_revoked = false;
         let mut node =
             Node::new(Config { me, stealing: true, budget, spent: Default::default() }, Time::ZERO);
         let files = vec![FileEntry { path: "weights".into(), size: 1000 }];
@@ -61,10 +66,11 @@ fn a_planner_that_takes_back_billions_of_chunks_and_hangs_up_leaves_no_loop_behi
             events.drain(..).for_each(|event| node.handle(now, event));
             while let Some(action) = node.poll_action() {
                 match action {
-                    Action::Send(conn, Message::Join { .. }) => events.extend([
-                        Event::Message(conn, Message::Command(Command::Revoke(u32::MAX))),
-                        Event::Closed(conn),
-                    ]),
+                    Action::Send(conn, Message::Join { .. }) => {
+                        was_revoked = true;
+                        let revoke = Message::Command(Command::Revoke(u32::MAX));
+                        events.extend([Event::Message(conn, revoke), Event::Closed(conn)]);
+                    }
                     Action::Fetch(source, chunk) => {
                         events.push(Event::Fetched(source, chunk, Outcome::Landed))
                     }
@@ -73,5 +79,6 @@ fn a_planner_that_takes_back_billions_of_chunks_and_hangs_up_leaves_no_loop_behi
             }
             assert!(!node.is_spinning(), "at tick {tick}, after a revocation at {strikes_at}");
         }
+        assert!(was_revoked, "it ignored the summons at {strikes_at}");
     }
 }

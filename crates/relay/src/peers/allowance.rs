@@ -40,7 +40,7 @@ pub enum Use {
     Connections,
     /// Ours, for all the versions that are loading here, since their planners say whom to call. One more fails.
     OwnCalls,
-    /// Ours, for their chunks: to upstreams, to lenders, and to tell of rot. One with a thread counts for four. One more fails.
+    /// Our others: for chunks, to tell of rot, and to see whether an agent has stopped. One with a thread counts for four.
     OwnStreams,
     /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
     UnsentBytes,

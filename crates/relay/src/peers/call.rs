@@ -32,7 +32,7 @@ pub enum Sign {
 }
 
 impl Shared {
-    /// Room for a connection about chunks. A planner says whom to call, and may name any number in turn.
+    /// Room for a connection of ours that is no control line. A planner says whom to call, and may name any number in turn.
     pub(crate) fn room_for_stream(&self, descriptors: u32) -> io::Result<Share> {
         self.allowances.at(self.me.ip(), Use::OwnStreams).try_take(descriptors)
     }
@@ -59,7 +59,9 @@ impl Shared {
         let allowance = began.elapsed() * 4;
         let watch = async {
             run_for(STOPPED + allowance).await;
-            if self.dialer.connect(peer).await.is_ok() {
+            if let Ok(_room) = self.room_for_stream(1)
+                && self.dialer.connect(peer).await.is_ok()
+            {
                 run_for(Node::TICK).await;
                 tell(Sign::Stopped);
             }

@@ -10,8 +10,9 @@ use tokio::{sync::mpsc, time::timeout};
 
 use super::{listener, relay};
 use crate::{
+    Hello,
     origin::lending::Lenders,
-    peers::{allowance::Use, pipe::Pipe},
+    peers::{allowance::Use, call::Sign, pipe::Pipe},
     session::job::Job,
 };
 
@@ -33,6 +34,9 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
     pipe.fetch(job(), false, &relay);
     relay.tell_of_rot(addr, version, 0);
     assert!(timeout(Duration::from_millis(300), peer.accept()).await.is_err());
+    let stopped = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let tell = |sign| assert_eq!(sign, Sign::Reached, "it has called a second time");
+    relay.call_and_watch(stopped.local_addr().unwrap(), &Hello::Lend, tell).await.unwrap_err();
 
     drop(all);
     pipe.fetch(job(), false, &relay);

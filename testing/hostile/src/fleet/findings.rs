@@ -76,6 +76,7 @@ fn a_fleet_planner_that_quarantines_a_domain_ends_its_census() {
 #[test]
 fn a_wrong_count_of_chunks_neither_spins_a_planner_nor_stalls_its_load() {
     let is_join = |forgery: &Forgery| matches!(forgery.message, Some(Message::Join { .. }));
+    assert!(CALM.exaggerations().any(|it| is_join(&it)));
     for forgery in CALM.exaggerations().filter(is_join) {
         let what = format!("{:?} at tick {}", forgery.message, forgery.tick);
         assert!(Fleet::run(CALM, &[forgery]).is_loaded(), "{what}");
