@@ -8,7 +8,7 @@ with.
 domains may read what it has. A first fetch is compared with a default. Once a failure is known, upstreams that answer and have nothing no longer slow the backstop (`lopsided` 2036175). A holder that is quarantined twice no longer keeps loads from failing whose storage is bad (`wide` 842). While next to nothing comes, one standby is tried at a time.
 **Still open.** A minute can pass where several loads share a link that takes over 10 s for a chunk. Four first fetches then fill the minute, before anyone knows the link.
 We tried beginning no fetch across an uplink while another had taken 10 s. Of 2,500 `tenth` seeds, 9 went a minute without it and 10 with it, so it was dropped.
-A cure needs one queue for a whole domain and all its versions. The backstop of P1 bounds the wait. The outside check's `calm-uneven` showed it in 2 runs of 8 before, and in 2 of 8 after.
+A cure needs one queue for a whole domain and all its versions. The backstop of P1 bounds the wait. What the outside check's `calm-uneven` showed was [P12c](P12c-slow-link-begins-again.md).
 It can also pass on ordinary links. Another domain's node accepts no calls, while pauses keep changing the route (`lopsided` 8159124). A node that keeps pausing is among others that are mute (`lopsided` 20071187).
 A node that is denied storage and cut off takes 62 s to fail (`views` 20004371). And with no fault at all, a stolen chunk stays unread with a domain that is 990 ms away and far behind, and the only thief was once as far behind, so that its own rate looks too low to steal (`delayed` 20004533).
 No cure was tried for these. [P12a](P12a-accusers-come-one-by-one.md) and [P12b](P12b-pausing-mate-that-accepts-no-calls.md) are relatives.

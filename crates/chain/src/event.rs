@@ -103,7 +103,7 @@ pub enum Outcome {
     /// Verified and servable.
     Landed,
     /// Unreachable, stalled, aborted, or no longer there. A fetch that gets no byte for
-    /// [`Node::STALL`](crate::Node::STALL) must end like this.
+    /// [`Node::STALL`](crate::Node::STALL) must end like this, or for as long as it had been coming if that is more.
     Failed,
     /// A peer or lender sent bytes that do not match.
     Corrupt,

@@ -126,10 +126,7 @@ impl Node {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
         meter.peaks.link = meter.peaks.link.max(self.member.gauge.rate);
         if self.lines.is_choked && self.lines.are_peers_late(BEAT) {
-            meter.note_jam(
-                self.lines.are_peers_late(FARTHEST) && self.member.is_crawling(self.lines.now),
-                now,
-            );
+            meter.note_jam(self.lines.are_peers_late(FARTHEST) && self.member.is_crawling(&self.lines), now);
         }
         if self.lent_at.is_some_and(|at| self.lines.now < at + Self::TICK * 2) {
             meter.note_lent(now);
@@ -278,6 +275,10 @@ impl Node {
                 self.member.tick(self.directory.as_deref(), lines);
                 lines.tick();
                 self.announce_standing();
+                // A read that we lend may keep its borrower unheard, and only our lines can show that our link has fallen.
+                if self.lent_at.is_some() && self.member.traffic().lending.is_some() {
+                    self.fleet.iter_mut().for_each(|planner| planner.note_wanted(self.lines.now));
+                }
                 (self.due.planners, self.due.tick) = (true, true);
             }
             Event::Directory(directory) => {
@@ -298,7 +299,7 @@ impl Node {
                 lines.is_choked = traffic.is_choked;
                 lines.is_clogged = traffic.is_choked && traffic.inflow.is_some_and(|rate| rate > 0.0);
                 lines.peak = traffic.peaks.link;
-                lines.note_backlog(traffic.backlog());
+                lines.note_backlog(&traffic);
                 traffic.heard.iter().for_each(|&(peer, ago)| lines.handle_word(peer, ago));
                 lines.is_jammed = traffic.is_jammed && !lines.is_cut_off();
                 return self.member.handle_traffic(traffic, lines.now);

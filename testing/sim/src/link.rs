@@ -9,7 +9,7 @@ use crate::Time;
 
 /// Headers and acknowledgements, for each byte of a chunk, with 9,000-byte packets.
 const OVERHEAD: f64 = 1.012;
-/// A link's buffer holds at least this much, however short its time.
+/// What a link's buffer usually holds at least, however short its time.
 pub const BUFFER_BYTES: usize = 512 << 10;
 /// Flows among which a jammed link is taken to be shared.
 const SHARERS: u64 = 64;
@@ -20,6 +20,7 @@ type Position = u64;
 pub struct Link {
     rate: f64,
     buffer: Time,
+    pub buffer_bytes: usize,
     share: f64,
     /// When the share last changed, and the position then.
     changed: (Time, Position),
@@ -41,7 +42,15 @@ pub struct Turn {
 
 impl Link {
     pub fn new(rate: f64, buffer: Time) -> Self {
-        Self { rate, buffer, share: 1.0, changed: (Time::ZERO, 0), tail: 0, refunds: Vec::new() }
+        Self {
+            rate,
+            buffer,
+            buffer_bytes: BUFFER_BYTES,
+            share: 1.0,
+            changed: (Time::ZERO, 0),
+            tail: 0,
+            refunds: Vec::new(),
+        }
     }
 
     pub fn set_share(&mut self, share: f64, now: Time) {
@@ -101,7 +110,7 @@ impl Link {
     }
 
     fn buffer_work(&self) -> u64 {
-        self.work(BUFFER_BYTES).max((self.buffer.as_nanos() as f64 * self.share) as u64)
+        self.work(self.buffer_bytes).max((self.buffer.as_nanos() as f64 * self.share) as u64)
     }
 
     fn work(&self, bytes: usize) -> u64 {

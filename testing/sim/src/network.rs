@@ -58,7 +58,9 @@ impl Network {
     pub fn new(fleet: &Fleet) -> Self {
         let mut links = Vec::new();
         let mut link = |rate| {
-            links.push(Link::new(rate, fleet.queue));
+            let mut link = Link::new(rate, fleet.queue);
+            link.buffer_bytes = fleet.buffer_bytes;
+            links.push(link);
             links.len() - 1
         };
         let mut duplex = |rate| Duplex { out: link(rate), inward: link(rate) };

@@ -37,6 +37,8 @@ pub struct Fleet {
     pub uplink_speeds: Vec<f64>,
     /// How long a packet can wait in a link's buffer.
     pub queue: Time,
+    /// That buffer holds at least so many bytes, however short its time.
+    pub buffer_bytes: usize,
     /// Whether small messages and requests pass what waits in that buffer.
     pub small_first: bool,
     /// A stream may have this many bytes on their way, or four chunks if that is more.
@@ -231,6 +233,7 @@ impl Fleet {
             node_speeds: Vec::new(),
             uplink_speeds: Vec::new(),
             queue: Time::from_millis(100),
+            buffer_bytes: crate::link::BUFFER_BYTES,
             small_first: true,
             window_bytes: 0,
             storage: 40e9 / scale,

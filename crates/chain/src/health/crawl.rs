@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FALLEN;
 use crate::{
-    Addr, Time,
+    Addr, Time, Traffic,
     timing::{DEAD, IDLE_BEAT, PROOF, QUEUE, STALL},
 };
 
@@ -37,6 +37,16 @@ pub struct Queue {
 }
 
 impl Crawl {
+    /// Of our reads for others, if they are all that we wait for.
+    pub fn of_lending(traffic: &Traffic, me: Addr) -> Option<Self> {
+        let (bytes, waited) =
+            traffic.lending.filter(|&(_, waited)| waited >= DEAD && traffic.in_flight == 0)?;
+        // Less than all of it has come, so this is too much already, and needs no margin.
+        let inflow = Some((bytes as f64 / waited.as_secs_f64() / 2.0) as u64);
+        let seconds = waited.as_secs().min(u8::MAX.into()) as u8;
+        Some(Self { through: me, is_lent: false, seconds, rate: None, inflow, peak: traffic.peaks.link })
+    }
+
     /// For a link that is carrying `rate`, has carried `peak` bytes a second, and has this standing queue.
     pub fn shows_fall(self, rate: Option<u64>, peak: u64, queue: Queue) -> bool {
         let waited = IDLE_BEAT * self.seconds.into();

@@ -47,6 +47,8 @@ pub struct Meter {
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
     /// Until then, something other than the link may be setting its pace.
     excused_until: Time,
+    /// The bytes of the reads that we are making for others, and since when nothing else has begun or ended.
+    lending: (u64, Time),
     /// When it was last jammed, and whether it has fallen.
     jammed: Option<(Time, bool)>,
     /// When it last received more than a sliver of its peak rate, or had nothing to receive.
@@ -90,6 +92,8 @@ pub struct Traffic {
     pub served: Vec<(Addr, f64)>,
     /// Bytes asked for and not yet received.
     pub in_flight: u64,
+    /// The bytes of the reads that we are making for others, and for how long nothing else has been coming.
+    pub lending: Option<(u64, Time)>,
     /// Bytes that have ever arrived.
     pub arrived: u64,
     /// What has arrived in the last second or so, if something was on its way all that time.
@@ -123,6 +127,12 @@ impl Traffic {
     pub(crate) fn backlog(&self) -> Time {
         let seconds = |rate| Time::try_from_secs_f64((self.in_flight as f64).min(BUFFER_BYTES) / rate).ok();
         self.inflow.and_then(seconds).unwrap_or_default()
+    }
+
+    /// Whether bytes are coming, and the rest would take seconds at the best rate that we have seen.
+    pub(crate) fn is_overbooked(&self) -> bool {
+        let most = |rate: f64| rate.max(self.peaks.link as f64) * STALL.as_secs_f64();
+        self.inflow.is_some_and(|rate| rate > 0.0 && self.in_flight as f64 > most(rate))
     }
 
     pub fn served_to(&self, peer: Addr) -> f64 {
@@ -216,6 +226,13 @@ impl Meter {
         }
     }
 
+    /// The bytes of the reads that we are making for others. Due before each reading.
+    pub fn note_lending(&mut self, bytes: u64, now: Time) {
+        if bytes != self.lending.0 || self.inward.in_flight() > 0 {
+            self.lending = (bytes, now);
+        }
+    }
+
     /// Another version is about to flow.
     pub fn forget_gain(&mut self) {
         self.gain.value = None;
@@ -229,6 +246,7 @@ impl Meter {
     /// What we read for others takes up the link too, unseen.
     pub(crate) fn note_lent(&mut self, now: Time) {
         self.excused_until = self.excused_until.max(now + IDLE_BEAT);
+        self.lending.1 = now;
     }
 
     pub(crate) fn note_jam(&mut self, has_fallen: bool, now: Time) {
@@ -298,6 +316,7 @@ impl Meter {
             sole_taker: self.last_taker.filter(|_| self.shared_until <= now),
             served: rates.filter(|((of, _), _)| *of == version).map(|((_, to), rate)| (to, rate)).collect(),
             in_flight: self.inward.in_flight(),
+            lending: (self.lending.0 > 0).then(|| (self.lending.0, now.saturating_sub(self.lending.1))),
             arrived: (self.arrived_bytes as f64 * gain) as u64,
             inflow,
             steady_inflow: inflow.filter(|_| self.inflow.is_steady()),

@@ -216,7 +216,7 @@ impl Head {
             )
             .chain(self.granted.iter())
             .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))
-            .filter(|_| !self.is_resting)
+            .filter(|_| !self.is_resting && (needs.has_room(lines) || self.must_check()))
         {
             // A read cannot be taken back, and on a slow link it holds up every word to and from the planner.
             // Nothing is hoped for from reads of storage that we blame, so they are not waited for.
@@ -286,9 +286,10 @@ impl Head {
         let patience = own.and_then(Window::fastest).map(|fastest| STALL + fastest * 4);
         for (&source, channel) in &mut self.channels {
             let Source::Lender(lender) = source else { continue };
-            let waited = channel.window.oldest().map_or(Time::ZERO, |(_, asked)| lines.waited(asked));
-            let is_late = patience.is_some_and(|patience| waited > channel.backoff.stretch(patience));
-            if channel.probe.has_failed(lender, is_late, traffic, lines) {
+            let is_late =
+                |&asked: &Time| patience.is_some_and(|it| lines.waited(asked) > channel.backoff.stretch(it));
+            let asked = channel.window.oldest().map(|(_, asked)| asked).filter(is_late);
+            if channel.probe.has_failed(lender, asked, traffic, lines) {
                 lines.act(Action::Abort(source));
             }
         }

@@ -10,7 +10,7 @@ use crate::{
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
-    timing::{DEAD, IDLE_BEAT, PROOF, STALL, STUCK},
+    timing::{BEAT, DEAD, IDLE_BEAT, PROOF, STALL, STUCK},
     transfer::{Downloader, Needs, Upstream, Window},
 };
 
@@ -103,6 +103,16 @@ impl Load {
         let for_storage = if self.downloader.windows().next().is_some() { PROOF } else { DEAD };
         self.downloader.windows().any(|window| is_late(window, IDLE_BEAT))
             || self.head.windows().any(|window| is_late(window, for_storage))
+    }
+
+    /// Whether we wait for a source that could give more than a sliver, so that little coming says something of our link.
+    pub fn awaits_able_source(&self, lines: &Lines) -> bool {
+        let mut sources = self.downloader.sources().chain(self.head.sources());
+        sources.any(|(source, window)| match source {
+            _ if window.is_empty() => false,
+            Source::Peer(peer) => lines.could_fill(peer) || window.fastest().is_some_and(|took| took < BEAT),
+            Source::Storage | Source::Lender(_) => true,
+        })
     }
 
     pub fn is_reading_slowly(&self, now: Time) -> bool {
@@ -245,6 +255,7 @@ impl Load {
             potential: potential as u64,
             patience_ms: self.needs.patience(traffic).as_millis() as u16,
             has_backlog: self.downloader.is_outpaced(traffic, lines)
+                || lines.is_swamped()
                 || (is_at_ceiling && self.downloader.backlogged(lines).count() > 1),
             has_any_backlog: awaited.is_some(),
             waiting_on: awaited
@@ -258,7 +269,9 @@ impl Load {
                 .map(|upstream| upstream.feed.from),
             is_trickling: self.is_trickling(traffic, lines.now),
             has_fallen: own.has_fallen
-                || (traffic.is_jammed && !traffic.may_be_sending && fallen().any(|up| up.feed.distance == 0)),
+                || (traffic.is_jammed
+                    && !traffic.may_be_sending
+                    && fallen().any(|up| up.feed.distance == 0 && lines.could_fill(up.feed.from))),
             is_stalled: fallen().any(|upstream| upstream.feed.distance == 0),
             is_import_stalled: fallen().any(|upstream| upstream.feed.distance > 0),
             ..own
@@ -295,7 +308,10 @@ impl Load {
             // We cannot see a chunk reach its lender, so this is too much already, and needs no margin.
             Source::Lender(lender) => (lender, Some((inflow + bytes / waited.as_secs_f64()) / 2.0)),
         };
-        let [rate, inflow] = [rate, traffic.steady_inflow].map(|rate| rate.map(|rate| rate as u64));
+        // Each end may be why little comes, and then that says nothing of the other.
+        let rate = rate.filter(|_| !lines.is_swamped());
+        let own = traffic.steady_inflow.filter(|_| self.awaits_able_source(lines));
+        let [rate, inflow] = [rate, own].map(|rate| rate.map(|rate| rate as u64));
         Some(Crawl {
             through,
             is_lent: matches!(source, Source::Lender(_)),

@@ -76,16 +76,16 @@ impl Member {
     }
 
     /// Whether what we have asked for comes late, and at a sliver of our peak rate.
-    pub fn is_crawling(&self, now: Time) -> bool {
+    pub fn is_crawling(&self, lines: &Lines) -> bool {
         let Traffic { steady_inflow, may_be_sending, peaks, .. } = self.traffic;
-        self.load.as_ref().is_some_and(|load| load.is_held_up(now))
+        self.load.as_ref().is_some_and(|load| load.is_held_up(lines.now) && load.awaits_able_source(lines))
             && !may_be_sending
             && steady_inflow.is_some_and(|rate| rate < peaks.link as f64 * FALLEN)
     }
 
     /// Whether ballast that needs this rate would show that our link has fallen, if it came late.
     pub fn may_have_fallen_under(&self, rate: f64) -> bool {
-        probe::can_show_fall(rate, &self.traffic)
+        self.traffic.speed < rate
     }
 
     /// Whether our link is no reason for the ballast of one with this peak rate to come late, unless it has fallen too.
@@ -100,9 +100,12 @@ impl Member {
         self.self_test.has_failed || (self.plan.fallen.contains(&lines.me) && is_ours())
     }
 
-    /// A fetch that is slow to leave us, or else one that is slow to come.
+    /// A fetch that is slow to leave us, or else one that is slow to come, for us or for a borrower.
     pub fn crawl(&self, lines: &Lines) -> Option<Crawl> {
-        self.complaints.heard(lines.now).or_else(|| self.load.as_ref()?.crawl(&self.traffic, lines))
+        self.complaints
+            .heard(lines.now)
+            .or_else(|| self.load.as_ref()?.crawl(&self.traffic, lines))
+            .or_else(|| Crawl::of_lending(&self.traffic, lines.me).filter(|_| !lines.is_lagging()))
     }
 
     /// Bytes a second that the quickest upstream delivers, when it has something to.

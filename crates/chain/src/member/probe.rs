@@ -1,8 +1,9 @@
 //! Whether a lender that keeps us waiting has failed, or is only busy.
 //!
 //! Giving up on a busy one would read a chunk twice with nothing wrong. So it is sent as much ballast as a link that
-//! has not fallen carries in a moment, and given up only if it cannot answer in time. One that knows itself to be busy,
-//! or has never carried much more, answers ahead of the ballast.
+//! has not fallen carries in a moment, and given up only if it cannot answer in time. One that knows itself to be busy
+//! answers ahead of the ballast. One that has never delivered may always have been slow, so it is first asked
+//! whether it has carried about as much as we have.
 
 use crate::{
     Addr, Time, Traffic,
@@ -11,7 +12,7 @@ use crate::{
     timing::{ANSWER, DEAD, PROOF},
 };
 
-/// The least is for a lender that has never delivered. The most bounds a message.
+/// Less would show nothing. The most bounds a message.
 pub const BALLAST_BYTES: (f64, f64) = ((16 << 10) as f64, (4 << 20) as f64);
 
 #[derive(Default)]
@@ -20,7 +21,8 @@ pub struct Probe {
     knocked: Time,
     /// The most bytes a second that it has delivered.
     peak: f64,
-    has_guessed: bool,
+    /// Ballast that waits until the lender has had its chance to refuse. No silence condemns it before that.
+    held_back: Option<usize>,
 }
 
 impl Probe {
@@ -32,39 +34,46 @@ impl Probe {
         self.knock.take_if(|knock| *knock == conn).into_iter().for_each(|conn| lines.close(conn));
     }
 
-    /// Knocks while the lender is late.
-    pub fn has_failed(&mut self, lender: Addr, is_late: bool, traffic: &Traffic, lines: &mut Lines) -> bool {
+    /// Knocks while the lender is late with a read, which was `asked` for then.
+    pub fn has_failed(
+        &mut self,
+        lender: Addr,
+        asked: Option<Time>,
+        traffic: &Traffic,
+        lines: &mut Lines,
+    ) -> bool {
         // While nothing at all comes, our own link has no queue to wait out.
         let is_idle = traffic.inflow == Some(0.0);
         let patience = if is_idle { PROOF } else { PROOF * 2 };
-        if let Some(conn) = self.knock.take_if(|knock| {
-            !is_late
-                || lines.waited_for_answer(self.knocked) > patience + lines.round_trip_of(*knock) * 8
-                || lines.known_failure(lender, self.knocked).is_some()
-        }) {
-            lines.close(conn);
-            return is_late;
-        }
-        if is_late && self.knock.is_none() && self.knocked + DEAD <= lines.now {
-            // One that has never delivered is first asked whether it has carried about as much as we have.
-            let is_guess = is_idle && self.peak == 0.0 && !std::mem::replace(&mut self.has_guessed, true);
-            let peak = if is_guess { traffic.peaks.link as f64 } else { self.peak };
-            let bytes = (peak * TRICKLE * ANSWER.as_secs_f64()).clamp(BALLAST_BYTES.0, BALLAST_BYTES.1);
+        let is_over = self.knock.is_some_and(|knock| {
+            lines.waited_for_answer(self.knocked) > patience + lines.round_trip_of(knock) * 8
+        });
+        let has_failed = asked.is_some_and(|asked| {
+            lines.known_failure(lender, asked).is_some() || (is_over && self.held_back.is_none())
+        });
+        let is_guess = is_idle && self.peak == 0.0;
+        let peak = if is_guess { traffic.peaks.link as f64 } else { self.peak };
+        let bytes = (peak * TRICKLE * ANSWER.as_secs_f64()).min(BALLAST_BYTES.1);
+        if has_failed || is_over || asked.is_none() {
+            self.knock.take().into_iter().for_each(|conn| lines.close(conn));
+        } else if let Some(knock) = self.knock {
+            // A refusal would have come before the pong.
+            if let Some(bytes) = self.held_back.take_if(|_| lines.has_heard(knock)) {
+                lines.send(knock, Message::Ballast(vec![0; bytes]));
+            }
+        } else if self.knocked + DEAD <= lines.now && bytes > BALLAST_BYTES.0 {
             let knock =
                 lines.open(Role::Probe, lender, Message::Probe((bytes / ANSWER.as_secs_f64()) as u64));
             if is_guess {
                 lines.send(knock, Message::Test(traffic.peaks.link));
             }
-            lines.send(knock, Message::Ballast(vec![0; bytes as usize]));
-            (self.knock, self.knocked) = (Some(knock), lines.now);
+            lines.send(
+                knock,
+                if is_guess { Message::Ping } else { Message::Ballast(vec![0; bytes as usize]) },
+            );
+            (self.knock, self.knocked, self.held_back) =
+                (Some(knock), lines.now, is_guess.then_some(bytes as usize));
         }
-        false
+        has_failed
     }
-}
-
-/// Whether ballast that needs this `rate` would show that the lender's link has fallen, if it came late.
-/// The least ballast is sent on no evidence, and may be too much for a link that was always slow.
-pub fn can_show_fall(rate: f64, lender: &Traffic) -> bool {
-    let least = BALLAST_BYTES.0 / ANSWER.as_secs_f64();
-    lender.speed < rate && (rate > least || lender.peaks.link as f64 > least * 4.0)
 }

@@ -339,7 +339,7 @@ impl DomainPlanner {
 
     fn secede_if_stuck(&mut self, accused: &[Addr], lines: &mut Lines) {
         let waited = lines.waited(self.grew);
-        let wall = self.route.primaries.iter().find_map(|&domain| self.roster.wall(accused, domain));
+        let wall = self.route.primaries.iter().find_map(|&domain| self.roster.wall(accused, domain, lines));
         // Its members have each waited already, before they gave up importing.
         let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
         let cut_off = self.roster.present().find_map(|entry| entry.state.cut_off).filter(|_| has_no_importer);

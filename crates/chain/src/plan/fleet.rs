@@ -49,6 +49,11 @@ impl FleetPlanner {
         Self { roster: Roster::new(Level::Fleet), stealing, born: now, last_wanted: now, ..Self::default() }
     }
 
+    /// Someone wants the version, whether or not we hear of it.
+    pub fn note_wanted(&mut self, now: Time) {
+        self.last_wanted = now;
+    }
+
     /// Whether this version is drawing on the storage budget.
     pub fn is_reading(&self) -> bool {
         !self.routes.is_empty()

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Level, Message, Standing};
 use crate::{
-    Action, Addr, Cause, Event, Node, Note, Proof, Time,
+    Action, Addr, Cause, Event, Node, Note, Proof, Time, Traffic,
     health::{BUFFER_BYTES, FALLEN, Liveness, Queue},
     timing::{BEAT, DEAD, FAR, FARTHEST, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
@@ -46,6 +46,7 @@ pub struct Lines {
     pub peak: u64,
     /// Until then, what others say may be waiting behind our chunks.
     clogged_until: Time,
+    swamped_until: Time,
     /// What we last told those who might follow us.
     standing: Standing,
     pub now: Time,
@@ -98,6 +99,7 @@ impl Lines {
             is_clogged: false,
             peak: 0,
             clogged_until: Time::ZERO,
+            swamped_until: Time::ZERO,
             peaks: BTreeMap::new(),
             now,
             outer_now,
@@ -157,6 +159,10 @@ impl Lines {
     /// When the other end last spoke.
     pub fn heard(&self, id: ConnId) -> Option<Time> {
         self.conns.get(&id).map(|conn| conn.liveness.heard())
+    }
+
+    pub fn has_heard(&self, id: ConnId) -> bool {
+        self.conns.get(&id).is_some_and(|conn| conn.liveness.has_heard())
     }
 
     /// Pings now, unless a pong is due. Returns when the last to be answered was sent, and how long that took.
@@ -228,11 +234,41 @@ impl Lines {
         !self.is_clogged && self.spoke.iter().all(|(&addr, &at)| addr == self.me || self.waited(at) > DEAD)
     }
 
-    /// A message to us may wait so long behind the chunks that are coming.
-    pub fn note_backlog(&mut self, backlog: Time) {
-        if backlog > PROOF / 2 {
+    pub fn note_backlog(&mut self, traffic: &Traffic) {
+        if traffic.backlog() > PROOF / 2 {
             self.clogged_until = self.now + IDLE_BEAT * 2;
         }
+        let is_late = |conn: &Conn| {
+            conn.twin.is_none()
+                && conn.liveness.is_near() == Some(true)
+                && conn.liveness.delay(self.now) > QUEUE
+        };
+        if traffic.is_overbooked()
+            && !self.has_prompt_peer_besides(self.me)
+            && self.conns.values().any(is_late)
+        {
+            // The queue goes for a moment whenever TCP waits for a lost packet.
+            self.swamped_until = self.now + DEAD;
+        }
+    }
+
+    /// Whether our own link is slow and full: even its best rate needs seconds for what is coming, and nobody answers promptly.
+    /// Another fetch would then only take from those, and none would be quicker from another source.
+    pub fn is_swamped(&self) -> bool {
+        self.now < self.swamped_until
+    }
+
+    /// Whether a queue lies between us and a peer that is still heard. It may drop so many packets that calls and fetches time out.
+    pub fn is_congested(&self, addr: Addr) -> bool {
+        let is_queued =
+            |conn: &Conn| conn.liveness.is_near() == Some(true) && conn.liveness.round_trip() > Some(BEAT);
+        let is_theirs = || self.conns.values().any(|conn| conn.peer == Some(addr) && is_queued(conn));
+        self.silence(addr).is_none() && (self.is_swamped() || is_theirs())
+    }
+
+    /// Whether it says that it has carried more than a fallen link of ours would. If not, it may be why little comes.
+    pub fn could_fill(&self, addr: Addr) -> bool {
+        self.peaks.get(&addr).is_some_and(|&peak| peak as f64 > self.peak as f64 * FALLEN)
     }
 
     /// It was heard so long ago, other than on our lines: by its chunks, or about another version.

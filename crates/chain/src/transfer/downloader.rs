@@ -140,7 +140,9 @@ impl Downloader {
             };
             let quickest =
                 self.upstreams.iter().enumerate().filter(able).min_by_key(|(_, up)| up.window.latest());
-            if let Some((place, _)) = quickest.filter(|(_, up)| up.has_room(now) || small.contains(chunk)) {
+            if let Some((place, _)) = quickest
+                .filter(|(_, up)| (up.has_room(now) && needs.has_room(lines)) || small.contains(chunk))
+            {
                 self.fetch(place, chunk, needs, lines);
             }
         }
@@ -320,7 +322,9 @@ impl Downloader {
         if from.ready.is_empty() || !from.may_fetch(now) || !from.has_room(now) || !from.is_usable(lines) {
             return None;
         }
-        if feed.is_standby() && !self.bypass.is_needed(from, &self.upstreams, traffic) {
+        if !needs.has_room(lines)
+            || (feed.is_standby() && !self.bypass.is_needed(from, &self.upstreams, traffic))
+        {
             return None;
         }
         let urgent = self.urgency.lacks().find(|lack| !lack.is_disjoint(&from.ready));
@@ -369,7 +373,8 @@ impl Downloader {
         }
         let left = needs.time_left(traffic);
         let mut others = self.upstreams.iter().filter(able).map(|upstream| &upstream.window).chain(storage);
-        others.any(|other| is_overdue(lines.waited(asked), &from.window, other, left, lines.now))
+        !lines.is_swamped()
+            && others.any(|other| is_overdue(lines.waited(asked), &from.window, other, left, lines.now))
     }
 
     /// Whether our reads of storage have stalled, and upstreams have every one of those chunks by now.
@@ -380,7 +385,7 @@ impl Downloader {
                 self.upstreams.iter().filter(|up| up.is_usable(lines) && up.can_serve(chunk, needs));
             waited > STALL && able.any(|up| is_overdue(waited, reads, &up.window, Time::ZERO, lines.now))
         };
-        !reads.is_empty() && reads.chunks().all(is_replaceable)
+        !reads.is_empty() && !lines.is_swamped() && reads.chunks().all(is_replaceable)
     }
 
     /// Tells an upstream that is behind what it should fetch first.

@@ -41,6 +41,11 @@ impl Needs {
         self.left() == 0
     }
 
+    /// On a swamped link, chunks come one at a time. Side by side they would land late, and lose each other's packets.
+    pub fn has_room(&self, lines: &Lines) -> bool {
+        !lines.is_swamped() || u64::from(self.left()) <= self.wanted.len()
+    }
+
     /// Whether a node with `left` chunks to go trails one with `other` by more than is worth waiting for.
     pub fn is_behind(&self, left: u32, other: u32) -> bool {
         let delays = (self.manifest.chunk_count() / LEVEL.0).max(LEVEL.1);

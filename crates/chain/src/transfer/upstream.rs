@@ -217,6 +217,7 @@ impl Upstream {
             && rate.is_some_and(|rate| rate < theirs / 2.0)
             && (self.is_queued
                 || (lines.standing_queue(conn).delay > QUEUE
+                    && !lines.is_swamped()
                     && lines.has_prompt_peer_besides(self.feed.from)));
         let sliver = if self.is_queued { ours.max(theirs) } else { ours };
         // If its link works and others are using it up, our trickle says nothing of either link.
@@ -268,10 +269,11 @@ impl Upstream {
         self.has_answered && !matches!(self.fault, Some((_, Trouble::Silent | Trouble::Unreachable)))
     }
 
-    /// If its fault is a failure. Silence on this one line is none.
+    /// If its fault is a failure. Silence on this one line is none, and nor is what a queue has dropped.
     pub fn failure(&self, lines: &Lines) -> Option<Proof> {
         match self.fault?.1 {
             Trouble::Slow | Trouble::Silent => lines.silence(self.feed.from),
+            Trouble::Unreachable | Trouble::Stalled if lines.is_congested(self.feed.from) => None,
             _ => Some(Proof::new(Fetches(()), Cause::Faulty(self.feed.from))),
         }
     }
@@ -439,6 +441,30 @@ impl Upstream {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Addr, ms};
+
+    /// Whether a fetch that times out is a failure, if the peer was near and its last answer took so long.
+    fn is_stall_a_failure(round_trip: Time) -> bool {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (mut needs, mut lines) = (Needs::of_chunks(1), Lines::new(addr(0), Time::ZERO));
+        let mut upstream = Upstream::new(Feed::in_ring(addr(1), 0));
+        upstream.subscribe(&needs, &mut lines);
+        let conn = upstream.conn.unwrap();
+        lines.handle_reached(conn);
+        lines.handle_message(conn, &Message::Pong);
+        lines.tick();
+        lines.ping(conn);
+        (1..=12).for_each(|step| _ = lines.advance(round_trip / 12 * step));
+        lines.handle_message(conn, &Message::Pong);
+        upstream.fetch(0, &mut needs, &mut lines);
+        upstream.handle_fetched(0, &Outcome::Failed, BEAT, lines.now);
+        upstream.failure(&lines).is_some()
+    }
+
+    #[test]
+    fn a_stall_is_no_failure_while_the_peer_is_heard_through_a_queue() {
+        assert_eq!([ms(1), ms(600)].map(is_stall_a_failure), [true, false]);
+    }
 
     #[test]
     fn chunks_that_are_offered_or_reviewed_without_end_are_kept_in_few_batches() {

@@ -50,7 +50,11 @@ impl Decoder {
         (self.left, self.next) = (len as usize, if takes_coding { Next::Header } else { Next::Bare });
     }
 
-    /// Those read since the last call.
+    /// Those read since they were last taken.
+    pub fn wire_bytes(&self) -> u64 {
+        self.wire_bytes
+    }
+
     pub fn take_wire_bytes(&mut self) -> u64 {
         std::mem::take(&mut self.wire_bytes)
     }

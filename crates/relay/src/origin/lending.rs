@@ -1,7 +1,13 @@
 //! An idle agent lends its link to storage: it reads a chunk, verifies it, passes it on and forgets
 //! it. It needs no manifest and no room in any tier, and nothing from the borrower's view of storage.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use chainload_chain::{Event, Failure, Node};
 use chainload_model::{ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
@@ -19,7 +25,7 @@ use crate::{
     peers::{
         alarm::Alarm,
         allowance::{Share, Use},
-        protocol::{Hello, step},
+        protocol::{Hello, patience, step},
     },
     session::{self, input::Input, job::Job},
 };
@@ -88,11 +94,13 @@ impl Lenders {
             by: shared.me,
         };
         step(frame::write(&mut connection, &errand)).await?;
+        let began = Instant::now();
         loop {
-            match timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await?? {
+            let silence = Node::PROOF.max(patience(began.elapsed()));
+            match timeout(silence, frame::read(&mut connection, MAX_FRAME_BYTES)).await?? {
                 Reply::StillReading => continue,
-                Reply::Read => receive(&mut connection, lender, job, false, shared).await?,
-                Reply::ReadCoded => receive(&mut connection, lender, job, true, shared).await?,
+                Reply::Read => receive(&mut connection, lender, job, (began, false), shared).await?,
+                Reply::ReadCoded => receive(&mut connection, lender, job, (began, true), shared).await?,
                 Reply::Failed => {}
             }
             let mut idle = self.0.lock();
@@ -115,18 +123,19 @@ async fn receive(
     connection: &mut Connection,
     lender: SocketAddr,
     job: &mut Job,
-    is_coded: bool,
+    (mut began, is_coded): (Instant, bool),
     shared: &Shared,
 ) -> io::Result<()> {
     let (mut decoder, mut stalls) = (Decoder::new(Alarm::new(connection)?), 0);
     decoder.expect(job.chunk.len, is_coded);
-    while let Err(error) = job.receive(connection, &mut decoder).await {
+    while let Err(error) = job.receive_patiently(began, connection, &mut decoder).await {
         stalls += 1;
         if error.kind() != io::ErrorKind::TimedOut || stalls > MAX_STALLS {
             return Err(error);
         }
         shared.call(lender, &Hello::Lend).await?;
         tracing::debug!(%lender, "a lent chunk has stalled, but its lender is there");
+        began = Instant::now();
     }
     shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
     decoder.alarm.set(1)
@@ -186,6 +195,7 @@ pub async fn lend(
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));
         let (model, mut place) = known;
+        let _lent = shared.link.lend(len);
         let read = shared.store.read(&path, offset, len).await;
         let is_refused = read.is_err();
         let failed = |error| {

@@ -199,7 +199,7 @@ async fn stream(
                 Err(idle) => return Err(idle.into()),
             };
             decoder.expect(job.chunk.len, takes_coding);
-            let received = job.receive(&mut reader, &mut decoder).await;
+            let received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;
             shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
             if received.is_ok() && job.wants_second_try() {
                 tracing::warn!(%peer, chunk = job.id, "a chunk was spoilt at a peer, on its way or in its tier, so it is asked for again");

@@ -1,6 +1,6 @@
 //! What follows the handshake on a connection between agents.
 
-use std::{future::Future, io, net::SocketAddr, sync::Arc};
+use std::{future::Future, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_chain::Node;
 use chainload_model::{ChunkId, Digest, MAX_CHUNKS, ModelRef};
@@ -78,6 +78,12 @@ impl Shared {
 /// One step of a transfer, which fails if it stalls. A whole transfer may take as long as it needs.
 pub async fn step<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::time::timeout(Node::STALL, work).await?
+}
+
+/// On a slow link that loses packets, TCP can back off for seconds, and to give up is to begin again. So a stall is
+/// waited out for as long as the transfer had `lasted`, up to TCP's fourth try on a path with a round trip of a second.
+pub fn patience(lasted: Duration) -> Duration {
+    lasted.min(Duration::from_secs(15))
 }
 
 #[cfg(test)]

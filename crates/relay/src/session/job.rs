@@ -7,10 +7,11 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use chainload_cache::{CommitError, Slot};
-use chainload_chain::{Event, Outcome, Source};
+use chainload_chain::{Event, Node, Outcome, Source};
 use chainload_codec::Malformed;
 use chainload_model::{Chunk, ChunkId};
 use chainload_store::{Store, StoreError};
@@ -19,6 +20,7 @@ use tokio::io::AsyncRead;
 use crate::{
     RelayError,
     coding::Decoder,
+    peers::protocol::patience,
     session::input::{Inbox, Input},
 };
 
@@ -70,6 +72,29 @@ impl Job {
         }
         self.commit(slot).await;
         Ok(())
+    }
+
+    /// The same, with the [`patience`] of a transfer that `began` then.
+    pub async fn receive_patiently(
+        &mut self,
+        began: Instant,
+        from: &mut (impl AsyncRead + Unpin),
+        decoder: &mut Decoder,
+    ) -> io::Result<()> {
+        let (mut bytes, mut lasted) = (decoder.wire_bytes(), began.elapsed());
+        loop {
+            match self.receive(from, decoder).await {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                    if decoder.wire_bytes() != bytes {
+                        (bytes, lasted) = (decoder.wire_bytes(), began.elapsed().saturating_sub(Node::STALL));
+                    }
+                    if began.elapsed() > lasted + patience(lasted) {
+                        return Err(error);
+                    }
+                }
+                ended => return ended,
+            }
+        }
     }
 
     /// The same, from the file at `path` in storage.

@@ -24,6 +24,8 @@ pub struct Link {
     epoch: Instant,
     /// Bytes that fetches have brought in, whether or not their chunks are whole yet.
     pub arrived: Arc<AtomicU64>,
+    /// Those of the reads that we are making for others.
+    lending: AtomicU64,
     /// Oldest first.
     spent: Mutex<VecDeque<(Digest, ChunkSet)>>,
 }
@@ -34,6 +36,7 @@ impl Link {
             meter: Meter::new(send_cap).into(),
             epoch: Instant::now(),
             arrived: Arc::default(),
+            lending: AtomicU64::default(),
             spent: Mutex::default(),
         }
     }
@@ -48,6 +51,18 @@ impl Link {
 
     pub fn serve(&self, version: Digest, to: SocketAddr, bytes: u32) {
         self.meter.lock().serve(version, to, bytes, self.epoch.elapsed());
+    }
+
+    /// Counts a read for another node, until what this returns is dropped.
+    pub fn lend(&self, bytes: u32) -> impl Drop {
+        struct Lent<'a>(&'a AtomicU64, u64);
+        impl Drop for Lent<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(self.1, Relaxed);
+            }
+        }
+        self.lending.fetch_add(bytes.into(), Relaxed);
+        Lent(&self.lending, bytes.into())
     }
 
     pub fn note_disk_read(&self) {
@@ -77,6 +92,7 @@ impl Link {
         let wire = counters.get(Count::WireReceivedBytes) + counters.get(Count::WireSentBytes);
         meter.note_totals(raw, wire);
         meter.note_arrived(self.arrived.load(Relaxed), self.epoch.elapsed());
+        meter.note_lending(self.lending.load(Relaxed), self.epoch.elapsed());
         node.consult(&mut meter, version, self.epoch.elapsed())
     }
 }

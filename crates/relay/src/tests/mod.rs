@@ -6,6 +6,7 @@ mod floods;
 mod late_calls;
 mod lenders;
 mod scribbles;
+mod stalls;
 mod streams;
 
 use std::{path::Path, sync::Arc};

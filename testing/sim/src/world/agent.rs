@@ -40,6 +40,8 @@ pub struct Host {
     /// The same, with the parts of chunks that are on their way or were given up.
     pub arrived_bytes: u64,
     pub meter: Meter,
+    /// Those on which it has read storage for others.
+    pub lent_streams: std::collections::BTreeSet<u64>,
     /// Messages sent since a recent time.
     pub burst: (Time, usize),
     pub read_storage_at: Option<Time>,
@@ -246,6 +248,8 @@ impl World<'_> {
 
     fn traffic(&mut self, host: HostId, model: ModelId) -> Traffic {
         self.count_arrivals(host);
+        let lending = self.count_lending(host);
+        self.hosts[host].meter.note_lending(lending, self.agenda.now);
         let agent = &mut self.hosts[host];
         agent.meter.note_arrived(agent.arrived_bytes, self.agenda.now);
         let node = &agent.copies[model].transfer.as_ref().expect("the node is awake").node;

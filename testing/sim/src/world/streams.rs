@@ -168,6 +168,14 @@ impl<'a> World<'a> {
         self.hosts[host].arrived_bytes += bytes as u64;
     }
 
+    /// The bytes of the reads that the host is making for others.
+    pub(super) fn count_lending(&mut self, host: HostId) -> u64 {
+        self.hosts[host].lent_streams.retain(|number| self.streams.contains_key(number));
+        let flights = self.hosts[host].lent_streams.iter().flat_map(|number| &self.streams[number].flying);
+        let is_unread = |it: &Passage| self.network.unsent(it, self.agenda.now) > 0;
+        flights.filter(|it| it.read.as_ref().is_some_and(is_unread)).map(|it| it.bytes as u64).sum()
+    }
+
     fn add_stream(&mut self, to: HostId, model: ModelId, source: Source) -> u64 {
         let ((reads_storage, from), number) = (key_of(source), self.next_number());
         let stream = Stream {
@@ -325,6 +333,7 @@ impl<'a> World<'a> {
             self.hosts[from].meter.serve(manifest.digest(), addr_of(to), bytes as u32, now);
         }
         if let Some((lender, chunk)) = from.zip(chunk).filter(|_| reads_storage) {
+            self.hosts[lender].lent_streams.insert(number);
             self.agenda.after(Time::ZERO, Due::Agent(lender, Task::Lent { model, chunk, is_refused: false }));
         }
         if reads_storage {

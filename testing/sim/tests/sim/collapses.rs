@@ -1,7 +1,7 @@
 //! A link that all but stops holds up a healthy node for at most 10 s, whatever its role.
 
 use chainload_abilities::known_bug;
-use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Who};
+use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Time, Who};
 
 use crate::{for_good, for_seconds, load, play};
 
@@ -104,6 +104,17 @@ fn a_collapsed_loader_is_not_waited_for_in_another_rack() {
 #[test]
 fn a_collapsed_lender_is_not_waited_for() {
     assert_prompt(&[ALL[0], ALL[1], ALL[2], ALL[4]], Who::All, |it| it.at(10.5, load(1)));
+}
+
+/// The queue takes a quarter of a second, or a whole one. That is too short for the planner to go by.
+#[test]
+fn a_collapsed_lender_with_a_short_queue_finds_that_out_for_itself() {
+    for buffer_bytes in [32 << 10, 128 << 10] {
+        assert_prompt(&[(1024, false), (4096, false)], Who::All, |mut it| {
+            (it.fleet.queue, it.fleet.buffer_bytes) = (Time::from_millis(1), buffer_bytes);
+            it.at(10.5, load(1))
+        });
+    }
 }
 
 #[test]

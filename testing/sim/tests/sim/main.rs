@@ -12,6 +12,7 @@ mod model;
 mod rereads;
 mod seeds;
 mod sites;
+mod slow_links;
 mod stalls;
 mod storage_views;
 mod thrift;

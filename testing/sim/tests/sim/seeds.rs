@@ -56,6 +56,8 @@ fn seeds_that_once_read_a_chunk_twice_pass() {
     assert_pass(&[(Delayed, 1_030_371), (Held, 1620), (Relayed, 3_000_044)]);
     // Another domain's lender, an abandoned read, and silence on one line.
     assert_pass(&[(Tenth, 20), (Tenth, 8077), (Tenth, 3398), (Uneven, 1_059_004)]);
+    // A loader whose own link was swamped, and who blamed its mate's.
+    assert_pass(&[(Uneven, 20_007_480)]);
     // An agent that was yet to be announced.
     assert_pass(&[(Churn, 5_000_684)]);
     // Falls that were none: a short queue at a lender, one that had only just come, a holder that was busy receiving,
@@ -107,7 +109,7 @@ fn no_seed_goes_a_minute_without_a_chunk() {
 
 /// One for each cause that a sweep of fresh seeds has shown. The bugs' files tell them apart.
 mod no_fresh_seed {
-    use Family::{Delayed, Held, Lopsided, Tenth, Uneven, Views};
+    use Family::{Delayed, Held, Lopsided, Tenth, Views};
 
     use super::*;
 
@@ -120,7 +122,6 @@ mod no_fresh_seed {
     fn reads_a_chunk_twice_after_a_false_fall() {
         expect_failure("R1", "all but stopped", Tenth, 20_006_331);
         expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
-        expect_failure("R1", "proof: Fallen", Uneven, 20_007_480);
     }
 
     #[test]
@@ -157,7 +158,7 @@ fn seeds_that_once_wasted_work_pass() {
 
 #[test]
 fn no_seed_wastes_work() {
-    known_bug("R9", "no stampede broken", || assert_pass(&[(Family::Tenth, 5_004_847)]));
+    known_bug("R9", "no stampede broken", || assert_pass(&[(Family::Tenth, 20_000_745)]));
 }
 
 /// Each of these once broke promise 4 or 5, in a way of its own.

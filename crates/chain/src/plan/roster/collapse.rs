@@ -50,7 +50,7 @@ impl Roster {
     fn queue_at(&self, entry: &Entry, lines: &Lines) -> Queue {
         if entry.addr != lines.me {
             let is_idle = self.entries.get(&lines.me).is_some_and(|own| own.stats.is_trickling);
-            let is_theirs = is_idle || lines.has_prompt_peer_besides(entry.addr);
+            let is_theirs = !lines.is_swamped() && (is_idle || lines.has_prompt_peer_besides(entry.addr));
             return if is_theirs { lines.standing_queue(entry.conn) } else { Queue::default() };
         }
         let others = || self.entries.values().filter(|other| other.addr != lines.me && !other.is_closed);

@@ -110,8 +110,9 @@ impl Roster {
     }
 
     /// If members have found every way out of that domain faulty, or its planner silent.
-    pub fn wall(&self, accused: &[Addr], domain: Addr) -> Option<Proof> {
-        accused.contains(&domain).then(|| Proof::new(Verdict(()), Cause::Faulty(domain)))
+    pub fn wall(&self, accused: &[Addr], domain: Addr, lines: &Lines) -> Option<Proof> {
+        let faulty = Proof::new(Verdict(()), Cause::Faulty(domain));
+        accused.contains(&domain).then(|| lines.silence(domain).unwrap_or(faulty))
     }
 
     /// Stops counting on what a follower holds, and takes its grant as read.

@@ -33,7 +33,8 @@ impl Border {
         let silent = self
             .upstream
             .iter()
-            .filter(move |(_, n)| lines.waited_for_answer(n.heard + handshake(n)) > PROOF);
+            .filter(move |(_, n)| lines.waited_for_answer(n.heard + handshake(n)) > PROOF)
+            .filter(|&(&addr, _)| !lines.is_congested(addr));
         silent.map(|(&addr, _)| addr)
     }
 

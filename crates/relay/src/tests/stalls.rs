@@ -1,0 +1,95 @@
+//! A chunk that has long been coming, and then stalls, as on a slow link that loses packets.
+
+use std::{sync::Arc, time::Duration};
+
+use chainload_cache::{Placement, Priority, Request};
+use chainload_chain::{Event, Outcome, Source};
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_wire::frame;
+use tempfile::TempDir;
+use tokio::{io::AsyncWriteExt, sync::mpsc, time::sleep};
+
+use super::{listener, relay};
+use crate::{
+    origin::lending::{Lenders, Reply},
+    peers::pipe::Pipe,
+    session::{input::Input, job::Job},
+};
+
+/// One byte or reply is sent in each step.
+const STEPS: usize = 60;
+const STEP: Duration = Duration::from_millis(250);
+const BYTES: [u8; STEPS + 1] = [7; STEPS + 1];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Slow {
+    Peer,
+    LenderReading,
+    LenderSending,
+}
+
+/// The source stalls for 7 s after its last step, or for good. It takes no other call.
+async fn fetch(slow: Slow, goes_on: bool) -> Outcome {
+    let dir = TempDir::new().unwrap();
+    let (relay, mut source) = (relay(dir.path()), listener());
+    let files = vec![FileEntry { path: "a".into(), size: BYTES.len() as u64 }];
+    let manifest = Arc::new(Manifest::new(1024, files, vec![Digest::of(&BYTES)]).unwrap());
+    let (chunk, placement, priority) = (manifest.chunk(0), Placement::Memory, Priority::Reader);
+    let model = ModelRef { name: "m".into(), digest: manifest.digest() };
+    let request = Request { name: "m".into(), manifest, placement, priority, no_wait: true };
+    let slot = relay.cache.admit(request, |_| {}).await.unwrap().slot(0).unwrap();
+    let (addr, (inbox, mut inputs)) = (source.local_addr(), mpsc::unbounded_channel());
+    let mut job = Job::new(Source::Peer(addr), 0, chunk, slot, inbox);
+
+    let send = async {
+        let mut stream = source.accept().await;
+        match slow {
+            Slow::LenderSending => frame::write(&mut stream, &Reply::Read).await?,
+            Slow::Peer | Slow::LenderReading => {}
+        }
+        for step in 0..STEPS {
+            sleep(STEP).await;
+            match slow {
+                Slow::LenderReading => frame::write(&mut stream, &Reply::StillReading).await?,
+                _ => stream.write_all(&BYTES[step..=step]).await?,
+            }
+        }
+        sleep(Duration::from_secs(if goes_on { 7 } else { 120 })).await;
+        if slow == Slow::LenderReading {
+            frame::write(&mut stream, &Reply::Read).await?;
+            stream.write_all(&BYTES[..STEPS]).await?;
+        }
+        stream.write_all(&BYTES[STEPS..]).await?;
+        std::future::pending::<std::io::Result<()>>().await
+    };
+    let take = async {
+        let mut pipe = Pipe::new(addr, model.digest);
+        if slow == Slow::Peer {
+            pipe.fetch(job, false, &relay);
+        } else {
+            _ = Lenders::default().borrow(addr, &model, "a".into(), &mut job, &relay).await;
+            drop(job);
+        }
+        inputs.recv().await
+    };
+    tokio::select! {
+        biased;
+        Some(Input::Event(Event::Fetched(_, _, outcome))) = take => outcome,
+        _ = send => Outcome::Failed,
+    }
+}
+
+async fn outcomes(goes_on: bool) -> Vec<Outcome> {
+    let fetches = [Slow::Peer, Slow::LenderReading, Slow::LenderSending].map(|slow| fetch(slow, goes_on));
+    futures::future::join_all(fetches).await
+}
+
+#[tokio::test]
+async fn a_chunk_that_has_long_been_coming_is_not_begun_again_for_a_shorter_stall() {
+    assert_eq!(outcomes(true).await, vec![Outcome::Landed; 3]);
+}
+
+#[tokio::test]
+async fn a_chunk_that_has_long_been_coming_is_given_up_in_the_end() {
+    assert_eq!(outcomes(false).await, vec![Outcome::Failed; 3]);
+}

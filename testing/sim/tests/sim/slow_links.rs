@@ -1,0 +1,55 @@
+//! Links that were always hundreds of times slower than their neighbours', with plain queues. Nothing fails.
+
+use chainload_sim::{Model, Scenario, Step, Who};
+
+use crate::{LOAD_ALL, load, play, racks};
+
+/// A chunk takes 10 s on such a link, and its queue 0.6 s.
+const SLOW: f64 = 0.002;
+
+fn fleet(sizes: &[usize], speeds: &[f64]) -> Scenario {
+    let mut scenario = racks(sizes);
+    scenario.models =
+        [1_500_000, 1_000_000].map(|bytes| Model { bytes, files: 1, chunk_bytes: 250_000 }).into();
+    (scenario.fleet.small_first, scenario.fleet.buffer_bytes) = (false, 15_000);
+    (scenario.fleet.node_speeds, scenario.fleet.storage_per_node) = (speeds.into(), scenario.fleet.link);
+    scenario
+}
+
+#[track_caller]
+fn assert_no_proof(scenario: Scenario) {
+    for report in play(scenario) {
+        assert_eq!(report.false_proofs, [""; 0]);
+    }
+}
+
+#[test]
+fn slow_nodes_go_no_minute_without_a_chunk_and_nor_do_their_fast_mates() {
+    for (late, is_warm) in [(0.0, false), (3.0, false), (3.0, true), (20.0, true)] {
+        let scenario = fleet(&[3, 3, 2], &[1.0, SLOW, SLOW, SLOW, 1.0, 1.0, SLOW, 1.0]);
+        let (scenario, start) =
+            if is_warm { (scenario.at(0.0, Step::Load(Who::All, 1)), 150.0) } else { (scenario, 0.0) };
+        assert_no_proof(scenario.at(start, load(0)).at(start + late, LOAD_ALL));
+    }
+}
+
+#[test]
+fn a_fast_node_whose_peers_are_all_slow_does_not_take_their_queues_for_its_own() {
+    for late in [0.0, 3.0, 8.0] {
+        let mut scenario = fleet(&[3], &[SLOW, SLOW, 1.0]);
+        (scenario.models[1].bytes, scenario.fleet.readers) = (20_000_000, 1);
+        let scenario =
+            scenario.at(0.0, Step::Load(Who::Host(2), 1)).at(0.0, Step::Hold(Who::Host(1), 0, 1.0));
+        assert_no_proof(scenario.at(20.0, load(2)).at(20.0 + late, load(0)));
+    }
+}
+
+/// It needs 10 s for the chunk, and as long again to pass it on.
+#[test]
+fn a_lender_that_was_always_slow_is_not_drowned_in_ballast() {
+    let mut scenario = fleet(&[2], &[1.0, SLOW]);
+    scenario.models[0].bytes = 20_000_000;
+    for report in play(scenario.at(0.0, load(0))) {
+        assert!(report.slowest(false) < 25.0, "{report}");
+    }
+}
