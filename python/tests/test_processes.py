@@ -188,3 +188,24 @@ except TimeoutError as error:
     print(error)
 """)
     assert engine.communicate(timeout=60)[0] == "mine\n"
+
+
+@pytest.mark.parametrize(
+    ("seconds", "error"),
+    [(2.1, "TimeoutError('mine')"), (0, "InterruptedError('mine')")],
+    ids=["when the socket's own is due", "of another kind"],
+)
+def test_no_error_of_a_handler_passes_for_the_sockets(start, seconds, error):
+    engine = start(f"""
+model = chainload.open(late, early=True)
+def ring(frame, event, called):
+    if event == "c_call" and called.__name__ == "recv":
+        time.sleep({seconds})
+        raise {error}
+try:
+    sys.setprofile(ring)
+    model.wait(30)
+except OSError as error:
+    print(error)
+""")
+    assert engine.stdout.read() == "mine\n"

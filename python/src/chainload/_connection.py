@@ -88,10 +88,14 @@ class Connection:
     def _read_line(self) -> bytes:
         while b"\n" not in self._unread:
             with self._io():
-                self._socket.settimeout(min(self._socket.gettimeout() or MAX_SECONDS, BETWEEN_LOOKS_SECONDS))
+                seconds = min(self._socket.gettimeout() or MAX_SECONDS, BETWEEN_LOOKS_SECONDS)
+                self._socket.settimeout(seconds)
+                look_at = time.monotonic() + seconds
                 try:
                     more = self._socket.recv(1 << 16)
-                except TimeoutError:
+                except TimeoutError as cause:
+                    if not _is_the_sockets(cause, look_at):
+                        raise
                     if _inode_of(self._path) in (None, self._inode):
                         continue
                     more = b""
@@ -109,9 +113,9 @@ class Connection:
         self._socket.settimeout(None if left is None or left > MAX_SECONDS else left)
         try:
             yield
-        except TimeoutError:
-            if self._deadline is None or time.monotonic() < self._deadline:
-                raise  # A signal's handler did.
+        except TimeoutError as cause:
+            if not _is_the_sockets(cause, self._deadline):
+                raise
             raise DeadlinePassed from None
         # BlockingIOError is a full backlog.
         except (FileNotFoundError, ConnectionError, BlockingIOError):
@@ -120,7 +124,14 @@ class Connection:
             advice = "see the agent's --socket-mode and --socket-group"
             raise Denied(f"this user may not open {self._path}; {advice}") from cause
         except OSError as cause:
+            if cause.errno is None:
+                raise  # A signal's handler did.
             raise Error(f"cannot use {self._path} as the agent's socket: {cause}") from cause
+
+
+def _is_the_sockets(error: TimeoutError, due: float | None) -> bool:
+    """A signal's handler may raise one too, with the same words or at the same moment."""
+    return error.args == ("timed out",) and due is not None and time.monotonic() >= due
 
 
 def _inode_of(path: str) -> int | None:
