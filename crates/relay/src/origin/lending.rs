@@ -103,9 +103,12 @@ impl Lenders {
                 Reply::ReadCoded => receive(&mut connection, lender, job, (began, true), shared).await?,
                 Reply::Failed => {}
             }
-            let mut idle = self.0.lock();
-            idle.push_front((lender, connection, room));
-            idle.truncate(MAX_IDLE);
+            // Idle connections must leave room for those that have work.
+            if !shared.allowances.is_half_used(shared.me.ip(), Use::OwnStreams) {
+                let mut idle = self.0.lock();
+                idle.push_front((lender, connection, room));
+                idle.truncate(MAX_IDLE);
+            }
             return Ok(());
         }
     }

@@ -132,6 +132,10 @@ impl Allowances {
         Allowance(allowance)
     }
 
+    pub fn is_half_used(&self, peer: IpAddr, what: Use) -> bool {
+        self.at(peer, what).0.available_permits() < what.limit() / 2
+    }
+
     pub fn messages(&self, connection: &Connection) -> io::Result<Messages> {
         Ok(Messages {
             bytes: self.of(connection, Use::MessageBytes)?,

@@ -5,13 +5,14 @@ use std::{sync::Arc, time::Duration};
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::Source;
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_wire::frame;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{listener, relay};
 use crate::{
     Hello,
-    origin::lending::Lenders,
+    origin::lending::{Lenders, Reply},
     peers::{allowance::Use, call::Sign, pipe::Pipe},
     session::job::Job,
 };
@@ -28,7 +29,7 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
     let job = || Job::new(Source::Peer(addr), 0, chunk, fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
     let (model, mut pipe) = (ModelRef { name: "m".into(), digest: version }, Pipe::new(addr, version));
 
-    let all = relay.allowances.at(relay.me.ip(), Use::OwnStreams).try_take_up_to(|| usize::MAX).unwrap();
+    let mut all = relay.allowances.at(relay.me.ip(), Use::OwnStreams).try_take_up_to(|| usize::MAX).unwrap();
     let refusal = Lenders::default().borrow(addr, &model, "a".into(), &mut job(), &relay).await.unwrap_err();
     assert_eq!(refusal.kind(), std::io::ErrorKind::QuotaExceeded);
     pipe.fetch(job(), false, &relay);
@@ -37,6 +38,16 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
     let stopped = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let tell = |sign| assert_eq!(sign, Sign::Reached, "it has called a second time");
     relay.call_and_watch(stopped.local_addr().unwrap(), &Hello::Lend, tell).await.unwrap_err();
+
+    // The last of the room is not kept for an idle lender.
+    drop(all.split(1));
+    let (lenders, mut errand) = (Lenders::default(), job());
+    let decline = async {
+        let mut line = peer.accept().await;
+        frame::write(&mut line, &Reply::Failed).await.map(|()| line)
+    };
+    tokio::try_join!(lenders.borrow(addr, &model, "a".into(), &mut errand, &relay), decline).unwrap();
+    drop((errand, relay.room_for_stream(1).unwrap()));
 
     drop(all);
     pipe.fetch(job(), false, &relay);
