@@ -65,6 +65,10 @@ So `crawl` would fail about one run of `scripts/test` in five, and stays out of 
 
 In a fresh clone, `scripts/test-quickstart`, `cargo lab demo` and `pip install ./python` worked. So did the README's other commands, for a user without rights.
 
+The rows for promises 4 to 6 were since reproduced, on these seeds or others, and led to [P12c](bugs/P12c-slow-link-begins-again.md), [R8a](bugs/R8a-slow-lender-drowned-in-ballast.md), [R1a](bugs/R1a-slow-peers-look-like-a-fall.md),
+[R7c](bugs/R7c-lost-packets-taken-for-errors.md), [P6c](bugs/P6c-collapsed-lender-with-a-short-queue.md) and [P6d](bugs/P6d-lender-collapses-while-sending.md). The author of those fixes then played 32 fresh seeds of `calm-uneven`, the first 20 before P6d.
+Promise 4 held in all. Promise 5 held in 25 and was inconclusive in 7, where a rack read again after a silent connection. Of five fresh seeds of `collapse` before P6d, one broke promise 6. Three more held after it.
+
 ## Earlier runs of the outside check
 
 These are all the earlier runs. Each build was a release build without link-time optimisation, on 32 cores that other work kept busy.

@@ -11,9 +11,10 @@ and loses its permit and its grant. Later:
 - A lender that delivers nothing gets ballast to suit the borrower's link, and 5 s. A planner that lends, and finds its peers late, stands aside.
 
 Of 648 simulated collapses to a 160th, in nine roles, with three sizes of chunk and with and without a queue, 110 held a healthy node up for over 10 s. Now 10 do.
-Those were counted before [P6c](P6c-collapsed-lender-with-a-short-queue.md) and [R8a](R8a-slow-lender-drowned-in-ballast.md), which changed how a lender is judged.
+Those were counted before [P6c](P6c-collapsed-lender-with-a-short-queue.md), [P6d](P6d-lender-collapses-while-sending.md) and [R8a](R8a-slow-lender-drowned-in-ballast.md), which changed how a lender is judged.
 **Still open.** Behind a queue of 4 s, the news itself takes that long, and a collapsed planner is left and followed again: 11 to 22 s, and up to 36 s if it lends a chunk of 4 MiB.
 On real links, such a planner held its mate up for 15.5 s while loading, and for 11 s while lending. Behind a queue of a quarter of a second, which loses packets, a holder and a loader have each done so for 11 s.
+In the simulator, a lender in a rack of two that collapses in mid-load behind a queue of 1 s takes up to 14 s.
 With no queue, a node that is still asked for chunks cannot test itself: 11 to 12 s, and once 52 s beside a first load. Probing a lender after 2 s instead of 3 lost: 24 of the 648.
 On real links at a load of 30 to 80, 3 of 176 of the outside check's trials passed 10 s, by 0.7 s at most. The external judge's `collapse` met its 6 s in one run of five: its only mate took 5.5 to 11.2 s.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_loader_is_not_waited_for_by_its_mate`, `..._in_another_rack` and `a_collapsed_lender_is_not_waited_for`,

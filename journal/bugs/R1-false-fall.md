@@ -15,6 +15,7 @@ link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938). A 
 Fresh seeds show two more ways, each on a link at a tenth: a lender is condemned 2.6 s into a read (`tenth` 20006331), and a planner condemns both ends of a fetch while three versions
 share the link (`tenth` 20007653).
 Far links are condemned too, in 7 of 18 cases of the checker's `delays`. On seed 340118, seven nodes moved 1.2 s apart in mid-load, with jitter. TCP then gave them about a hundredth of their peak rates, and a rack read 3 chunks again.
+After [R1a](R1a-slow-peers-look-like-a-fall.md), a fast node whose mates all have 25 kB/s was still judged "all but stopped" in 2 of 32 plays of the outside check's `calm-uneven`, and once 4 chunks were read again. That was not traced.
 **Test.** `testing/sim/tests/sim/rereads.rs::a_link_at_six_or_seven_percent_is_no_failure`, and those seeds in
 `seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, which fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** A link that falls to just a twentieth is less often taken for failed.

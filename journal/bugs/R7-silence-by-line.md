@@ -12,6 +12,7 @@ Behind an uplink of 62 kB/s, lines to another domain time out, which counts as i
 gets through, so that its backstop reads after 25 s (`tenth` 20005091). [R7b](R7b-hope-lost-behind-a-queue.md) is a relative.
 Behind an uplink's queue of 8 s, calls time out before any answer shows the queue, and count as errors (`tenth` 5004847 and 20004986).
 On real links of 25 kB/s, lost packets can silence a node, or a read of storage, for over 5 s. A handshake that they hold up can also be taken for a pause.
+After [R7c](R7c-lost-packets-taken-for-errors.md), a slow planner still went alone for "errors" in 1 of 20 plays of `calm-uneven`, and read nothing twice. That was not traced.
 **Test.** `talk/lines.rs::a_peer_that_is_heard_about_another_version_is_not_silent`, and `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`,
 whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail.
 **Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. On links under 2 MB/s, a node that vanishes may be waited for 30 s.

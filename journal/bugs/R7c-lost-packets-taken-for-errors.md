@@ -6,4 +6,4 @@ Status: fixed
 **Fix.** Neither counts while that node is still heard, and either our own link is [swamped](P12c-slow-link-begins-again.md) or its answers wait in a queue (`talk/lines.rs`).
 If a planner has been silent on all its lines, the proof now says that.
 **Test.** `crates/chain/src/transfer/upstream.rs::a_stall_is_no_failure_while_the_peer_is_heard_through_a_queue`, which fails without the fix. The border's part has no test of its own.
-**Cost.** A peer that is behind a queue, and really does refuse its chunks, is left to [the backstop](P1a-backstop-reads-again.md). Behind an uplink's queue of 8 s, no answer comes in time to show it: that is still [R7](R7-silence-by-line.md).
+**Cost.** A peer that is behind a queue, and really does refuse its chunks, is left to [the backstop](P1a-backstop-reads-again.md). Where no answer comes in time to show the queue, the false proof remains: that is still [R7](R7-silence-by-line.md).

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{Rate, SLOW, Speed, TRICKLE, first_byte::FirstByte, inflow::Inflow};
+use super::{FALLEN, Rate, SLOW, Speed, TRICKLE, first_byte::FirstByte, inflow::Inflow};
 use crate::{
     Addr, Time, WINDOW_SLACK as SLACK,
-    timing::{BEAT, IDLE_BEAT, PENALTY, STALL},
+    timing::{BEAT, IDLE_BEAT, PENALTY, PROOF, STALL},
 };
 
 /// Chunks count as sent when they are asked for, which can be in bursts.
@@ -49,6 +49,8 @@ pub struct Meter {
     excused_until: Time,
     /// The bytes of the reads that we are making for others, and since when nothing else has begun or ended.
     lending: (u64, Time),
+    /// We cannot see those arrive. But a link that has not fallen has taken them in by then.
+    lent_by: Time,
     /// When it was last jammed, and whether it has fallen.
     jammed: Option<(Time, bool)>,
     /// When it last received more than a sliver of its peak rate, or had nothing to receive.
@@ -228,6 +230,10 @@ impl Meter {
 
     /// The bytes of the reads that we are making for others. Due before each reading.
     pub fn note_lending(&mut self, bytes: u64, now: Time) {
+        if bytes > self.lending.0 {
+            let takes = Time::try_from_secs_f64(bytes as f64 / (self.peaks.link as f64 * FALLEN));
+            self.lent_by = now + takes.unwrap_or(PROOF).min(PROOF);
+        }
         if bytes != self.lending.0 || self.inward.in_flight() > 0 {
             self.lending = (bytes, now);
         }
@@ -293,7 +299,9 @@ impl Meter {
         let is_neglected = !may_be_sending && self.last_served.is_some_and(|(_, at)| at + IDLE_BEAT < now);
         let speed = inward.max(self.outward.get(now).min(if is_neglected { sending } else { f64::MAX }));
 
-        let is_excused = now < self.excused_until || self.send_cap.is_some_and(|cap| sending > cap * TRICKLE);
+        let is_excused = now < self.excused_until
+            || (self.lending.0 > 0 && now < self.lent_by)
+            || self.send_cap.is_some_and(|cap| sending > cap * TRICKLE);
         let is_trickling = speed < sliver && !is_excused;
         // A lone chunk can look quick, and each return to planning costs an election. It takes a full rate.
         self.jammed.take_if(|(at, _)| {
@@ -426,6 +434,14 @@ mod tests {
         }
         let has_fallen = meter.read(version(), ms(23_000)).has_fallen;
         chainload_abilities::known_bug("P6b", "still fallen", || assert!(!has_fallen, "still fallen"));
+    }
+
+    #[test]
+    fn reads_for_others_explain_a_trickle_for_as_long_as_a_link_that_has_not_fallen_needs() {
+        let mut meter =
+            Meter { peaks: PeakRates { link: 19_000, ..PeakRates::default() }, ..Meter::default() };
+        meter.note_lending(3000, ms(0));
+        assert_eq!([2900, 3100].map(|at| meter.read(version(), ms(at)).is_trickling), [false, true]);
     }
 
     #[test]

@@ -302,6 +302,12 @@ impl Load {
             sources.filter_map(|(source, window)| Some((window.oldest()?.1, source, window.bytes())));
         let (asked, source, bytes) = fetches.min_by_key(|&(asked, ..)| asked)?;
         let waited = Some(lines.waited(asked)).filter(|&waited| waited >= DEAD)?;
+        // If all that is coming is from one lender, it has read what it is sending, and is as any peer.
+        let is_sending = traffic.steady_inflow.is_some() && bytes >= traffic.in_flight as f64;
+        let source = match source {
+            Source::Lender(lender) if is_sending => Source::Peer(lender),
+            other => other,
+        };
         let (through, rate) = match source {
             Source::Peer(peer) => (peer, traffic.steady_inflow),
             Source::Storage => (lines.me, None),
@@ -365,5 +371,32 @@ impl Load {
 
     fn windows(&self) -> impl Iterator<Item = &Window> {
         self.downloader.windows().chain(self.head.windows())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Addr;
+
+    /// Whether a chunk that a lender has taken seconds over may still be on its way to that lender.
+    fn may_be_unread(inflow: f64, in_flight: u64) -> bool {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (needs, mut lines) = (Needs::of_chunks(2), Lines::new(addr(0), Time::ZERO));
+        let mut load = Load::new(needs.manifest, Time::ZERO);
+        load.restock(ChunkSet::default(), true, &mut lines);
+        load.head.read(0, Source::Lender(addr(1)), &mut load.needs, &mut lines);
+        (1..=60).for_each(|tick| _ = lines.advance(crate::Node::TICK * tick));
+        let (inflow, steady_inflow) = (Some(inflow), Some(inflow).filter(|&rate| rate > 0.0));
+        load.crawl(&Traffic { inflow, steady_inflow, in_flight, ..Traffic::default() }, &lines)
+            .unwrap()
+            .is_lent
+    }
+
+    #[test]
+    fn a_lender_whose_bytes_are_coming_is_judged_as_any_peer() {
+        assert!(!may_be_unread(100.0, 1024));
+        assert!(may_be_unread(0.0, 1024), "nothing comes");
+        assert!(may_be_unread(100.0, 2048), "what comes may be another's");
     }
 }
