@@ -74,6 +74,14 @@ find "$PYTHONPATH/" -perm /022
     assert start(script, umask=0, **place).stdout.read() == "compiled\n"
 
 
+@pytest.mark.parametrize("limit", [0, 512])
+def test_a_python_with_a_limit_on_its_files_starts_and_so_does_the_next(start, held, limit):
+    engine = start(f"prlimit --fsize={limit} {PYTHON} -c 'print(0)'; {SEES}")
+    assert engine.stdout.readline() == "0\n"
+    held.release_all()
+    assert engine.stdout.read() == "True\n"
+
+
 @everywhere
 def test_a_user_who_knows_its_path_cannot_make_it_anew_once_it_is_deleted(start, place):
     engine = start(f'echo "$PYTHONPATH"; realpath "$PYTHONPATH"; read _; {PYTHON} -c "print(0)"', **place)

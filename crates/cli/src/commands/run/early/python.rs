@@ -41,6 +41,8 @@ macro_rules! from_package {
 /// `chainload._patience` and what it imports, under a name that hides no installed package. Python begins with
 /// the last two, so they are written last.
 const PYTHON_FILES: &[(&str, &str)] = &[
+    // As a file, it keeps Python from caching those two. A copy that was cut short would stop every later Python.
+    ("__pycache__", ""),
     ("_chainload/__init__.py", ""),
     from_package!("_agent.py"),
     from_package!("_connection.py"),
@@ -127,10 +129,10 @@ fn write_python_files(place: &Path) -> io::Result<PathBuf> {
         if !is_fresh(&path, text, may_be_cleaned) {
             replace(&path, text)?;
         }
-        // Python would make it with the command's umask, and run what others put there.
-        let compiled = chainload_paths::make_dirs(&parent.join("__pycache__"))?;
-        for folder in [parent, compiled] {
-            open_to_all(&folder)?;
+        open_to_all(&parent)?;
+        if name.contains('/') {
+            // Python would make it with the command's umask, and run what others put there.
+            open_to_all(&chainload_paths::make_dirs(&parent.join("__pycache__"))?)?;
         }
     }
     open_to_all(&home)?;
