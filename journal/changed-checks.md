@@ -159,3 +159,12 @@ By someone who wrote none of these changes. No draw, limit or rule of the simula
 
 By someone who did not write the change. It had come to queue behind the leaver's poll before it looked. That was **weaker:** it hid [H11c](bugs/H11c-leaving-in-mid-poll.md), whose fix
 makes `leave` itself wait for that poll. The test is as it was before.
+
+## The early start's kills, and the clock for `vllm serve`
+
+By someone who made neither change.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| `test_a_kill_costs_only_time` | Its proxy takes one step at a time. | As strict: each victim, step and assertion is the same. Without the lock, `agent-load` left an agent running in 2 runs of 15, and in all 15 when the restart was delayed by 0.1 s. With it, all 30 restarted the agent once and left none. |
+| [`vllm serve` is gone within 15 s of its load failing](checking-the-fixes.md) | The clock starts at the first corrupt byte that storage sends, and not when the shards are released. | Fair, by reading; it was not run again. The 14 runs that set the limit were timed from that byte too. No load can fail sooner, and the project's own test starts its clock later still. The six runs that failed by the other clock stay on record. |

@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test hung with the fix reverted. A load failed under an executor, a `ThreadPool`, `imap` and its input, a manager's pool and asyncio, and each caller got an error. A pool's other errors are passed on as before.
+A pool whose initializer reads the file starts workers for ever, as Python's does for any error there. Reading found [H25b](H25b-failed-load-hangs-another-pool.md).

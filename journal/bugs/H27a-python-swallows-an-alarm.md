@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test hung with the fix reverted, and also as it stood, since H7f's fix had undone this one: [H27b](H27b-alarm-swallowed-again.md). A handler's `TimeoutError` with the socket's own words now ends a wait too.

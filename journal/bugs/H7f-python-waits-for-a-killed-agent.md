@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `python/tests/test_protocol.py::test_a_silent_agent_is_left_once_another_has_taken_its_socket`, which fails without the fix.
 
 **Cost.** One `stat` for each connection, and for each 2 s of silence.
+
+**Review.** Its test failed with the fix reverted. It had undone H27a: [H27b](H27b-alarm-swallowed-again.md). A socket that is replaced between the `stat` and the connection was only read: it costs one more connection. The frozen disk was not repeated.

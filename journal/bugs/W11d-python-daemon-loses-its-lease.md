@@ -13,4 +13,5 @@ The lease also ended after an `execv` that had been imported by name, if the new
 
 **Cost.** A process's first `open` takes 2 ms more, or 5 to 11 with torch loaded. A Python that was built without `ctypes` has only the descriptor.
 
-**Review.** None yet.
+**Review.** Its tests failed with each of the three parts reverted. Run, after closing every descriptor: an exec, a second lease that takes the first one's number, `fileno`, and closing twice. Also a forked child that closes the model.
+All held. An exec that does not go through `os` did not: [W11g](W11g-native-exec-then-close.md).

@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test failed on the package from before the fix. Run: closing a `deepcopy`, and closing a copy of an early model, in the opener and in a pool's worker. The lease lasted, and late files were still seen.

@@ -14,4 +14,5 @@ An older process of any other kind is part of [W2a](W2a-native-engines-take-late
 
 **Cost.** Such a process no longer starts early, even if its workers never touch the model. It can open the version first, or use `run --early`.
 
-**Review.** None yet.
+**Review.** Each test failed with its half of the fix reverted. Run against a real agent: an executor that was idle or had worked, a manager's pool, a forked child, a second version, opening twice or again,
+and a timeout during the wait. All held, but an empty variable broke the import: [W2m](W2m-emptied-variable-breaks-import.md). An older `subprocess` that is sent the `Model`, and the parent of a worker that opens one, still miss late files, as W2a says.

@@ -12,4 +12,5 @@ And `isfile` said no in a process that had no descriptor to spare.
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its three tests failed with the fix reverted. Run: twelve threads that open two versions during 30 forks, a timer of 3 ms, a handler that closes the model in mid-wait, and `getsize` with no descriptor to spare.
+All held. A deleted working directory did not: [W2n](W2n-deleted-working-directory.md).

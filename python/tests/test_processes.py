@@ -1,5 +1,6 @@
 """Leases and late files, in a program that forks, has workers, threads or signal handlers, or is a daemon."""
 
+import multiprocessing
 import subprocess
 import sys
 
@@ -81,6 +82,19 @@ become(sys.executable, [sys.executable, "-c", script, *sys.argv[1:]])
     assert engine.stdout.read() == "True\n"
 
 
+def test_a_lease_lasts_through_a_native_exec_whose_program_closes_its_descriptors(start):
+    engine = start(f"""
+import ctypes
+chainload.open(small)
+script = {PRELUDE!r} + "print(is_leased()); os.closerange(3, 999); print(is_leased())"
+ctypes.CDLL(None).execl(*map(os.fsencode, [*[sys.executable] * 2, "-c", script, *sys.argv[1:]]), None)
+""")
+    before, after = engine.stdout.read().split()
+    assert before == "True"
+    with known_bug("W11g", "the lease ended"):
+        assert after == "True", "the lease ended"
+
+
 @pytest.mark.parametrize(
     "workers",
     [
@@ -128,6 +142,37 @@ script = "import os, sys; sys.path.append(sys.argv[1]); import chainload; print(
 subprocess.run([sys.executable, "-Sc", script, os.path.dirname(chainload.__path__[0]), shard])
 """)
     assert engine.stdout.read() == "True\n"
+
+
+def test_the_pool_of_the_multiprocess_package_passes_on_a_failed_load_too(cluster, start, held, tmp_path):
+    """That package is a copy of `multiprocessing`."""
+    (tmp_path / "multiprocess").symlink_to(multiprocessing.__path__[0])
+    script = f"""
+from multiprocess.pool import ThreadPool
+shard = chainload.open(late, early=True).path / "{SHARD}"
+print()
+with contextlib.suppress(chainload.WeightsLost):
+    ThreadPool(1).apply_async(shard.read_bytes).get(60)
+"""
+    engine = start(script, cwd=tmp_path)
+    assert engine.stdout.readline() == "\n"
+    (cluster.store / "late" / SHARD).write_bytes(b"LATE")
+    held.release_all()
+    assert engine.wait() == 0
+
+
+def test_a_variable_that_was_emptied_lists_nothing(start, monkeypatch):
+    monkeypatch.setenv("CHAINLOAD_ARRIVING", "")
+    assert start("print(chainload.inherited())").stdout.read() == "[]\n"
+
+
+def test_a_late_file_is_seen_from_a_working_directory_that_was_deleted(start, tmp_path):
+    script = f"""
+shard = os.path.relpath(chainload.open(late, early=True).path / "{SHARD}")
+os.rmdir(os.getcwd())
+print(os.path.isfile(shard))
+"""
+    assert start(script, cwd=tmp_path).stdout.read() == "True\n"
 
 
 def test_a_thread_that_opens_early_while_another_does_gets_every_stand_in(start):

@@ -143,5 +143,5 @@ def inherited() -> list[Version]:
 
 
 def listed_in(variable: str) -> list[Version]:
-    versions = json.loads(os.environ.get(variable, "[]"))
+    versions = json.loads(os.environ.get(variable) or "[]")
     return [Version(it["model"], Path(it["path"]), it["socket"]) for it in versions]

@@ -128,7 +128,7 @@ def _resolve(path: object, dir_fd: int | None) -> str:
         return ""
     with suppress(OSError, ValueError):
         path = os.path.join("" if dir_fd is None else f"/proc/self/fd/{dir_fd}", os.fsdecode(path))
-        at, steps, links = "/" if os.path.isabs(path) else os.getcwd(), path.split("/"), 0
+        at, steps, links = "/" if os.path.isabs(path) else _working_directory(), path.split("/"), 0
         while steps and links <= MAX_LINKS:
             following = os.path.normpath(os.path.join(at, steps.pop(0)))
             try:
@@ -139,3 +139,10 @@ def _resolve(path: object, dir_fd: int | None) -> str:
                 at, steps[:0], links = "/" if os.path.isabs(target) else at, target.split("/"), links + 1
         return "" if steps else at
     return ""
+
+
+def _working_directory() -> str:
+    try:
+        return os.getcwd()
+    except FileNotFoundError:  # It has been deleted, but `..` still leads out of it.
+        return posix.readlink("/proc/self/cwd")

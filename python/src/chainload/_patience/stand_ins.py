@@ -64,7 +64,8 @@ def make_files_wait(awaited: Awaited) -> None:
 
     _once_imported("safetensors", patch)
     # A pool's worker passes on only an `Exception`. It dies of any other, and its caller waits for ever.
-    _once_imported("multiprocessing.pool", lambda it: vars(it).update(Exception=(Exception, WeightsLost)))
+    for name in "multiprocessing.pool", "multiprocess.pool":
+        _once_imported(name, lambda it: vars(it).update(Exception=(Exception, WeightsLost)))
 
 
 def _once_imported(name: str, then: Callable[[ModuleType], None]) -> None:

@@ -11,7 +11,7 @@ def wait_for_every_file():
     import json
     import time
 
-    for version in json.loads(os.environ.get("CHAINLOAD_ARRIVING", "[]")):
+    for version in json.loads(os.environ.get("CHAINLOAD_ARRIVING") or "[]"):
         for folder, _, names in os.walk(version["path"]):
             for path in [os.path.join(folder, name) for name in names]:
                 while os.path.islink(path) and not os.path.exists(path):
