@@ -148,3 +148,22 @@ both times. P5's first load took 9 s.
 On a82f114, all 144 ran once, the three with real engines on that commit's Python package. **142 said fixed, and none showed a bug.** The same two failed their controls.
 The ten that use the test peer of protocol 4, the writer to etcd among them, prove nothing as they are. Their mended copies speak protocol 8, and those that attack first check that the agent decodes their messages.
 All 16 scripts of that set said fixed, as did the mended W3 and the one that starts vLLM through links.
+
+On 58ed6a6, the 13 scripts for stalled loads and second reads ran once, at a load of 64 to 100. All said fixed. P5's first load took 11 s, which is over its 10.
+
+## The external judge on 58ed6a6
+
+A release build without link-time optimisation, on 32 cores at a load of 52 to 112. These are all the runs. **No promise was broken, but 6 of 12 runs missed a limit.**
+Those that missed were then played on fe1f93d, with the rest of `bad-neighbour`, at a load of 57 to 90.
+
+| scenario and figure | limit | seed 9101 | 9102 | 9103 | on fe1f93d |
+| --- | --: | --: | --: | --: | --- |
+| `stragglers`: the slowest of three phases, s | 18 | 17.0 | 17.0 | 16.9 | |
+| `partitions`: copies read beside a slow rack | 1.3 | 1.09 | **1.81** | 1.13 | 1.24 on 9102, where a node that was cut off took **83 s** against 70 |
+| `bad-neighbour`: copies read beside a stale mirror | 1.2 | **1.203** | 1.16 | **1.203** | 1.10, 1.08, 1.12 |
+| `collapse`: with no fault, s | 3 | 2.5 | **3.03** | 2.7 | **3.2**, 2.6, 2.7 |
+| `collapse`: fallen from the start, s | 6 | 5.4 | **6.1** | 5.3 | **8.1**, 5.4, 5.1 |
+| `collapse`: the only mate, s | 6 | **7.6** | 5.9 | **9.1** | **8.9**, **6.7**, **8.3** |
+
+Every other figure was within its limit. The slow rack is [R9](bugs/R9-wasted-work.md), and the only mate [P6](bugs/P6-collapsed-loader.md), though within the 10 s of promise 6.
+**The stale mirror costs about 0.09 copies more than before the fixes.** The extra reads are those of the rack that gets wrong bytes, where a node may read one bad chunk four times. Which fix did that was not found.

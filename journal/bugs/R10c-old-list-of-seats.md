@@ -7,5 +7,6 @@ Status: partly fixed
 **Fix.** A domain that for 5 s follows a fleet planner with no seat has been silent to the registry, too (`plan/roster/mod.rs`). The slowest load of that seed now takes 41 s.
 **Still open.** An agent that is alone in its domain gets a seat back, though not the senior one. Whoever still follows it is left to the backstop: 33 s for a lone loader, and up to five minutes for several.
 A jammed senior is passed over in just the same way with nothing failed, so that cannot count as a proof.
-**Test.** `testing/sim/tests/sim/stalls.rs::a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop`, which fails without the fix. The one after it is expected to fail.
+If etcd is emptied and then goes out of reach, two mates may each take itself for the senior. Their roll call never ends either, and a load took 322 s (`crowded` 21007013).
+**Test.** `testing/sim/tests/sim/stalls.rs::a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop`, which fails without the fix. The one after it is expected to fail, and so is that seed.
 **Cost.** None seen.

@@ -109,7 +109,7 @@ fn no_seed_goes_a_minute_without_a_chunk() {
 
 /// One for each cause that a sweep of fresh seeds has shown. The bugs' files tell them apart.
 mod no_fresh_seed {
-    use Family::{Delayed, Held, Lopsided, Tenth, Views};
+    use Family::{Crowded, Delayed, Held, Lopsided, Tenth, Views};
 
     use super::*;
 
@@ -135,6 +135,7 @@ mod no_fresh_seed {
         expect_failure("P12", "promise 4 broken", Delayed, 20_004_533);
         expect_failure("P12", "promise 4 broken", Lopsided, 20_071_187);
         expect_failure("P12", "promise 4 broken", Views, 20_004_371);
+        expect_failure("R10c", "promise 4 broken", Crowded, 21_007_013);
     }
 
     #[test]
