@@ -155,6 +155,9 @@ By someone who wrote none of these changes. No draw, limit or rule of the simula
 | --- | --- | --- |
 | The expected failure of R7 | It plays eight orders of messages, and expects any false proof of silence, where it expected a write-off. | As strict. The first order is the old seed, and the mark can go only once all eight pass. |
 
+Later, 272aaa0 made a link's buffer a setting, with the old default, and told the meter what a node lends. The judge is unchanged. R9's expected failure moved from `tenth` 5004847 to 20000745.
+**The old seed does not pass: it now breaks promise 5 instead,** by the open cause of [R7](bugs/R7-silence-by-line.md).
+
 ## The registry's test of a passing seat
 
 By someone who did not write the change. It had come to queue behind the leaver's poll before it looked. That was **weaker:** it hid [H11c](bugs/H11c-leaving-in-mid-poll.md), whose fix
