@@ -30,7 +30,7 @@ use tokio::{
 use crate::{
     LEAVE_TIMEOUT, Peer, RegistryError, Rollouts, View, escape,
     publisher::{Reporter, Term},
-    rollouts::{Choice, NewRollout, has_expired},
+    rollouts::{Choice, NewRollout, has_expired, make_room},
     unescape,
 };
 
@@ -145,18 +145,22 @@ impl Directory {
         self.read(live_rollouts).await
     }
 
-    pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {
+    pub async fn start_together(&self, new: &[NewRollout<'_>]) -> Result<(), RegistryError> {
         let turn = self.take_turn().await?;
-        let mut ended = new.make_room(&self.rollouts().await?)?;
-        let (name, json) = (escape(new.id), new.value.to_string());
+        let mut ended = make_room(new, &self.rollouts().await?)?;
+        let files = Vec::from_iter(new.iter().map(|it| (escape(it.id), it.value.to_string())));
         self.change_rollouts(move |folder| {
             // The writing goes on even if the caller gives up.
             let _turn = turn;
             ended.extend(read_rollouts(folder)?.into_iter().filter(|it| has_expired(&it.1)).map(|it| it.0));
-            let (draft, mut file) = new_draft(folder)?;
-            file.write_all(json.as_bytes())?;
-            file.sync_all()?;
-            fs::rename(draft, folder.join(name))?;
+            let mut drafts = Vec::new();
+            for (name, json) in files {
+                let (draft, mut file) = new_draft(folder)?;
+                file.write_all(json.as_bytes())?;
+                file.sync_all()?;
+                drafts.push((draft, name));
+            }
+            drafts.into_iter().try_for_each(|(draft, name)| fs::rename(draft, folder.join(name)))?;
             // The new one must be there before the old ones are not.
             File::open(folder)?.sync_all()?;
             remove_rollouts(folder, &ended)

@@ -239,20 +239,26 @@ impl Registry {
     }
 
     pub async fn start_rollout(&self, new: NewRollout<'_>) -> Result<(), RegistryError> {
-        check_label("a rollout's id", new.id)?;
-        let new =
-            NewRollout { value: &deadline::stamp(new.value.clone(), new.lifetime, &self.0.me.node), ..new };
+        self.start_together(&[new]).await
+    }
+
+    /// All or none. In a directory they appear in this order, an instant apart.
+    pub async fn start_together(&self, new: &[NewRollout<'_>]) -> Result<(), RegistryError> {
+        new.iter().try_for_each(|it| check_label("a rollout's id", it.id))?;
+        let stamp = |it: &NewRollout| deadline::stamp(it.value.clone(), it.lifetime, &self.0.me.node);
+        let values = Vec::from_iter(new.iter().map(stamp));
+        let new = Vec::from_iter(new.iter().zip(&values).map(|(it, value)| NewRollout { value, ..*it }));
         match &self.0.service {
-            Service::Etcd(etcd) => etcd.start_rollout(&new).await?,
-            Service::Directory(directory) => directory.start_rollout(&new).await?,
+            Service::Etcd(etcd) => etcd.start_together(&new).await?,
+            Service::Directory(directory) => directory.start_together(&new).await?,
             Service::Alone => {
-                let mut rollouts = self.list_rollouts().await?;
-                new.make_room(&rollouts)?.iter().for_each(|id| _ = rollouts.remove(id));
-                rollouts.insert(new.id.to_owned(), new.value.clone());
-                self.0.reporter.set_rollouts(rollouts);
+                let mut live = self.list_rollouts().await?;
+                rollouts::make_room(&new, &live)?.iter().for_each(|id| _ = live.remove(id));
+                live.extend(new.iter().map(|it| (it.id.to_owned(), it.value.clone())));
+                self.0.reporter.set_rollouts(live);
             }
         }
-        self.end_after(sleep(new.lifetime), new.value.clone());
+        new.iter().for_each(|it| self.end_after(sleep(it.lifetime), it.value.clone()));
         Ok(())
     }
 

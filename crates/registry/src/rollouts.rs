@@ -27,23 +27,22 @@ pub struct NewRollout<'a> {
     pub unless: Choice<'a>,
 }
 
-impl NewRollout<'_> {
-    /// The ids of those that it replaces, if there is room for it beside the rest.
-    pub(crate) fn make_room(&self, live: &Rollouts) -> Result<Vec<String>, RegistryError> {
-        let others = live.iter().filter(|(id, _)| *id != self.id);
-        if others.clone().any(|(_, value)| (self.unless)(value)) {
-            return Err(RegistryError::Overtaken);
-        }
-        let (replaced, kept): (Vec<_>, Vec<_>) = others.partition(|(_, value)| (self.replaces)(value));
-        let values = kept.iter().map(|(_, value)| *value).chain([self.value]);
-        if values.map(|value| value.to_string().len()).sum::<usize>() > MAX_BYTES {
-            return Err(RegistryError::Invalid(format!(
-                "it has no room beside {} others; cancel some, or name domains instead of nodes",
-                kept.len()
-            )));
-        }
-        Ok(replaced.into_iter().map(|(id, _)| id.clone()).collect())
+/// The ids of those that the new ones replace, if there is room for them beside the rest.
+pub(crate) fn make_room(new: &[NewRollout], live: &Rollouts) -> Result<Vec<String>, RegistryError> {
+    let others = live.iter().filter(|(id, _)| new.iter().all(|it| it.id != *id));
+    if others.clone().any(|(_, value)| new.iter().any(|it| (it.unless)(value))) {
+        return Err(RegistryError::Overtaken);
     }
+    let (replaced, kept): (Vec<_>, Vec<_>) =
+        others.partition(|(_, value)| new.iter().any(|it| (it.replaces)(value)));
+    let values = kept.iter().map(|(_, value)| *value).chain(new.iter().map(|it| it.value));
+    if values.map(|value| value.to_string().len()).sum::<usize>() > MAX_BYTES {
+        return Err(RegistryError::Invalid(format!(
+            "it has no room beside {} others; cancel some, or name domains instead of nodes",
+            kept.len()
+        )));
+    }
+    Ok(replaced.into_iter().map(|(id, _)| id.clone()).collect())
 }
 
 /// By this machine's clocks, so only for a rollout that has no lease: one in a directory, or from before leases.

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::question::{MAX_QUESTIONS_AT_ONCE, Question};
-use crate::rollout;
+use crate::rollout::{self, ending::Ending};
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// For an agent that is probably gone.
@@ -21,6 +21,7 @@ pub struct Fleet {
     /// Those of the members that are not registered.
     pub lapsed: Vec<Member>,
     pub rollouts: Vec<Rollout>,
+    pub endings: Vec<Ending>,
     /// Why there may be live agents that are not among the members.
     pub doubt: Option<String>,
 }
@@ -63,6 +64,7 @@ impl Fleet {
             members: among(targets, members),
             lapsed: among(targets, lapsed()),
             rollouts: rollout::decode(&roster.rollouts),
+            endings: rollout::ending::all(&roster.rollouts).collect(),
             doubt,
         }
     }
@@ -74,6 +76,7 @@ impl Fleet {
             members: among(targets, members),
             lapsed: Vec::new(),
             rollouts: Vec::new(),
+            endings: Vec::new(),
             doubt: Some(doubt),
         }
     }

@@ -29,10 +29,11 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
                 Some(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),
-                Some(Question::Enrol { node, domain, addr }) => {
+                // Or anyone at all could write to etcd.
+                Some(Question::Enrol { node, domain, addr }) if commander.security.authenticates() => {
                     enroller.answer_peer(Peer { node, domain, addr }).await
                 }
-                None => Vec::new(),
+                Some(Question::Enrol { .. }) | None => Vec::new(),
             }
         }
         .boxed()

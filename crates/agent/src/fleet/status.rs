@@ -24,7 +24,10 @@ use super::{
     packing::{Quotas, Ration, pack},
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
-use crate::{report::Reporter, rollout::in_force};
+use crate::{
+    report::Reporter,
+    rollout::{ending, in_force},
+};
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,7 +51,7 @@ pub struct Surveyor {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
-        let Fleet { members, lapsed, rollouts, doubt } =
+        let Fleet { members, lapsed, rollouts, endings, doubt } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
@@ -70,6 +73,9 @@ impl Surveyor {
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
         status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
+        // Whoever is told that an earlier rollout goes on can count on it.
+        let trouble = ending::call_off(&self.registry, endings, &rollouts, &status.nodes).await.err();
+        status.registry_error = status.registry_error.or(trouble);
         status.rollouts = in_force(rollouts, &status.nodes);
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();

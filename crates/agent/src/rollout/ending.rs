@@ -3,15 +3,22 @@
 
 use std::{collections::HashSet, time::Duration};
 
-use chainload_client::{ModelRef, status::Rollout};
+use chainload_client::{
+    ModelRef,
+    status::{NodeStatus, Rollout},
+};
 use chainload_registry::{Registry, Rollouts};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use super::is_spoilt;
 
 /// An ending lives this much longer than it should need to.
 pub const MARGIN: Duration = Duration::from_secs(3600);
 /// Longer than a target takes to delete an ending, so one that finds the version spoilt at the last moment is heard.
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(15);
+const CALL_OFF_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Earlier builds pass it over.
 #[derive(Serialize, Deserialize)]
@@ -33,9 +40,14 @@ pub fn all(entries: &Rollouts) -> impl Iterator<Item = Ending> {
     entries.values().filter_map(|value| Ending::deserialize(value).ok())
 }
 
-/// The rollouts that are not over. Leaves out what it cannot read, which a later release may have written.
+/// Over or not. Leaves out what it cannot read, which a later release may have written.
+pub fn recorded(entries: &Rollouts) -> Vec<Rollout> {
+    entries.values().filter_map(|value| Rollout::deserialize(value).ok()).collect()
+}
+
+/// The rollouts that are not over.
 pub fn decode(entries: &Rollouts) -> Vec<Rollout> {
-    let mut rollouts = Vec::from_iter(entries.values().filter_map(|value| Rollout::deserialize(value).ok()));
+    let mut rollouts = recorded(entries);
     let over: HashSet<_> = over(entries, &rollouts).collect();
     rollouts.retain(|rollout| !over.contains(&rollout.id));
     rollouts
@@ -43,6 +55,24 @@ pub fn decode(entries: &Rollouts) -> Vec<Rollout> {
 
 fn over(entries: &Rollouts, rollouts: &[Rollout]) -> impl Iterator<Item = String> {
     all(entries).filter(|ending| !rollouts.iter().any(|it| ending.is_with(it))).flat_map(|ending| ending.ends)
+}
+
+/// Deletes the endings of what these nodes have found spoilt. They would too, but may die first.
+pub async fn call_off(
+    registry: &Registry,
+    mut endings: Vec<Ending>,
+    rollouts: &[Rollout],
+    nodes: &[NodeStatus],
+) -> Result<(), String> {
+    endings.retain(|ending| rollouts.iter().any(|it| ending.is_with(it) && is_spoilt(it, nodes)));
+    if endings.is_empty() {
+        return Ok(());
+    }
+    let is_meant = |value: &Value| endings.iter().any(|ending| value["id"] == ending.id);
+    match timeout(CALL_OFF_TIMEOUT, registry.cancel_rollouts(&is_meant)).await {
+        Ok(outcome) => outcome.map(drop).map_err(|error| error.to_string()),
+        Err(_) => Err("the registry does not answer".into()),
+    }
 }
 
 /// Deletes the rollouts that are over, and only then their endings. Never returns.

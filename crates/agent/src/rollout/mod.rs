@@ -4,7 +4,7 @@
 //! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
 //! some target has staged its replacement. Only a target that finds that one's files spoilt takes the earlier one up again.
 
-mod ending;
+pub mod ending;
 mod start;
 
 use std::{
@@ -77,20 +77,24 @@ impl Rollouts {
         let mut changes = self.registry.watch_rollouts();
         let (mut tasks, mut called_off) = (HashMap::new(), HashSet::new());
         loop {
-            let read = |entries: &_| (decode(entries), Vec::from_iter(ending::all(entries)));
-            let (wanted, mut endings) = changes.borrow_and_update().as_ref().map(read).unwrap_or_default();
+            let read = |entries: &_| {
+                (ending::recorded(entries), decode(entries), Vec::from_iter(ending::all(entries)))
+            };
+            let (recorded, wanted, mut endings) =
+                changes.borrow_and_update().as_ref().map(read).unwrap_or_default();
             let staging = |it: &Rollout| self.staging.lock().get(&it.id).map(|(_, staging)| staging.clone());
             let is_spoilt = |it: &Rollout| staging(it).as_ref().is_some_and(shows_spoilt);
             let on_hold = on_hold(&wanted, is_spoilt);
+            let due: HashSet<_> =
+                wanted.iter().map(|it| &it.id).filter(|&id| !on_hold.contains(id)).collect();
             endings.retain(|ending| wanted.iter().any(|it| ending.is_with(it) && is_spoilt(it)));
             let endings = HashSet::from_iter(endings.into_iter().map(|ending| ending.id));
             self.registry.end_rollouts_soon(&Vec::from_iter(&endings - &called_off));
             called_off = endings;
             let mut earlier = std::mem::take(&mut tasks);
-            for rollout in wanted.into_iter().filter(|it| it.targets.include(&self.me)) {
+            for rollout in recorded.into_iter().filter(|it| it.targets.include(&self.me)) {
                 // One that is done with is remembered, so that it is not staged twice.
-                if on_hold.contains(&rollout.id) && matches!(staging(&rollout), None | Some(Staging::Running))
-                {
+                if !due.contains(&rollout.id) && matches!(staging(&rollout), None | Some(Staging::Running)) {
                     continue;
                 }
                 let id = rollout.id.clone();

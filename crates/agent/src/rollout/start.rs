@@ -136,11 +136,9 @@ impl Rollouts {
                 Rollout::deserialize(old).is_ok_and(|old| are_rivals(&old, new) && !seen.contains(&*old.id))
             },
         };
-        self.registry.start_rollout(wish).await?;
         if outlasting.is_empty() {
-            return Ok(());
+            return self.registry.start_rollout(wish).await;
         }
-        // Second, since by itself it would end them.
         let (id, lifetime) = (format!("{}-ending", new.id), longest.saturating_add(ending::MARGIN));
         let value = &serde_json::json!(Ending {
             id: id.clone(),
@@ -149,7 +147,8 @@ impl Rollouts {
             expires_unix_seconds: unix_seconds().saturating_add(lifetime.as_secs()),
         });
         let ending = NewRollout { id: &id, value, lifetime, replaces: &|_| false, unless: &|_| false };
-        self.registry.start_rollout(ending).await
+        // Second, since by itself it would end them.
+        self.registry.start_together(&[wish, ending]).await
     }
 
     /// A manifest has no name, and outlasts its version's withdrawal. Returns why storage cannot tell, if so.

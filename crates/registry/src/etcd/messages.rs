@@ -216,6 +216,8 @@ pub struct Lease {
 /// Answers a question, with what a restart of etcd would give the lease.
 #[derive(Clone, Message)]
 pub struct LeaseTerm {
+    #[prost(int64, tag = "3")]
+    pub ttl_seconds: i64,
     #[prost(int64, tag = "4")]
     pub granted_seconds: i64,
 }

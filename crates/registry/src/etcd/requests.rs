@@ -19,7 +19,7 @@ use super::{
 use crate::{
     LEAVE_TIMEOUT, Peer, RegistryError, Rollouts, Roster,
     publisher::Reporter,
-    rollouts::{Choice, NewRollout},
+    rollouts::{Choice, NewRollout, make_room},
 };
 
 /// About as long as etcd takes to replace its leader.
@@ -132,13 +132,16 @@ impl Etcd {
         self.ask(ask).await
     }
 
-    /// Moves a rollout to a lease of `left`, if a restart of etcd would give it more than `slack` beyond that.
+    /// Moves a rollout to a lease of at most `left`, if a restart of etcd would give it more than `slack` beyond that.
     pub async fn shorten(&self, id: &str, left: Duration, slack: Duration) -> Result<(), RegistryError> {
         let key = keys::of_rollout(id);
         let [entries] = self.ask(async |client| list(&client, [&key]).await).await?;
         let entry = entries.into_iter().find(|it| it.key == key.as_bytes() && it.lease != 0);
         let Some(KeyValue { value, lease, mod_revision, .. }) = entry else { return Ok(()) };
-        let LeaseTerm { granted_seconds } = self.send(TIME_TO_LIVE, LeaseId { id: lease }).await?;
+        let LeaseTerm { ttl_seconds, granted_seconds } =
+            self.send(TIME_TO_LIVE, LeaseId { id: lease }).await?;
+        // Our count is behind if we were paused, or began it after a restart of etcd.
+        let left = left.min(Duration::from_secs(ttl_seconds.max(0) as u64 + 1));
         let is_due = granted_seconds > (left + slack).as_secs() as i64;
         let Some(value) = String::from_utf8(value).ok().filter(|_| is_due) else { return Ok(()) };
         let lease: Lease = self.send(GRANT, Grant { ttl_seconds: left.as_secs() as i64 + 1 }).await?;
@@ -147,20 +150,28 @@ impl Etcd {
     }
 
     /// In one transaction, which holds only if no rollout has been started or cancelled since we looked.
-    pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<(), RegistryError> {
-        let ttl_seconds = new.lifetime.as_secs().clamp(1, MAX_LEASE_SECONDS) as i64;
-        let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
-        let put = Put { key: keys::of_rollout(new.id), value: new.value.to_string(), lease: lease.id };
+    pub async fn start_together(&self, new: &[NewRollout<'_>]) -> Result<(), RegistryError> {
+        let mut puts = Vec::new();
+        // The first is the shortest, so its time begins last.
+        for new in new.iter().rev() {
+            let ttl_seconds = new.lifetime.as_secs().clamp(1, MAX_LEASE_SECONDS) as i64;
+            let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
+            puts.insert(
+                0,
+                Put { key: keys::of_rollout(new.id), value: new.value.to_string(), lease: lease.id },
+            );
+        }
         for race in 1..=MOST_RACES {
             let [entries, turns] =
                 self.ask(async |client| list(&client, [keys::ROLLOUTS, keys::TURN]).await).await?;
-            if entries.iter().any(|entry| entry.lease == lease.id) {
+            if entries.iter().any(|entry| puts.iter().any(|put| entry.lease == put.lease)) {
                 // A copy whose answer we did not get.
                 return Ok(());
             }
-            let replaced = new.make_room(&live(&entries))?;
+            let replaced = make_room(new, &live(&entries))?;
             let deletes = replaced.iter().map(|id| Step::from(Delete { key: keys::of_rollout(id) }));
-            let steps = deletes.chain([put.clone().into(), keys::next_turn().into()]).collect();
+            let steps =
+                deletes.chain(puts.iter().cloned().chain([keys::next_turn()]).map(Step::from)).collect();
             let is_our_turn = Compare::modified(keys::TURN, turns.first().map_or(0, |it| it.mod_revision));
             if self.send::<_, TxnDone>(TXN, Txn::only_if(is_our_turn, steps)).await?.succeeded {
                 return Ok(());

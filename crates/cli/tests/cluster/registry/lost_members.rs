@@ -126,6 +126,30 @@ fn an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again()
 }
 
 #[test]
+fn an_agent_that_lets_anyone_in_enrols_nobody() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    let start_insecure = |node, flags: &[_]| {
+        let secured = agent_with(&cluster, node, flags);
+        let mut args: Vec<_> = secured.get_args().collect();
+        let at = args.iter().position(|&arg| arg == "--secret-file").unwrap();
+        args.splice(at..at + 2, ["--insecure".as_ref()]);
+        start(&cluster, node, cluster.command().args(args))
+    };
+    let (_member, second) = (start_insecure(0, &[])?, start_insecure(1, &[])?);
+    await_keys(&cluster, "roster", 2)?;
+    let (state, peer) = (flag(&cluster, 1, "--state-dir"), &cluster.nodes[0].name);
+    let memory = || std::fs::read_to_string(format!("{state}/peers")).unwrap_or_default();
+    wait_until("it knows an address", || memory().contains(peer))?;
+    drop(second);
+    let _stranger = start_insecure(1, &[("--etcd", "http://127.0.0.1:1"), ("--node", "stranger")])?;
+    // It asks within 10 s.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    let [key, end] = ["/chainload/roster/", "/chainload/roster0"].map(|key| STANDARD.encode(key));
+    assert_eq!(etcd(&cluster, "kv/range", &json!({"key": key, "range_end": end}))?["count"], "2");
+    Ok(())
+}
+
+#[test]
 fn an_agent_that_has_never_reached_etcd_is_commanded_or_missed_aloud() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;

@@ -1,10 +1,11 @@
 //! A rollout that cannot work replaces nothing, and one that works replaces for good.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 
 use super::{
+    gate::Gate,
     rollouts::{rollout_entries, wanted},
     *,
 };
@@ -134,6 +135,46 @@ fn nor_does_it_when_its_lifetime_ends() -> Result<()> {
 }
 
 #[test]
+fn nor_if_nobody_is_watching() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    let spoilt = publish_spoilt(&cluster)?;
+    printed(&cluster, 0, &["prefetch", &spoilt.reference, "--lifetime=1h", "--detach"])?;
+    await_keys(&cluster, "rollouts", 2)?;
+    expire(&cluster, &spoilt)?;
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn nor_if_the_only_target_dies_as_soon_as_it_has_said_so() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    let spoilt = publish_spoilt(&cluster)?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference, "--lifetime=1h"])?.0, 65);
+    cluster.nodes[0].kill_agent();
+    expire(&cluster, &spoilt)?;
+    cluster.start_agents([1])?;
+    assert_eq!(wanted(&cluster, 1), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_rollout_whose_ending_is_deleted_late_does_not_undo_an_eviction() -> Result<()> {
+    let (cluster, good) = rolled_out()?;
+    printed(&cluster, 0, &["evict", &good.reference])?;
+    let id = crate::cli::json(&cluster, 0, "status")?["rollouts"][0]["id"].take();
+    // What is left when a spoilt version expires before the target that found it so has told etcd.
+    let ending = json!({"id": "e", "ends": [id], "with": good.reference, "expires_unix_seconds": u64::MAX});
+    let catch_up =
+        |name| printed(&cluster, 0, &["prefetch", &cluster.publish(name, Shape::of(1000))?.reference]);
+    put(&cluster, "/chainload/rollouts/e", &ending, &json!(0))?;
+    catch_up("one")?;
+    etcd(&cluster, "kv/deleterange", &json!({"key": STANDARD.encode("/chainload/rollouts/e")}))?;
+    catch_up("another")?;
+    assert!(cached(&cluster, 0, &good).is_null(), "it is back");
+    Ok(())
+}
+
+#[test]
 fn a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;
@@ -147,6 +188,22 @@ fn a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire() -> Resul
     cluster.start_agents([1])?;
     assert_eq!(wanted(&cluster, 1), [""; 0]);
     assert!(cached(&cluster, 1, &old).is_null());
+    await_keys(&cluster, "rollouts", 0)?;
+    assert!(cached(&cluster, 1, &old).is_null(), "its ending was swept away first");
+    Ok(())
+}
+
+#[test]
+fn a_start_whose_ending_never_reaches_etcd_replaces_nothing() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
+    printed(&cluster, 0, &["prefetch", &old.reference, "--detach", "--nodes=absent"])?;
+    gate.state().delay = Some(("-ending", Duration::MAX));
+    let flags = ["prefetch", &next.reference, "--detach", "--nodes=absent", "--lifetime=1h"];
+    assert_eq!(outcome(&cluster, 0, &flags)?.0, 1);
+    assert_eq!(wanted(&cluster, 0), [old.reference], "it is on hold, and will come back");
     Ok(())
 }
 

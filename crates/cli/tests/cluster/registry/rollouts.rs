@@ -226,6 +226,30 @@ fn the_time_that_a_rollout_has_had_still_counts_when_etcd_restarts_and_every_age
 }
 
 #[test]
+fn a_councillor_that_was_paused_does_not_lengthen_a_rollout() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=200"])?;
+    let lease = || -> Result<Value> { Ok(rollout_entries(&cluster)?[0]["lease"].take()) };
+    let left = || -> Result<Duration> {
+        let answer = etcd(&cluster, "lease/timetolive", &json!({"ID": lease()?}))?;
+        Ok(Duration::from_secs(answer["TTL"].as_str().context("it is gone")?.parse()?))
+    };
+    let is_moved = |from| wait_until("it has a new lease", || lease().is_ok_and(|it| it != from));
+    is_moved(lease()?)?;
+    let pause = cluster.strike(Fault::Freeze, &[0])?;
+    // The agent is in a wait of at most 15 s.
+    std::thread::sleep(Duration::from_secs(35));
+    let (before, had) = (lease()?, left()?);
+    let due = Instant::now() + had;
+    pause.heal()?;
+    is_moved(before)?;
+    let gain = (Instant::now() + left()?).saturating_duration_since(due);
+    assert!(gain < Duration::from_secs(15), "it has gained {gain:?}");
+    Ok(())
+}
+
+#[test]
 fn a_rollout_gains_no_time_when_etcd_restarts_and_every_agent_is_gone() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;
