@@ -171,3 +171,12 @@ By someone who made neither change.
 | --- | --- | --- |
 | `test_a_kill_costs_only_time` | Its proxy takes one step at a time. | As strict: each victim, step and assertion is the same. Without the lock, `agent-load` left an agent running in 2 runs of 15, and in all 15 when the restart was delayed by 0.1 s. With it, all 30 restarted the agent once and left none. |
 | [`vllm serve` is gone within 15 s of its load failing](checking-the-fixes.md) | The clock starts at the first corrupt byte that storage sends, and not when the shards are released. | Fair, by reading; it was not run again. The 14 runs that set the limit were timed from that byte too. No load can fail sooner, and the project's own test starts its clock later still. The six runs that failed by the other clock stay on record. |
+
+## The tests of L8e and L5b
+
+By someone who wrote neither change.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| `a_rollout_on_hold_ends_with_the_one_that_holds_it` | It demanded that the first of three rollouts be deleted at once. Now a target must stage the second and never the first, which must then be deleted. | As strict: it fails with the original bug, with the first fix, and without the hold. It moved from a directory to etcd; the same chain held in a directory, by hand. |
+| The expected failure of L5b | Its case now has to pass, with two tiers and after a reboot too. The mark moved to an `unpin` whose copies are gone. | Stricter. The test sets the folder's time, which a real restart need not: the old case, with memory alone, held with the real fe1f93d. |

@@ -14,7 +14,7 @@ An earlier build's `unpin` deletes `pinned` in each copy. An empty `pinned.witne
 and no pin is newer, a start takes that for an `unpin`, and logs it.
 
 **Still open.** An earlier build's `unpin` with an `evict` after it, or with the loss of every copy that this build had seen. That leaves exactly the files that a lost copy does, which a pin
-must outlast (L5), so no later build can tell the two apart. And a node with nowhere that lasts loses the note in a reboot: it has no place left to write.
+must outlast (L5), so no later build can tell the two apart. One that did not reach the disk leaves what a half-done `unpin` does. And a node with nowhere that lasts loses the note in a reboot: it has no place left to write.
 
 **Test.** In `crates/cache/src/tests/flags.rs`: `a_version_that_was_unpinned_while_a_tier_was_off_stays_so`, `an_unpin_with_the_disk_off_outlasts_a_reboot` and `an_unpin_with_no_memory_tier_holds`, which were expected
 to fail before their fixes. `a_second_pin_and_unpin_with_the_tier_still_off_bring_no_pin_back` failed too. So did `an_unpin_by_an_earlier_build_outlasts_an_upgrade`.
@@ -25,4 +25,5 @@ is made after that was set back, while the tier that has the note is off, or wit
 The witness takes one or two more syncs for each pinned copy. Someone who deletes `pinned` from every copy, while no agent runs, has unpinned the version.
 
 **Review.** Found two more ways back, by tests of the cache. A later agent's `pin` removed the file, and its `unpin` wrote none: fixed. An `unpin` with both memory tiers off: listed. The check for leaks had come to allow any empty `unpin.*` in any test, and now demands exactly those that are due. The durable note came later. Reading it showed that a failure to write or remove it failed no command: [L5c](L5c-unpin-confirmed-without-its-note.md). The two unwrapped tests assert what they did.
-The witness came later still. Only its author has tried it, with the real fe1f93d, a pin made again, and reboots.
+The witness came later still. Another person ran 20 histories with the real fe1f93d, reboots, pins made again and the disk turned off. The witness dropped no pin that should have stood.
+A pin came back after an `evict`, and where that build had its disk off for the `unpin`, as it does under that build alone. The tests fail with the fix undone, and if a copy's `pinned` is ignored.

@@ -7,13 +7,14 @@ Status: fixed
 files spoilt takes them up again. The first target that stages it deletes them, after a random wait of up to 7 s, drawn so that few of
 a fleet ask: one of 60 agents did, in each of three rounds. `--cancel` of the new one ends them too, unless it has been found spoilt and is staged nowhere.
 If the new one's `--lifetime` is less than the old one has left, holding alone brought the old one back when the new one expired ([L8d](L8d-replaced-rollout-returns.md)).
-So the starter then writes an *ending* too (`rollout/ending.rs`), which outlives both, and by which the old one is over once the new one is gone.
+So the starter writes an *ending* with it (`rollout/ending.rs`), which outlives both, and by which the old one is over once the new one is gone.
 A target that finds the files spoilt deletes the ending. Agents sweep away what is over within a minute.
 **Test.** In `crates/cli/tests/cluster/registry/replacements.rs`, `a_version_whose_files_were_overwritten_replaces_no_rollout`, `a_spoilt_version_with_a_short_lifetime_replaces_no_rollout`
 and `nor_does_it_when_its_lifetime_ends`, which fail without the fix. The rest there hold that a replaced rollout still stays ended.
 **Cost.** A new field, `replaces`, and a new kind of entry among the rollouts. An earlier build passes both over, and stages both versions meanwhile. Rollouts on hold count towards the 1 MiB.
 `--cancel` and `evict --fleet` make one survey while a rollout that concerns them is on hold. A rollout that expires or is cancelled before any target has read the spoilt
-chunk counts as sound, since nobody can know better. A start that fails between its two writes exits with 1, and the old rollout may then return.
+chunk counts as sound, since nobody can know better.
 
 **Review.** A small target, an expiry and an eviction gave L8d. A rollback, a crash of all, and an etcd that was stalled or full held, each with a rollout on hold.
-The ending came later. Only its author has tried it: five histories with real expiries, in etcd and in a directory.
+The ending came later. Another person ran eight histories with real expiries, in etcd and in a directory: repeats, rollbacks, two spoilt versions in a row, and a target that dies.
+That and a stalled etcd gave [L8f](L8f-ending-written-apart.md) and [L8g](L8g-ending-deleted-too-late.md). Tests fail with the hold, the ending or its deletion undone. None did without the sweep, so one now waits for it.

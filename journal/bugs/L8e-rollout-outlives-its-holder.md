@@ -9,4 +9,5 @@ though the second had been sound. No release had this.
 **Cost.** None.
 
 **Review.** A second person ran the chain on real agents. With the first fix the sound second rollout was lost, which was L8b, so that person replaced the fix and the test.
-Nobody else has checked those.
+A third ran the chain in etcd and in a directory: as it is, with the second or the third cancelled, and with the second repeated for 2 s. The first never returned.
+The test fails with the first fix, without that, and without the hold.

@@ -6,7 +6,7 @@ cannot register and was struck off after 10 minutes of silence, or was lost over
 **Cause.** Nothing that the asked agent can see differs from a fleet without that agent.
 **Fix.** An agent that cannot reach etcd asks up to three of the peers that it remembers, every 5 to 10 s, to put it on the roster (`fleet/enrol.rs`).
 A peer calls it back first. That covers one that was struck off, or lost with etcd's data.
-**Still open** for its first 10 s, and for an agent that remembers no peer who can help, as one that has never reached etcd. No fix is possible for that one without a list of machines from the
+**Still open** for its first 10 s, and for an agent that remembers no peer who can help, as one that has never reached etcd, or whose peers are `--insecure` ([T6d](T6d-anyone-could-enrol.md)). No fix is possible for that one without a list of machines from the
 operator: it knows no address, nobody knows its own, and agents cannot write to the store. `--nodes` is such a list, and fails for a name that is absent. Refusing to load would break promise 4.
 The agent itself logs, fails `doctor`, and has `registry_connected` at 0.
 **Test.** In `crates/cli/tests/cluster/registry/lost_members.rs`, `an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again` fails without the fix.
@@ -14,5 +14,7 @@ The agent itself logs, fails `doctor`, and has `registry_connected` at 0.
 **Cost.** Protocol: the question `Enrol`, last in its list, which a build that lacks it answers with nothing, as a refusal. While etcd is down, each agent makes three short calls
 in 5 to 10 s. An agent that has the secret can add five names a second to the roster through each peer, which count while they answer.
 
-**Review.** The argument for an agent that has never registered holds: no message ever passes between it and the others. The fix for the rest came later, and only its author
-has tried it, also with an emptied etcd whose other agents remembered nothing.
+**Review.** The argument for an agent that has never registered holds: no message ever passes between it and the others. The fix for the rest came later.
+Another person had an agent enrolled under a new name and address, and killed it: the next command exited with 0, and struck it off. An agent with no secret gave T6d. The test fails with the fix undone.
+Only read: a build of protocol 8 without `Enrol` fails to decode it and answers with nothing, so it needs no new number ([S17a](S17a-two-protocols-called-6.md)).
+Also only read: a holder of the secret can enrol names until listings time out, and they must then be deleted by hand. An agent's own login to etcd allows that anyway.
