@@ -22,4 +22,4 @@ A second reviewer found a narrower way into what is open. In a fleet of one doma
 restarted before its successor had its chair: a rollout of 20 s lived 38 s. None ended early. The council's test is as strict as the one that it replaced.
 A third tried the shortening, with a rollout of 90 s, three councillors and no starter. It lived 90.6 s with etcd stalled for 25 s or all agents paused for 30 s, 93 s with all restarted four times,
 and 103 s after a power cut. None ended early. A pause and then a restart gave [L9e](L9e-paused-councillor-lengthens-a-lease.md). The test fails with the shortening undone.
-The load on etcd was only reckoned: it grows with councillors and rollouts, and each agent gets about twenty more events for each rollout.
+With twenty councillors, a rollout of 120 s was written 16 times, and etcd committed 34 proposals in all. No larger fleet was run.

@@ -16,5 +16,6 @@ in 5 to 10 s. An agent that has the secret can add five names a second to the ro
 
 **Review.** The argument for an agent that has never registered holds: no message ever passes between it and the others. The fix for the rest came later.
 Another person had an agent enrolled under a new name and address, and killed it: the next command exited with 0, and struck it off. An agent with no secret gave T6d. The test fails with the fix undone.
-Only read: a build of protocol 8 without `Enrol` fails to decode it and answers with nothing, so it needs no new number ([S17a](S17a-two-protocols-called-6.md)).
-Also only read: a holder of the secret can enrol names until listings time out, and they must then be deleted by hand. An agent's own login to etcd allows that anyway.
+A real build of protocol 8 without `Enrol` went on loading and commanding beside an agent that had lost etcd, and logged nothing of it, so it needs no new number ([S17a](S17a-two-protocols-called-6.md)).
+Ten agents that had lost etcd cost it 69 proposals a minute, and no revision. That would be 140 a second for half of 2,400.
+Only read: a holder of the secret can enrol names until listings time out, and they must then be deleted by hand. An agent's own login to etcd allows that anyway.
