@@ -52,7 +52,7 @@ signal handlers, `exec`, daemons, copies of a `Model`, and no descriptors to spa
 | --- | --- |
 | [W2i](bugs/W2i-older-workers-miss-late-files.md), [W2j](bugs/W2j-sitecustomize-is-passed-over.md), [W2k](bugs/W2k-stand-ins-say-no.md): more ways to take a late file for an absent one | reading, then a real agent |
 | [W11d](bugs/W11d-python-daemon-loses-its-lease.md), [W11e](bugs/W11e-copy-ends-a-lease.md): a Python lease ended too soon | the same |
-| [W11f](bugs/W11f-daemon-under-run-drops-its-lease.md), which is open: so does a daemon's under `run` | the same |
+| [W11f](bugs/W11f-daemon-under-run-drops-its-lease.md), which is partly fixed: so did a daemon's under `run` | the same |
 | [H25a](bugs/H25a-failed-load-hangs-a-pool.md): a failed load hung a pool | the same |
 | [H27a](bugs/H27a-python-swallows-an-alarm.md): an alarm was swallowed | the same |
 

@@ -1,22 +1,33 @@
-# W11f. Under `run`, a daemon that closes its descriptors has no lease
-Status: open
+# W11f. Under `run`, a daemon that closes its descriptors had no lease
+Status: partly fixed
 
 **How it showed.** The command forked and exited, and its child closed every descriptor. The model could then be evicted. Files that are already open or mapped keep their bytes.
 
-**Cause.** A child's share in a lease is its descriptor, and the agent ties the lease only to the command's own process.
+**Cause.** A child's share in a lease was its descriptor, and the agent tied the lease only to the command's own process.
 
-**Fix.** None. Keep the server in the foreground, or pin the version. Once the command has ended, nothing links the daemon to it. These were weighed on paper:
+**Fix.** `run` puts a random mark in its soft limit on file locks, which Linux ignores and children inherit. A tie lasts while some process has that mark, and the reader's
+user and groups. Once the reader has ended, the agent searches `/proc` for one, off its main thread and the ledger's lock. It needs no privilege for that.
+**Still open** if the daemon changes its user, its groups or that limit, if the caller had set that limit, or if the agent cannot see the reader in `/proc`. A daemon of a second `run`, which the command
+has forked, has only that one's leases. Keep such a server in the foreground, or pin the version.
 
-| option | what goes wrong |
+**Attempts at the rest.** These were built, and run on real processes:
+
+| attempt | what came of it |
 | --- | --- |
-| a mapping of the lock, as in [W11d](W11d-python-daemon-loses-its-lease.md) | It does not last through the exec that starts the command. |
-| the agent follows the command's children | It misses a fork whose parent exits before the next look. |
-| `run` stays, and adopts orphans | It no longer becomes its command, and its caller waits for the daemon's whole life. |
-| a mark that children inherit, in the environment or in a limit | Anybody can copy it, servers overwrite their environment, and no child could give up a lease. |
-| a cgroup | Few containers may make one. |
+| The mark counts for any user. | A daemon that dropped root kept its lease. But `nobody`, whose own `run` got 77, copied the mark from `/proc` to a `sleep`, and so held the model. |
+| It counts for the reader's user, whatever the group. | `nobody` held root's model within a second, by stopping its own `sudo` while that was root. In 510 runs of `sudo`, none was caught with root's group too. |
+| A file that is open or mapped is a lease, as `F_SETLEASE` tells. | A daemon that mapped a file was safe, but not one that had yet to open it, or had read and closed it. The agent's own reads for peers and the scrub count too: five of the cache's tests failed, and three hung. |
+| Search whenever a lease is looked at, under the lock. | A cached start took 59 ms for 13 among 750 processes, and 165 ms among 2,750, in a debug build. |
 
-**Test.** `python/tests/test_processes.py::test_a_daemon_under_run_that_closes_its_descriptors_keeps_its_lease`, which is expected to fail.
+These were only weighed. A mark in the environment cannot be read by an agent without capabilities, as in the unit and the chart. If `run` stayed and adopted orphans, its caller
+would wait for the daemon's whole life. Few containers may make a cgroup.
 
-**Cost.** None.
+**Test.** `crates/cli/tests/cluster/local/daemons.rs::a_daemon_keeps_the_lease_through_a_restart_of_the_agent_and_ends_it` and
+`python/tests/test_processes.py::test_a_daemon_under_run_that_closes_its_descriptors_keeps_its_lease`, which fail without the fix.
+`a_daemon_that_changes_its_user_keeps_the_lease` is expected to fail.
+
+**Cost.** Any process that the command leaves now holds the model, even one that never reads it. The command sees another `ulimit -x`. In the second after a reader ends, `ls`, `evict`
+and a load that needs room wait for one search: about 30 ms among 750 processes, and up to 100 ms among 2,750, in a debug build. A version that is cached where it will stay does not wait.
+An abandoned early load goes on for up to a second more. Whoever has the reader's user and groups can prolong its lease. Agents of earlier builds ignore the mark.
 
 **Review.** None yet.

@@ -56,8 +56,7 @@ def test_a_daemon_under_run_that_closes_its_descriptors_keeps_its_lease(cluster)
     command = agent.spawn("run", ref, "--", sys.executable, "-uc", script)
     with command.stdin:
         assert (command.stdout.readline(), command.wait()) == ("\n", 0)
-        with known_bug("W11f", "it was evicted"):
-            assert agent.command("evict", ref).returncode != 0, "it was evicted"
+        assert agent.command("evict", ref).returncode == 76
 
 
 def test_closing_a_copy_of_a_model_ends_no_lease(start):

@@ -72,7 +72,8 @@ impl Reporter {
     }
 
     /// Without its loads, which are most of a busy node's status.
-    pub fn status_with_versions(&self) -> NodeStatus {
+    pub async fn status_with_versions(&self) -> NodeStatus {
+        self.cache.untie_dead_readers().await;
         NodeStatus {
             loads: Vec::new(),
             versions: self.cache.manage().versions().into_iter().map(describe).collect(),

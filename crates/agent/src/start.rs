@@ -115,7 +115,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    agent.cache.untie_dead_readers();
+    agent.cache.untie_dead_readers().await;
     agent.registry.leave().await;
     Ok(())
 }

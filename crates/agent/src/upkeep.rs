@@ -22,6 +22,7 @@ pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duratio
         loop {
             sleep(TICK).await;
             cache.tidy();
+            cache.untie_dead_readers().await;
         }
     });
 }

@@ -16,6 +16,7 @@ use crate::{
     SharedMemory, Tier, TierLocks, WaitingFor,
     admission::ticket::POLL_INTERVAL,
     disk::Disk,
+    leases::untie,
     ledger::{
         backend::{PendingRemoval, StoredReplica},
         version::{STAGED_SECONDS, held_by},
@@ -137,13 +138,11 @@ impl Cache {
         self.ledger().refresh();
         self.admitter.backups.catch_up();
         self.manage().restore_pins();
-        self.untie_dead_readers();
     }
 
-    /// Forgets the readers that have ended, while there is an agent that can tell.
-    pub fn untie_dead_readers(&self) {
-        let replicas: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
-        replicas.iter().filter_map(|replica| replica.leases()).for_each(|leases| leases.untie_the_dead());
+    /// Forgets the readers that have ended, while there is an agent that can tell. Call it every second too.
+    pub async fn untie_dead_readers(&self) {
+        untie::settle_apart(untie::replicas_of(&self.ledger)).await;
     }
 
     /// Ends once the loads that failed on their tier have given its memory back, or soon.

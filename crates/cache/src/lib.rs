@@ -58,7 +58,7 @@ pub mod decisions {
 pub use cache::{Cache, Parts};
 pub use chainload_model::Tier;
 pub use disk::apart;
-pub use leases::{Offer, Tie};
+pub use leases::{Offer, Tie, mark_descendants};
 pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;

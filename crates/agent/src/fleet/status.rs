@@ -127,7 +127,8 @@ impl Surveyor {
         };
         let others = others.into_iter().take(MAX_NODES_PER_DELEGATE);
         let answers = join_all(others.map(|addr| timeout(NODE_TIMEOUT, ask(addr)))).await;
-        let own = if with_versions { self.reporter.status_with_versions() } else { self.reporter.status() };
+        let own =
+            if with_versions { self.reporter.status_with_versions().await } else { self.reporter.status() };
         answers.into_iter().flatten().flatten().chain([own]).collect()
     }
 

@@ -6,6 +6,7 @@ use chainload_model::{Manifest, ModelRef};
 
 use crate::{
     Placement, Priority, Request, Tier, WaitingFor,
+    admission::ticket::READER_COPY_BUDGET_BYTES,
     ledger::{
         Ledger,
         backend::{StoredReplica, TierBackend},
@@ -66,6 +67,13 @@ impl Item {
             && self
                 .whole(ledger)
                 .is_some_and(|it| self.prefers_higher_than(it) && !it.is_claimed() && !it.is_leased())
+    }
+
+    /// It is whole, and a reader would not move it even if it were idle.
+    pub fn is_in_place<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        let could_rise =
+            ledger.tiers.caps()[Tier::Accel] > 0 && self.manifest.total_bytes() <= READER_COPY_BUDGET_BYTES;
+        self.whole(ledger).is_some_and(|it| !(could_rise && self.prefers_higher_than(it)))
     }
 
     pub fn is_pinned<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {

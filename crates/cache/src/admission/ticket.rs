@@ -137,6 +137,11 @@ impl Ticket {
         }
     }
 
+    /// Each version is whole where it will stay, so it hardly matters who has leases.
+    pub(crate) fn needs_no_room<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.priority == Priority::Reader && self.items.iter().all(|item| item.is_in_place(ledger))
+    }
+
     pub fn leave<M: TierBackend>(&self, ledger: &mut Ledger<M>) {
         ledger.queue.leave(self.place);
     }

@@ -3,9 +3,12 @@
 //! A lease is a shared `flock`. Each reader locks a file of its own in the replica's folder. Nobody can list
 //! that folder or guess the name, so nobody else can take the lock, or keep the reader from taking it.
 //! A command that closes the descriptors it inherits would drop its lock, so a lease can also be tied
-//! to a process. An agent that cannot see that process goes by the [`Tie`]'s keeper.
+//! to a process, and through its [`mark`] to the daemons that it leaves.
+//! An agent that cannot see that process goes by the [`Tie`]'s keeper.
 
+mod mark;
 mod process;
+pub(crate) mod untie;
 
 use std::{
     cell::OnceCell,
@@ -17,6 +20,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use mark::Mark;
+pub use mark::mark_descendants;
 use parking_lot::Mutex;
 use process::Process;
 
@@ -157,8 +162,8 @@ impl Leases<'_> {
         let entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
         let tied = entries.iter().filter_map(|entry| tied_process(entry).filter(|it| may_be_tied(entry, it)));
         let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_in_another_namespace);
-        let mut pids: Vec<_> =
-            locking_processes(&entries, locks).into_iter().chain(seen.iter().map(|it| it.pid)).collect();
+        let seen = seen.iter().map(|it| it.mark.and_then(Mark::bearer).unwrap_or(it.pid));
+        let mut pids: Vec<_> = locking_processes(&entries, locks).into_iter().chain(seen).collect();
         pids.sort_unstable();
         pids.dedup();
         let advise = |it: Process| Holder {
@@ -244,7 +249,7 @@ fn may_be_locked(path: &Path) -> bool {
 /// A tie that is neither locked nor marked has lost its keeper, or never had one.
 fn may_be_tied(entry: &fs::DirEntry, process: &Process) -> bool {
     if !process.is_in_another_namespace() {
-        return process.may_be_alive();
+        return process.may_be_alive() || process.mark.is_some_and(Mark::may_be_borne);
     }
     let has_ended = || entry.metadata().is_ok_and(|tie| tie.len() > 0);
     may_be_locked(&entry.path()) || !has_ended() && process.may_be_alive()

@@ -7,6 +7,8 @@ use rustix::{
     process::{Pid, test_kill_process},
 };
 
+use super::mark::Mark;
+
 /// The kernel gives the machine's own pid namespace this number.
 const HOST_NAMESPACE: u64 = 0xEFFF_FFFC;
 /// Ends the name of a process whose pid is the machine's. A container's has that namespace's number instead.
@@ -18,6 +20,8 @@ pub struct Process {
     started: u64,
     /// The pid namespace of the agent that tied it.
     namespace: Option<u64>,
+    /// Once it has ended, the tie lasts while some process has this.
+    pub mark: Option<Mark>,
 }
 
 impl Process {
@@ -30,7 +34,7 @@ impl Process {
             }
             started => started?.unwrap_or(0),
         };
-        Ok(Self { pid, started, namespace: our_namespace() })
+        Ok(Self { pid, started, namespace: our_namespace(), mark: Mark::made_by(pid) })
     }
 
     pub fn parse(name: &str) -> Option<Self> {
@@ -38,7 +42,9 @@ impl Process {
         let (pid, started) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
         let namespace =
             parts.next().and_then(|it| if it == ON_HOST { Some(HOST_NAMESPACE) } else { it.parse().ok() });
-        Some(Self { pid, started, namespace })
+        let mut mark =
+            || Some(Mark { number: parts.next()?.parse().ok()?, owner: parts.next()?.parse().ok()? });
+        Some(Self { pid, started, namespace, mark: mark() })
     }
 
     pub fn may_be_alive(&self) -> bool {
@@ -83,8 +89,9 @@ impl fmt::Display for Process {
         match self.namespace {
             Some(HOST_NAMESPACE) => write!(f, "-{ON_HOST}"),
             Some(namespace) => write!(f, "-{namespace}"),
-            None => Ok(()),
-        }
+            None => return Ok(()),
+        }?;
+        self.mark.map_or(Ok(()), |mark| write!(f, "-{}-{}", mark.number, mark.owner))
     }
 }
 
@@ -106,7 +113,7 @@ fn our_namespace() -> Option<u64> {
 }
 
 /// `None` if it has exited, and is only waiting to be reaped.
-fn start_time(pid: u32) -> io::Result<Option<u64>> {
+pub(super) fn start_time(pid: u32) -> io::Result<Option<u64>> {
     let stat = fs::read(format!("/proc/{pid}/stat"))?;
     let stat = String::from_utf8_lossy(&stat);
     let fields: Vec<_> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();

@@ -9,6 +9,7 @@ use crate::{
     AdmitError, Fill, Request, WaitingFor,
     admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
+    leases::untie,
     load::{backup::Backups, restore::Copier},
     shared::SharedLedger,
 };
@@ -37,6 +38,9 @@ impl Admitter {
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         let admitted = loop {
+            if told.is_some() || !queued.1.needs_no_room(&self.ledger.lock()) {
+                untie::settle_apart(untie::replicas_of(&self.ledger)).await;
+            }
             self.ledger.lock().make_way(&manifests, placement);
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let decision = queued.1.poll(&mut self.ledger.lock(), EPOCH.elapsed(), is_unsaved);

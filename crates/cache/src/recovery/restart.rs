@@ -14,7 +14,7 @@ use chainload_model::{Digest, Manifest, ModelRef};
 use crate::{
     Tier,
     disk::{DiskThread, SYNC_TIMEOUT, hangs},
-    leases::Leases,
+    leases::{Leases, untie},
     ledger::{
         backend::StoredReplica,
         contents::{Contents, ReplicaId},
@@ -115,6 +115,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     }
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
+    untie::settle(&found.replicas);
     ledger.take_up(found.replicas, found.removals, pins);
     for (id, seconds_left) in found.staged {
         ledger.entry_mut(id).into_iter().for_each(|entry| entry.staged_seconds_left = seconds_left);

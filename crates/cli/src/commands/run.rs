@@ -75,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let cause = format!("--with gives the label {} twice", versions[at].label);
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
+    chainload_cache::mark_descendants();
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
     let models = versions.iter().map(|version| {

@@ -2,6 +2,7 @@
 
 mod accidents;
 mod crowds;
+mod daemons;
 mod disguises;
 mod disks;
 mod exhaustion;

@@ -1,0 +1,146 @@
+//! Finds the daemons that a reader has left, which may have neither its descriptors nor its environment.
+//!
+//! `run` puts a random number in the soft limit on file locks. Linux ignores that limit, hands it down through fork
+//! and exec, and shows it to all. So anybody can copy the number, and it counts only with the reader's user and groups.
+//! What is known here is only in memory, and the next agent searches again.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs, io,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::process::start_time;
+
+/// A mark is this bit, 40 random ones, and the pid of its maker.
+const SIGN: u64 = 1 << 62;
+const PIDS: u64 = 1 << 22;
+/// Of `/proc`, in one search. A daemon forks twice, and each fork may slip past one.
+const LISTINGS: usize = 8;
+/// Time enough for the tie to be removed. One that is still there only causes another search.
+const REMEMBERED: Duration = Duration::from_secs(60);
+
+/// The marks of tied processes that have ended.
+static BEARERS: Mutex<BTreeMap<Mark, Bearer>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    pub number: u64,
+    /// A hash of the user and the groups. The user alone would not do: anybody can stop a `sudo` while it is root.
+    pub owner: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Bearer {
+    Unknown,
+    Process(u32),
+    Nobody { since: Instant },
+}
+
+/// Call it before a lease is tied to this process. A limit that the caller has set is left alone.
+pub fn mark_descendants() {
+    let (limit, pid) = (getrlimit(Resource::Locks), std::process::id());
+    if limit.current.is_none_or(|number| maker_of(number).is_some_and(|maker| maker != pid)) {
+        let number = SIGN + fastrand::u64(..SIGN / PIDS) * PIDS + u64::from(pid);
+        _ = setrlimit(Resource::Locks, Rlimit { current: Some(number), ..limit });
+    }
+}
+
+impl Mark {
+    /// Not one that it has inherited, which its elders and their other children bear too.
+    pub fn made_by(pid: u32) -> Option<Self> {
+        let (number, status) = (number_of(pid).ok()??, status_of(pid).ok()?);
+        let own_pid = field(&status, "NSpid:").last().and_then(|it| it.parse().ok()).unwrap_or(pid);
+        (maker_of(number)? == own_pid).then(|| Self { number, owner: owner_in(&status) })
+    }
+
+    /// Asks nothing of the kernel. Until there has been a [`search`], the answer is yes.
+    pub fn may_be_borne(self) -> bool {
+        !matches!(BEARERS.lock().entry(self).or_insert(Bearer::Unknown), Bearer::Nobody { .. })
+    }
+
+    pub fn bearer(self) -> Option<u32> {
+        if let Some(&Bearer::Process(pid)) = BEARERS.lock().get(&self) { Some(pid) } else { None }
+    }
+
+    fn is_on(self, pid: u32) -> io::Result<bool> {
+        let look = || {
+            Ok(number_of(pid)? == Some(self.number)
+                && owner_in(&status_of(pid)?) == self.owner
+                && start_time(pid)?.is_some())
+        };
+        unless_gone(look())
+    }
+}
+
+/// Those that need a [`search`].
+pub fn in_doubt() -> Vec<Mark> {
+    let mut all = BEARERS.lock();
+    all.retain(|_, bearer| !matches!(bearer, Bearer::Nobody { since } if since.elapsed() > REMEMBERED));
+    let known = all.clone();
+    drop(all);
+    let is_in_doubt = |(mark, bearer): &(Mark, Bearer)| match *bearer {
+        Bearer::Unknown => true,
+        Bearer::Process(pid) => !mark.is_on(pid).unwrap_or(true),
+        Bearer::Nobody { .. } => false,
+    };
+    known.into_iter().filter(is_in_doubt).map(|(mark, _)| mark).collect()
+}
+
+/// Looks at every process, so not under the ledger's lock. After an error, the marks stay in doubt.
+pub fn search(marks: &[Mark]) -> io::Result<()> {
+    let (mut found, mut seen) = (BTreeMap::new(), HashSet::new());
+    for _ in 0..LISTINGS {
+        let seen_before = seen.len();
+        for entry in fs::read_dir("/proc")? {
+            let pid = entry?.file_name().to_str().and_then(|name| name.parse().ok());
+            let Some(pid) = pid.filter(|&pid| seen.insert(pid)) else { continue };
+            let number = unless_gone(number_of(pid))?;
+            for &mark in marks.iter().filter(|mark| Some(mark.number) == number) {
+                if mark.is_on(pid)? {
+                    found.entry(mark).or_insert(Bearer::Process(pid));
+                }
+            }
+        }
+        if seen.len() == seen_before {
+            break;
+        }
+    }
+    let nobody = Bearer::Nobody { since: Instant::now() };
+    BEARERS.lock().extend(marks.iter().map(|&mark| (mark, found.remove(&mark).unwrap_or(nobody))));
+    Ok(())
+}
+
+fn maker_of(number: u64) -> Option<u32> {
+    (number / SIGN == 1).then_some((number % PIDS) as u32)
+}
+
+fn number_of(pid: u32) -> io::Result<Option<u64>> {
+    let limits = fs::read_to_string(format!("/proc/{pid}/limits"))?;
+    Ok(field(&limits, "Max file locks").next().and_then(|soft| soft.parse().ok()))
+}
+
+fn status_of(pid: u32) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/status"))?).into_owned())
+}
+
+fn owner_in(status: &str) -> u64 {
+    let real = ["Uid:", "Gid:"].into_iter().flat_map(|name| field(status, name).next());
+    let hash = blake3::hash(Vec::from_iter(real.chain(field(status, "Groups:"))).join(" ").as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn field<'a>(text: &'a str, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+    text.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().split_whitespace()
+}
+
+/// Or hidden from us, as the reader was not.
+fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|error| match error.raw_os_error() {
+        Some(libc::ENOENT | libc::ESRCH | libc::EACCES | libc::EPERM) => Ok(T::default()),
+        _ => Err(error),
+    })
+}
