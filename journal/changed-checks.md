@@ -180,3 +180,8 @@ By someone who wrote neither change.
 | --- | --- | --- |
 | `a_rollout_on_hold_ends_with_the_one_that_holds_it` | It demanded that the first of three rollouts be deleted at once. Now a target must stage the second and never the first, which must then be deleted. | As strict: it fails with the original bug, with the first fix, and without the hold. It moved from a directory to etcd; the same chain held in a directory, by hand. |
 | The expected failure of L5b | Its case now has to pass, with two tiers and after a reboot too. The mark moved to an `unpin` whose copies are gone. | Stricter. The test sets the folder's time, which a real restart need not: the old case, with memory alone, held with the real fe1f93d. |
+
+## The fuzzer's late lenders
+
+Since [R8a](bugs/R8a-slow-lender-drowned-in-ballast.md) a borrower that has measured no rate sends no probe, and the nodes of the `late-lenders` scene had measured none.
+So `late_lenders_are_probed` failed. They now have a peak rate, as real ones do. The test keeps its limit, and also demands the ballast.

@@ -11,7 +11,7 @@ use std::{
 
 use chainload_chain::{
     Action, Addr, Budget, Command, Config, ConnId, Directory, Event, FollowerState, Inventory, Level,
-    Message, Node, Outcome, Source, Time, Want,
+    Message, Node, Outcome, PeakRates, Source, Time, Traffic, Want,
 };
 use chainload_model::{ChunkId, Manifest};
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,12 @@ impl Fleet {
             let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)], site: Vec::new() });
             underway
                 .extend([(node, Event::Directory(directory)), (node, Event::Inventory(inventory.clone()))]);
+            if !scene.lenders_deliver {
+                // A probe's ballast is sized by what the borrower's own link has carried.
+                let peaks = PeakRates { link: 400_000, ..PeakRates::default() };
+                let idle = Traffic { peaks, inflow: Some(0.0), ..Traffic::default() };
+                underway.push_back((node, Event::Traffic(idle)));
+            }
             nodes.push((
                 Node::new(
                     Config { me: addr(node), stealing: true, budget, spent: Default::default() },
@@ -345,4 +351,5 @@ fn late_lenders_are_probed() {
     let is_probe = |forgery: &Forgery| matches!(forgery.message, Some(Message::Probe(_)));
     let first = LATE.honest_forgeries().into_iter().find(is_probe).expect("a probe");
     assert!(first.tick <= LATE.middle_tick, "only at tick {}", first.tick);
+    assert!(LATE.honest_forgeries().iter().any(|it| matches!(it.message, Some(Message::Ballast(_)))));
 }
