@@ -185,3 +185,10 @@ By someone who wrote neither change.
 
 Since [R8a](bugs/R8a-slow-lender-drowned-in-ballast.md) a borrower that has measured no rate sends no probe, and the nodes of the `late-lenders` scene had measured none.
 So `late_lenders_are_probed` failed. They now have a peak rate, as real ones do. The test keeps its limit, and also demands the ballast.
+
+## The kills and the crawl, by someone who wrote neither
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| Kills at each step of the cache | A reader that has been shown the whole version is refused the early view. Threads stop after the fatal step. | As strict. That branch demands that every file opens and is right, so a whole view that came too soon still fails. The script can still end first if it has no step left, which loses only a step beyond its own. |
+| `sim/crawl.rs` | New. The checker's case changed only in a comment. | It tests what it says: the crawl outlasts the limit, and its expected failure shows that a wait is seen. It lacked the checker's crawling planner of a rack other than the first, and now has one. |

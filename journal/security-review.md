@@ -97,3 +97,19 @@ was shown to decode, all ten say fixed. Each is also a test of the project's, an
 
 Only read: the chart and the units. Not tried: a real Kubernetes or systemd, a router that alters chunks, posing as the agent, `--registry-dir` as another user, and the fuzzers.
 Only their author has tried the fixes that came of this.
+
+## A fifth time
+
+A fifth person, who had written none of it, reviewed the fourth attack's fixes, and looked for more of their kind on a release build of 150b5b2, at a load of about 50.
+**This attack found serious bugs too, all of which need the secret.** A member that planned a running load could stop it for good, take gigabytes, or hold the agent's thread for seconds. Those are fixed, and two lesser ones are open.
+Nobody got a model, a command or a wrong byte past the table.
+
+| attacker | what was tried | what came of it |
+| --- | --- | --- |
+| a compromised agent | as a planner: a tiny cap, lenders that never end, a grant every 20 s | [P3a](bugs/P3a-planner-ties-up-storage-reads.md), and [P3b](bugs/P3b-fed-drop-by-drop.md), which is open |
+| | as up to 1,000 upstreams that lie, hang up or trickle, also beside idle connections | [S8d](bugs/S8d-buffers-outside-the-tiers.md), [S8e](bugs/S8e-failed-fetches-of-a-thousand-upstreams.md), and [S10f](bugs/S10f-allowances-add-up.md), which is open |
+| writes to etcd | escapes in a rollout's id | [S4b](bugs/S4b-escapes-in-the-log.md) |
+| a local user who may not load | every port taken, in two ways | the agent started, and served |
+| all the others | no new attack: only the first reproductions, and the tests of `hostile`, `wire` and `greedy_peer` | as before: 16 of 17 say fixed, and the writer to etcd fails its control, since its peer speaks protocol 4 |
+
+Not tried: the fuzzers, and what followers can do to a planner. Only their author has tried the fixes that came of this. Each of the last three attacks found more that a member can do, so expect the next to as well.

@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `crates/agent/src/socket/mod.rs::an_agent_that_has_ceased_to_listen_leaves_a_successor_its_socket`, which fails without the fix if the temporary folder is on ext4.
 
 **Cost.** One descriptor.
+
+**Review.** Its test fails without the fix, on ext4. On real agents there, a successor kept its socket 12 times of 12, beside a first agent that was frozen before or after its SIGTERM. In those runs the first socket was gone before the second agent started, so only the test met the reused number.

@@ -10,3 +10,4 @@ An agent with 2,048 descriptors had none left within 25 s, and a cached load wai
 **Cost.** While such an attack lasts, other loads may be unable to fetch from peers, and then read storage. Honest loads share the allowance too:
 with 1,024 descriptors it is 256 streams, or 64 with threads of their own. 30 honest agents with 256 descriptors each loaded 4 versions at once in about 1 s or in 12 s,
 before this fix and after it.
+**Review.** Both tests fail without the fix. With 1,000 trickling upstreams, a real agent kept within these allowances, but a stream takes two descriptors and counts for one. Beside the other allowances that is too many for a small limit: [S10f](S10f-allowances-add-up.md).

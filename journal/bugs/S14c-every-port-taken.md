@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/users.rs::another_user_cannot_stop_the_restart_by_taking_every_port` and
 `another_user_cannot_stop_the_restart_beside_a_listener_of_roots_for_ipv6_only`, which fail without the fix.
 **Cost.** A real clash with root's listener of the other family is now a warning, and another port. While it waits, the agent advertises a port that another user has, as a dead agent does; the handshake guards that.
+**Review.** Both tests fail without the fix. A real agent started and served a load while another user had both of its ports and every ephemeral one, listening or only bound. It took both ports once they were free.

@@ -13,3 +13,6 @@ A lender is not asked again, as it would read storage with no grant. It is not n
 They replace the test that was expected to fail, which could not see the relay. On real agents, root's writes, mappings and cuts spoilt 517 chunks in 12 loads, and nobody was blamed. A holder that had really rotted was still blamed and told.
 
 **Cost.** A peer with bad memory sends each wrong chunk of over 512 KiB twice before it is passed over, and is not passed over for one that is right the second time. `corrupt_chunks_total` counts every mismatch, whoever caused it.
+
+**Review.** The relay's two tests fail without the second try. On real agents root spoilt 408 arriving chunks in three loads, and nobody was blamed. A peer that lied twice was blamed each time, and asked no third time.
+One that hung up on the second request counts as stalled, and is not told of rot; the load left it and ended. Only a peer is asked again, so promise 5 is untouched (read). The buffers had no bound: [S8d](S8d-buffers-outside-the-tiers.md).

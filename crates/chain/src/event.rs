@@ -17,7 +17,7 @@ pub struct Config {
     pub spent: ChunkSet,
 }
 
-/// What the whole fleet may ask of storage for this version. The fleet planner's copy counts.
+/// What the whole fleet may ask of storage for this version. The fleet planner's copy counts, except for a load that starves.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Budget {
     pub readers: u32,

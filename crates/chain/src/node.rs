@@ -272,7 +272,7 @@ impl Node {
             Event::Message(conn, message) => return self.route(conn, Some(message)),
             Event::Closed(conn) => return self.route(conn, None),
             Event::Tick => {
-                self.member.tick(self.directory.as_deref(), lines);
+                self.member.tick(self.directory.as_deref(), self.config.budget, lines);
                 lines.tick();
                 self.announce_standing();
                 // A read that we lend may keep its borrower unheard, and only our lines can show that our link has fallen.

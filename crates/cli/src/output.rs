@@ -39,6 +39,19 @@ pub fn harmless(text: impl Display) -> String {
     shown
 }
 
+/// Standard error, for a log that hands over whole lines. Its library escapes a message, but not the fields.
+pub struct Log;
+
+impl Write for Log {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(harmless(String::from_utf8_lossy(line)).as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Whether standard error has room for a note, or gets it in this time. A pipe that nobody reads has none.
 pub fn can_note_within(time: Duration) -> bool {
     poll(&mut [PollFd::new(&io::stderr(), PollFlags::OUT)], time.try_into().ok().as_ref()) != Ok(0)

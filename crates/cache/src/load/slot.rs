@@ -133,6 +133,11 @@ impl Slot {
         self.window.as_ref().is_some_and(|window| window.is_exposed())
     }
 
+    /// Whether the chunk is for the disk, and so is gathered in our own memory.
+    pub fn is_for_disk(&self) -> bool {
+        self.writer.claim.0.is_on_disk()
+    }
+
     /// If the chunk is all there and wrong, forgets it and returns true. The slot is then no longer exposed.
     pub fn begin_again_if_wrong(&mut self) -> bool {
         let is_wrong = self.is_full() && !self.is_right();

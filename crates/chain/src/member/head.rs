@@ -37,6 +37,8 @@ pub struct Head {
     checked: Option<ChunkId>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
+    /// Bytes a second that we may read, whatever cap the permit has.
+    pub least_rate: u64,
     /// Our link has fallen, so we borrow nothing that we can read ourselves.
     has_fallen: bool,
     has_let_go: bool,
@@ -52,8 +54,16 @@ struct Channel {
     window: Window,
     backoff: Backoff,
     probe: Probe,
-    /// When the rate cap next allows a read.
-    paid_until: Time,
+    /// The last read under a cap: since when it is being paid for, and its length.
+    owed: (Time, u32),
+}
+
+impl Channel {
+    /// When the next read is allowed. Only today's cap counts, since any planner may have set the last.
+    fn paid_until(&self, cap: Option<u64>) -> Time {
+        let (since, len) = self.owed;
+        cap.map_or(Time::ZERO, |cap| since + Time::from_secs_f64(f64::from(len) / cap as f64))
+    }
 }
 
 impl Default for Head {
@@ -68,6 +78,7 @@ impl Default for Head {
             channels,
             doubted,
             only_borrows: false,
+            least_rate: 0,
             has_fallen: false,
             has_let_go: false,
             is_resting: false,
@@ -176,7 +187,7 @@ impl Head {
 
     /// Whether the fleet's cap on storage reads is what keeps us from the next.
     pub fn is_capped(&self, now: Time) -> bool {
-        self.channels.values().any(|channel| channel.paid_until > now)
+        self.channels.values().any(|channel| channel.paid_until(self.cap()) > now)
     }
 
     /// Since the last good read on our own link. Permits follow this, so it must not follow them.
@@ -249,18 +260,18 @@ impl Head {
         if self.permit.heads > 0 && is_rested && is_low { enough as u32 } else { 0 }
     }
 
-    /// Whether our own link to storage could begin a read.
-    pub fn can_read(&self, needs: &Needs, now: Time) -> bool {
-        self.free_channel(false, 0.0, needs.mean_chunk_bytes(), now).is_some()
+    /// Whether our own link to storage could begin a read. Lenders might keep theirs for ever, so those do not count.
+    pub fn can_read(&self, now: Time) -> bool {
+        let own = &self.channels[&Source::Storage];
+        !self.only_borrows && !is_full(own.window.len(), own.window.bytes()) && self.is_free(own, now)
     }
 
     pub fn read(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) {
-        let channel = self.channels.entry(source).or_default();
+        let (cap, channel) = (self.cap(), self.channels.entry(source).or_default());
         self.granted.remove(chunk);
         let len = needs.fetch(chunk, source, &mut channel.window, lines);
-        if let Some(cap) = self.permit.bytes_per_second {
-            let cost = Time::from_secs_f64(f64::from(len) / cap.max(1) as f64);
-            channel.paid_until = channel.paid_until.max(lines.now.saturating_sub(RETRY)) + cost;
+        if cap.is_some() {
+            channel.owed = (channel.paid_until(cap).max(lines.now.saturating_sub(RETRY)), len);
         }
     }
 
@@ -360,23 +371,34 @@ impl Head {
     /// Our own link if it has room, else the least busy lender while our link can take more.
     fn free_channel(&self, use_lenders: bool, rate: f64, chunk_bytes: f64, now: Time) -> Option<Source> {
         let bytes = self.windows().map(Window::bytes).sum::<f64>();
-        if self.windows().map(Window::len).sum::<usize>() >= MAX_READS || bytes >= MAX_READ_BYTES {
+        if is_full(self.windows().map(Window::len).sum(), bytes) {
             return None;
         }
         // Lenders share our link, so together they get one window, with room for it to grow by a quarter.
         let sustaining = self.windows().map(|window| window.bytes_for(rate)).fold(0.0, f64::max);
         let use_lenders = use_lenders && bytes < MIN_GRANT_CHUNKS * chunk_bytes + sustaining.min(rate) * 1.25;
-        let is_free = |channel: &Channel| {
-            let spare_chunks = if channel.backoff.failures() == 0 { 1.5 } else { 1.0 };
-            channel.window.has_room(spare_chunks, now)
-                && !channel.backoff.is_resting(now)
-                && channel.paid_until <= now
-        };
-        let free =
-            self.channels.iter().filter(|(source, c)| self.may_use(**source, use_lenders) && is_free(c));
+        let free = self
+            .channels
+            .iter()
+            .filter(|(source, c)| self.may_use(**source, use_lenders) && self.is_free(c, now));
         free.min_by_key(|(source, c)| (c.backoff.failures(), **source != Source::Storage, c.window.len()))
             .map(|(&source, _)| source)
     }
+
+    fn is_free(&self, channel: &Channel, now: Time) -> bool {
+        let spare_chunks = if channel.backoff.failures() == 0 { 1.5 } else { 1.0 };
+        channel.window.has_room(spare_chunks, now)
+            && !channel.backoff.is_resting(now)
+            && channel.paid_until(self.cap()) <= now
+    }
+
+    fn cap(&self) -> Option<u64> {
+        self.permit.bytes_per_second.map(|cap| cap.max(self.least_rate).max(1))
+    }
+}
+
+fn is_full(reads: usize, bytes: f64) -> bool {
+    reads >= MAX_READS || bytes >= MAX_READ_BYTES
 }
 
 #[cfg(test)]

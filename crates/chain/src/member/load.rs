@@ -6,7 +6,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::{backstop::Backstop, head::Head};
 use crate::{
-    Failure, Note, Outcome, Proof, Source, Time, Traffic,
+    Budget, Failure, Note, Outcome, Proof, Source, Time, Traffic,
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
@@ -180,7 +180,7 @@ impl Load {
         ask
     }
 
-    pub fn tick(&mut self, traffic: &Traffic, lines: &mut Lines) {
+    pub fn tick(&mut self, traffic: &Traffic, budget: Budget, lines: &mut Lines) {
         if self.downloader.is_crawling(lines.now) {
             self.stall_detector = StallDetector::new(lines.now);
         }
@@ -188,12 +188,16 @@ impl Load {
             self.downloader.ask_again(&self.needs, lines);
         }
         self.backstop.tick(self.has_hope(lines), lines.now);
+        // A planner's cap may be what starves us. Our own is no higher than an honest planner's of the same set-up.
+        let share =
+            budget.bytes_per_second.map_or(u64::MAX, |total| total / u64::from(budget.readers.max(1)));
+        self.head.least_rate = if self.backstop.has_run_out(lines) { share } else { 0 };
         // Whoever we are fetching the last chunks from might never finish.
         let has_only_fetches = self.is_running && self.needs.wanted.is_subset(&self.needs.restoring);
         if has_only_fetches
             && self.backstop.is_due(lines)
             && self.head.own_reads().0.is_empty()
-            && self.head.can_read(&self.needs, lines.now)
+            && self.head.can_read(lines.now)
             && self.has_outwaited(self.head.own_failures(), lines.now)
         {
             self.downloader.abort_all(lines);
@@ -350,7 +354,7 @@ impl Load {
 
     /// Chunks are drawn by lot, so that nodes which starve together read different ones.
     fn read_if_starved(&mut self, lines: &mut Lines) {
-        while self.backstop.is_due(lines) && self.head.can_read(&self.needs, lines.now) {
+        while self.backstop.is_due(lines) && self.head.can_read(lines.now) {
             let free = self.needs.wanted.without(&self.needs.restoring);
             let Some(chunk) = free.select((lot(lines.me, free.len()) % free.len().max(1)) as u32) else {
                 return;

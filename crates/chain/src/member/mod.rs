@@ -17,7 +17,8 @@ use self::{
     blame::OwnBlame, gauge::Gauge, load::Load, manifest_fetcher::ManifestFetcher, self_test::SelfTest,
 };
 use crate::{
-    Action, Addr, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic, Want,
+    Action, Addr, Budget, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic,
+    Want,
     health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
     timing::{DEAD, IDLE_BEAT, PENALTY, STALL},
@@ -301,7 +302,7 @@ impl Member {
         }
     }
 
-    pub fn tick(&mut self, directory: Option<&Directory>, lines: &mut Lines) {
+    pub fn tick(&mut self, directory: Option<&Directory>, budget: Budget, lines: &mut Lines) {
         let sliver = (self.traffic.peaks.link as f64 * FALLEN / 2.0) as u64;
         let is_due = !self.traffic.may_be_sending
             && !self.traffic.has_fallen
@@ -337,7 +338,7 @@ impl Member {
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
-        load.tick(&self.traffic, lines);
+        load.tick(&self.traffic, budget, lines);
         if let Some(crawl) = self.complaints.poll(load.crawl(&self.traffic, lines)) {
             load.downloader.complain(crawl, lines);
         }

@@ -110,7 +110,7 @@ impl Downloader {
     /// Offers a chunk whose fetch has failed to every upstream that has it.
     pub fn retry(&mut self, chunk: ChunkId, needs: &Needs) {
         self.failed.insert(chunk);
-        self.review(needs);
+        self.upstreams.iter_mut().for_each(|upstream| upstream.retry(chunk, needs));
     }
 
     /// Call when chunks have come back to `wanted`, or changed in `covered`.
@@ -461,6 +461,23 @@ mod tests {
             Vec::from_iter(ChunkSet::all(100).without(&needs.wanted).iter())
         };
         assert_eq!([3, 40].map(fetched), [vec![50, 51, 52], vec![]]);
+    }
+
+    #[test]
+    fn a_failed_fetch_leaves_little_behind_at_each_upstream() {
+        let feeds = [1, 2].map(|host| Feed::in_ring(addr(host), 0));
+        let (mut needs, mut lines) = (Needs::of_chunks(1000), Lines::new(addr(0), Time::ZERO));
+        let mut downloader = Downloader::default();
+        downloader.set_feeds(&feeds, &needs, &mut lines);
+        needs.wanted.clear();
+        let all = Offer { chunks: ChunkSet::all(1000), left: None, allowance: Allowance::ALL };
+        offer(&mut downloader, feeds[0], all, &needs, &mut lines);
+        for chunk in 0..1000 {
+            needs.wanted.insert(chunk);
+            downloader.retry(chunk, &needs);
+        }
+        assert_eq!([0, 1].map(|place| downloader.upstreams[place].ready.len()), [1000, 0]);
+        assert!(downloader.upstreams.iter().all(|upstream| upstream.batches().count() < 100));
     }
 
     #[test]

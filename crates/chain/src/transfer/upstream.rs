@@ -21,6 +21,8 @@ use crate::{
 const MAX_BATCHES_BYTES: usize = 256 << 10;
 /// What a batch takes besides its chunks.
 const BATCH_BYTES: usize = 128;
+/// Chunks that have failed keep their order up to this many.
+const MAX_RETRIES: usize = 64;
 
 /// Why an upstream is not giving us all that we need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,12 +145,13 @@ impl Upstream {
             Some((at, batch)) if now < *at + Node::TICK => batch.add_all(&chunks),
             _ => {
                 self.bound_batches();
-                self.batches.push_back((now, chunks));
+                self.batches.push_back((now, chunks.clone()));
             }
         }
     }
 
     /// A peer may offer the same chunks without end, and a planner have them reviewed. Only their order is lost.
+    /// Batches are copies, since what is left of a large set keeps that one's room.
     fn bound_batches(&mut self) {
         if self.batches().map(|batch| batch.serialized_size() + BATCH_BYTES).sum::<usize>()
             > MAX_BATCHES_BYTES
@@ -330,8 +333,19 @@ impl Upstream {
     pub fn review(&mut self, needs: &Needs) {
         let ready = self.ours(&self.offered, needs);
         self.bound_batches();
-        self.batches.push_front((Time::ZERO, ready.without(&self.ready)));
+        self.batches.push_front((Time::ZERO, ready.without(&self.ready).clone()));
         self.ready = ready;
+    }
+
+    /// The same for one chunk that is wanted again. A thousand upstreams may each fail one at once.
+    pub fn retry(&mut self, chunk: ChunkId, needs: &Needs) {
+        if !self.can_serve(chunk, needs) || !self.ready.insert(chunk) {
+            return;
+        }
+        if self.batches.get(MAX_RETRIES).is_none_or(|(at, _)| !at.is_zero()) {
+            self.batches.push_front(Default::default());
+        }
+        self.batches[0].1.insert(chunk);
     }
 
     pub fn withdraw(&mut self, chunk: ChunkId) {

@@ -342,7 +342,8 @@ fn users_secret() -> io::Result<PathBuf> {
 impl Monitoring {
     fn start_logs(&self) {
         // Complaining about a closed standard error, on standard error, would panic.
-        let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        let lines =
+            tracing_subscriber::fmt::layer().with_writer(|| crate::output::Log).log_internal_errors(false);
         let lines = match self.log_format {
             LogFormat::Text => lines.with_target(false).boxed(),
             LogFormat::Json => lines.json().flatten_event(true).boxed(),

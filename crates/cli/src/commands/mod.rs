@@ -149,7 +149,7 @@ impl StoreLocation {
         // The store says what it takes, what it passes over, and why it waits.
         let shown =
             filter::Targets::new().with_default(Level::WARN).with_target("chainload_store", Level::INFO);
-        let notes = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
+        let notes = tracing_subscriber::fmt().with_writer(|| crate::output::Log).with_ansi(false);
         _ = notes.without_time().with_target(false).finish().with(shown).try_init();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(work(Store::open(&self.store)?))?)

@@ -42,6 +42,8 @@ pub enum Use {
     OwnCalls,
     /// Our others: for chunks, to tell of rot, and to see whether an agent has stopped. One with a thread counts for four.
     OwnStreams,
+    /// Ours, for chunks from all upstreams that are gathered outside the tiers. One more waits.
+    OwnBufferBytes,
     /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
     UnsentBytes,
     /// Those that it has started, for versions that we do not have. A call that would start one more is closed.
@@ -89,15 +91,18 @@ pub struct Messages {
 pub type Share = OwnedSemaphorePermit;
 
 impl Use {
-    /// Connections may take half of the descriptors, threads (four each) an eighth, and questions (64 each) a quarter.
     fn limit(self) -> usize {
-        let one_in = |descriptors: u64, most| {
-            (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / descriptors).clamp(1, most) as usize
-        };
+        self.limit_with(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX))
+    }
+
+    /// Connections may take half of the descriptors, threads (four each) an eighth, and questions (64 each) a quarter.
+    fn limit_with(self, descriptors: u64) -> usize {
+        let one_in = |so_many: u64, most| (descriptors / so_many).clamp(1, most) as usize;
         match self {
             Self::Connections => one_in(2, 8192),
             Self::OwnCalls => one_in(8, 8192) * 3,
             Self::OwnStreams => one_in(4, 8192),
+            Self::OwnBufferBytes => 512 << 20,
             // Twice what a user of that peer may start at once.
             Self::Sessions => 256,
             Self::Threads => one_in(32, 256),
@@ -194,5 +199,33 @@ pub fn give_back_after(time: Duration, share: Share) {
             tokio::time::sleep(time).await;
             drop(share);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_some_are_left(descriptors: u64) {
+        // A stream has a second descriptor, for its alarm.
+        let costs = [
+            (Use::Connections, 1),
+            (Use::OwnCalls, 1),
+            (Use::OwnStreams, 2),
+            (Use::Threads, 4),
+            (Use::Questions, 64),
+        ];
+        let taken: usize = costs.into_iter().map(|(what, each)| what.limit_with(descriptors) * each).sum();
+        assert!(taken < descriptors as usize, "one peer can take {taken}");
+    }
+
+    #[test]
+    fn all_of_one_peers_allowances_fit_in_the_descriptors_that_the_unit_gives() {
+        assert_some_are_left(65_536);
+    }
+
+    #[test]
+    fn all_of_one_peers_allowances_fit_in_few_descriptors() {
+        chainload_abilities::known_bug("S10f", "one peer can take", || assert_some_are_left(2048));
     }
 }

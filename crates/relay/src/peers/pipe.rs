@@ -25,6 +25,7 @@ use crate::{
     coding::{self, Decoder},
     peers::{
         alarm::Alarm,
+        allowance::Use,
         congestion,
         protocol::{Hello, Request},
     },
@@ -43,6 +44,8 @@ const STREAMS_A_CORE: f64 = 0.625;
 const MAX_STREAMS: RangeInclusive<usize> = 10..=40;
 /// A connection that begins in a full queue loses its first packets, and takes minutes to get its share.
 const CONTESTED_STREAMS: usize = 8;
+/// The most that a chunk's buffer counts for, so that huge chunks still come side by side.
+const MAX_BUFFER_BYTES: u32 = 16 << 20;
 /// Its socket, and its thread's runtime.
 const BULK_DESCRIPTORS: u32 = 4;
 const IDLE: Duration = Duration::from_secs(5);
@@ -189,7 +192,7 @@ async fn stream(
         Ok(())
     };
     let receive = async {
-        let mut best_speed = 0.0f64;
+        let (mut best_speed, buffers) = (0.0f64, shared.allowances.at(shared.me.ip(), Use::OwnBufferBytes));
         loop {
             let (mut job, takes_coding, asked_at) = match tokio::time::timeout(IDLE, awaited.recv()).await {
                 Ok(Some(next)) => next,
@@ -197,6 +200,10 @@ async fn stream(
                 // A fetch is waiting for its turn.
                 Err(_) if queue.bytes.load(Relaxed) > 0 => continue,
                 Err(idle) => return Err(idle.into()),
+            };
+            let _buffer = match job.needs_buffer() {
+                true => Some(buffers.take(job.chunk.len.min(MAX_BUFFER_BYTES)).await),
+                false => None,
             };
             decoder.expect(job.chunk.len, takes_coding);
             let received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;

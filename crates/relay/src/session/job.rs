@@ -48,6 +48,11 @@ impl Job {
         self.is_second_try && self.slot.is_some()
     }
 
+    /// Whether it is gathered outside the tiers, in our own memory.
+    pub fn needs_buffer(&self) -> bool {
+        self.is_second_try || self.slot.as_ref().is_some_and(Slot::is_for_disk)
+    }
+
     /// Reads the chunk straight into its place in the cache, and verifies it there.
     /// After a stall, it can be called again for the rest.
     pub async fn receive(

@@ -12,13 +12,13 @@ use chainload_wire::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{coding::Loader, listener};
 use crate::{
     Hello,
-    peers::{pipe::Pipe, protocol::Request},
+    peers::{allowance::Use, pipe::Pipe, protocol::Request},
     session::{input::Input, job::Job},
 };
 
@@ -26,9 +26,13 @@ const BYTES: usize = 1 << 20;
 /// Too few to be hashed yet.
 const FIRST_BYTES: usize = 100;
 
+async fn sevens() -> Loader {
+    Loader::new(&[7; BYTES]).await
+}
+
 /// Fetches a chunk of sevens from a peer that sends `byte`. Returns the outcome, and how often the peer was asked.
-async fn fetch_beside_root(byte: u8) -> (Outcome, usize) {
-    let (loader, mut peer) = (Loader::new(&[7; BYTES]).await, listener());
+async fn fetch_beside_root(loader: &Loader, byte: u8) -> (Outcome, usize) {
+    let mut peer = listener();
     let (addr, manifest, (inbox, mut inputs)) =
         (peer.local_addr(), loader.fill.manifest(), mpsc::unbounded_channel());
     let job = Job::new(Source::Peer(addr), 0, manifest.chunk(0), loader.fill.slot(0).unwrap(), inbox);
@@ -63,10 +67,21 @@ async fn fetch_beside_root(byte: u8) -> (Outcome, usize) {
 
 #[tokio::test]
 async fn a_peer_is_not_blamed_for_what_root_writes() {
-    assert_eq!(fetch_beside_root(7).await, (Outcome::Landed, 2));
+    assert_eq!(fetch_beside_root(&sevens().await, 7).await, (Outcome::Landed, 2));
 }
 
 #[tokio::test]
 async fn a_peer_that_sends_wrong_bytes_twice_is_blamed() {
-    assert_eq!(fetch_beside_root(8).await, (Outcome::Corrupt, 2));
+    assert_eq!(fetch_beside_root(&sevens().await, 8).await, (Outcome::Corrupt, 2));
+}
+
+#[tokio::test]
+async fn a_second_try_waits_while_others_have_all_the_buffers() {
+    let loader = sevens().await;
+    let buffers = loader.relay.allowances.at(loader.relay.me.ip(), Use::OwnBufferBytes);
+    let all = buffers.try_take_up_to(|| usize::MAX).unwrap();
+    let mut fetch = std::pin::pin!(fetch_beside_root(&loader, 7));
+    assert!(timeout(Duration::from_secs(1), &mut fetch).await.is_err(), "it took a buffer");
+    drop(all);
+    assert_eq!(fetch.await, (Outcome::Landed, 2));
 }

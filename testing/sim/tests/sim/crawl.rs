@@ -24,12 +24,13 @@ fn fleet(chunk_kib: u32, has_etcd: bool) -> Scenario {
     if has_etcd { scenario } else { scenario.at(10.0, for_seconds(40.0, Who::All, Fault::NoEtcd)) }
 }
 
-/// Each host of the first rack crawls in turn, so its planner does too. A mate loads, or a host in another rack.
+/// Each host of the first rack crawls in turn, so the fleet's planner does too, and then another rack's planner.
+/// A mate loads, or a host in another rack.
 #[track_caller]
 fn assert_prompt(delays: &[f64], role: impl Fn(Scenario, usize) -> Scenario) {
-    for (crawler, chunk_kib) in [(0, 32), (1, 64), (2, 128)] {
-        for (healthy, has_etcd) in [(crawler + 1) % 3, 3].into_iter().flat_map(|it| [(it, true), (it, false)])
-        {
+    for (crawler, others, chunk_kib) in [(0, [1, 3], 32), (1, [2, 3], 64), (2, [0, 3], 128), (3, [4, 0], 64)]
+    {
+        for (healthy, has_etcd) in others.into_iter().flat_map(|it| [(it, true), (it, false)]) {
             for delay in delays {
                 let crawl = for_seconds(2.0 * LIMIT_SECONDS, Who::Host(crawler), Fault::Slow(1.0 / 120.0));
                 let scenario = role(fleet(chunk_kib, has_etcd).at(FALL, crawl), crawler);

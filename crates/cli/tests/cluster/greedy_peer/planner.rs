@@ -1,4 +1,4 @@
-//! The peer plans a load for the victim, and sends it to ever new addresses that are all its own.
+//! The peer plans a load for the victim, and abuses its place.
 
 use std::sync::{
     Arc,
@@ -28,14 +28,7 @@ async fn name_lenders(
     version: Digest,
     lenders: &mut impl Iterator<Item = SocketAddr>,
 ) -> io::Result<()> {
-    let mut line = peer.call(Some(Hello::Control(version))).await?;
-    let summons =
-        Message::Summon { level: Level::Domain, planner: line.tcp().local_addr()?, is_senior: true };
-    for message in [summons, Message::Present(Default::default()), Message::Heartbeat { every_ms: u16::MAX }]
-    {
-        frame::write(&mut line, &message).await?;
-    }
-    while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Join { .. }) {}
+    let mut line = take_over(peer, version).await?;
     loop {
         let Command::Plan(mut plan) = Command::Plan(Default::default()) else { unreachable!() };
         (plan.permit.heads, plan.permit.lenders) = (1, lenders.take(20).collect());
@@ -80,4 +73,39 @@ fn ever_new_lenders_leave_descriptors_for_others() -> Result<()> {
     peak.note(Path::new(&process))?;
     ensure!(peak.descriptors < 300, "{peak:?}");
     Ok(())
+}
+
+/// Becomes the planner of the victim's load.
+async fn take_over(peer: &Peer, version: Digest) -> io::Result<Connection> {
+    let mut line = peer.call(Some(Hello::Control(version))).await?;
+    let summons =
+        Message::Summon { level: Level::Domain, planner: line.tcp().local_addr()?, is_senior: true };
+    for message in [summons, Message::Present(Default::default()), Message::Heartbeat { every_ms: u16::MAX }]
+    {
+        frame::write(&mut line, &message).await?;
+    }
+    while !matches!(frame::read(&mut line, 1 << 20).await?, Message::Join { .. }) {}
+    Ok(line)
+}
+
+#[test]
+fn a_cap_of_a_byte_a_second_ends_with_the_planner_that_set_it() -> Result<()> {
+    let rates = chainload_lab::Rates { storage_per_node: Some(200_000), ..Default::default() };
+    let cluster = Cluster::start(Spec { rates, ..Spec::new(BINARY, &[1]) })?;
+    let model = cluster.publish("m", Shape { chunk_bytes: 4096, ..Shape::of(4096 * 500) })?;
+    let load = cluster.load(0, &model)?;
+    wait_until("it is loading", || cluster.reads(&model).bytes() > 0)?;
+    let (peer, version) = (Peer::at(66, &cluster)?, model.reference.parse::<ModelRef>()?.digest);
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let mut line = runtime.block_on(take_over(&peer, version))?;
+    let Command::Plan(mut plan) = Command::Plan(Default::default()) else { unreachable!() };
+    (plan.permit.heads, plan.permit.bytes_per_second) = (1, Some(1));
+    for command in [Command::Plan(plan), Command::Grant(ChunkSet::all(500))] {
+        runtime.block_on(frame::write(&mut line, &Message::Command(command)))?;
+    }
+    let is_capped =
+        || crate::cli::printed(&cluster, 0, &["status", "--json"]).is_ok_and(|it| it.contains("holds back"));
+    wait_until("it is held back", is_capped)?;
+    drop(line);
+    all_served(&[load]).map(drop)
 }
