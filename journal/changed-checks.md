@@ -192,3 +192,7 @@ So `late_lenders_are_probed` failed. They now have a peak rate, as real ones do.
 | --- | --- | --- |
 | Kills at each step of the cache | A reader that has been shown the whole version is refused the early view. Threads stop after the fatal step. | As strict. That branch demands that every file opens and is right, so a whole view that came too soon still fails. The script can still end first if it has no step left, which loses only a step beyond its own. |
 | `sim/crawl.rs` | New. The checker's case changed only in a comment. | It tests what it says: the crawl outlasts the limit, and its expected failure shows that a wait is seen. It lacked the checker's crawling planner of a rack other than the first, and now has one. |
+
+## The wire's tests that listen twice at one address
+
+One failed once with "address in use", at a load of 85. By reading, a child that another test was starting still had a copy of the first listener. They now wait for any such child, and no assertion changed.

@@ -121,8 +121,7 @@ async fn a_restarted_listener_gets_its_port_back_at_once() {
     let (near, far) = tokio::join!(dialer.dial(addr), listener.accept());
     assert_eq!(far.tcp().peer_addr().unwrap().ip().to_string(), "127.0.0.9");
     assert!(far.tcp().nodelay().unwrap() && near.as_ref().unwrap().tcp().nodelay().unwrap());
-    drop((far, listener));
-    Listener::bind(addr, secret("s")).unwrap();
+    crate::take_port((far, listener), addr);
 }
 
 /// Eavesdrops on the three messages of a good handshake.

@@ -27,6 +27,16 @@ fn secret(text: &str) -> Security {
     Security::new(Some(Secret::new(text.as_bytes())), None).unwrap()
 }
 
+/// A child has a copy of every test's sockets until it has started.
+static FORKING: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
+/// Listens where `old` did.
+fn take_port<T>(old: T, addr: SocketAddr) -> Listener {
+    let _no_child = FORKING.lock();
+    drop(old);
+    Listener::bind(addr, secret("s")).unwrap()
+}
+
 async fn pass_on(from: &mut TcpStream, to: &mut TcpStream, len: usize) -> Vec<u8> {
     let bytes = read(from, len).await;
     to.write_all(&bytes).await.unwrap();

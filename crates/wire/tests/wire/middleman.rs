@@ -2,12 +2,12 @@
 
 use std::net::SocketAddr;
 
-use chainload_wire::{Advertised, Connection, Dialer, Listener, WireError};
+use chainload_wire::{Advertised, Connection, Dialer, WireError};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::InspectReader;
 
-use crate::{ANSWER_BYTES, OPENING_BYTES, Server, pass_on, secret};
+use crate::{ANSWER_BYTES, OPENING_BYTES, Server, pass_on, secret, take_port};
 
 const MODEL: &[u8] = b"the weights of a private model";
 
@@ -69,8 +69,7 @@ async fn a_trusted_proxy_does_not_vouch_for_the_address_behind_it() {
     let addr = namesake.local_addr().unwrap();
     tokio::spawn(dial(addr));
     let caught = namesake.accept().await.unwrap().0;
-    drop(namesake);
-    let mut listener = Listener::bind(addr, secret("s")).unwrap();
+    let mut listener = take_port(namesake, addr);
     listener.advertise(Advertised { addr: door().await.1, trusts_proxy: true });
     assert!(!take_over(caught, &mut Server::serve(listener)).await);
 }
@@ -91,8 +90,7 @@ async fn whoever_holds_the_port_until_its_agent_is_back_cannot_take_a_call_over(
     let addr = squatter.local_addr().unwrap();
     tokio::spawn(dial(addr));
     let caught = squatter.accept().await.unwrap().0;
-    drop(squatter);
-    let mut server = Server::serve(Listener::bind(addr, secret("s")).unwrap());
+    let mut server = Server::serve(take_port(squatter, addr));
     assert!(!take_over(caught, &mut server).await);
     server.connect(secret("s")).await.unwrap();
 }

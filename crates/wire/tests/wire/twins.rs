@@ -8,20 +8,21 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::middleman::take_over_on;
-use crate::{Server, secret};
+use crate::{FORKING, Server, secret};
 
 /// Sockets that this thread has made stay where they are.
 #[allow(unsafe_code, reason = "no safe call leaves a network namespace")]
 fn move_to_a_new_machine() {
     // SAFETY: this unshares no descriptors.
     unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
+    let _forking = FORKING.lock();
     assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
 }
 
 /// A user of both catches a call on one, and makes it again from the same port on the other.
 #[tokio::test]
 async fn a_call_that_is_caught_on_one_machine_admits_nobody_on_another() {
-    if !chainload_abilities::can_mount() {
+    if !FORKING.lock().is_ok_and(|_forking| chainload_abilities::can_mount()) {
         return;
     }
     let addr = SocketAddr::from(([127, 0, 0, 1], 7400));
