@@ -94,11 +94,13 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
             }
         }
     }
+    fleet::answer_peers(&agent.relay, agent.surveyor.clone(), agent.commander.clone());
+    // Whoever waited for this agent may start a load at once, whose roll call must not miss it.
+    agent.registry.refresher().refresh().await;
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
     tokio::spawn(crate::doctor::warn_of_setup(config.clone()));
     early::resume(&agent.loader);
     tokio::spawn(crate::loads::mend_leased(agent.loader.clone()));
-    fleet::answer_peers(&agent.relay, agent.surveyor.clone(), agent.commander.clone());
     upkeep::start(agent.cache.clone(), agent.relay.clone(), agent.loader.table.clone(), config.scrub_period);
     let Member { node, domain, addr } = &agent.me;
     info!(%node, %domain, %addr, socket = %config.socket.display(), "serving");

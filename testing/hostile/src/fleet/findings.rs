@@ -48,9 +48,26 @@ fn a_planner_does_not_pass_on_a_grant_of_absent_chunks() {
     }
 }
 
-#[test]
-fn a_planner_does_not_grant_absent_chunks_that_a_follower_claimed_to_be_reading() {
-    for (tick, line) in ticks_and_lines() {
+/// In parts, since the whole takes minutes on a busy machine.
+mod a_planner_does_not_grant_absent_chunks_that_a_follower_claimed_to_be_reading {
+    #[test]
+    fn first_third() {
+        super::claim_absent_chunks(0);
+    }
+
+    #[test]
+    fn second_third() {
+        super::claim_absent_chunks(1);
+    }
+
+    #[test]
+    fn last_third() {
+        super::claim_absent_chunks(2);
+    }
+}
+
+fn claim_absent_chunks(third: usize) {
+    for (tick, line) in ticks_and_lines().skip(third).step_by(3) {
         let mut report = Box::<Report>::default();
         report.returned = ChunkSet::all(ABSENT_CHUNKS);
         let giving_back = Forgery { tick, node: 0, line, message: Some(Message::Report(report)) };

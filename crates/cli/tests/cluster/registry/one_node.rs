@@ -80,6 +80,16 @@ fn in_a_directory_a_rollout_ends_on_time_without_the_agent_that_started_it() -> 
 }
 
 #[test]
+fn an_agent_that_answers_is_in_its_registry_directory() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
+    fs::write(cluster.log_dir.join("spy.log.slow"), "")?;
+    let _agent = start_spied(&cluster, &[])?;
+    let members = walkdir::WalkDir::new(flag(&cluster, 0, "--registry-dir") + "/members");
+    assert!(members.into_iter().flatten().any(|entry| entry.file_name() == "0000000001"));
+    Ok(())
+}
+
+#[test]
 fn a_registry_directory_that_hangs_holds_up_no_load() -> Result<()> {
     let cluster = crate::rollouts::start_joined(Spec::new(BINARY, &[1]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;

@@ -1,5 +1,5 @@
 // Preloaded, this notes syncs, unlinks and look-ups in the file $SPY_LOG. Names in `.invalid` never resolve.
-// Once the file $SPY_LOG.later exists, the time of day is two days later.
+// Once the file $SPY_LOG.later exists, the time of day is two days later. With $SPY_LOG.slow, a hard link is late.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -28,6 +28,13 @@ int fsync(int fd) {
 int unlink(const char *path) {
     note("unlink", path);
     return unlinkat(AT_FDCWD, path, 0);
+}
+
+int linkat(int from_dir, const char *from, int to_dir, const char *to, int flags) {
+    char slow[4096];
+    snprintf(slow, sizeof slow, "%s.slow", getenv("SPY_LOG"));
+    if (access(slow, F_OK) == 0) usleep(200000);
+    return syscall(SYS_linkat, from_dir, from, to_dir, to, flags);
 }
 
 int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
