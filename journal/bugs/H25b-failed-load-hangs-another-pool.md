@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test hung with the fix reverted. Run on the real package: `apply` with fork, `map` with spawn and `imap` with a fork server. Also both executors of `concurrent.futures`, and `asyncio.to_thread`.
+All passed the failure on. But workers of that package from before `open` were missed: [W2q](W2q-older-workers-of-another-pool.md).

@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** All four cases of its two tests failed with the fix reverted. Run: a real alarm with each of seven errors, during `open` with and without a timeout, `open` with no agent, and a read.
+One of the 28 was swallowed: [H27c](H27c-alarm-with-a-number.md).

@@ -5,7 +5,15 @@ Status: open
 
 **Cause.** An exec ends [W11d](W11d-python-daemon-loses-its-lease.md)'s mapping, and only the functions of `os` tell the agent first.
 
-**Fix.** None. Use `os.exec`, or `run`. Two ways were weighed, and neither was tried: an idle process for every lease, and a new request that unties a lease, so that `open` could tie it.
+**Fix.** None. Use `os.exec`, or `run`.
+
+**Attempts.** These were built, and run on real processes. Each kept the lease in the case above. None did if the program forked before its exec, and each harmed readers that never exec natively.
+
+| attempt | what came of it |
+| --- | --- |
+| `open` has the agent tie the lease to its process. `close` sends a new request that unties it, from a thread that keeps trying. | After a rollback of the agent, a closed model stayed leased, and the same process's next `open` waited for that room until its timeout. A model that was closed while the agent was away stayed leased for the life of the program that `os.exec` then started. `close` waited its full 2 s for a frozen agent. An agent that could not see the reader still lost the lease. |
+| The same, with ties that earlier builds ignore. | A rollback was safe, but the same wait came with the next upgrade. The rest was as before. |
+| `open` starts [W11a](W11a-exec-with-the-agent-away.md)'s keeper for every lease, with a lock of its own that `close` undoes. | It needs no agent. But a lease outlasted its reader, so `evict` was refused just after a plain program had exited. And every `open` starts a Python, which stays. |
 
 **Test.** `python/tests/test_processes.py::test_a_lease_lasts_through_a_native_exec_whose_program_closes_its_descriptors`, which is expected to fail.
 

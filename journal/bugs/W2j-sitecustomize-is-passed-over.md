@@ -12,8 +12,7 @@ and nobody else's `sitecustomize`. The folder stays on `sys.path`, after the com
 By hand, ten Pythons from 2.7 to 3.13 were each started in 24 ways.
 
 **Cost.** It leans on the order of Python's start. One that has `encodings` built in is no better off than before. Python with `-S` no longer sees the bare directory; `-SE` does.
-Three things that worked now fail loudly under `--early`. A tool that searches `sys.path` itself finds our `encodings`, so `modulefinder` and PyInstaller cannot build a program.
-Python cannot start if it may list the folder but not read that file. Nor can some before 3.11, if `PYTHONPATH` names the folder by a relative path.
+It made three things fail loudly under `--early`. Two are fixed, in [W2p](W2p-our-encodings-is-found-again.md). [W2o](W2o-unreadable-encodings-stops-python.md) is open.
 
 **Review.** Its three tests failed with the fix reverted. Ten CPythons from 2.7 to 3.13 and PyPy 7.3 each ran in 22 ways, with the folder and without: other locales and `PYTHONIOENCODING`,
 `pkgutil` and `importlib.resources` on `encodings`, subinterpreters, another user, closed streams and tight limits. Also run: `venv`, `pip` with a build, `virtualenv`, `uv`, `pex`, `coverage`, `gdb`, three embedded Pythons,

@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** Each Python compiles those two files as it starts, in about 1 ms.
 
-**Review.** None yet.
+**Review.** Both cases of its test failed with `__pycache__` a folder again. Run, in each of the folder's five places: limits of 0, 20 and 3,000 bytes, some with `-S` or `-O`, and then a plain Python. All held.
+Python cuts the caches of its standard library in the same way, if it has to write them, and then cannot start. So the test now has a read-only `/usr`.

@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test failed with the fix reverted. Run: `open(early=True)` with this variable, `CHAINLOAD_OPENED_EARLY` or `CHAINLOAD_AGENT_UID` empty, and `run --early` with this one empty. All held,
+but a failure came late: [W2r](W2r-emptied-variable-puts-off-a-failure.md). Only read: Rust's client returns an error that names the variable.

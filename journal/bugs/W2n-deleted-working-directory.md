@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test failed with the fix reverted. Run, with the directory and its parent deleted: `isfile`, `access`, `Path.exists`, `stat` with `dir_fd`, a path through `/proc/self/cwd`,
+an absolute path, a name that is absent, and `listdir`. All held.

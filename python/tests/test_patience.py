@@ -173,6 +173,22 @@ def test_a_python_without_site_sees_a_late_file_and_runs_nothing_else(start, bar
     assert engine.stdout.read() == "[] None\n"
 
 
+def test_a_tool_that_searches_the_path_finds_the_real_encodings(start, bare):
+    script = "import modulefinder; print(modulefinder.ModuleFinder().import_hook('encodings.ascii').__name__)"
+    assert start(bare, "-c", script).stdout.read() == "encodings\n"
+
+
+def test_our_encodings_gives_way_though_its_folder_is_named_by_a_relative_path(start, bare):
+    """As Python starts before 3.11. Later ones make the entries of PYTHONPATH absolute first."""
+    script = """
+import os, sys
+sys.path.insert(0, "." + os.environ["PYTHONPATH"])
+del sys.modules["encodings"]
+print(__import__("encodings").normalize_encoding("utf-8"))
+"""
+    assert start(bare, "-Ec", script, cwd="/").stdout.read() == "utf_8\n"
+
+
 def test_an_engine_that_swallows_errors_is_ended_before_it_can_go_on_without_a_file(
     cluster, start, bare, held
 ):

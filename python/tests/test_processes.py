@@ -160,6 +160,34 @@ with contextlib.suppress(chainload.WeightsLost):
     assert engine.wait() == 0
 
 
+def test_earlier_workers_of_the_multiprocess_package_never_miss_a_file_either(start, held, tmp_path):
+    (tmp_path / "multiprocess").symlink_to(multiprocessing.__path__[0])
+    script = f"""
+import multiprocess
+with multiprocess.get_context("fork").Pool(1) as pool:
+    print(pool.apply(os.path.isfile, [chainload.open(late, early=True).path / "{SHARD}"]))
+"""
+    engine = start(script, stderr=subprocess.STDOUT, cwd=tmp_path)
+    assert "waiting for all the weights" in engine.stdout.readline()
+    held.release_all()
+    assert engine.stdout.read() == "True\n"
+
+
+def test_a_variable_that_was_emptied_does_not_put_off_a_failure(cluster, start, held, monkeypatch):
+    monkeypatch.setenv("CHAINLOAD_ARRIVING", "")
+    engine = start(f"""
+shard = chainload.open(late, early=True).path / "{SHARD}"
+sleep, time.sleep = time.sleep, lambda seconds: sleep(seconds) if seconds < 1 else print("put off")
+print()
+with contextlib.suppress(chainload.WeightsLost):
+    shard.read_bytes()
+""")
+    assert engine.stdout.readline() == "\n"
+    (cluster.store / "late" / SHARD).write_bytes(b"LATE")
+    held.release_all()
+    assert (engine.stdout.read(), engine.wait()) == ("", 0)
+
+
 def test_a_variable_that_was_emptied_lists_nothing(start, monkeypatch):
     monkeypatch.setenv("CHAINLOAD_ARRIVING", "")
     assert start("print(chainload.inherited())").stdout.read() == "[]\n"
@@ -253,3 +281,18 @@ except OSError as error:
     print(error)
 """)
     assert engine.stdout.read() == "mine\n"
+
+
+def test_an_alarm_whose_error_has_a_number_ends_a_read(start):
+    engine = start(f"""
+shard = chainload.open(late, early=True).path / "{SHARD}"
+def ring(frame, event, called):
+    if event == "c_call" and called.__name__ == "recv":
+        raise TimeoutError(62, "mine")
+try:
+    sys.setprofile(ring)
+    shard.read_bytes()
+except TimeoutError as error:
+    print(error.strerror)
+""")
+    assert engine.communicate(timeout=60)[0] == "mine\n"

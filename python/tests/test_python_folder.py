@@ -76,7 +76,8 @@ find "$PYTHONPATH/" -perm /022
 
 @pytest.mark.parametrize("limit", [0, 512])
 def test_a_python_with_a_limit_on_its_files_starts_and_so_does_the_next(start, held, limit):
-    engine = start(f"prlimit --fsize={limit} {PYTHON} -c 'print(0)'; {SEES}")
+    # Or it would cut any cache that the machine's own Python lacks.
+    engine = start(f"prlimit --fsize={limit} {PYTHON} -c 'print(0)'; {SEES}", read_only="/usr")
     assert engine.stdout.readline() == "0\n"
     held.release_all()
     assert engine.stdout.read() == "True\n"
@@ -148,6 +149,13 @@ def test_without_a_home_it_reaches_a_command_in_a_user_namespace(start):
     said = start(f"unshare --user {SEES}", **PLACES["no home"]).stdout.read()
     with known_bug("W2a", "it said False"):
         assert said == "True\n", f"it said {said}"
+
+
+def test_a_python_that_may_list_the_folder_but_not_read_its_files_starts(start):
+    engine = start(f"chmod 600 $PYTHONPATH/*.py; {' '.join(become(65534))} {PYTHON} -c 'print(0)' 2>&1")
+    said = engine.stdout.read()
+    with known_bug("W2o", "PermissionError"):
+        assert "0" in said.splitlines(), said
 
 
 @pytest.mark.parametrize("place", [{"read_only": "/run /dev"}, {"user": 1234, "read_only": "/run/tmp"}])

@@ -65,7 +65,7 @@ def open(
     )
     with ExitStack() as on_failure:
         on_failure.callback(model.close)
-        if early and start_for(model) and _has_workers():
+        if early and start_for(model) and any(map(_has_workers, ["multiprocessing", "multiprocess"])):
             import logging
 
             cause = "this process has workers already, which would take a late file for an absent one"
@@ -97,10 +97,10 @@ def _resolve(
     )
 
 
-def _has_workers() -> bool:
+def _has_workers(package: str) -> bool:
     """A fork server counts, since its workers get the environment that it was started with."""
-    processes = sys.modules.get("multiprocessing.process")
-    server = getattr(sys.modules.get("multiprocessing.forkserver"), "_forkserver", None)
+    processes = sys.modules.get(f"{package}.process")
+    server = getattr(sys.modules.get(f"{package}.forkserver"), "_forkserver", None)
     return bool(getattr(processes, "active_children", list)() or getattr(server, "_forkserver_pid", None))
 
 

@@ -29,7 +29,7 @@ class Found(NamedTuple):
             except (TimedOut, Denied):
                 time.sleep(POLL_SECONDS)
             except Error as cause:
-                if failed or ARRIVING_VARIABLE not in os.environ:
+                if failed or not os.environ.get(ARRIVING_VARIABLE):
                     raise WeightsLost(str(cause)) from cause
                 failed = True
                 time.sleep(FAILURE_DELAY_SECONDS)
@@ -52,7 +52,7 @@ class Found(NamedTuple):
 
 def _raise_unless_from_the_kernel(error: OSError) -> None:
     """`isfile` would take our want of a socket for a "no". But a signal's handler may end a wait."""
-    if error.errno is None:
+    if error.errno is None or isinstance(error, TimeoutError):
         raise error
 
 

@@ -21,7 +21,17 @@ def start_without_site(frame, event, value):
         sys.path[:] = later
 
 
+def hide_from(finder):
+    """Nobody is to find this file again, such as a tool like PyInstaller that wants the real one."""
+    find = finder.find_spec
+    finder.find_spec = lambda fullname, target=None: None if fullname == "encodings" else find(fullname, target)
+
+
 here = __file__.rpartition("/")[0]
+# A finder's path may be absolute where its entry in `sys.path` is not.
+for finder in sys.path_importer_cache.values():
+    if hasattr(finder, "find_spec") and getattr(finder, "path", "").rstrip("/") == here:
+        hide_from(finder)
 sys.path[:] = [it for it in sys.path if it.rstrip("/") != here]
 ours = sys.modules.pop("encodings")
 __import__("encodings")

@@ -1,0 +1,14 @@
+# W2r. With `CHAINLOAD_ARRIVING` empty, a read learnt of a failed load 30 s late
+Status: fixed
+
+**How it showed.** After `open(early=True)`, in a process like [W2m](W2m-emptied-variable-breaks-import.md)'s.
+
+**Cause.** It took the variable to mean that `run` would end it, and waited for that.
+
+**Fix.** An empty variable counts as none here too.
+
+**Test.** `python/tests/test_processes.py::test_a_variable_that_was_emptied_does_not_put_off_a_failure`, which fails without the fix.
+
+**Cost.** None.
+
+**Review.** None yet.
