@@ -90,6 +90,13 @@ def named_twice(second):
     return long_name + packed + bytes(1024)
 
 
+def sized_twice():
+    """By the second size, the file takes in the one that follows."""
+    entry = tarfile.TarInfo("a")
+    entry.pax_headers = {"size": "0", "sjze": "1024"}
+    return entry.tobuf(tarfile.PAX_FORMAT).replace(b"sjze", b"size") + archive({"b": b"2"})
+
+
 SKIPPED_FRAME = b"\x50\x2a\x4d\x18\x04" + bytes(7)
 MISLEADING = {
     "sparse": ([(None, sparse_archive())], "sparse"),
@@ -102,6 +109,7 @@ MISLEADING = {
     "sized folder": ([(None, folder(1024) + archive({"a": b"1"})), ("b", b"2")], "folder that has a size"),
     "two PAX names": ([(None, named_twice("pax"))], "two names"),
     "a GNU and a PAX name": ([(None, named_twice("gnu"))], "two names"),
+    "two PAX sizes": ([(None, sized_twice())], "two sizes"),
     "folder over a file": ([("d", b"1"), (None, folder(0) + archive({"a": b"1"}))], "a file and a folder"),
     "zeros": ([("checkpoint.tar", bytes(2048)), ("b", b"2")], "has no entries"),
     "pzstd": ([("model.zst", SKIPPED_FRAME + b"\x28\xb5\x2f\xfd")], "compressed"),
