@@ -1,5 +1,6 @@
 //! A rollout on hold may have longer to live than the one that replaced it, and must not return when that expires.
 //! So an *ending* lies beside them in the registry, and outlives both. Whoever finds the new version spoilt deletes it.
+//! Every replacement has one, so the lack of it tells that the version was found spoilt, when no target is there to say so.
 
 use std::{collections::HashSet, time::Duration};
 

@@ -168,8 +168,11 @@ fn shows_spoilt(staging: &Staging) -> bool {
 
 /// One of these nodes has found it so, and none has staged it.
 fn is_spoilt(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
-    let mut stagings = nodes.iter().filter_map(|node| node.staging(rollout));
-    stagings.clone().any(shows_spoilt) && !stagings.any(|it| matches!(it, Staging::Staged))
+    nodes.iter().filter_map(|node| node.staging(rollout)).any(shows_spoilt) && !is_staged(rollout, nodes)
+}
+
+fn is_staged(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
+    nodes.iter().any(|node| matches!(node.staging(rollout), Some(Staging::Staged)))
 }
 
 /// A version that has moved up from RAM to the accelerator is as good.

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::{
     Rollouts, decode,
     ending::{self, Ending},
-    is_spoilt,
+    is_spoilt, is_staged,
 };
 use crate::{fleet::Surveyor, refusal};
 
@@ -114,14 +114,10 @@ impl Rollouts {
         earlier: &[Rollout],
         listed: &chainload_registry::Rollouts,
     ) -> Result<(), RegistryError> {
-        let (mut outlasting, mut longest) = (Vec::new(), lifetime);
+        let mut longest = lifetime;
         for old in earlier {
-            let left = self.registry.time_left(&old.id).await?;
-            if left.is_none_or(|left| left > lifetime) {
-                let by_the_day = Duration::from_secs(old.expires_unix_seconds.saturating_sub(unix_seconds()));
-                longest = longest.max(left.unwrap_or(by_the_day));
-                outlasting.push(old.id.clone());
-            }
+            let by_the_day = Duration::from_secs(old.expires_unix_seconds.saturating_sub(unix_seconds()));
+            longest = longest.max(self.registry.time_left(&old.id).await?.unwrap_or(by_the_day));
         }
         let seen: HashSet<_> = listed.values().filter_map(|value| value["id"].as_str()).collect();
         let wish = NewRollout {
@@ -136,13 +132,13 @@ impl Rollouts {
                 Rollout::deserialize(old).is_ok_and(|old| are_rivals(&old, new) && !seen.contains(&*old.id))
             },
         };
-        if outlasting.is_empty() {
+        if earlier.is_empty() {
             return self.registry.start_rollout(wish).await;
         }
         let (id, lifetime) = (format!("{}-ending", new.id), longest.saturating_add(ending::MARGIN));
         let value = &serde_json::json!(Ending {
             id: id.clone(),
-            ends: outlasting,
+            ends: new.replaces.clone(),
             with: new.model.clone(),
             expires_unix_seconds: unix_seconds().saturating_add(lifetime.as_secs()),
         });
@@ -173,10 +169,10 @@ impl Rollouts {
         for rollout in all.iter().filter(|it| it.model == *model) {
             if all.iter().any(|old| rollout.replaces.contains(&old.id)) {
                 let nodes = surveyor.survey(&rollout.targets, false).await.nodes;
-                match is_spoilt(rollout, &nodes) {
-                    true => {
-                        doomed.extend(ending::all(&entries).filter(|it| it.is_with(rollout)).map(|it| it.id))
-                    }
+                let endings = Vec::from_iter(ending::all(&entries).filter(|it| it.is_with(rollout)));
+                // Whoever found it spoilt, and deleted its ending, may be away by now.
+                match is_spoilt(rollout, &nodes) || (endings.is_empty() && !is_staged(rollout, &nodes)) {
+                    true => doomed.extend(endings.into_iter().map(|it| it.id)),
                     false => doomed.extend(rollout.replaces.clone()),
                 }
             }

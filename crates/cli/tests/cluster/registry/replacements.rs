@@ -9,7 +9,10 @@ use super::{
     rollouts::{rollout_entries, wanted},
     *,
 };
-use crate::cli::{cached, printed};
+use crate::{
+    cli::{cached, printed},
+    rollouts::start_joined,
+};
 
 /// Node 0 has staged a version. Node 1 has yet to start.
 fn rolled_out() -> Result<(Cluster, Model)> {
@@ -154,6 +157,22 @@ fn nor_if_the_only_target_dies_as_soon_as_it_has_said_so() -> Result<()> {
     expire(&cluster, &spoilt)?;
     cluster.start_agents([1])?;
     assert_eq!(wanted(&cluster, 1), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn nor_if_it_is_cancelled_while_that_target_is_away() -> Result<()> {
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[2]) })?;
+        let (good, target) = (publish_apart(&cluster, "good")?, &cluster.nodes[0].name);
+        printed(&cluster, 1, &["prefetch", &good.reference, "--nodes", target])?;
+        let spoilt = publish_spoilt(&cluster)?;
+        assert_eq!(outcome(&cluster, 1, &["prefetch", &spoilt.reference, "--nodes", target])?.0, 65);
+        cluster.nodes[0].kill_agent();
+        printed(&cluster, 1, &["prefetch", &spoilt.reference, "--cancel"])?;
+        cluster.start_agents([0])?;
+        assert_eq!(wanted(&cluster, 0), [good.reference]);
+    }
     Ok(())
 }
 
