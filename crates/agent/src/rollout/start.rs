@@ -142,7 +142,9 @@ impl Rollouts {
             with: new.model.clone(),
             expires_unix_seconds: unix_seconds().saturating_add(lifetime.as_secs()),
         });
-        let ending = NewRollout { id: &id, value, lifetime, replaces: &|_| false, unless: &|_| false };
+        // Or repeats would fill the registry.
+        let replaces = &|old: &Value| Ending::deserialize(old).is_ok_and(|old| old.is_with(new));
+        let ending = NewRollout { id: &id, value, lifetime, replaces, unless: &|_| false };
         // Second, since by itself it would end them.
         self.registry.start_together(&[wish, ending]).await
     }

@@ -213,6 +213,19 @@ fn a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire() -> Resul
 }
 
 #[test]
+fn repeats_of_a_replacement_leave_one_ending() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
+    for model in [&old, &next, &next, &next] {
+        printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
+    }
+    assert_eq!(rollout_entries(&cluster)?.len(), 3);
+    expire(&cluster, &next)?;
+    assert_eq!(wanted(&cluster, 0), [""; 0]);
+    Ok(())
+}
+
+#[test]
 fn a_start_whose_ending_never_reaches_etcd_replaces_nothing() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[1]))?;
     let gate = Gate::open(etcd_addr(&cluster))?;
