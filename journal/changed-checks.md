@@ -196,3 +196,11 @@ So `late_lenders_are_probed` failed. They now have a peak rate, as real ones do.
 ## The wire's tests that listen twice at one address
 
 One failed once with "address in use", at a load of 85. By reading, a child that another test was starting still had a copy of the first listener. They now wait for any such child, and no assertion changed.
+
+## The test of a rollout that stays ended
+
+By someone who did not write the change.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| `a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire` | It goes on to wait until the registry is empty, and looks again for the old version. | Stricter: every earlier step and assertion is the same, and it fails without the sweep. The sweep takes up to 67 s of the 120 s that it waits. |

@@ -97,3 +97,14 @@ pages; five settings for a bucket's login, and four of Docker's. No secret was p
 | [T15b](bugs/T15b-layers-that-mean-two-things.md): layers that mean two things, and two that were left out | reading, then the binary |
 
 **Left as it is.** A layer named `sub/x.tar` is unpacked at the top, by the names inside it. A password in Docker's `auths` wins over `credsStore`, so a stale one fails the login, aloud.
+
+## Rollouts again
+
+**Read:** the rollouts of `crates/agent`, and their starts, endings and leases in `crates/registry`, after the fixes L8f, L8g and L9e.
+
+**A random stress,** not kept, ran three agents, with one etcd or a directory. Eight histories at a time drew from three sound and two spoilt versions, lifetimes from 3 s to 2 hours, cancellations and evictions.
+Meanwhile agents were killed, paused and wiped, and etcd was killed and stalled. No cancelled, replaced or expired rollout could be listed, nor a cancelled or replaced one staged by a wiped agent, and no eviction undone.
+The last sound one had to be listed and staged, unless a later start's outcome was unknown.
+
+Some 4,000 steps found nothing. Reading gave [L8h](bugs/L8h-cancelled-while-the-target-is-away.md). The stress found that too, once in 900 steps, when it was made to cancel while a target was down.
+With the fix, 2,600 such steps found nothing. An earlier run had one false alarm: faults came so fast that no listing was whole, though the logs show the version staged. A check that is overdue now holds off further faults.

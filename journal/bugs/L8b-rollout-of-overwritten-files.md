@@ -7,7 +7,7 @@ Status: fixed
 files spoilt takes them up again. The first target that stages it deletes them, after a random wait of up to 7 s, drawn so that few of
 a fleet ask: one of 60 agents did, in each of three rounds. `--cancel` of the new one ends them too, unless it has been found spoilt and is staged nowhere.
 If the new one's `--lifetime` is less than the old one has left, holding alone brought the old one back when the new one expired ([L8d](L8d-replaced-rollout-returns.md)).
-So the starter writes an *ending* with it (`rollout/ending.rs`), which outlives both, and by which the old one is over once the new one is gone.
+So the starter writes an *ending* with it (`rollout/ending.rs`; since [L8h](L8h-cancelled-while-the-target-is-away.md), with every replacement), which outlives both, and by which the old one is over once the new one is gone.
 A target that finds the files spoilt deletes the ending. Agents sweep away what is over within a minute.
 **Test.** In `crates/cli/tests/cluster/registry/replacements.rs`, `a_version_whose_files_were_overwritten_replaces_no_rollout`, `a_spoilt_version_with_a_short_lifetime_replaces_no_rollout`
 and `nor_does_it_when_its_lifetime_ends`, which fail without the fix. The rest there hold that a replaced rollout still stays ended.
