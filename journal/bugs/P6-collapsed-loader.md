@@ -15,10 +15,11 @@ Those were counted before [P6c](P6c-collapsed-lender-with-a-short-queue.md), [P6
 **Still open.** Behind a queue of 4 s, the news itself takes that long, and a collapsed planner is left and followed again: 11 to 22 s, and up to 36 s if it lends a chunk of 4 MiB.
 On real links, such a planner held its mate up for 15.5 s while loading, and for 11 s while lending. Behind a queue of a quarter of a second, which loses packets, a holder and a loader have each done so for 11 s.
 In the simulator, a lender in a rack of two that collapses in mid-load behind a queue of 1 s takes up to 14 s.
+A loader whose chunks of 32 KiB keep coming, behind a queue of 0.5 s, may never be proven to have fallen. Its mate, which fetches from it, is then judged slow too, and took 28 s.
 With no queue, a node that is still asked for chunks cannot test itself: 11 to 12 s, and once 52 s beside a first load. Probing a lender after 2 s instead of 3 lost: 24 of the 648.
 On real links at a load of 30 to 80, 3 of 176 of the outside check's trials passed 10 s, by 0.7 s at most. The external judge's `collapse` met its 6 s in one run of five: its only mate took 5.5 to 11.2 s.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_loader_is_not_waited_for_by_its_mate`, `..._in_another_rack` and `a_collapsed_lender_is_not_waited_for`,
-whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail.
+whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail, as is `crawl.rs::a_fellow_loader_that_is_only_judged_slow_holds_up_nobody`.
 **Cost.** The reads that are given up are made again. The protocol gains `Test`. A node whose storage is very slow sends a mate up to 4 MiB of ballast every few seconds.
 
 **Review.** The later fixes were read. Every case that the tests held to 10 s still is, and more are. The self-test can be fooled: see [R1](R1-false-fall.md).

@@ -7,7 +7,7 @@ use chainload_model::{ChunkSet, Digest};
 use crate::{
     Action, Addr, Config, ConnId, Directory, Event, Level, Message, Meter, Outcome, Source, Status, Time,
     Traffic,
-    health::{Crawl, Queue},
+    health::Queue,
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner, Roster},
@@ -125,25 +125,40 @@ impl Node {
     pub fn consult(&self, meter: &mut Meter, version: Digest, now: Time) -> Traffic {
         meter.peaks.burst = meter.peaks.burst.max(self.member.best_speed(self.lines.now) as u64);
         meter.peaks.link = meter.peaks.link.max(self.member.gauge.rate);
-        if self.lines.is_choked && self.lines.are_peers_late(BEAT) {
-            meter.note_jam(self.lines.are_peers_late(FARTHEST) && self.member.is_crawling(&self.lines), now);
-        }
         if self.lent_at.is_some_and(|at| self.lines.now < at + Self::TICK * 2) {
             meter.note_lent(now);
         }
-        if self.lent_at.is_some_and(|at| self.lines.now < at + PROOF) && self.lines.are_peers_late(IDLE_BEAT)
-        {
-            meter.note_jam(false, now);
-        }
-        let queue =
-            if self.member.traffic().may_be_sending { Queue::default() } else { self.lines.own_queue() };
-        let peak = self.member.traffic().peaks.link;
-        let shows_fall = |it: Crawl| it.shows_fall(it.inflow, peak, queue);
-        if self.member.crawl(&self.lines).is_some_and(shows_fall) || self.member.has_fallen(&self.lines) {
-            meter.note_jam(true, now);
+        let (sees_jam, sees_fall) = (self.sees_jam(), self.sees_fall());
+        if sees_jam || sees_fall {
+            meter.note_jam(sees_fall, now);
         }
         let heard = meter.pool_heard(version, self.lines.silences(), now);
-        Traffic { heard, ..meter.read(version, now) }
+        let traffic = meter.read(version, now);
+        // A link can heal unseen. So what another load saw of it is a reason for care, but no evidence in this one.
+        let last = Some(self.member.traffic()).filter(|_| self.member.is_active());
+        let has_seen_jam = sees_jam || sees_fall || last.is_some_and(|it| it.has_seen_jam);
+        let has_seen_fall = sees_fall || last.is_some_and(|it| it.has_fallen);
+        Traffic {
+            heard,
+            has_seen_jam: traffic.is_jammed && has_seen_jam,
+            has_fallen: traffic.has_fallen && has_seen_fall,
+            ..traffic
+        }
+    }
+
+    /// Whether our own queue is holding up messages.
+    fn sees_jam(&self) -> bool {
+        let has_lent = self.lent_at.is_some_and(|at| self.lines.now < at + PROOF);
+        (self.lines.is_choked && self.lines.are_peers_late(BEAT))
+            || (has_lent && self.lines.are_peers_late(IDLE_BEAT))
+    }
+
+    fn sees_fall(&self) -> bool {
+        let (lines, traffic) = (&self.lines, self.member.traffic());
+        let queue = if traffic.may_be_sending { Queue::default() } else { lines.own_queue() };
+        (lines.is_choked && lines.are_peers_late(FARTHEST) && self.member.is_crawling(lines))
+            || self.member.crawl(lines).is_some_and(|it| it.shows_fall(it.inflow, traffic.peaks.link, queue))
+            || self.member.has_fallen(lines)
     }
 
     pub fn status(&self) -> Status {

@@ -103,6 +103,11 @@ impl Network {
         self.queue(path, payload, now)
     }
 
+    pub fn set_distance(&mut self, host: HostId, distance: Time) {
+        self.far_hosts.resize(self.rack_of.len(), Time::ZERO);
+        self.far_hosts[host] = distance;
+    }
+
     /// One way, with empty queues.
     pub fn latency(&self, from: HostId, to: HostId) -> Time {
         let outermost = |host: HostId| self.sites.around(self.rack_of[host]).first();

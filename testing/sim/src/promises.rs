@@ -111,7 +111,7 @@ impl World<'_> {
         let rack_of = &self.network.rack_of;
         let mut rack = (0..self.hosts.len()).filter(|&other| rack_of[other] == rack_of[host]);
         match fault {
-            Fault::Starve(_) | Fault::ClockAhead(_) => false,
+            Fault::Starve(_) | Fault::ClockAhead(_) | Fault::Far(_) => false,
             Fault::Slow(share) => share <= FAILED_SHARE && has_carried(host),
             Fault::SlowUplink(share) => share <= FAILED_SHARE && rack.any(has_carried),
             _ => true,

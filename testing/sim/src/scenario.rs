@@ -132,6 +132,8 @@ pub enum Fault {
     /// The host's link drops to this share.
     Slow(f64),
     SlowUplink(f64),
+    /// The host moves this much further from every other, one way. That is no failure.
+    Far(Time),
     Freeze,
     /// Frozen and awake by turns, each of up to this long.
     Flap(Time),

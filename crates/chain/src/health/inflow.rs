@@ -2,19 +2,33 @@
 
 use std::collections::VecDeque;
 
-use crate::{Node, Time, timing::IDLE_BEAT};
+use crate::{
+    Node, Time, ms,
+    timing::{FARTHEST, IDLE_BEAT},
+};
 
 /// Promise 5 judges a link by a second, and pieces of a chunk come in bursts.
 const SPAN: Time = IDLE_BEAT.saturating_add(Node::TICK.saturating_mul(5));
+/// A full link at 1 Mbit/s passes a sender's bunch of packets in 300 ms. A sender that waits for a round trip leaves longer gaps.
+const PAUSE: Time = ms(375);
 
 #[derive(Default)]
 pub struct Inflow {
     /// The total at each tick of the last span, for as long as something has always been on its way.
     totals: VecDeque<(Time, u64)>,
+    /// When bytes last came, or were first waited for.
+    came: Time,
+    /// When none had last come for a pause.
+    paused: Option<Time>,
 }
 
 impl Inflow {
     pub fn note(&mut self, total: u64, now: Time) {
+        if self.totals.back().is_none_or(|&(_, before)| before < total) {
+            self.came = now;
+        } else if self.came + PAUSE <= now + Node::TICK {
+            self.paused = Some(now);
+        }
         if self.totals.back().is_none_or(|&(at, _)| at + Node::TICK / 2 <= now) {
             self.totals.push_back((now, total));
         }
@@ -36,6 +50,11 @@ impl Inflow {
         let [early, late] =
             [(0, last / 2), (last / 2, last)].map(|(from, to)| at(to).saturating_sub(at(from)));
         early.min(late) * 3 > early.max(late)
+    }
+
+    /// Whether the link has stood idle within the longest round trip. One that is full never does.
+    pub fn has_paused(&self, now: Time) -> bool {
+        self.paused.is_some_and(|at| now < at + FARTHEST)
     }
 
     /// Bytes a second, once the link has had work for a whole span.

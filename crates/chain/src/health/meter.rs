@@ -102,6 +102,8 @@ pub struct Traffic {
     pub inflow: Option<f64>,
     /// The same, if it came evenly. Only that can show that a link has fallen.
     pub steady_inflow: Option<f64>,
+    /// It has lately come in bursts, as it does from afar. A long round trip then need not be a queue.
+    pub has_paused: bool,
     /// How long even a fetch with none before it waits for its first byte, if that is long and our link has room.
     pub foreign_delay: Time,
     /// It trickles, and to let what is in flight land would show whether there is such a delay.
@@ -115,7 +117,9 @@ pub struct Traffic {
     pub is_choked: bool,
     /// It has lately been choked, with its own queue holding up messages.
     pub is_jammed: bool,
-    /// And for longer than any distance explains, which proves that it has fallen.
+    /// And the reader's own load has seen that. Only a [`Node`](crate::Node) can tell.
+    pub has_seen_jam: bool,
+    /// That load has proof that it has fallen.
     pub has_fallen: bool,
     /// Peers that are quiet about the reader's version, and how long ago they were heard about another.
     pub heard: Vec<(Addr, Time)>,
@@ -328,6 +332,7 @@ impl Meter {
             arrived: (self.arrived_bytes as f64 * gain) as u64,
             inflow,
             steady_inflow: inflow.filter(|_| self.inflow.is_steady()),
+            has_paused: self.inflow.has_paused(now),
             foreign_delay: self.first_byte.delay(),
             should_rest: is_trickling && !may_be_sending && self.first_byte.is_due(now),
             memory,
@@ -335,6 +340,7 @@ impl Meter {
             is_trickling,
             is_choked: is_starved || (is_trickling && (self.inward.in_flight() > 0 || sending > 0.0)),
             is_jammed: self.jammed.is_some(),
+            has_seen_jam: false,
             has_fallen: self.jammed.is_some_and(|(_, has_fallen)| has_fallen),
             heard: Vec::new(),
         }
@@ -418,22 +424,6 @@ mod tests {
         assert!(meter.read(version(), ms(30_000)).is_jammed);
         receive(&mut meter, 30_000, 10);
         assert!(!meter.read(version(), ms(39_990)).is_jammed);
-    }
-
-    #[test]
-    fn a_fall_is_forgotten_once_a_short_load_has_come_well() {
-        let mut meter = Meter::default();
-        receive(&mut meter, 0, 10);
-        meter.note_jam(true, ms(20_000));
-        // A second at 40% of its peak rate.
-        for (start, total) in (20_000..21_000).step_by(25).zip((1000..).step_by(1000)) {
-            meter.begin_fetch(1000, false, ms(start));
-            meter.note_arrived(total, ms(start + 25));
-            meter.read(version(), ms(start + 25));
-            meter.end_fetch(1000, false, true, ms(start + 25));
-        }
-        let has_fallen = meter.read(version(), ms(23_000)).has_fallen;
-        chainload_abilities::known_bug("P6b", "still fallen", || assert!(!has_fallen, "still fallen"));
     }
 
     #[test]

@@ -218,7 +218,7 @@ impl Load {
         if is_own_link || self.head.only_borrows || self.head.own_failures() > 0 {
             self.downloader.stop_shunning();
             self.backstop.stand_down();
-        } else if !traffic.is_jammed
+        } else if !traffic.has_seen_jam
             && let Some(proof) = self.downloader.shun_collapsed(lines)
         {
             self.backstop.handle_proof(proof, lines);
@@ -273,7 +273,7 @@ impl Load {
                 .map(|upstream| upstream.feed.from),
             is_trickling: self.is_trickling(traffic, lines.now),
             has_fallen: own.has_fallen
-                || (traffic.is_jammed
+                || (traffic.has_seen_jam
                     && !traffic.may_be_sending
                     && fallen().any(|up| up.feed.distance == 0 && lines.could_fill(up.feed.from))),
             is_stalled: fallen().any(|upstream| upstream.feed.distance == 0),
@@ -312,15 +312,17 @@ impl Load {
             Source::Lender(lender) if is_sending => Source::Peer(lender),
             other => other,
         };
+        // A link that has moved away has the same round trips as a full one, and TCP may get as little through it.
+        let unbroken = traffic.steady_inflow.filter(|_| !traffic.has_paused);
         let (through, rate) = match source {
-            Source::Peer(peer) => (peer, traffic.steady_inflow),
+            Source::Peer(peer) => (peer, unbroken),
             Source::Storage => (lines.me, None),
             // We cannot see a chunk reach its lender, so this is too much already, and needs no margin.
             Source::Lender(lender) => (lender, Some((inflow + bytes / waited.as_secs_f64()) / 2.0)),
         };
         // Each end may be why little comes, and then that says nothing of the other.
         let rate = rate.filter(|_| !lines.is_swamped());
-        let own = traffic.steady_inflow.filter(|_| self.awaits_able_source(lines));
+        let own = unbroken.filter(|_| self.awaits_able_source(lines));
         let [rate, inflow] = [rate, own].map(|rate| rate.map(|rate| rate as u64));
         Some(Crawl {
             through,

@@ -97,7 +97,7 @@ impl Member {
     /// By our own test, or by the planner's word. That may be for either end of a fetch, so the trouble must show here too.
     pub fn has_fallen(&self, lines: &Lines) -> bool {
         let is_reading = || self.load.as_ref().is_some_and(|load| load.is_reading_slowly(lines.now));
-        let is_ours = || self.traffic.is_choked && (self.traffic.is_jammed || is_reading());
+        let is_ours = || self.traffic.is_choked && (self.traffic.has_seen_jam || is_reading());
         self.self_test.has_failed || (self.plan.fallen.contains(&lines.me) && is_ours())
     }
 

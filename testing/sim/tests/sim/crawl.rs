@@ -1,7 +1,7 @@
 //! The checker's `crawl`, with its links, sizes, roles and limit, on a clock that a busy machine cannot slow.
 
 use chainload_abilities::known_bug;
-use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who, ms};
+use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Time, Who, ms};
 
 use crate::{for_seconds, load, play};
 
@@ -80,4 +80,34 @@ fn a_fellow_loader_that_has_only_just_started_holds_up_nobody() {
     known_bug("P5", "held up", || {
         assert_prompt(&DELAYS, |it, crawler| it.at(FALL - 1.0, restart(crawler)).at(FALL, load(crawler)));
     });
+}
+
+/// Its link crawls for 4 s, while it and a mate load another version. Just after it has healed, the mate's link falls, and both load.
+#[track_caller]
+fn assert_prompt_once_healed(head_start: f64, queue: Time) {
+    let crawl = |host, seconds| for_seconds(seconds, Who::Host(host), Fault::Slow(1.0 / 120.0));
+    let (other, later) = (|host| Step::Load(Who::Host(host), OTHER_VERSION), FALL + 4.1);
+    for (healed, crawler) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        for delay in [0.0, 0.3] {
+            let mut scenario = fleet(32, true).at(FALL - head_start, other(healed));
+            scenario.fleet.set_queues(queue, false);
+            let scenario = scenario.at(FALL, crawl(healed, 4.0)).at(FALL, other(crawler));
+            let scenario = scenario.at(later, crawl(crawler, 30.0)).at(later, load(crawler));
+            for report in play(scenario.at(later + delay, load(healed))) {
+                let wait = report.waits.iter().find(|it| (it.host, it.model) == (healed, 0)).unwrap();
+                assert!(wait.took.as_secs_f64() <= LIMIT_SECONDS, "held up: {wait:?} beside host {crawler}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_link_that_has_healed_is_not_taken_for_fallen_in_its_next_load() {
+    assert_prompt_once_healed(0.0, ms(50));
+}
+
+/// Its chunks are small enough to keep coming, so nothing proves its fall.
+#[test]
+fn a_fellow_loader_that_is_only_judged_slow_holds_up_nobody() {
+    known_bug("P6", "held up", || assert_prompt_once_healed(3.0, ms(500)));
 }

@@ -1,6 +1,7 @@
 //! Scripted breaches of promise 5. Unlike a seed, each tells the same story after a change of timing.
 
-use chainload_sim::{Fault, Model, Step, Who};
+use chainload_abilities::known_bug;
+use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who, ms};
 
 use crate::{LOAD_ALL, for_good, load, play, racks};
 
@@ -34,4 +35,28 @@ fn a_lender_that_was_always_slow_is_waited_for() {
         scenario.starved *= 2;
         play(if becomes_loader { scenario.at(3.0, load(1)) } else { scenario });
     }
+}
+
+/// The checker's `delays`, in mid-load. A stream then gets only four chunks through in a round trip.
+fn moving_away(chunk_kib: u32, one_way_ms: u64) -> Scenario {
+    let mut fleet = Fleet::larkspur(vec![3, 3, 1], 1.0);
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (3.75e6, 15e6, 6e6, 6e6);
+    fleet.set_queues(ms(1), false);
+    let model = Model { bytes: 6 << 20, files: 8, chunk_bytes: chunk_kib << 10 };
+    Scenario::new(fleet, model).at(0.0, LOAD_ALL).at(1.0, for_good(Who::All, Fault::Far(ms(one_way_ms))))
+}
+
+#[test]
+fn a_link_that_moves_away_is_no_failure() {
+    for chunk_kib in [16, 32, 64] {
+        for one_way_ms in [400, 600, 900] {
+            play(moving_away(chunk_kib, one_way_ms));
+        }
+    }
+}
+
+/// The bursts of several streams fill each other's gaps.
+#[test]
+fn a_link_that_moves_away_is_no_failure_however_evenly_its_bytes_come() {
+    known_bug("R1", "promise 5", || drop(play(moving_away(8, 400))));
 }
