@@ -156,7 +156,15 @@ By someone who wrote none of these changes. No draw, limit or rule of the simula
 | The expected failure of R7 | It plays eight orders of messages, and expects any false proof of silence, where it expected a write-off. | As strict. The first order is the old seed, and the mark can go only once all eight pass. |
 
 Later, 272aaa0 made a link's buffer a setting, with the old default, and told the meter what a node lends. The judge is unchanged. R9's expected failure moved from `tenth` 5004847 to 20000745.
-**The old seed does not pass: it now breaks promise 5 instead,** by the open cause of [R7](bugs/R7-silence-by-line.md).
+**That swap was weaker: it hid a regression.** Someone who wrote neither played both fleets in 100 orders of messages.
+
+| orders that read a chunk twice, and that waste reads | 58ed6a6 | 612fc37 | after [R7d](bugs/R7d-own-chunks-fill-the-uplink.md) |
+| --- | --- | --- | --- |
+| `tenth` 5004847 | 0 and 12 | **18** and 7 | 0 and 0 |
+| `tenth` 20000745 | 2 and 7 | 3 and 7 | 1 and 6 |
+
+The first was [R7c](bugs/R7c-lost-packets-taken-for-errors.md)'s doing, and is back in the tests as a seed that passes. The second was chance. Of 8,700 other `tenth` seeds, 5 failed in each of the first two builds.
+R7d made 20000745 pass in its own order, by chance too, so its expected failure now plays that order and three more. Nobody else has checked that change.
 
 ## The registry's test of a passing seat
 

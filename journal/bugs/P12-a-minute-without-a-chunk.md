@@ -10,8 +10,9 @@ domains may read what it has. A first fetch is compared with a default. Once a f
 We tried beginning no fetch across an uplink while another had taken 10 s. Of 2,500 `tenth` seeds, 9 went a minute without it and 10 with it, so it was dropped.
 A cure needs one queue for a whole domain and all its versions. The backstop of P1 bounds the wait. What the outside check's `calm-uneven` showed was [P12c](P12c-slow-link-begins-again.md).
 It can also pass on ordinary links. Another domain's node accepts no calls, while pauses keep changing the route (`lopsided` 8159124). A node that keeps pausing is among others that are mute (`lopsided` 20071187).
-A node that is denied storage and cut off takes 62 s to fail (`views` 20004371). And with no fault at all, a stolen chunk stays unread with a domain that is 990 ms away and far behind, and the only thief was once as far behind, so that its own rate looks too low to steal (`delayed` 20004533, in some orders of messages).
-No cure was tried for these. [P12a](P12a-accusers-come-one-by-one.md) and [P12b](P12b-pausing-mate-that-accepts-no-calls.md) are relatives.
+A node that is denied storage and cut off takes 62 s to fail (`views` 20004371).
+A fast node can wait a minute for a chunk that a mate at 25 kB/s has read, if other slow mates or versions share that link. Promise 5 forbids it a read.
+No cure was tried for these. [P12a](P12a-accusers-come-one-by-one.md), [P12b](P12b-pausing-mate-that-accepts-no-calls.md) and [P12d](P12d-grant-lies-unread.md) are relatives.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_rack_reads_for_itself_what_lies_with_a_far_slower_node_of_another` and that seed, which fail without the fix.
 `testing/sim/tests/sim/seeds.rs::no_seed_goes_a_minute_without_a_chunk` is expected to fail.
 **Cost.** Up to one more read of such a chunk in each other domain. After a failure, storage that takes half a minute over a chunk is read by those who wait.

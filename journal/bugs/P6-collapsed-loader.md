@@ -10,9 +10,9 @@ and loses its permit and its grant. Later:
 - A fetch that has made its own queue proves a fall after 3 s, not 5. One end that knows itself to have fallen clears the other.
 - A lender that delivers nothing gets ballast to suit the borrower's link, and 5 s. A planner that lends, and finds its peers late, stands aside.
 
-Of 648 simulated collapses to a 160th, in nine roles, with three sizes of chunk and with and without a queue, 110 held a healthy node up for over 10 s. Now 10 do.
-Those were counted before [P6c](P6c-collapsed-lender-with-a-short-queue.md), [P6d](P6d-lender-collapses-while-sending.md) and [R8a](R8a-slow-lender-drowned-in-ballast.md), which changed how a lender is judged.
-**Still open.** Behind a queue of 4 s, the news itself takes that long, and a collapsed planner is left and followed again: 11 to 22 s, and up to 36 s if it lends a chunk of 4 MiB.
+Of 648 simulated collapses to a 160th, in nine roles, with three sizes of chunk and with and without a queue, 110 held a healthy node up for over 10 s. Now 16 do.
+Those are the roles and cases of `collapses.rs`, each in two fleets and six orders of messages. At 58ed6a6, 12 did: the rise is what is left of the cost of [R8a](R8a-slow-lender-drowned-in-ballast.md).
+**Still open.** Behind a queue of 4 s, the news itself takes that long, and a collapsed planner is left and followed again: 11 to 16 s, and up to 21 s if it lends a chunk of 4 MiB.
 On real links, such a planner held its mate up for 15.5 s while loading, and for 11 s while lending. Behind a queue of a quarter of a second, which loses packets, a holder and a loader have each done so for 11 s.
 In the simulator, a lender in a rack of two that collapses in mid-load behind a queue of 1 s takes up to 14 s.
 A loader whose chunks of 32 KiB keep coming, behind a queue of 0.5 s, may never be proven to have fallen. Its mate, which fetches from it, is then judged slow too, and took 28 s.

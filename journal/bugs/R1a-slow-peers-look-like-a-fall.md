@@ -5,5 +5,5 @@ Status: fixed
 **Cause.** There were three. A fast node fetched from a slow one, found all its peers late, and took their queues for its own. A slow node's own queue drained for a moment, so that one peer
 was prompt while its source still looked late. And a planner that held the version took its slow followers' little for the most that it could send.
 **Fix.** Little coming in counts against our link only if we wait for storage, a lender, or a peer that has carried more. It counts against a source only if our own link is not [swamped](P12c-slow-link-begins-again.md).
-**Test.** `testing/sim/tests/sim/slow_links.rs::a_fast_node_whose_peers_are_all_slow_does_not_take_their_queues_for_its_own`, the test before it, and `uneven` 20007480 in `seeds.rs`, which fail without the fix.
+**Test.** `testing/sim/tests/sim/slow_links.rs::a_fast_node_whose_peers_are_all_slow_does_not_take_their_queues_for_its_own` and the test before it, which fail without the fix.
 **Cost.** A node that collapses while it fetches only from peers with no peak rate yet does not find that out for itself.

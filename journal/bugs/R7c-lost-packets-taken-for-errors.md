@@ -5,5 +5,6 @@ Status: fixed
 **Cause.** Any call or fetch that timed out counted as an error, and so did 5 s of silence on a border's line alone. On a full link of 25 kB/s, both happen all the time.
 **Fix.** Neither counts while that node is still heard, and either our own link is [swamped](P12c-slow-link-begins-again.md) or its answers wait in a queue (`talk/lines.rs`).
 If a planner has been silent on all its lines, the proof now says that.
-**Test.** `crates/chain/src/transfer/upstream.rs::a_stall_is_no_failure_while_the_peer_is_heard_through_a_queue`, which fails without the fix. The border's part has no test of its own.
+**Test.** `crates/chain/src/transfer/upstream.rs::a_stall_is_no_failure_while_the_peer_is_heard_through_a_queue` and
+`plan/topology/border.rs::a_silent_line_accuses_no_planner_that_is_heard_through_a_queue`, which fail without the fix.
 **Cost.** A peer that is behind a queue, and really does refuse its chunks, is left to [the backstop](P1a-backstop-reads-again.md). Where no answer comes in time to show the queue, the false proof remains: that is still [R7](R7-silence-by-line.md).

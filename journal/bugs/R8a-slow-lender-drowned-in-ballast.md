@@ -5,4 +5,4 @@ Status: fixed
 **Cause.** It was probed every 2 s, and each probe brought ballast before it could refuse: at least a third of its link. Sooner or later one call lost its packets, and that counted as a fall.
 **Fix.** A lender that has never delivered gets ballast only once it has been heard on that line, and has not refused. No silence on that line condemns it before then. Ballast too small to show anything is not sent (`member/probe.rs`).
 **Test.** `testing/sim/tests/sim/slow_links.rs::a_lender_that_was_always_slow_is_not_drowned_in_ballast`, which fails without the fix.
-**Cost.** A call through a queue of 4 s is lost too, so such a lender is now given up only on its own word or its planner's. In the simulator, with chunks of 4 MiB, that took 5 to 21 s where the probe took 5 to 9 ([P6](P6-collapsed-loader.md)).
+**Cost.** A call through a queue of 4 s is lost too, so such a lender is now given up only on its own word or its planner's, unless it is [known to be fast](P6e-fast-lender-behind-a-deep-queue.md). In the simulator, with chunks of 4 MiB, that took 5 to 21 s where the probe took 5 to 9 ([P6](P6-collapsed-loader.md)).

@@ -14,8 +14,7 @@ A rare seed, of a site that took chunks in twice, passes now, but nothing was do
 Far nodes and late messages still waste work in 9 of 8,700 fresh `delayed` seeds, and 4 seeds of other families do. Up to 2.1 copies were read that peers held (`delayed` 20003667), or crossed one uplink (`held` 20003959 has 1.9).
 Those were not traced. On real links, the external judge's slow rack cost 1.8 copies in one run of three, against a limit of 1.3.
 **Test.** `testing/sim/tests/sim/seeds.rs::a_thousand_random_fleets_keep_the_promises` and `seeds_that_once_wasted_work_pass` fail without the fix.
-`no_seed_wastes_work` is expected to fail. Its seed was `tenth` 5004847, where planners go alone for no failure ([R7](R7-silence-by-line.md)). In 3 of 10 orders of messages that wasted reads before
-[P12c](P12c-slow-link-begins-again.md), and in 3 it now reads a chunk twice.
+`no_seed_wastes_work` is expected to fail. Its fleet, `tenth` 20000745, wastes reads in 6 of 100 orders of messages, and did in 7 at 58ed6a6.
 **Cost.** A slow holder that is far away is waited for, unless its link has fallen or it answers a second late.
 
 **Review.** No family's draw has changed, no seed was dropped, and the test of `delayed` has lost its excuse. The burst of summonses came back, and is now fixed: [R9a](R9a-a-planner-for-each-joiner.md).

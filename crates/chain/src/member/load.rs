@@ -109,7 +109,8 @@ impl Load {
     pub fn awaits_able_source(&self, lines: &Lines) -> bool {
         let mut sources = self.downloader.sources().chain(self.head.sources());
         sources.any(|(source, window)| match source {
-            _ if window.is_empty() => false,
+            // One that has only just been asked has had no part in the last second's bytes.
+            _ if window.oldest().is_none_or(|(_, asked)| lines.now < asked + IDLE_BEAT) => false,
             Source::Peer(peer) => lines.could_fill(peer) || window.fastest().is_some_and(|took| took < BEAT),
             Source::Storage | Source::Lender(_) => true,
         })
@@ -322,7 +323,8 @@ impl Load {
         };
         // Each end may be why little comes, and then that says nothing of the other.
         let rate = rate.filter(|_| !lines.is_swamped());
-        let own = unbroken.filter(|_| self.awaits_able_source(lines));
+        // So may what we read for others, which we cannot see arrive. Our link is then not said to trickle.
+        let own = unbroken.filter(|_| traffic.is_trickling && self.awaits_able_source(lines));
         let [rate, inflow] = [rate, own].map(|rate| rate.map(|rate| rate as u64));
         Some(Crawl {
             through,
@@ -397,6 +399,18 @@ mod tests {
         load.crawl(&Traffic { inflow, steady_inflow, in_flight, ..Traffic::default() }, &lines)
             .unwrap()
             .is_lent
+    }
+
+    #[test]
+    fn little_coming_in_counts_only_while_the_link_trickles() {
+        let (needs, mut lines) = (Needs::of_chunks(2), Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO));
+        let mut load = Load::new(needs.manifest, Time::ZERO);
+        load.restock(ChunkSet::default(), true, &mut lines);
+        load.head.read(0, Source::Storage, &mut load.needs, &mut lines);
+        (1..=60).for_each(|tick| _ = lines.advance(crate::Node::TICK * tick));
+        let traffic = Traffic { inflow: Some(100.0), steady_inflow: Some(100.0), ..Traffic::default() };
+        let inflow = |is_trickling| load.crawl(&Traffic { is_trickling, ..traffic.clone() }, &lines)?.inflow;
+        assert_eq!([true, false].map(inflow), [Some(100), None]);
     }
 
     #[test]

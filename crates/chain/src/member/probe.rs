@@ -21,7 +21,7 @@ pub struct Probe {
     knocked: Time,
     /// The most bytes a second that it has delivered.
     peak: f64,
-    /// Ballast that waits until the lender has had its chance to refuse. No silence condemns it before that.
+    /// Ballast that waits until the lender has had its chance to refuse. Until then, silence condemns only one known to be fast.
     held_back: Option<usize>,
 }
 
@@ -48,9 +48,9 @@ impl Probe {
         let is_over = self.knock.is_some_and(|knock| {
             lines.waited_for_answer(self.knocked) > patience + lines.round_trip_of(knock) * 8
         });
-        let has_failed = asked.is_some_and(|asked| {
-            lines.known_failure(lender, asked).is_some() || (is_over && self.held_back.is_none())
-        });
+        let may_be_slow = self.held_back.is_some() && lines.peak_of(lender) < traffic.peaks.link / 2;
+        let has_failed = asked
+            .is_some_and(|asked| lines.known_failure(lender, asked).is_some() || (is_over && !may_be_slow));
         let is_guess = is_idle && self.peak == 0.0;
         let peak = if is_guess { traffic.peaks.link as f64 } else { self.peak };
         let bytes = (peak * TRICKLE * ANSWER.as_secs_f64()).min(BALLAST_BYTES.1);
@@ -75,5 +75,36 @@ impl Probe {
                 (Some(knock), lines.now, is_guess.then_some(bytes as usize));
         }
         has_failed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Node, PeakRates, talk::Offer, transfer::Allowance};
+
+    const PEAK: u64 = 20_000_000;
+
+    /// Whether a late lender that never answers our call is given up. It has told us this peak rate.
+    fn is_given_up(peak: u64) -> bool {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (mut probe, mut lines) = (Probe::default(), Lines::new(addr(0), Time::ZERO));
+        let other = lines.open(Role::Downloader, addr(1), Message::Pong);
+        let allowance = Allowance { peak, ..Allowance::ALL };
+        lines.handle_message(
+            other,
+            &Message::Offer(Offer { chunks: Default::default(), left: None, allowance }),
+        );
+        let peaks = PeakRates { link: PEAK, ..PeakRates::default() };
+        let traffic = Traffic { inflow: Some(0.0), peaks, ..Traffic::default() };
+        (1..400).any(|tick| {
+            lines.advance(Node::TICK * tick);
+            probe.has_failed(addr(1), Some(Time::ZERO), &traffic, &mut lines)
+        })
+    }
+
+    #[test]
+    fn a_lost_call_condemns_only_a_lender_that_is_known_to_be_fast() {
+        assert_eq!([0, PEAK / 100, PEAK].map(is_given_up), [false, false, true]);
     }
 }

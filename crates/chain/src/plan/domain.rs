@@ -12,8 +12,9 @@ use super::{
 };
 use crate::{
     Addr, Directory, Proof, Source, Time, Want,
+    health::Crawl,
     talk::{Command, ConnId, Follower, Level, Lines, Message, Role, Route},
-    timing::{BEAT, DEAD, IDLE_BEAT, STUCK},
+    timing::{BEAT, DEAD, IDLE_BEAT, STALL, STUCK},
 };
 
 #[derive(Default)]
@@ -343,7 +344,10 @@ impl DomainPlanner {
         // Its members have each waited already, before they gave up importing.
         let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
         let cut_off = self.roster.present().find_map(|entry| entry.state.cut_off).filter(|_| has_no_importer);
-        if self.layout.plans.is_empty() {
+        // A chunk that is slow but still coming may be what fills our uplink, so that no call gets through it in time.
+        let is_slow = |crawl: Crawl| IDLE_BEAT * crawl.seconds.into() > STALL;
+        let is_crawling = self.roster.present().any(|entry| entry.stats.crawl.is_some_and(is_slow));
+        if self.layout.plans.is_empty() || is_crawling {
             self.grew = lines.now;
         } else if let Some(proof) =
             wall.filter(|_| waited > STUCK + DEAD).or(cut_off.filter(|_| waited > IDLE_BEAT))

@@ -268,7 +268,12 @@ impl Lines {
 
     /// Whether it says that it has carried more than a fallen link of ours would. If not, it may be why little comes.
     pub fn could_fill(&self, addr: Addr) -> bool {
-        self.peaks.get(&addr).is_some_and(|&peak| peak as f64 > self.peak as f64 * FALLEN)
+        self.peak_of(addr) as f64 > self.peak as f64 * FALLEN
+    }
+
+    /// The most bytes a second that it says its link has carried, if it has told us.
+    pub fn peak_of(&self, addr: Addr) -> u64 {
+        self.peaks.get(&addr).copied().unwrap_or_default()
     }
 
     /// It was heard so long ago, other than on our lines: by its chunks, or about another version.

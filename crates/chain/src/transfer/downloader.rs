@@ -35,6 +35,8 @@ pub struct Downloader {
     unanswered: Unanswered,
     /// The last chunk to come from another domain took seconds.
     is_uplink_slow: bool,
+    /// When a call to another domain last took seconds to reach it. The plan may change sooner than any is answered.
+    slow_call: Option<Time>,
     /// How many chunks were left when fetches were last given up for a test, and when. One must land before the next.
     made_way: Option<(u32, Time)>,
 }
@@ -187,6 +189,10 @@ impl Downloader {
         }
         self.bypass.tick(&self.upstreams, traffic, lines);
         self.unanswered.tick(&self.upstreams, lines);
+        let calls = self.upstreams.iter().filter(|up| up.feed.distance > 0 && !up.has_answered);
+        if calls.filter_map(|up| up.conn).any(|conn| lines.round_trip_of(conn) > DEAD) {
+            self.slow_call = Some(lines.now);
+        }
     }
 
     /// Chunks that our chain has ready, of those that matter most. A holder's are not in the way of storage's.
@@ -251,7 +257,9 @@ impl Downloader {
     /// called may have what they all wait for.
     pub fn is_sound(&self, lines: &Lines) -> bool {
         let primaries = self.upstreams.iter().filter(|upstream| upstream.is_primary());
-        primaries.map(|upstream| upstream.is_sound(self.is_uplink_slow, lines)).min() == Some(true)
+        let are_calls_slow = self.slow_call.is_some_and(|at| lines.now < at + PENALTY);
+        let is_on_its_way = |up: &Upstream| are_calls_slow && up.feed.distance > 0 && !up.has_answered;
+        primaries.map(|up| is_on_its_way(up) || up.is_sound(self.is_uplink_slow, lines)).min() == Some(true)
             && !self.unanswered.is_any_out_of_reach()
     }
 

@@ -72,6 +72,28 @@ fn seeds_that_once_read_a_chunk_twice_pass() {
 }
 
 #[test]
+fn a_lender_does_not_take_the_reads_that_it_cannot_see_for_a_fall() {
+    assert_pass(&[(Family::Tenth, 20_006_331)]);
+}
+
+#[test]
+fn a_domain_does_not_go_alone_while_its_own_chunks_fill_its_uplink() {
+    assert_pass(&[(Family::Tenth, 5_004_847), (Family::Tenth, 20_006_315)]);
+}
+
+#[test]
+fn a_load_keeps_hoping_while_its_exits_change_faster_than_calls_get_through() {
+    assert_pass(&[(Family::Tenth, 20_005_091)]);
+    assert_pass_in_order(Family::Tenth, 20_005_091, 43);
+}
+
+#[test]
+fn a_chunk_does_not_stay_unread_with_a_head_that_is_far_behind() {
+    assert_pass(&[(Family::Delayed, 20_004_533)]);
+    assert_pass_in_order(Family::Delayed, 20_004_533, 4);
+}
+
+#[test]
 fn seeds_that_once_stalled_or_failed_a_load_pass() {
     use Family::{Crowded, Lopsided, Roomy, Uneven, Views};
     assert_pass(&[(Lopsided, 2_004_448), (Lopsided, 2_000_892), (Crowded, 1_107_308), (Roomy, 1_029_441)]);
@@ -126,20 +148,11 @@ mod no_fresh_seed {
 
     #[test]
     fn reads_a_chunk_twice_after_a_false_fall() {
-        // This passes now, which may be chance.
-        assert_pass(&[(Tenth, 20_006_331)]);
         expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
     }
 
     #[test]
-    fn reads_a_chunk_twice_behind_a_slow_uplink() {
-        expect_failure("R7", "proof: Faulty", Tenth, 20_006_315);
-        known_bug("R7", "backstop", || assert_pass_in_order(Tenth, 20_005_091, 43));
-    }
-
-    #[test]
     fn goes_a_minute_without_a_chunk() {
-        known_bug("P12", "promise 4 broken", || assert_pass_in_order(Delayed, 20_004_533, 4));
         expect_failure("P12", "promise 4 broken", Lopsided, 20_071_187);
         expect_failure("P12", "promise 4 broken", Views, 20_004_371);
         expect_failure("R10c", "promise 4 broken", Crowded, 21_007_013);
@@ -166,7 +179,11 @@ fn seeds_that_once_wasted_work_pass() {
 
 #[test]
 fn no_seed_wastes_work() {
-    known_bug("R9", "no stampede broken", || assert_pass(&[(Family::Tenth, 20_000_745)]));
+    // One order of messages in fifteen shows it. The last three of these did so at 58ed6a6 too.
+    let scenario = Family::Tenth.draw(20_000_745);
+    let play = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err().map(|it| it.to_string());
+    let failures: Vec<_> = [20_000_745, 57, 65, 82].into_iter().filter_map(play).collect();
+    known_bug("R9", "no stampede broken", || assert!(failures.is_empty(), "{}", failures.join("\n")));
 }
 
 /// Each of these once broke promise 4 or 5, in a way of its own.

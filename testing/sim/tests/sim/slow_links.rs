@@ -44,6 +44,15 @@ fn a_fast_node_whose_peers_are_all_slow_does_not_take_their_queues_for_its_own()
     }
 }
 
+/// It is granted a read while it has long been waiting for a slow mate's chunk.
+#[test]
+fn a_read_that_has_only_just_begun_says_nothing_of_a_fast_nodes_link() {
+    let mut scenario = fleet(&[3], &[SLOW, SLOW, 1.0]);
+    // Its mates' queues take 2.4 s, and two versions share their links.
+    (scenario.fleet.buffer_bytes, scenario.starved) = (60_000, scenario.starved * 2);
+    assert_no_proof(scenario.at(0.0, LOAD_ALL).at(1.0, Step::Load(Who::All, 1)));
+}
+
 /// It needs 10 s for the chunk, and as long again to pass it on.
 #[test]
 fn a_lender_that_was_always_slow_is_not_drowned_in_ballast() {

@@ -44,6 +44,11 @@ impl Reader {
         (self.landed + 0.25) / (self.busy + 0.25)
     }
 
+    /// Whether it has held a grant for seven seconds or more, and has read none of it.
+    fn is_stuck(&self) -> bool {
+        self.busy > MEMORY * 0.99 && self.landed < 0.01
+    }
+
     fn left(&self) -> f64 {
         self.granted.len() as f64
     }
@@ -174,7 +179,9 @@ impl GrantTable {
         for (left, rate) in thieves.into_iter().filter(|_| may_steal) {
             // Take as much as makes both finish together.
             commands.extend(self.rob(now, |victim| {
-                (victim.left() * rate - left * victim.rate()) / (rate + victim.rate()) + 0.25
+                let share = (victim.left() * rate - left * victim.rate()) / (rate + victim.rate()) + 0.25;
+                // An idle thief's rate is old, and may be as bad as the victim's.
+                if left == 0.0 && victim.is_stuck() { share.max(1.0) } else { share }
             }));
         }
         commands
@@ -221,6 +228,19 @@ mod tests {
         assert_eq!(grants.update(slow, &none, &(120..200).collect(), 0), 80);
         let commands = grants.poll_commands(|_| Some(none.clone()), true, ms(1002));
         assert!(matches!(&commands[..], [(to, Command::Grant(chunks))] if *to == fast && chunks.len() == 80));
+    }
+
+    #[test]
+    fn a_chunk_that_lies_unread_is_stolen_even_by_one_who_was_once_as_slow() {
+        let (thief, victim): (Addr, Addr) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:1".parse().unwrap());
+        let (mut grants, none, first) = (GrantTable::default(), ChunkSet::default(), ChunkSet::all(1));
+        grants.adopt(thief, first.clone());
+        grants.adopt(victim, (1..2).collect());
+        (1..=40).for_each(|beat| _ = grants.poll_commands(|_| Some(none.clone()), true, BEAT * beat));
+        grants.update(thief, &none, &first, 6);
+        grants.pool.clear();
+        let commands = grants.poll_commands(|_| Some(none.clone()), true, BEAT * 41);
+        assert!(matches!(commands[..], [(to, Command::Revoke(1))] if to == victim), "{commands:?}");
     }
 
     #[test]

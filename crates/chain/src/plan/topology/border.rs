@@ -84,3 +84,37 @@ impl Border {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Node, ms};
+
+    /// Whether a planner that never answers on the border's line is given up. Its answers on another take so long.
+    fn is_unreachable(round_trip: Time, keeps_speaking: bool) -> bool {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (mut border, mut lines) = (Border::default(), Lines::new(addr(0), Time::ZERO));
+        let other = lines.open(Role::Downloader, addr(1), Message::Pong);
+        lines.handle_reached(other);
+        lines.handle_message(other, &Message::Pong);
+        lines.tick();
+        lines.ping(other);
+        (1..=12).for_each(|step| _ = lines.advance(round_trip / 12 * step));
+        lines.handle_message(other, &Message::Pong);
+        border.watch(&Route { primaries: vec![addr(1)], ..Route::default() }, &mut lines);
+        while lines.now < PROOF * 2 {
+            lines.advance(lines.now + Node::TICK);
+            if keeps_speaking {
+                lines.handle_word(addr(1), Time::ZERO);
+            }
+        }
+        border.unreachable(&lines).eq([addr(1)])
+    }
+
+    #[test]
+    fn a_silent_line_accuses_no_planner_that_is_heard_through_a_queue() {
+        assert!(!is_unreachable(ms(600), true));
+        assert!(is_unreachable(ms(1), true), "no queue explains it");
+        assert!(is_unreachable(ms(600), false), "it is silent on every line");
+    }
+}
