@@ -10,3 +10,6 @@ Those loads now take about 19 s, and at most 37. In racks of 6 some still take u
 **Test.** `testing/sim/tests/sim/stalls.rs::a_holder_that_accepts_no_calls_is_cast_out_though_its_accusers_come_one_by_one`, which fails without the fix.
 **Cost.** Going alone may take one more tick. Two nodes that each cannot reach a third get it cast out for 20 s, even if they find that out 20 s apart.
 Going alone also got some loads out of [P12](P12-a-minute-without-a-chunk.md) by luck: the fleet of `lopsided` 21084811 now meets that in 4 of 40 orders of messages, and did in none.
+
+**Review.** Its test fails without either change to `verdicts.rs`, but passes without the one to `member/mod.rs`. In 576 simulated runs beside a holder that lies, is deaf or accepts no calls, on four kinds of link,
+2 loads went a minute without a chunk, against 11 with these fixes and their neighbours off. Both had a mate at 25 kB/s. It was not tried on real agents.

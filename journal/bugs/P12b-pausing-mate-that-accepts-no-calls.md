@@ -8,3 +8,5 @@ which gave the load hope, and so slowed its backstop tenfold.
 Those loads now take 47 to 59 s. Calls to other domains are not counted, since a slow uplink holds them up as long.
 **Test.** `testing/sim/tests/sim/seeds.rs::seeds_that_once_waited_minutes_for_a_pausing_mate_that_accepts_no_calls_pass`, which fails without the fix.
 **Cost.** If a queue keeps a mate from answering for 10 s, and nothing comes for half a minute, a load reads storage with nothing failed.
+
+**Review.** Its test fails without the fix. Of 8,000 `lopsided` seeds, none went a minute without a chunk. The rest was only read, and it was not tried on real agents.

@@ -8,3 +8,6 @@ Behind a queue of 1 s the probe needs 16 s anyway.
 It goes on planning for the fleet meanwhile, since it needs its lines for that. A borrower takes its word at once, and probes as often as it needs to.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_lender_with_a_short_queue_finds_that_out_for_itself`, which fails without the fix.
 **Cost.** A lender whose storage is very slow tests its link as a loader does, and can be fooled in the same ways ([R1](R1-false-fall.md)). A queue of 4 s is still [P6](P6-collapsed-loader.md).
+
+**Review.** Its test fails if a lender does not count its reads. It passes if the lender stops planning meanwhile. No proof was false in 864 simulated runs with a lender at 6% to 20%, half of them with very slow storage.
+On real agents at a load of 170 to 200, three plays each of `collapse` and `collapse-pair` passed 10 s once, by 0.2 s, beside a collapsed fellow loader.

@@ -8,3 +8,5 @@ With the trials changed so that such a planner always collapses in mid-load, 6 o
 **Test.** `crates/chain/src/member/load.rs::a_lender_whose_bytes_are_coming_is_judged_as_any_peer`, and one in `meter.rs`, which fail without the fix.
 The simulator does not show it, since its lenders read and send at the same time.
 **Cost.** None seen, in 8,000 `tenth` seeds.
+
+**Review.** Both tests fail without the fix. It was in the runs of [P6c](P6c-collapsed-lender-with-a-short-queue.md)'s review. One test of a fall did not ask for the meter's excuse: [R1d](R1d-unseen-reads-look-like-a-fall.md).

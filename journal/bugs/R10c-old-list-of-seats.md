@@ -10,3 +10,5 @@ A jammed senior is passed over in just the same way with nothing failed, so that
 If etcd is emptied and then goes out of reach, two mates may each take itself for the senior. Their roll call never ends either, and a load took 322 s (`crowded` 21007013).
 **Test.** `testing/sim/tests/sim/stalls.rs::a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop`, which fails without the fix. The one after it is expected to fail, and so is that seed.
 **Cost.** None seen.
+
+**Review.** Its test fails without the fix. It was read for a way to this proof with nothing failed, and none was found. It was not tried on real agents.
