@@ -164,7 +164,8 @@ Later, 272aaa0 made a link's buffer a setting, with the old default, and told th
 | `tenth` 20000745 | 2 and 7 | 3 and 7 | 1 and 6 |
 
 The first was [R7c](bugs/R7c-lost-packets-taken-for-errors.md)'s doing, and is back in the tests as a seed that passes. The second was chance. Of 8,700 other `tenth` seeds, 5 failed in each of the first two builds.
-R7d made 20000745 pass in its own order, by chance too, so its expected failure now plays that order and three more. Nobody else has checked that change.
+R7d made 20000745 pass in its own order, by chance too, so its expected failure now plays that order and three more. That of R1 plays `uneven` 1047938 in its own order again, as well as in the next, which now passes by chance.
+Nobody else has checked those two changes.
 
 ## The registry's test of a passing seat
 

@@ -11,7 +11,7 @@ of the peak, on a link that is not busy sending. A false verdict lifts as soon a
 
 The simulator's model was not changed. In the same 8,000 `tenth` seeds, promise 5 broke in 8 before and in none after. Those traced were among them.
 **Still open.** False verdicts are rarer and not gone: 13 of the first 6,000 have one in a domain, against 23. Bytes that leave are not counted, so a
-link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938, in half the orders of messages; in the others a load goes a minute without a chunk). A peak is measured to about a tenth, so a link at a twentieth may be waited for.
+link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938, in 7 of 12 orders of messages; in 3 others a load goes a minute without a chunk). A peak is measured to about a tenth, so a link at a twentieth may be waited for.
 Fresh seeds show two more ways, each on a link at a tenth that three versions share: a loader's test of its upstream condemns its own link (the fleet of `tenth` 21001771, in 7 of 24 orders of messages),
 or a planner condemns both ends of a fetch (`tenth` 20007653). Lifting that test's verdict as soon as more arrives, or withholding it while the loader sends, did not cure the second.
 A link that moves far away in mid-load is still condemned if its bytes come with no pause: see [R1b](R1b-distance-taken-for-a-queue.md).

@@ -121,7 +121,9 @@ fn seeds_that_once_hung_pass() {
 
 #[test]
 fn no_seed_reads_a_chunk_twice() {
-    known_bug("R1", "all but stopped", || assert_pass_in_order(Family::Uneven, 1_047_938, 1));
+    known_bug("R1", "all but stopped", || {
+        (0..2).for_each(|order| assert_pass_in_order(Family::Uneven, 1_047_938, order))
+    });
     // Five orders of messages in six show it, so one is too few to be sure of that.
     let scenario = Family::Uneven.draw(1_050_739);
     let play = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err().map(|it| it.to_string());
