@@ -7,7 +7,8 @@ Status: partly fixed
 also asks etcd, within 5 s, what the lease has left, and ends the rollout then. It counts by the raw oscillator, which no time service bends.
 A councillor also moves the rollout to a lease of what is left, about twenty times in its life. So a power cut adds only its own length, and up to a tenth of the lifetime or 25 s.
 **Still open** by that much, if the starter's machine has rebooted or has no agent, and no agent that asked before etcd's restart is left: as a rule, a power cut.
-No fix is possible there. All that is left is what was on disk, which is the same after a cut of a minute and of a week. Only the time of day
+If etcd runs on and they are all gone, it can still gain 2 s for each shortening after a councillor's pause ([L9e](L9e-paused-councillor-lengthens-a-lease.md)). The test shows only the power cut.
+No fix is possible for that. All that is left is what was on disk, which is the same after a cut of a minute and of a week. Only the time of day
 tells them apart, and trusting that was L9. A rollout that lives too long is the lesser harm: `status` shows it, and `--cancel` ends it.
 **Test.** In `crates/cli/tests/cluster/registry/rollouts.rs`, `a_restarted_agent_ends_its_rollout_on_time_whatever_its_lease_has_left`,
 `the_council_ends_a_rollout_on_time_when_its_starter_is_gone` and

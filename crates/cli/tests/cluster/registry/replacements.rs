@@ -177,6 +177,28 @@ fn nor_if_it_is_cancelled_while_that_target_is_away() -> Result<()> {
 }
 
 #[test]
+fn a_version_that_was_mended_replaces_the_last_though_the_target_that_staged_it_dies() -> Result<()> {
+    let (cluster, _) = rolled_out()?;
+    let id = crate::cli::json(&cluster, 0, "status")?["rollouts"][0]["id"].as_str().unwrap().to_owned();
+    let next = cluster.publish("llama", Shape::of(1000))?;
+    let file = fs::read_dir(next.source.join("experts"))?.next().unwrap()?.path();
+    let sound = fs::read(&file)?;
+    fs::write(&file, vec![7; sound.len()])?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
+    fs::write(&file, sound)?;
+    // It dies before it has deleted the earlier rollout.
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    gate.state().delay = Some((id.leak(), Duration::MAX));
+    let agent = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
+    wait_until("a latecomer stages it", || cached(&cluster, 1, &next)["ready"] == true)?;
+    drop(agent);
+    printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
+    let left = wanted(&cluster, 0);
+    chainload_abilities::known_bug("L8i", "it is back", || assert!(left.is_empty(), "it is back"));
+    Ok(())
+}
+
+#[test]
 fn a_rollout_whose_ending_is_deleted_late_does_not_undo_an_eviction() -> Result<()> {
     let (cluster, good) = rolled_out()?;
     printed(&cluster, 0, &["evict", &good.reference])?;
