@@ -29,5 +29,10 @@ would wait for the daemon's whole life. Few containers may make a cgroup.
 **Cost.** Any process that the command leaves now holds the model, even one that never reads it. The command sees another `ulimit -x`. In the second after a reader ends, `ls`, `evict`
 and a load that needs room wait for one search: about 30 ms among 750 processes, and up to 100 ms among 2,750, in a debug build. A version that is cached where it will stay does not wait.
 An abandoned early load goes on for up to a second more. Whoever has the reader's user and groups can prolong its lease. Agents of earlier builds ignore the mark.
+Each second in which a reader ends costs the agent a search, so its CPU grows with the machine's processes, and any user can slow it by starting more.
+A `tmux` server that the command starts holds the model until it ends.
 
-**Review.** None yet.
+**Review.** It broke in three ways, which are fixed: [W11h](W11h-rollback-cannot-read-a-marked-tie.md), [W11i](W11i-each-waiting-load-searches.md) and [W11j](W11j-dead-readers-in-a-former-tier.md). These then held on real agents:
+`evict` and `--no-wait` straight after `run`, 40 times; 20 daemons, each refused and then killed; a stopped daemon; one that forks and exits every 20 ms; `--with`, `--early`, and a `run` that becomes another;
+`tmux`; a daemon or a `run` in its own pid namespace; a lower limit, which is kept; and `hidepid`, where only a daemon of the agent's user has a lease, as the known issue says.
+A delay in `/proc` holds up `ls`, `evict` and loads that need room for as long as it lasts. Only read: the check of the user and groups, beyond its test. Not tried: `sshd`, `sudo`, a process that hangs in the kernel, and 400 agents.

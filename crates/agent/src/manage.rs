@@ -67,7 +67,8 @@ impl Manager {
     pub async fn act(&self, action: Action, model: &ModelRef) -> Result<Outcome, ManageError> {
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
-        let is_wanted = self.loads.states().iter().any(|load| load.model.digest == digest);
+        let loads = self.loads.clone();
+        let is_wanted = move || loads.states().iter().any(|load| load.model.digest == digest);
         let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {
             Action::Pin => cache.manage().pin(digest).map(|lasts| match lasts {
@@ -89,11 +90,12 @@ impl Manager {
 }
 
 /// A load that is still queued has nothing in the cache, but would bring the version straight back.
-fn check_evictable(cache: &Cache, digest: Digest, is_wanted: bool) -> Result<(), ManageError> {
+/// It is looked for after the listing, which may wait for a search.
+fn check_evictable(cache: &Cache, digest: Digest, is_wanted: impl Fn() -> bool) -> Result<(), ManageError> {
     match cache.manage().list().into_iter().find(|version| version.model.digest == digest) {
         Some(version) if version.leased => Err(ManageError::Leased(version.holders)),
         Some(version) if version.pinned => Err(ManageError::Pinned),
-        _ if is_wanted => Err(ManageError::Loading),
+        _ if is_wanted() => Err(ManageError::Loading),
         Some(_) => Ok(()),
         None => Err(ManageError::NotCached),
     }

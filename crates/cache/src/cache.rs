@@ -142,7 +142,12 @@ impl Cache {
 
     /// Forgets the readers that have ended, while there is an agent that can tell. Call it every second too.
     pub async fn untie_dead_readers(&self) {
-        untie::settle_apart(untie::replicas_of(&self.ledger)).await;
+        let untie_the_dead = || {
+            let replicas: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
+            replicas.iter().filter_map(|replica| replica.leases()).for_each(|leases| leases.untie_the_dead());
+            untie::look(&self.ledger);
+        };
+        untie::settle_apart(untie_the_dead).await;
     }
 
     /// Ends once the loads that failed on their tier have given its memory back, or soon.

@@ -52,7 +52,7 @@ impl Manager {
 
     /// In order of name. Finding who holds the leases takes long if the machine has many locks.
     pub fn list(&self) -> Vec<VersionStatus> {
-        untie::settle(&untie::replicas_of(&self.ledger));
+        untie::settle(|| untie::look(&self.ledger));
         let mut ledger = self.ledger.lock();
         ledger.refresh();
         let mut found: Vec<_> =
@@ -124,7 +124,7 @@ impl Manager {
 
     /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
-        untie::settle(&untie::replicas_of(&self.ledger));
+        untie::settle(|| untie::look(&self.ledger));
         let (mut ledger, mut patience) =
             (self.ledger.lock(), Patience::in_steps(EVICT_TIMEOUT, POLL_INTERVAL));
         let mut pause = |ledger: &mut MutexGuard<Ledger>| {

@@ -20,11 +20,13 @@ const SIGN: u64 = 1 << 62;
 const PIDS: u64 = 1 << 22;
 /// Of `/proc`, in one search. A daemon forks twice, and each fork may slip past one.
 const LISTINGS: usize = 8;
-/// Time enough for the tie to be removed. One that is still there only causes another search.
+/// After the last look at a mark. To forget one whose tie is still there only causes another search.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
-/// The marks of tied processes that have ended.
-static BEARERS: Mutex<BTreeMap<Mark, Bearer>> = Mutex::new(BTreeMap::new());
+/// The marks of tied processes that have ended, each with the last look at it.
+static BEARERS: Mutex<BTreeMap<Mark, (Bearer, Instant)>> = Mutex::new(BTreeMap::new());
+/// Those who need a search while one is under way share the next.
+static SEARCHING: Mutex<()> = Mutex::new(());
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
@@ -33,11 +35,11 @@ pub struct Mark {
     pub owner: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Bearer {
     Unknown,
     Process(u32),
-    Nobody { since: Instant },
+    Nobody,
 }
 
 /// Call it before a lease is tied to this process. A limit that the caller has set is left alone.
@@ -57,13 +59,21 @@ impl Mark {
         (maker_of(number)? == own_pid).then(|| Self { number, owner: owner_in(&status) })
     }
 
-    /// Asks nothing of the kernel. Until there has been a [`search`], the answer is yes.
+    /// Looks at one process at most. Until there has been a [`search`], the answer is yes.
     pub fn may_be_borne(self) -> bool {
-        !matches!(BEARERS.lock().entry(self).or_insert(Bearer::Unknown), Bearer::Nobody { .. })
+        let gone = self.bearer().filter(|&pid| !self.is_on(pid).unwrap_or(true));
+        let mut all = BEARERS.lock();
+        let known = all.get(&self).map(|it| it.0).filter(|&it| Some(it) != gone.map(Bearer::Process));
+        all.insert(self, (known.unwrap_or(Bearer::Unknown), Instant::now()));
+        known != Some(Bearer::Nobody)
+    }
+
+    pub fn is_in_doubt(self) -> bool {
+        matches!(BEARERS.lock().get(&self), Some((Bearer::Unknown, _)))
     }
 
     pub fn bearer(self) -> Option<u32> {
-        if let Some(&Bearer::Process(pid)) = BEARERS.lock().get(&self) { Some(pid) } else { None }
+        if let Some(&(Bearer::Process(pid), _)) = BEARERS.lock().get(&self) { Some(pid) } else { None }
     }
 
     fn is_on(self, pid: u32) -> io::Result<bool> {
@@ -76,22 +86,19 @@ impl Mark {
     }
 }
 
-/// Those that need a [`search`].
+/// Those that a look has found to need a [`search`].
 pub fn in_doubt() -> Vec<Mark> {
-    let mut all = BEARERS.lock();
-    all.retain(|_, bearer| !matches!(bearer, Bearer::Nobody { since } if since.elapsed() > REMEMBERED));
-    let known = all.clone();
-    drop(all);
-    let is_in_doubt = |(mark, bearer): &(Mark, Bearer)| match *bearer {
-        Bearer::Unknown => true,
-        Bearer::Process(pid) => !mark.is_on(pid).unwrap_or(true),
-        Bearer::Nobody { .. } => false,
-    };
-    known.into_iter().filter(is_in_doubt).map(|(mark, _)| mark).collect()
+    let (mut all, now) = (BEARERS.lock(), Instant::now());
+    all.retain(|_, (bearer, looked)| *bearer == Bearer::Unknown || now - *looked < REMEMBERED);
+    all.iter().filter(|(_, (bearer, _))| *bearer == Bearer::Unknown).map(|(&mark, _)| mark).collect()
 }
 
 /// Looks at every process, so not under the ledger's lock. After an error, the marks stay in doubt.
-pub fn search(marks: &[Mark]) -> io::Result<()> {
+pub fn search() -> io::Result<()> {
+    let (_turn, marks) = (SEARCHING.lock(), in_doubt());
+    if marks.is_empty() {
+        return Ok(());
+    }
     let (mut found, mut seen) = (BTreeMap::new(), HashSet::new());
     for _ in 0..LISTINGS {
         let seen_before = seen.len();
@@ -109,8 +116,8 @@ pub fn search(marks: &[Mark]) -> io::Result<()> {
             break;
         }
     }
-    let nobody = Bearer::Nobody { since: Instant::now() };
-    BEARERS.lock().extend(marks.iter().map(|&mark| (mark, found.remove(&mark).unwrap_or(nobody))));
+    let outcome = |mark| (mark, (found.remove(&mark).unwrap_or(Bearer::Nobody), Instant::now()));
+    BEARERS.lock().extend(marks.into_iter().map(outcome));
     Ok(())
 }
 

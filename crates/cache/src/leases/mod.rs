@@ -97,7 +97,13 @@ impl Leases<'_> {
     }
 
     pub fn tie_to_process(self, pid: u32) -> io::Result<Option<Tie>> {
-        let file = File::create(self.0.join(format!("{TIE_PREFIX}{}", Process::of(pid)?)))?;
+        let (process, path) = (Process::of(pid)?, |it: Process| self.0.join(format!("{TIE_PREFIX}{it}")));
+        // Earlier builds cannot read a name with a mark, so that is the file's second.
+        let file = File::create(path(process.unmarked()))?;
+        match fs::hard_link(path(process.unmarked()), path(process)) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
         Ok(file.try_lock().is_ok().then_some(Tie(file)))
     }
 
@@ -113,7 +119,7 @@ impl Leases<'_> {
     pub fn ids(self) -> Vec<u64> {
         let inherited = self.predecessors().unwrap_or_default();
         let folders = inherited.iter().map(PathBuf::as_path).chain([self.0]);
-        let ids = Vec::from_iter(folders.flat_map(|folder| Leases(folder).live()).flatten());
+        let ids = Vec::from_iter(folders.flat_map(|folder| Leases(folder).live()).flatten().map(|it| it.0));
         if ids.is_empty() && self.are_held() { vec![0] } else { ids }
     }
 
@@ -166,10 +172,11 @@ impl Leases<'_> {
         let mut pids: Vec<_> = locking_processes(&entries, locks).into_iter().chain(seen).collect();
         pids.sort_unstable();
         pids.dedup();
+        let unseen = BTreeSet::from_iter(unseen.into_iter().map(Process::unmarked));
         let advise = |it: Process| Holder {
             pid: it.pid,
             command: format!(
-                "out of the agent's sight; if it has ended, delete {TIE_PREFIX}{it} in the tier"
+                "out of the agent's sight; if it has ended, delete {TIE_PREFIX}{it}* in the tier"
             ),
         };
         let seen = pids.into_iter().map(|pid| Holder { pid, command: process::command_of(pid) });
@@ -186,7 +193,11 @@ impl Leases<'_> {
     }
 
     fn are_held_here(self) -> bool {
-        self.live().map_or_else(is_inconclusive, |mut live| live.next().is_some())
+        self.live().map_or_else(is_inconclusive, |live| {
+            // It goes past those in doubt, so that one search does for them all.
+            let mut found = false;
+            live.inspect(|_| found = true).any(|(_, is_in_doubt)| !is_in_doubt) || found
+        })
     }
 
     fn predecessors(self) -> io::Result<Vec<PathBuf>> {
@@ -203,8 +214,8 @@ impl Leases<'_> {
         Ok(folders)
     }
 
-    /// The inode of each lease that may be alive. Removes the dead ones on its way.
-    fn live(self) -> io::Result<impl Iterator<Item = u64>> {
+    /// The inode of each lease that may be alive, and whether it awaits a search. Removes the dead ones on its way.
+    fn live(self) -> io::Result<impl Iterator<Item = (u64, bool)>> {
         let may_be_alive = |entry: &fs::DirEntry| {
             let is_alive = match tied_process(entry) {
                 Some(process) => may_be_tied(entry, &process),
@@ -217,8 +228,10 @@ impl Leases<'_> {
             }
             is_alive
         };
-        Ok(fs::read_dir(self.0)?
-            .filter_map(move |it| it.map_or(Some(0), |it| may_be_alive(&it).then(|| it.ino()))))
+        let is_in_doubt =
+            |entry: &_| tied_process(entry).and_then(|it| it.mark).is_some_and(Mark::is_in_doubt);
+        let describe = move |entry| may_be_alive(&entry).then(|| (entry.ino(), is_in_doubt(&entry)));
+        Ok(fs::read_dir(self.0)?.filter_map(move |it| it.map_or(Some((0, false)), describe)))
     }
 }
 

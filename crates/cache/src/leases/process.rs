@@ -14,6 +14,7 @@ const HOST_NAMESPACE: u64 = 0xEFFF_FFFC;
 /// Ends the name of a process whose pid is the machine's. A container's has that namespace's number instead.
 const ON_HOST: &str = "host";
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
     pub pid: u32,
     /// With the pid, this names a process for good. Zero if `/proc` hides it.
@@ -45,6 +46,10 @@ impl Process {
         let mut mark =
             || Some(Mark { number: parts.next()?.parse().ok()?, owner: parts.next()?.parse().ok()? });
         Some(Self { pid, started, namespace, mark: mark() })
+    }
+
+    pub fn unmarked(self) -> Self {
+        Self { mark: None, ..self }
     }
 
     pub fn may_be_alive(&self) -> bool {

@@ -1,36 +1,52 @@
 //! The tie of a reader that has ended counts as a lease until a search has found no daemon of that reader's.
 //!
-//! So whoever needs an exact answer comes here first, without the ledger's lock.
+//! So whoever needs an exact answer comes here first, without the ledger's lock. A look at the leases puts marks
+//! in doubt, and a search takes them out of it.
 
-use std::{borrow::Borrow, sync::Arc};
+use tokio::sync::Mutex;
 
 use super::mark;
-use crate::{disk::apart, shared::SharedLedger, tiers::replica::Replica};
+use crate::{disk::apart, shared::SharedLedger};
 
-/// Blocks for the search, if one is due.
-pub(crate) fn settle(replicas: &[impl Borrow<Replica>]) {
-    untie_the_dead(replicas);
-    let marks = mark::in_doubt();
-    if !marks.is_empty() && mark::search(&marks).is_ok() {
-        untie_the_dead(replicas);
+/// The first search may have begun before we came, and leases that it ends may have hidden inherited ones.
+const ROUNDS: usize = 3;
+
+/// Blocks for the searches, if any is due.
+pub(crate) fn settle(look: impl Fn()) {
+    for _ in 0..ROUNDS {
+        look();
+        if mark::in_doubt().is_empty() || mark::search().is_err() {
+            break;
+        }
     }
 }
 
-/// The same, with a thread for the search.
-pub(crate) async fn settle_apart(replicas: Vec<Arc<Replica>>) {
-    untie_the_dead(&replicas);
-    if !mark::in_doubt().is_empty() {
-        _ = apart(move || settle(&replicas)).await;
+pub(crate) async fn settle_apart(look: impl Fn()) {
+    for _ in 0..ROUNDS {
+        look();
+        if !search_apart().await {
+            break;
+        }
     }
 }
 
-pub(crate) fn replicas_of(ledger: &SharedLedger) -> Vec<Arc<Replica>> {
-    ledger.lock().entries().map(|(_, entry)| entry.replica.clone()).collect()
+/// Returns whether one was due. However many wait, they take one thread.
+pub(crate) async fn search_apart() -> bool {
+    static TURN: Mutex<()> = Mutex::const_new(());
+    let doubts = mark::in_doubt();
+    if doubts.is_empty() {
+        return false;
+    }
+    let turn = TURN.lock().await;
+    if doubts.iter().any(|mark| mark.is_in_doubt()) {
+        _ = apart(move || (mark::search(), turn).0).await;
+    }
+    true
 }
 
-fn untie_the_dead(replicas: &[impl Borrow<Replica>]) {
-    replicas
-        .iter()
-        .filter_map(|replica| replica.borrow().leases())
-        .for_each(|leases| leases.untie_the_dead());
+/// At the leases that decide what is in use. It stops at each replica's first sure one.
+pub(crate) fn look(ledger: &SharedLedger) {
+    let mut ledger = ledger.lock();
+    ledger.refresh();
+    ledger.entries().for_each(|(_, entry)| _ = entry.is_leased());
 }

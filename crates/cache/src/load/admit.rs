@@ -37,10 +37,8 @@ impl Admitter {
         let (placement, mut probed) = (requests[0].placement, Instant::now());
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
+        queued.while_it_needs_room(untie::settle_apart(|| untie::look(&self.ledger))).await;
         let admitted = loop {
-            if told.is_some() || !queued.1.needs_no_room(&self.ledger.lock()) {
-                untie::settle_apart(untie::replicas_of(&self.ledger)).await;
-            }
             self.ledger.lock().make_way(&manifests, placement);
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let decision = queued.1.poll(&mut self.ledger.lock(), EPOCH.elapsed(), is_unsaved);
@@ -63,6 +61,7 @@ impl Admitter {
                 probed = Instant::now();
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+            queued.while_it_needs_room(untie::search_apart()).await;
         };
         drop(queued);
         let mut fills = Vec::new();
@@ -82,6 +81,22 @@ impl Admitter {
             replica.create()?;
         }
         Ok(Arc::new(fill))
+    }
+}
+
+impl Queued<'_> {
+    /// Another load may make its versions whole meanwhile. If it stayed, `evict` would find them loading.
+    async fn while_it_needs_room(&self, search: impl Future) {
+        let needs_none = async {
+            while !self.1.needs_no_room(&self.0.lock()) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = needs_none => {}
+            _ = search => {}
+        }
     }
 }
 

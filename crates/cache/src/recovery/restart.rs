@@ -115,7 +115,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     }
     let pins = found.spread_pins(&ledger.tiers);
     found.replicas.sort_by_key(|replica| replica.id);
-    untie::settle(&found.replicas);
+    untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
     ledger.take_up(found.replicas, found.removals, pins);
     for (id, seconds_left) in found.staged {
         ledger.entry_mut(id).into_iter().for_each(|entry| entry.staged_seconds_left = seconds_left);

@@ -1,7 +1,7 @@
 //! Each reader of `/proc/locks` holds up every `flock` and file lease on the machine (S18). So the cache reads it
 //! seldom, and takes no lock that it can do without.
 
-use std::{env, fs, path::Path, process::Command};
+use std::{env, fs, os::unix::fs::MetadataExt, path::Path, process::Command};
 
 use super::rig::*;
 use crate::*;
@@ -21,6 +21,21 @@ async fn script() {
             assert!(cache.has_readers());
         }
         "empty files" => drop(Model::sized("a", &[0; MANY]).load(&cache).await),
+        "queue" => {
+            let reader = Model::sized("a", &[4 * CHUNK; 16]).load(&cache).await;
+            let folder = fs::canonicalize(&reader.dir).unwrap().with_file_name("");
+            let (pid, namespace) = (std::process::id(), fs::metadata("/proc/self/ns/pid").unwrap().ino());
+            let tie = |name| drop(fs::File::create(folder.join(name)).unwrap());
+            // With a start of 0 this process passes for the reader, and with 1 it does not.
+            (0..MANY).for_each(|mark| tie(format!("tied-{pid}-0-{namespace}-{mark}-0")));
+            tie(format!("tied-{pid}-1-{namespace}-{MANY}-0"));
+            let request = Request { no_wait: true, ..Model::new("b").request(Placement::Memory) };
+            let mut loads = tokio::task::JoinSet::new();
+            for (cache, request) in vec![(cache.clone(), request); 20] {
+                loads.spawn(async move { assert!(cache.admit(request, |_| {}).await.is_err()) });
+            }
+            tokio::join!(cache.untie_dead_readers(), loads.join_all());
+        }
         _ => {
             let _readers = [Model::new("a").load(&cache).await, Model::new("b").load(&cache).await];
             assert_eq!(Vec::from_iter(cache.manage().list().iter().map(|it| it.holders.len())), [1, 1]);
@@ -63,6 +78,13 @@ fn an_empty_file_takes_no_file_lease() {
 fn a_listing_reads_the_table_of_locks_once() {
     let Some(reads) = count("listing", "/proc/locks") else { return };
     assert_eq!(reads, 1);
+}
+
+#[test]
+fn loads_that_need_room_share_a_search_and_do_not_look_at_every_reader() {
+    let Some(searches) = count("queue", "/proc/1/limits") else { return };
+    let looks = count("queue", "/stat\"").unwrap();
+    assert!(searches <= 1 && looks < 10 * MANY, "{searches} searches, and {looks} looks");
 }
 
 #[tokio::test]

@@ -45,6 +45,31 @@ fn a_daemon_keeps_the_lease_through_a_restart_of_the_agent_and_ends_it() -> Resu
 }
 
 #[test]
+fn a_tie_also_has_the_name_that_earlier_builds_read() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let _reader = host.reader(&model)?;
+    // They take `tied-PID-START-host`, and nothing after it.
+    let parts = |tie: &PathBuf| tie.file_name().unwrap().to_string_lossy().split('-').count();
+    assert!(leases::names_of_ties(&host).iter().any(|tie| parts(tie) == 4));
+    Ok(())
+}
+
+#[test]
+fn leases_in_a_tier_that_the_agent_has_left_end_with_their_readers() -> Result<()> {
+    let (host, accel) = (Host::new()?, ["--accel-dir", "home/accel", "--accel-size", "3MB"]);
+    let (model, other) = (host.publish("a", &[2_000_000; 2])?, host.publish("b", &[2_000_000])?);
+    let first = host.agent(&accel)?;
+    let readers = (0..8).map(|_| host.reader(&model)).collect::<Result<Vec<_>>>()?;
+    drop(first);
+    let _agent = host.agent(&[&accel[..], &["--ram-dir", "home/elsewhere"]].concat())?;
+    let run = || host.command(&["run", &other, "--tier", "accel", "--no-wait", "--", "true"]);
+    assert_eq!(run().output()?.status.code(), Some(75));
+    drop(readers);
+    succeeds(run()).map(drop)
+}
+
+#[test]
 fn a_child_can_give_up_the_lease() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);

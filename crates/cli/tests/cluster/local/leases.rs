@@ -46,10 +46,18 @@ fn agent_in_a_container(host: &Host) -> Result<Background> {
     host.start(agent, "home/socket")
 }
 
-fn ties(host: &Host) -> Vec<PathBuf> {
+pub(super) fn names_of_ties(host: &Host) -> Vec<PathBuf> {
     let mut files = files_under(&host.path("home/ram"));
     files.retain(|file| file.file_name().is_some_and(|name| name.to_string_lossy().starts_with("tied-")));
     files
+}
+
+/// One name of each.
+fn ties(host: &Host) -> Vec<PathBuf> {
+    let mut names = names_of_ties(host);
+    names.sort();
+    names.dedup_by(|long, short| long.to_string_lossy().starts_with(&*short.to_string_lossy()));
+    names
 }
 
 #[test]
@@ -93,8 +101,11 @@ fn after_a_move_into_a_container(host: &Host, model: &str, kills_keeper: bool) -
     }
     drop(agent);
     // As an agent on the machine itself names it, wherever this test runs.
-    let tie = ties(host).remove(0);
-    fs::rename(&tie, format!("{}-host", tie.to_string_lossy().rsplit_once('-').unwrap().0))?;
+    for tie in names_of_ties(host) {
+        let mut parts = Vec::from_iter(tie.file_name().unwrap().to_str().unwrap().split('-'));
+        parts[3] = "host";
+        fs::rename(&tie, tie.with_file_name(parts.join("-")))?;
+    }
     Ok([reader, agent_in_a_container(host)?])
 }
 
@@ -126,7 +137,7 @@ fn a_lease_ends_with_such_a_reader_although_its_keeper_was_killed() -> Result<()
     chainload_abilities::known_bug("H23", "a dead reader holds its model", || {
         assert_eq!(evict()["event"], "done", "a dead reader holds its model");
     });
-    fs::remove_file(ties(&host).remove(0))?;
+    names_of_ties(&host).into_iter().try_for_each(fs::remove_file)?;
     assert_eq!(evict()["event"], "done");
     Ok(())
 }
