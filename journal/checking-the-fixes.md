@@ -69,6 +69,11 @@ The rows for promises 4 to 6 were since reproduced, on these seeds or others, an
 [R7c](bugs/R7c-lost-packets-taken-for-errors.md), [P6c](bugs/P6c-collapsed-lender-with-a-short-queue.md) and [P6d](bugs/P6d-lender-collapses-while-sending.md). The author of those fixes then played 32 fresh seeds of `calm-uneven`, the first 20 before P6d.
 Promise 4 held in all. Promise 5 held in 25 and was inconclusive in 7, where a rack read again after a silent connection. Of five fresh seeds of `collapse` before P6d, one broke promise 6. Three more held after it.
 
+## The checker's rollouts and fleet commands on 12ac86a
+
+`rollouts`, `orders`, `commands` and `fleets` showed no breach on the fresh seeds 612488, 629616 and 691853: twelve clusters at once, with a debug build, at a load of up to 360. **Five of the twelve failed earlier, on promise 5 in `thrash`,** where agents took each other for paused.
+They were probably starved: it took 61 to 126 s. Played once more to find that out, with three clusters and only `commands` after it, it took 5 to 7 s, and each seed passed.
+
 ## Earlier runs of the outside check
 
 These are all the earlier runs. Each build was a release build without link-time optimisation, on 32 cores that other work kept busy.
