@@ -155,30 +155,46 @@ fn a_fleet_is_upgraded_to_the_next_protocol_in_mid_load_and_storage_is_read_once
     let binary = |name| std::env::var_os(name).with_context(|| format!("{name} is not set"));
     let (old, new) = (binary("CHAINLOAD_TEST_OLD_BINARY")?, binary("CHAINLOAD_TEST_NEW_BINARY")?);
     let mut cluster = start_and_meet(Spec { binary: old.into(), ..spec(&[4, 4]) })?;
-    let model = cluster.publish("m", Shape::of(6 * MODEL_BYTES))?;
     cluster.spec.binary = new.into();
-    let loads = cluster.load_on(cluster.all(), &model)?;
-    for (done, node) in [0, 4, 1, 5, 2, 6, 3, 7].into_iter().enumerate() {
-        let share = model.bytes / 10 * (done as u64 + 1);
-        wait_until("the load has gone on", || cluster.reads(&model).bytes() > share)?;
-        ensure!(cluster.received_bytes(node) < model.bytes, "the load is over, so this shows nothing");
-        restart(&cluster, node)?;
-        if done == 3 {
-            println!("{}", status(&cluster));
-            let fleet: FleetStatus = serde_json::from_slice(&cluster.cli(0, &["status", "--json"])?.stdout)?;
-            let upgraded = fleet.nodes.iter().filter(|node| node.build == fleet.nodes[0].build).count();
-            assert_eq!((upgraded, fleet.nodes.len()), (4, 8), "both builds answer, and show as different");
-            assert_all_talk(&cluster)?;
+    let order = [0, 4, 1, 5, 2, 6, 3, 7];
+    let (mut done, mut extra_copies) = (0, 0.0);
+    // On a busy machine a load is over before all have restarted, and the rest do so during another.
+    while done < order.len() {
+        let model = cluster.publish(&format!("m{done}"), Shape::of(6 * MODEL_BYTES))?;
+        let received = Vec::from_iter(cluster.all().map(|node| cluster.received_bytes(node)));
+        let (loads, first) = (cluster.load_on(cluster.all(), &model)?, done);
+        for (turn, &node) in order[first..].iter().enumerate() {
+            let share = model.bytes / 10 * (turn as u64 + 1);
+            wait_until("the load has gone on", || cluster.reads(&model).bytes() > share)?;
+            if cluster.received_bytes(node) - received[node] >= model.bytes {
+                break;
+            }
+            restart(&cluster, node)?;
+            done += 1;
+            if done == 4 {
+                assert_half_are_upgraded(&cluster)?;
+            }
         }
+        ensure!(done > first, "the load is over, so this shows nothing");
+        all_served(&loads)?;
+        let reads = cluster.reads(&model);
+        let copies = reads.bytes() as f64 / model.bytes as f64;
+        println!(
+            "through {} restarts, storage served {copies:.3} copies: {} bytes, {} of them twice",
+            done - first,
+            reads.bytes(),
+            reads.repeated_bytes()
+        );
+        extra_copies += copies - 1.0;
+        assert!(extra_copies < 0.1, "a restart may lose only the reads that it has in flight");
     }
-    all_served(&loads)?;
-    let reads = cluster.reads(&model);
-    let copies = reads.bytes() as f64 / model.bytes as f64;
-    println!(
-        "storage served {copies:.3} copies: {} bytes, {} of them twice",
-        reads.bytes(),
-        reads.repeated_bytes()
-    );
-    assert!(copies < 1.1, "a restart may lose only the reads that it has in flight");
     Ok(())
+}
+
+fn assert_half_are_upgraded(cluster: &Cluster) -> Result<()> {
+    println!("{}", status(cluster));
+    let fleet: FleetStatus = serde_json::from_slice(&cluster.cli(0, &["status", "--json"])?.stdout)?;
+    let upgraded = fleet.nodes.iter().filter(|node| node.build == fleet.nodes[0].build).count();
+    assert_eq!((upgraded, fleet.nodes.len()), (4, 8), "both builds answer, and show as different");
+    assert_all_talk(cluster)
 }
