@@ -213,3 +213,20 @@ By someone who did not write the change.
 | check | what changed | verdict |
 | --- | --- | --- |
 | `a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire` | It goes on to wait until the registry is empty, and looks again for the old version. | Stricter: every earlier step and assertion is the same, and it fails without the sweep. The sweep takes up to 67 s of the 120 s that it waits. |
+
+## A read-only `/usr`, the late lenders and a split test
+
+By someone who wrote none of them.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| `test_a_python_with_a_limit_on_its_files_starts_and_so_does_the_next` | `/usr` is read-only. | As strict: both cases fail if Python may cache our two files. It needed the right to mount already. Without that it is skipped and listed if `mount` is waived, and otherwise fails with that advice. |
+| `late_lenders_are_probed` | The scene's nodes have a peak rate. | Stricter, by reading, and it passes: the same limit, and ballast too. The other scene is unchanged, and has no peak rate. |
+| `a_planner_does_not_grant_absent_chunks_that_a_follower_claimed_to_be_reading` | It is three tests. | As strict, by reading, and all pass: between them they take each case once, with the same assertion. |
+
+## Two tests that raced a restart
+
+- **The rolling upgrade** needed eight restarts to fit into a load of about 15 s. At a load of 150 to 370 each took up to 6 s, and six runs of six ended with "the load is over, so this shows nothing".
+  Now the agents that are left restart during another load. Each restart still comes in mid-load, and all the loads together may read only the tenth of a copy more that the one could.
+  Where the restarts fit into one load, nothing has changed. One run then met [R12](bugs/R12-juniors-plan-apart.md), which can still fail the test if agents get no processor for a second.
+- **`test_a_kill_costs_only_time`** ran `evict` without waiting for the agent that it had restarted after the last file. It failed once, and does so at will if the agent starts 2 s late. It now waits, and no assertion changed.

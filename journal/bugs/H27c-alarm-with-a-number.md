@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test failed with the fix reverted. Run: a real alarm with each of five errors, during a read and a listing, with the agent running, gone and frozen. All 30 came through.
+With no alarm, a read outlasted an agent that froze, died and came back.

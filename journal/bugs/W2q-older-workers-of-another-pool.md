@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** Such a process waits for all the weights, as in W2i.
 
-**Review.** None yet.
+**Review.** Its test failed with the fix reverted. Run on the real package, with fork, spawn and a fork server: a pool from before `open`, one from after it, and one that had ended. All nine saw the file.
+`open` waited only for a pool that was alive, or a fork server.

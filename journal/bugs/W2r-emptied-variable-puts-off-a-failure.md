@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** Its test failed with the fix reverted. Run: a load that fails, with the variable empty or unset, in the process and in a worker. None was put off. With `[]`, which `run` never sets, the failure still comes 30 s late.

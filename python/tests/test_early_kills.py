@@ -118,6 +118,7 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
     assert has_landed(SHARDS[-1])
     assert killed.is_set()
     assert engine.stdout.readline() == f"whole {folder}\n"
+    wait_until(lambda: agent.command("ls").returncode == 0)
     assert "leased" in agent.command("evict", ref, stderr=subprocess.PIPE).stderr
     engine.stdin.close()
     assert engine.wait() == 0

@@ -3,7 +3,7 @@
 use chainload_abilities::known_bug;
 use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who, ms};
 
-use crate::{LOAD_ALL, for_good, load, play, racks};
+use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
 
 #[test]
 fn a_holder_that_registers_in_an_idle_rack_is_asked_before_a_chunk_is_read_again() {
@@ -59,4 +59,14 @@ fn a_link_that_moves_away_is_no_failure() {
 #[test]
 fn a_link_that_moves_away_is_no_failure_however_evenly_its_bytes_come() {
     known_bug("R1", "promise 5", || drop(play(moving_away(8, 400))));
+}
+
+/// Those who have paused stand aside, so each rack's last host plans for it, though it may have no seat.
+#[test]
+fn racks_whose_seniors_have_all_paused_share_one_copy() {
+    let pausing = |hosts: &[usize]| {
+        racks(&[3, 3]).at(0.0, LOAD_ALL).at(0.1, for_seconds(1.2, Who::Hosts(hosts.into()), Fault::Freeze))
+    };
+    assert_copies_at_most(1.5, pausing(&[0, 1]));
+    known_bug("R12", "0 chunks twice in a rack", || assert_copies_at_most(1.5, pausing(&[0, 1, 3, 4])));
 }
