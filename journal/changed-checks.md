@@ -230,3 +230,8 @@ By someone who wrote none of them.
   Now the agents that are left restart during another load. Each restart still comes in mid-load, and all the loads together may read only the tenth of a copy more that the one could.
   Where the restarts fit into one load, nothing has changed. One run then met [R12](bugs/R12-juniors-plan-apart.md), which can still fail the test if agents get no processor for a second.
 - **`test_a_kill_costs_only_time`** ran `evict` without waiting for the agent that it had restarted after the last file. It failed once, and does so at will if the agent starts 2 s late. It now waits, and no assertion changed.
+
+## A prefetch that must wait
+
+`a_prefetch_waits_rather_than_evict_a_leased_version` gave `prefetch` 0.3 s, and demanded the message of a rollout that had begun. On two busy cores it once had not begun by then,
+and `prefetch` rightly said so. The test now gives it 5 s, for all of which the leased version must stay. Its assertions are unchanged.

@@ -9,6 +9,8 @@ external judge, and the figure is when the last is serving. The goal is 90 s. Ea
 | nightly | c47193d, before [P18](bugs/P18-fixes-slowed-the-nightly-restart.md) was mended | 87.6, **92.5**, **91.1** | 42.9-44.4 |
 | nightly | fe1f93d again | 85.6, 84.7, 85.1 | 37.6-39.4 |
 | nightly | c714807 | 86.3, 88.2, 89.4 | 42.5-44.8 |
+| nightly | fe1f93d a third time | 85.5, 85.9, 85.1 | 37.9-38.5 |
+| nightly | 58ed6a6 | 86.5, 86.9, 84.8 | 39.4-40.8 |
 | FP8 | fe1f93d | 89.2, 88.5, 88.6 | 39.1-40.7 |
 | FP8 | e876be8 | 89.1, **90.2**, **90.8** | 43.4-44.4 |
 | FP8 | fe1f93d again | 88.9, 87.9, 88.7 | 39.1-40.6 |

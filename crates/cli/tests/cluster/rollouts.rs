@@ -149,7 +149,7 @@ fn a_prefetch_waits_rather_than_evict_a_leased_version() -> Result<()> {
         (cluster.publish("old", Shape::of(2_000_000))?, cluster.publish("new", Shape::of(2_000_000))?);
     let reader = cluster.load(0, &old)?;
     reader.served()?;
-    assert_fails(&cluster.cli(0, &["prefetch", &new.reference, "--timeout", "0.3"])?, 124, "goes on");
+    assert_fails(&cluster.cli(0, &["prefetch", &new.reference, "--timeout", "5"])?, 124, "goes on");
     wait_until("it names the obstacle", || waits_for(&cluster, &new, "(leased)"))?;
     reader.served()?;
     drop(reader);
