@@ -61,13 +61,36 @@ These are all the runs, and none was repeated to get a pass. **No run showed a w
 | Back to fe1f93d: two tiers passed their caps, by under 1% | That build does not count the half-filled files that this one leaves. By hand, it held 30 MiB under a cap of 22 MB, and this build then freed them. The changelog says to let loads finish first. |
 
 So `crawl` would fail about one run of `scripts/test` in five, and stays out of it, as it always was. [The simulator plays its roles](../testing/sim/tests/sim/crawl.rs) instead, with the same links, sizes and limit:
-792 runs, of which the slowest takes under 9 s. Three of those five tests fail at fe1f93d. They do not show P6b, and TCP's losses are not in them.
+792 runs, of which the slowest takes under 9 s. Three of those five tests fail at fe1f93d. A later one shows P6b. TCP's losses are not in them.
 
 In a fresh clone, `scripts/test-quickstart`, `cargo lab demo` and `pip install ./python` worked. So did the README's other commands, for a user without rights.
 
 The rows for promises 4 to 6 were since reproduced, on these seeds or others, and led to [P12c](bugs/P12c-slow-link-begins-again.md), [R8a](bugs/R8a-slow-lender-drowned-in-ballast.md), [R1a](bugs/R1a-slow-peers-look-like-a-fall.md),
 [R7c](bugs/R7c-lost-packets-taken-for-errors.md), [P6c](bugs/P6c-collapsed-lender-with-a-short-queue.md) and [P6d](bugs/P6d-lender-collapses-while-sending.md). The author of those fixes then played 32 fresh seeds of `calm-uneven`, the first 20 before P6d.
 Promise 4 held in all. Promise 5 held in 25 and was inconclusive in 7, where a rack read again after a silent connection. Of five fresh seeds of `collapse` before P6d, one broke promise 6. Three more held after it.
+
+## The checker's `crawl` and `delays` on 2e9cb9e
+
+The author of the fixes for [P6b](bugs/P6b-healed-link-stays-fallen.md) and [R1b](bugs/R1b-distance-taken-for-a-queue.md) ran these, on release builds without link-time optimisation, on 32 cores. These are all the runs, in order.
+"Before" is 828936f with added logging, and "a draft" is both fixes with the same logging. The 13 seeds are 470202, 105196, 7301 and ten fresh ones:
+296022, 330772, 409181, 506308, 700257, 731828, 773191, 814265, 815633 and 986870.
+
+| stretch | build | load | seeds | outcome |
+| --- | --- | --- | --- | --- |
+| `delays`, changed to four cases in mid-load | before | under 160 | 1 to 8 | 359 false verdicts, and second reads in 4 seeds. The slowest load took 112 s. |
+| the same | a draft | about 150 | 1 to 10 | One false verdict, and no second read. The slowest took 105 s. |
+| `crawl` | before | under 160 | 1 to 6 | 1 and 5 failed: 3 of 120 races, up to 19.7 s |
+| `crawl` | a draft | about 150 | 1 to 6 | 4 and 5 failed: 13.1 and 16.9 s, each beside a crawler that had just been restarted ([P5](bugs/P5-collapsed-holder.md)) |
+| `crawl` | fixed | 220 to 375 | the 13 | **All failed:** 77 of 260 races, up to 30.7 s. On 815633 a rack also read 3 chunks again in `thrash`, after its kernel had shown an agent as dead or paused. That was not traced further. |
+| `delays` | fixed | 220 to 375 | 340118, 927626, 195811, 995870 | No false fall, and no second read. **The last two failed:** with all nodes moved 1.6 s away in mid-load, loads took 149 and 126 s, against a limit of 120. |
+| `crawl` | before | 150 to 220 | 470202, 105196, 7301, 731828 | The first two failed: 10.2 and 16.1 s |
+| `crawl`, at the same time | fixed | 150 to 220 | the same four | passed, in at most 8.9 s |
+| `crawl` | fixed | 90 to 150 | the other nine | passed, in at most 8.1 s |
+
+The last three rows repeat seeds that had failed, to tell the machine's load from the fixes. The median race took 7.2 s at the highest load, and otherwise 2.7 to 2.9 s on every build.
+An agent that is short of CPU judges no link, which may explain it. The old build was not run at that load, and the two slow runs of `delays` were not repeated, so the fix may have a part in those.
+
+In the simulator, 250 fresh seeds of each of eleven families broke no promise, before or after. Two had a false proof each time. The slowest load was over 3 s quicker in 11, and over 3 s slower in 11.
 
 ## The checker's rollouts and fleet commands on 12ac86a
 

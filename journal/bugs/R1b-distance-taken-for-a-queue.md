@@ -9,3 +9,4 @@ On real links, 32 such moves gave 359 false verdicts before, and a second read i
 Several far streams can still fill each other's gaps. That remains under [R1](R1-false-fall.md), with a test.
 **Test.** `testing/sim/tests/sim/rereads.rs::a_link_that_moves_away_is_no_failure`, which breaks promise 5 without the fix. The simulator gains the fault `Far` for it. One of its 54 runs still has a false verdict.
 **Cost.** A fallen link that loses packets pauses too, so its proof can come seconds later, or only from `transfer/drain.rs`. The outside check's `collapse` and `collapse-pair` held in all 88 trials of one seed, against 87 before.
+On a starved machine, two far loads [passed the checker's 120 s](../checking-the-fixes.md#the-checkers-crawl-and-delays-on-2e9cb9e). Whether the fix had a part in that is not known.
