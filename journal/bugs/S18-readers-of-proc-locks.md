@@ -19,7 +19,7 @@ No other lock would do, since `fcntl` locks take the same semaphore. inotify can
 What could work has not been tried, because each replaces what promise 1 or 3 rests on: a read lease that the agent keeps on every file, which takes a descriptor each and makes root's
 writes wait for a frozen agent; and a named pipe in place of the reader's `flock`, which breaks every client. It would take both.
 
-At a load of 300, with some 1,200 locks and hundreds of agents and tests, every `flock` took 20 to 130 ms, and an agent's thread stood still for up to 3.7 s. Its peers took it for paused.
+At a load of 300, with some 1,200 locks and hundreds of agents and tests, every `flock` took 20 to 130 ms, and an agent's thread stood still for up to 8.8 s. Its peers took it for paused, and [the outside check broke promises 5 and 15](../checking-the-fixes.md#the-outside-check-on-0dca94f).
 Two smaller steps are untried: naming a lease's holders without that file, and taking these locks on another thread.
 
 **Test.** `cache/src/tests/locks.rs`, whose three counts fail without the fix. `crowds::a_user_who_holds_up_the_kernels_locks_does_not_hold_up_a_cached_load` is expected to fail.
