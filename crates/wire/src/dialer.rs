@@ -3,6 +3,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use tokio::net::{TcpSocket, TcpStream};
 
+use crate::reserve::outside_reserve;
 use crate::route::Machine;
 use crate::{Connection, Security, WireError, handshake};
 
@@ -31,7 +32,7 @@ impl Dialer {
 
     /// The first half of [`Self::dial`], which only the peer's kernel takes part in.
     pub async fn connect(&self, peer: SocketAddr) -> io::Result<TcpStream> {
-        let socket = socket_for(peer)?;
+        let socket = outside_reserve(socket_for(peer)?)?;
         if let Some(source) = self.source.filter(|source| source.is_ipv4() == peer.is_ipv4()) {
             socket.bind(SocketAddr::new(source, 0))?;
         }

@@ -7,6 +7,7 @@
 //! strangers do.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::dialer::socket_for;
 use crate::handshake::Caller;
+use crate::reserve::check_room;
 use crate::route::Machine;
 use crate::{Advertised, Connection, Crowd, Security, WireError};
 
@@ -132,7 +134,7 @@ impl Listener {
                     }
                 }
                 () = sleep_until(closed_until.unwrap_or_else(Instant::now)), if closed_until.is_some() => {}
-                incoming = self.socket.accept(), if closed_until.is_none() => self.receive(incoming).await,
+                incoming = next_call(&self.socket), if closed_until.is_none() => self.receive(incoming).await,
             }
         }
     }
@@ -229,6 +231,15 @@ impl Listener {
         }
         due
     }
+}
+
+/// Calls for which there is no room wait in the kernel's backlog.
+async fn next_call(socket: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    poll_fn(|context| {
+        check_room(socket)?;
+        socket.poll_accept(context)
+    })
+    .await
 }
 
 async fn step<T>(peer: SocketAddr, work: impl Future<Output = Result<T, WireError>>) -> Step<T> {

@@ -169,6 +169,29 @@ fn idle_connections_leave_descriptors_for_others() -> Result<()> {
     survive(&pair()?, DESCRIPTORS as usize + 200, attack).map(drop)
 }
 
+/// Four addresses' allowances are twice what it has.
+#[test]
+fn allowances_that_add_up_leave_descriptors_for_readers() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    let (pid, maximum) =
+        (cluster.nodes[0].pid().context("the agent runs")?, getrlimit(Resource::Nofile).maximum);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    prlimit(Some(pid), Resource::Nofile, Rlimit { current: Some(512), maximum })?;
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    for host in 66..70 {
+        for peer in vec![Peer::at(host, &cluster)?; 256] {
+            runtime.spawn(async move { until_hung_up_on(peer.call(Some(Hello::Lend)).await?).await });
+        }
+    }
+    let (mut peak, process) = (Peak::default(), PathBuf::from(format!("/proc/{}", pid.as_raw_nonzero())));
+    wait_until("they have most", || peak.note(&process).is_ok() && peak.descriptors > 440)?;
+    std::thread::sleep(Duration::from_secs(1));
+    peak.note(&process)?;
+    ensure!(peak.descriptors < 480, "{peak:?}");
+    all_served(&[cluster.load(0, &model)?]).map(drop)
+}
+
 #[test]
 fn questions_about_silent_nodes_leave_descriptors_for_others() -> Result<()> {
     let silent = TcpListener::bind("127.0.0.1:0")?;

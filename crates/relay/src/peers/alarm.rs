@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_wire::Connection;
+use chainload_wire::{Connection, reserve::outside_reserve};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::peers::{protocol::step, socket_option::set_low_water};
@@ -26,8 +26,8 @@ pub struct Alarm {
 
 impl Alarm {
     pub fn new(connection: &Connection) -> io::Result<Self> {
-        let socket = (!connection.is_encrypted()).then(|| connection.tcp().as_fd().try_clone_to_owned());
-        Ok(Self { socket: socket.transpose()?, bytes: 1 })
+        let copy = || outside_reserve(connection.tcp().as_fd().try_clone_to_owned()?);
+        Ok(Self { socket: (!connection.is_encrypted()).then(copy).transpose()?, bytes: 1 })
     }
 
     /// Reads into a buffer that the peer is due to fill.

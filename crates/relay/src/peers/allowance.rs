@@ -206,7 +206,10 @@ pub fn give_back_after(time: Duration, share: Share) {
 mod tests {
     use super::*;
 
-    fn assert_some_are_left(descriptors: u64) {
+    /// With fewer they do not, and only the wire's reserve is left.
+    #[test]
+    fn all_of_one_peers_allowances_fit_in_the_descriptors_that_the_unit_gives() {
+        let descriptors = 65_536;
         // A stream has a second descriptor, for its alarm.
         let costs = [
             (Use::Connections, 1),
@@ -216,16 +219,6 @@ mod tests {
             (Use::Questions, 64),
         ];
         let taken: usize = costs.into_iter().map(|(what, each)| what.limit_with(descriptors) * each).sum();
-        assert!(taken < descriptors as usize, "one peer can take {taken}");
-    }
-
-    #[test]
-    fn all_of_one_peers_allowances_fit_in_the_descriptors_that_the_unit_gives() {
-        assert_some_are_left(65_536);
-    }
-
-    #[test]
-    fn all_of_one_peers_allowances_fit_in_few_descriptors() {
-        chainload_abilities::known_bug("S10f", "one peer can take", || assert_some_are_left(2048));
+        assert!(taken < descriptors as usize / 8 * 7, "one peer can take {taken}");
     }
 }

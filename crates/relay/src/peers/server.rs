@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use chainload_cache::Extent;
 use chainload_model::{Digest, Manifest};
-use chainload_wire::{Connection, Listener, frame};
+use chainload_wire::{Connection, Listener, frame, reserve::check_room};
 use tokio::io::{AsyncReadExt, BufReader};
 
 use crate::{
@@ -43,7 +43,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
         Hello::Control(version) => session::accept(&shared, version, connection, open)?,
         Hello::Chunks { version, by, is_bulk } => {
             let thread = shared.allowances.of(&connection, Use::Threads)?.try_one();
-            let Some(thread) = thread.ok().filter(|_| is_bulk) else {
+            let Some(thread) = thread.ok().filter(|_| is_bulk && check_room(connection.tcp()).is_ok()) else {
                 return serve_chunks(connection, version, by, &shared).await;
             };
             congestion::recover_quickly(&connection);
