@@ -224,7 +224,8 @@ impl FleetPlanner {
         let is_meshed = ring.is_meshed;
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget.readers);
-        let may_lend = |entry: &&Entry| match self.can_anyone_read() {
+        let can_anyone_read = self.can_anyone_read();
+        let may_lend = |entry: &&Entry| match can_anyone_read {
             true => entry.health == Health::Good && entry.is_loading(),
             false => entry.health < Health::Quarantined,
         };
@@ -247,7 +248,7 @@ impl FleetPlanner {
         let dealt =
             permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
         let mut permits = self.handover.settle(dealt, budget.readers, &self.roster);
-        self.lending.withhold(&mut permits, !self.can_anyone_read(), &self.roster, lines);
+        self.lending.withhold(&mut permits, !can_anyone_read, &self.roster, lines);
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);

@@ -1,5 +1,7 @@
 //! A domain as the fleet planner sees it: one follower, summed up from its members.
 
+use std::collections::BTreeSet;
+
 use chainload_model::ChunkSet;
 
 use super::domain::DomainPlanner;
@@ -58,7 +60,8 @@ impl DomainPlanner {
     }
 
     pub(super) fn storage_failures(&self) -> u32 {
-        let readers = self.roster.unblamed().filter(|state| state.want == self.want());
+        let want = self.want();
+        let readers = self.roster.unblamed().filter(|state| state.want == want);
         readers.map(|state| state.storage_failures).min().unwrap_or(0)
     }
 
@@ -87,10 +90,10 @@ impl DomainPlanner {
     pub(super) fn state(&self, directory: &Directory, lines: &Lines) -> FollowerState {
         let members = || self.roster.present().map(|entry| &entry.state);
         let loaders = || members().filter(|state| state.want == Want::Chunks);
-        let accuses = |addr| loaders().any(|state| state.accused.contains(&addr));
+        let suspects: BTreeSet<_> = loaders().flat_map(|state| &state.accused).collect();
         let is_faulty = |domain: &Addr| {
             let exits = self.border.exits_of(*domain);
-            !exits.is_empty() && exits.iter().all(|exit| accuses(exit.addr))
+            !exits.is_empty() && exits.iter().all(|exit| suspects.contains(&exit.addr))
         };
         let upstream = self.route.primaries.iter().chain(&self.route.standbys).copied();
         let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();

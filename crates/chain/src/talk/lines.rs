@@ -367,8 +367,13 @@ impl Lines {
 
     /// Whether anyone else answers at once, so that no queue is at our own end.
     pub fn has_prompt_peer_besides(&self, peer: Addr) -> bool {
-        let mut others = self.conns.values().filter(|conn| conn.twin.is_none() && conn.peer != Some(peer));
-        others.any(|conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 8)
+        self.prompt_peers().any(|other| other != Some(peer))
+    }
+
+    /// `None` is one that has not said who it is.
+    pub fn prompt_peers(&self) -> impl Iterator<Item = Option<Addr>> {
+        let pinged = self.conns.values().filter(|it| it.twin.is_none() && it.liveness.last_ping().is_some());
+        pinged.filter(|conn| conn.liveness.delay(self.now) < BEAT / 8).map(|conn| conn.peer)
     }
 
     /// Whether we have lately been short of CPU.

@@ -7,7 +7,10 @@ mod manifest_scheduler;
 mod roll_call;
 mod verdicts;
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
@@ -171,9 +174,10 @@ impl Roster {
                 self.remove(addr, lines);
             }
         }
+        let deposed = BTreeSet::from_iter(deposed);
         let is_absent = |addr: &&Addr| {
             self.entries.get(addr).is_none_or(|entry| entry.health == Health::Silent)
-                && !deposed.contains(addr)
+                && !deposed.contains(*addr)
         };
         let unlisted = self.entries.keys().filter(is_absent).filter(|addr| !known.contains(addr));
         let absent: Vec<_> = known.iter().filter(is_absent).chain(unlisted).copied().collect();

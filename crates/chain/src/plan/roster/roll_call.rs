@@ -5,13 +5,16 @@
 //! Planning begins once the call is *over*, which is a guess. A second read needs it to be *complete*: everyone has
 //! joined, or a proof of failure explains why not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Addr, Cause, Node, Note, Proof, Time,
     talk::{ConnId, Level, Lines, Message, Role},
     timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
+
+/// Of the absent, for a failure that explains why another keeps away. Thousands may do that at once.
+const MAX_SEARCHED: usize = 128;
 
 /// The witness to a follower's absence from the registry.
 pub struct Lapse(());
@@ -58,7 +61,7 @@ impl RollCall {
         let round_trip = self.absent.get(&addr).map_or(Time::ZERO, |call| call.round_trip);
         lines.failure(addr, since, round_trip).or_else(|| {
             self.keeps_away(addr, since, lines).then_some(())?;
-            let mut others = self.absent.iter();
+            let mut others = self.absent.iter().take(MAX_SEARCHED);
             let other = others.find_map(|(&addr, call)| lines.failure(addr, call.first_at, call.round_trip));
             other.or_else(|| lines.any_failure()).or(self.split)
         })
@@ -124,8 +127,9 @@ impl RollCall {
 
     pub fn poll(&mut self, absent: &[Addr], by_seniority: &[Addr], lines: &mut Lines) {
         let waited = lines.waited_for_answer(*self.began.get_or_insert(lines.now));
+        let current = BTreeSet::from_iter(absent);
         self.absent.retain(|addr, call| {
-            let is_current = absent.contains(addr);
+            let is_current = current.contains(addr);
             if !is_current {
                 lines.close(call.conn);
             }
@@ -143,7 +147,7 @@ impl RollCall {
             if last.is_some_and(|call| lines.role(call.conn).is_some() || lines.now < call.at + gap(call)) {
                 continue;
             }
-            let is_senior = !absent.contains(&lines.me)
+            let is_senior = !current.contains(&lines.me)
                 && by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
             let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
             let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);

@@ -4,7 +4,7 @@
 //! after. It need not pass its successor's lane around the ring, which frees just the upload that
 //! exporting takes. So every link carries one copy, and crossing a domain costs one hop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     border::Border,
@@ -23,6 +23,8 @@ use crate::{
 
 /// Bounds the connections into a small domain from a large one.
 const MAX_LANES: usize = 32;
+/// In all plans together. Each names all who have fallen, in a domain of up to 512.
+const MAX_FALLEN: usize = 512 * 512;
 
 #[derive(Default)]
 pub struct Layout {
@@ -49,9 +51,10 @@ impl Layout {
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
         let has_all = roster.entries.values().any(|e| e.is_complete() && e.is_able());
         // Lanes change hands, and each new importer would have to find a bad exit out for itself.
-        let accused: Vec<_> = roster.present().flat_map(|entry| &entry.state.accused).copied().collect();
+        let accused: BTreeSet<_> = roster.present().flat_map(|entry| &entry.state.accused).copied().collect();
         let has_fallen = |entry: &&Entry| entry.health == Health::Failed;
-        let fallen: Vec<_> = roster.entries.values().filter(has_fallen).map(|entry| entry.addr).collect();
+        let fallen = roster.entries.values().filter(has_fallen).map(|entry| entry.addr);
+        let fallen: Vec<_> = fallen.take(MAX_FALLEN / upstreams.len().max(1)).collect();
         let mut plans = BTreeMap::new();
         for (addr, up) in upstreams {
             let ranked = up.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(up.standbys));
@@ -84,7 +87,8 @@ fn choose_exits(ring: &Ring, upstreams: &[(Addr, Upstreams)]) -> Vec<Exit> {
     let whole = all().filter(|e| e.is_complete() && e.is_able()).map(|e| e.have.len()).max();
     let is_level = |entry: &&Entry| whole.is_none_or(|whole| entry.have.len() >= whole - whole / 8);
     // Chains that start at one who has everything leave their tails with nothing to send.
-    let is_free = |entry: &&Entry| !upstreams.iter().any(|(_, up)| up.primaries.contains(&entry.addr));
+    let feeders: BTreeSet<_> = upstreams.iter().flat_map(|(_, up)| &up.primaries).collect();
+    let is_free = |entry: &&Entry| !feeders.contains(&entry.addr);
     let spare_seeds: Vec<_> = ring.seeds.iter().copied().filter(is_free).collect();
     let tails = || ring.places.iter().copied().filter(|e| is_free(e) && e.health == Health::Good);
     let has_latecomers = ring.places.iter().any(|entry| entry.is_able() && !is_level(entry));
@@ -107,7 +111,7 @@ fn deal_lanes(mut entries: Vec<&Entry>) -> Vec<Exit> {
         .collect()
 }
 
-fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &[Addr], route: &Route, border: &Border) {
+fn add_imports(feeds: &mut Vec<Feed>, ours: Lane, accused: &BTreeSet<Addr>, route: &Route, border: &Border) {
     let mut add_exit = |rank, domain: Addr, from, lane: Lane| {
         let distance = route.crossings.get(&domain).map_or(1, |sites| sites.saturating_add(1));
         if let Some(lane) = lane.overlap(ours) {
