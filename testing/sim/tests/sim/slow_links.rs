@@ -2,7 +2,7 @@
 
 use chainload_sim::{Model, Scenario, Step, Who};
 
-use crate::{LOAD_ALL, load, play, racks};
+use crate::{LOAD_ALL, assert_copies_at_most, load, play, racks};
 
 /// A chunk takes 10 s on such a link, and its queue 0.6 s.
 const SLOW: f64 = 0.002;
@@ -60,5 +60,16 @@ fn a_lender_that_was_always_slow_is_not_drowned_in_ballast() {
     scenario.models[0].bytes = 20_000_000;
     for report in play(scenario.at(0.0, load(0))) {
         assert!(report.slowest(false) < 25.0, "{report}");
+    }
+}
+
+/// To a loader, either looks just like a member that feeds it drop by drop.
+#[test]
+fn a_rack_whose_links_or_storage_are_slow_for_ten_minutes_reads_one_copy() {
+    for (speeds, storage, late) in [(&[1.0, SLOW, SLOW][..], 1.0, 10.0), (&[], SLOW, 0.0)] {
+        let mut scenario = fleet(&[3], speeds);
+        (scenario.models[0].bytes, scenario.fleet.readers) = (15_000_000, 1);
+        scenario.fleet.storage_per_node *= storage;
+        assert_copies_at_most(1.0, scenario.at(0.0, load(0)).at(late, LOAD_ALL));
     }
 }
