@@ -205,6 +205,7 @@ So `late_lenders_are_probed` failed. They now have a peak rate, as real ones do.
 ## The wire's tests that listen twice at one address
 
 One failed once with "address in use", at a load of 85. By reading, a child that another test was starting still had a copy of the first listener. They now wait for any such child, and no assertion changed.
+A second person agrees that they are as strict. Each still binds once, with no retry, and fails if it cannot. The lock covers both places where those tests start a child. They passed when run.
 
 ## The test of a rollout that stays ended
 
@@ -235,3 +236,8 @@ By someone who wrote none of them.
 
 `a_prefetch_waits_rather_than_evict_a_leased_version` gave `prefetch` 0.3 s, and demanded the message of a rollout that had begun. On two busy cores it once had not begun by then,
 and `prefetch` rightly said so. The test now gives it 5 s, for all of which the leased version must stay. Its assertions are unchanged.
+
+## The listener's shortage of descriptors
+
+Since [S10f](bugs/S10f-allowances-add-up.md) a dialer cannot take the last descriptor. So `the_listener_outlasts_a_shortage_of_descriptors` now connects before it uses them all up. It keeps its demands, and adds two about the reserve.
+The expected failure that added up the allowances is replaced by an attack on a real agent, since they still add up to more. Nobody else has checked either change.

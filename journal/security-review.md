@@ -113,3 +113,20 @@ Nobody got a model, a command or a wrong byte past the table.
 | all the others | no new attack: only the first reproductions, and the tests of `hostile`, `wire` and `greedy_peer` | as before: 16 of 17 say fixed, and the writer to etcd fails its control, since its peer speaks protocol 4 |
 
 Not tried: the fuzzers, and what followers can do to a planner. Only their author has tried the fixes that came of this. Each of the last three attacks found more that a member can do, so expect the next to as well.
+
+## A sixth time
+
+A sixth person, who had written none of it, reviewed the fifth attack's fixes, which held, and had followers attack planners. The machine was at a load of 160 to 270.
+**This attack found a serious bug too, which needs the secret.** In tests of the state machine, a member's followers could hold a planner's thread for many seconds, or have it make a gigabyte of plans. A real agent stalled for seconds. It is fixed, and so is [S10f](bugs/S10f-allowances-add-up.md).
+A fix for [P3b](bugs/P3b-fed-drop-by-drop.md) was tried, and broke promise 5.
+
+| what was tried | what came of it |
+| --- | --- |
+| up to 8,000 followers of the state machine, at both levels: loaders, seeds, partial holders, deep sites, long lists of the deposed, and ones that hang up | steps of up to 0.8 s |
+| ones that seek or hold a manifest, have fallen, crawl, or answer summonses and keep away | [S7e](bugs/S7e-crowd-of-followers.md) |
+| 6,000 followers of a real agent without optimisation, of three kinds | after the fix, a cached load took 1.5 s at most, SIGTERM 1 s, and the agent 119 MB |
+| all 13 fuzzers, on the code before these fixes: `fleet`, `late-lenders`, `relay`, `questions` and `tiers` for 200 s or more, and the others for 30 s or more | no panic, hang or large allocation. One input of `fleet` took too long |
+
+That input is a follower who claims 4 billion chunks. Its whole run took 1.6 s under the fuzzer, built with less optimisation than usual, and 0.34 s in a test. By reading, a real agent hangs up on such a claim.
+
+Not tried: a release build, crowds with large sets of chunks or during the victim's own load, and the other rows of the table. Only their author has tried the fixes that came of this. A planner's step still has no limit of its own, so expect more like S7e.

@@ -1,7 +1,10 @@
-# S10f. With few descriptors, one member's allowances add up to more than all of them
-Status: open
+# S10f. With few descriptors, one member's allowances added up to more than all of them
+Status: fixed
 
 **How it showed.** A member planned a load, named 1,000 of its own addresses as upstreams, and then opened 1,100 idle connections. A real agent with 2,048 descriptors ran out of them.
-**Cause.** Each allowance is a share of the descriptors, and together they come to 175%. They stop growing at fixed sizes, and so fit from 50,000 on. The unit gives 65,536.
-**Why it is open.** Shares that fit would be half as large, and would refuse honest fleets at the same small limits. One sum for all of them was not tried.
-**Test.** `crates/relay/src/peers/allowance.rs::all_of_one_peers_allowances_fit_in_few_descriptors`, which is expected to fail. It only adds up the limits.
+**Cause.** Each allowance is a share of the descriptors, and together they come to 175%. Each address also has its own.
+**Fix.** No connection to or from a peer gets a descriptor of the last eighth. The kernel gives out the lowest free number, so nothing is counted, and no allowance has shrunk.
+**Test.** `crates/cli/tests/cluster/greedy_peer.rs::allowances_that_add_up_leave_descriptors_for_readers`, which fails without the fix, and `crates/wire/tests/descriptors.rs`. The first attack itself was not run again.
+**Cost.** Three system calls for each look at the port, and one for each call. An agent with seven eighths of its descriptors in use, for whatever reason, makes and takes no calls.
+With fewer than 60,000 descriptors one member can bring that about, and loads then read storage. A stream's thread starts after the check, so a burst of them can take some of the reserve.
+80 honest agents, in racks of 64 and 16 and with 1,024 descriptors each, loaded three versions at once. None used over 311. A fleet of 400 was not run.

@@ -7,3 +7,4 @@ Status: fixed
 **Test.** `crates/relay/src/tests/scribbles.rs::a_second_try_waits_while_others_have_all_the_buffers`, which fails without the fix. The disk tier's case was not attacked.
 **Cost.** While such an attack lasts, other second tries and loads to disk wait, and then read storage. A chunk counts for 16 MiB at most, so larger ones take more.
 Chunks of up to 512 KiB are gathered outside the tiers too, and only the allowance of streams bounds those.
+**Review.** The test fails without the fix. A fetch into the disk tier also waited while others had all the buffers, and then landed. The attack itself was not run again.

@@ -6,3 +6,4 @@ Status: fixed
 **Fix.** A failed fetch offers only its own chunk again, in at most 65 batches. Other batches are copied to size. The same attack stays under 65 MB, and the cached load takes 20 ms.
 **Test.** `crates/chain/src/transfer/downloader.rs::a_failed_fetch_leaves_little_behind_at_each_upstream`, which fails without the fix. No test covers the copying.
 **Cost.** Beyond 64, chunks that have failed are fetched by number.
+**Review.** The test fails without the fix. After 20,000 failed fetches among 200 upstreams, with reviews in between, an upstream had 104 batches at most. The attack itself was not run again.
