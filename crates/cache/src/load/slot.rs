@@ -138,6 +138,20 @@ impl Slot {
         self.writer.claim.0.is_on_disk()
     }
 
+    /// Keeps the chunk out of root's reach until it is verified, which costs a copy. Due before the first byte.
+    pub fn make_private(&mut self) -> io::Result<()> {
+        let len = self.writer.chunk().len as usize;
+        while self.spare()?.len() < len
+            && let Some(window) = self.window.as_mut().filter(|window| window.is_exposed())
+        {
+            window.grow().inspect_err(|error| self.writer.claim.0.handle_write_error(error))?;
+        }
+        if let Some(target) = self.window.take_if(|window| window.is_exposed()) {
+            self.window = Some(Box::new(PrivateWindow { bytes: vec![0; len], target }));
+        }
+        Ok(())
+    }
+
     /// If the chunk is all there and wrong, forgets it and returns true. The slot is then no longer exposed.
     pub fn begin_again_if_wrong(&mut self) -> bool {
         let is_wrong = self.is_full() && !self.is_right();

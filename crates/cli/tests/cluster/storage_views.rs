@@ -126,3 +126,21 @@ fn a_read_that_a_lender_was_refused_is_not_reported_as_a_second_read() -> Result
     }
     Ok(())
 }
+
+#[test]
+fn a_wrong_chunk_is_read_twice_and_a_third_time_only_if_root_could_have_spoilt_it() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
+    cluster.start_agents([0])?;
+    // Only a large chunk is hashed in its file.
+    for (name, bytes, reads) in [("small", 256 << 10, 2), ("large", 3 << 20, 3)] {
+        let folder = cluster.store_dir().join(name);
+        fs::create_dir(&folder)?;
+        fs::write(folder.join("w.bin"), vec![7; bytes])?;
+        let model = cluster.publish_folder(name, name, 4 << 20)?;
+        fs::write(folder.join("w.bin"), vec![8; bytes])?;
+        let before = cluster.reads(&model).bytes();
+        assert!(cluster.load(0, &model)?.served().is_err());
+        assert_eq!(cluster.reads(&model).bytes() - before, reads * bytes as u64, "{name}");
+    }
+    Ok(())
+}

@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -43,6 +43,8 @@ pub struct Origin {
 struct Reader {
     model: ModelRef,
     folder: Arc<OnceCell<Whereabouts>>,
+    /// Storage has given this load wrong bytes, and will probably give more.
+    has_erred: Arc<AtomicBool>,
     store: Store,
     lenders: Lenders,
     queued_bytes: Arc<AtomicU64>,
@@ -63,8 +65,9 @@ struct Read {
 
 impl Origin {
     pub fn new(model: ModelRef, shared: Arc<Shared>) -> Self {
-        let (folder, lenders, queued_bytes) = Default::default();
-        let own = Reader { model, folder, store: shared.store.clone(), lenders, queued_bytes, shared };
+        let (folder, has_erred, lenders, queued_bytes) = Default::default();
+        let own =
+            Reader { model, folder, has_erred, store: shared.store.clone(), lenders, queued_bytes, shared };
         Self { own: own.into(), threads: Vec::new(), aborts: BTreeMap::new() }
     }
 
@@ -107,8 +110,8 @@ impl Thread {
                 return;
             };
             let (model, folder, shared) = (like.model.clone(), like.folder.clone(), like.shared.clone());
-            let reader =
-                Arc::new(Reader { model, folder, store, lenders: Lenders::default(), queued_bytes, shared });
+            let (has_erred, lenders) = (like.has_erred.clone(), Lenders::default());
+            let reader = Arc::new(Reader { model, folder, has_erred, store, lenders, queued_bytes, shared });
             let mut running = JoinSet::new();
             loop {
                 tokio::select! {
@@ -158,9 +161,9 @@ impl Reader {
             self.folder.get_or_try_init(locate).await.map_err(|error| attempt.failed(&error))?;
         let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
         let path = place.path_of(file);
-        let mut read = job.read(&self.store, &path).await;
+        let mut read = job.read(&self.store, &path, self.has_erred.load(Relaxed)).await;
         if read.is_ok() && job.wants_second_try() {
-            read = job.read(&self.store, &path).await;
+            read = job.read(&self.store, &path, true).await;
             if job.outcome == Outcome::Landed {
                 tracing::warn!(
                     "a chunk of {path} was spoilt on its way or in its tier, so it was read again"
@@ -171,6 +174,7 @@ impl Reader {
             let found = self.store.read_elsewhere(&self.model, &place, file, (offset, len, hash)).await;
             let Some((place, bytes)) = found.map_err(|error| attempt.failed(&error))? else {
                 read.map_err(|error| attempt.failed(&error))?;
+                self.has_erred.store(true, Relaxed);
                 return Err(Some(attempt.wrong_bytes(&path, offset)));
             };
             let good = place.path_of(file);

@@ -102,10 +102,10 @@ impl Job {
         }
     }
 
-    /// The same, from the file at `path` in storage.
-    pub async fn read(&mut self, store: &Store, path: &str) -> Result<(), StoreError> {
+    /// The same, from the file at `path` in storage. With `is_private`, one read shows whether storage is wrong.
+    pub async fn read(&mut self, store: &Store, path: &str, is_private: bool) -> Result<(), StoreError> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
-        let (mut failure, mut is_untouched) = (None, true);
+        let (mut failure, mut is_untouched) = (is_private.then(|| slot.make_private().err()).flatten(), true);
         let take = |piece: &[u8]| {
             is_untouched = false;
             self.arrived.fetch_add(piece.len() as u64, Relaxed);
@@ -138,13 +138,8 @@ impl Job {
     }
 
     async fn commit(&mut self, mut slot: Slot) {
-        let deserves_second_try = match self.source {
-            // Or the load might fail for one bad read.
-            Source::Storage => !self.is_second_try,
-            Source::Peer(_) => slot.is_exposed(),
-            // It would read storage again with no grant, and is not blamed anyway.
-            Source::Lender(_) => false,
-        };
+        // A lender would read storage again with no grant, and is not blamed anyway.
+        let deserves_second_try = slot.is_exposed() && !matches!(self.source, Source::Lender(_));
         if deserves_second_try && slot.begin_again_if_wrong() {
             (self.slot, self.is_second_try) = (Some(slot), true);
             return;
