@@ -28,6 +28,8 @@ pub struct DomainPlanner {
     pub(super) layout: Layout,
     /// Chunks that healthy members hold, as the importers were last told.
     covered: ChunkSet,
+    /// How many all members held between them, when last no loader was healthy.
+    gathered: u64,
     /// What the fleet planner believes that we may read, and that we hold.
     fleet_grant: ChunkSet,
     fleet_credit: ChunkSet,
@@ -247,6 +249,18 @@ impl DomainPlanner {
         }
     }
 
+    /// Behind a slow uplink every loader may be judged slow. Nothing is covered then, but the domain is not stuck.
+    fn note_slow_gains(&mut self, now: Time) {
+        if self.roster.present().any(|entry| entry.is_loading() && entry.is_able()) {
+            return;
+        }
+        let mut all = ChunkSet::default();
+        self.roster.entries.values().for_each(|entry| all.add_all(&entry.have));
+        if mem::replace(&mut self.gathered, all.len()) < all.len() {
+            self.grew = now;
+        }
+    }
+
     /// Asks the members about what we or the fleet planner have lost track of, and then answers it.
     fn poll_census(&mut self, lines: &mut Lines) {
         if let Some(lost) = self.roster.take_census(lines) {
@@ -339,6 +353,7 @@ impl DomainPlanner {
     }
 
     fn secede_if_stuck(&mut self, accused: &[Addr], lines: &mut Lines) {
+        self.note_slow_gains(lines.now);
         let waited = lines.waited(self.grew);
         let wall = self.route.primaries.iter().find_map(|&domain| self.roster.wall(accused, domain, lines));
         // Its members have each waited already, before they gave up importing.
@@ -361,6 +376,11 @@ impl DomainPlanner {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        Node,
+        health::Health,
+        talk::{FollowerState, Report},
+    };
 
     #[test]
     fn the_fleet_hears_of_a_loss_only_once_no_member_may_be_reading_the_chunk() {
@@ -373,5 +393,38 @@ mod tests {
         planner.roster.grants.forget(head);
         planner.settle_with_fleet();
         assert_eq!(planner.follower.news.lost, (0..10).collect());
+    }
+
+    /// Whether a domain whose only loader is slow, and finds its upstream faulty, goes alone within 12 s.
+    fn goes_alone(is_gaining: bool) -> bool {
+        let [me, upstream] = [1, 2].map(|host| Addr::from(([10, 0, 0, host], 1)));
+        let (mut planner, mut lines) = (DomainPlanner::new(true, Time::ZERO), Lines::new(me, Time::ZERO));
+        let conn = lines.add(Role::New);
+        let (want, chunk_count) = (Want::Chunks, Some(100));
+        let state = FollowerState { want, chunk_count, since: Some(0), loaders: 1, ..Default::default() };
+        let (have, permit, spent) = Default::default();
+        let join =
+            Message::Join { level: Level::Domain, follower: me, state: state.into(), have, permit, spent };
+        planner.handle_member(conn, join, &mut lines);
+        planner.route.primaries = vec![upstream];
+        for tick in 0..240 {
+            lines.advance(Node::TICK * tick);
+            let gained = (0..tick / 20).filter(|_| is_gaining).collect();
+            planner.handle_member(
+                conn,
+                Message::Report(Report { gained, ..Report::default() }.into()),
+                &mut lines,
+            );
+            planner.roster.entries.get_mut(&me).unwrap().health = Health::Slow;
+            planner.replan(&mut lines);
+            planner.secede_if_stuck(&[upstream], &mut lines);
+        }
+        planner.follower.is_alone()
+    }
+
+    #[test]
+    fn a_domain_of_slow_loaders_goes_alone_only_if_they_gain_nothing() {
+        assert!(goes_alone(false));
+        assert!(!goes_alone(true));
     }
 }
