@@ -146,5 +146,5 @@ Those that missed were then played on fe1f93d, with the rest of `bad-neighbour`,
 | `collapse`: fallen from the start, s | 6 | 5.4 | **6.1** | 5.3 | **8.1**, 5.4, 5.1 |
 | `collapse`: the only mate, s | 6 | **7.6** | 5.9 | **9.1** | **8.9**, **6.7**, **8.3** |
 
-Every other figure was within its limit. The slow rack is [R9](bugs/R9-wasted-work.md), and the only mate [P6](bugs/P6-collapsed-loader.md), though within the 10 s of promise 6.
-**The stale mirror costs about 0.09 copies more than before the fixes.** The extra reads are those of the rack that gets wrong bytes, where a node may read one bad chunk four times. Which fix did that was not found.
+Every other figure was within its limit. The slow rack is [R9c](bugs/R9c-slow-domain-taken-for-stuck.md), and the only mate [P6](bugs/P6-collapsed-loader.md), though within the 10 s of promise 6.
+The stale mirror cost about 0.09 copies more than before the fixes: that is [W8e](bugs/W8e-wrong-chunk-read-four-times.md).

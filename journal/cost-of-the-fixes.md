@@ -45,4 +45,4 @@ Both builds missed some times there. No promise was broken, and these are the di
 - **One chunk is sometimes read twice** when 32 heads share two racks, by either build: a connection to the full store is silent for 8 s.
 - **While any process reads `/proc/locks`, the kernel holds up file leases,** and so the agent's thread. A file takes two where it took one. With other
   tests doing that constantly, at a load of 120, 32 FP8 nodes once took 59 s where fe1f93d took 49. See [S18](bugs/S18-readers-of-proc-locks.md).
-- **A rack with a stale mirror** wastes [about 0.09 copies more](checking-the-fixes.md#the-external-judge-on-58ed6a6), which just misses the external judge's limit.
+- **A node with a stale mirror** reads its first wrong chunks once more, if they are over 512 KiB. See [W8e](bugs/W8e-wrong-chunk-read-four-times.md).

@@ -12,7 +12,7 @@ Keeping the verdicts, and only not reading for them, lost: 2 of 495 seeds then c
 Granting a slow domain nothing that a peer offers cured two of them, but took racks behind one crawling uplink to 22 s, against a limit of 18.
 A rare seed, of a site that took chunks in twice, passes now, but nothing was done for its cause.
 Far nodes and late messages still waste work in 9 of 8,700 fresh `delayed` seeds, and 4 seeds of other families do. Up to 2.1 copies were read that peers held (`delayed` 20003667), or crossed one uplink (`held` 20003959 has 1.9).
-Those were not traced. On real links, the external judge's slow rack cost 1.8 copies in one run of three, against a limit of 1.3.
+Those were not traced.
 **Test.** `testing/sim/tests/sim/seeds.rs::a_thousand_random_fleets_keep_the_promises` and `seeds_that_once_wasted_work_pass` fail without the fix.
 `no_seed_wastes_work` is expected to fail. Its fleet, `tenth` 20000745, wastes reads in 6 of 100 orders of messages, and did in 7 at 58ed6a6.
 **Cost.** A slow holder that is far away is waited for, unless its link has fallen or it answers a second late.
