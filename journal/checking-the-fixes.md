@@ -148,3 +148,22 @@ Those that missed were then played on fe1f93d, with the rest of `bad-neighbour`,
 
 Every other figure was within its limit. The slow rack is [R9c](bugs/R9c-slow-domain-taken-for-stuck.md), and the only mate [P6](bugs/P6-collapsed-loader.md), though within the 10 s of promise 6.
 The stale mirror cost about 0.09 copies more than before the fixes: that is [W8e](bugs/W8e-wrong-chunk-read-four-times.md).
+
+## The external judge after W8e and R9c
+
+The same kind of build: e61a541 with those two fixes. The machine was overloaded throughout. These are all the runs of whole scenarios, on seeds 9101, 9102 and 9103.
+**Only 8 of 21 met every limit.** In one, at a load of 360, five loads were still waiting at the 40 s timeout, which the judge calls broken, and a phase read 1.38 copies. Beside it, fe1f93d took up to 33 s.
+Every other miss was of a time. No run was made on a quiet machine.
+
+| scenario | played | load | limits missed | the figure in question |
+| --- | --- | --: | --- | --- |
+| `stragglers` | three at once | 175 | 0, 0, 0 | 17.0, 16.9, 16.9 s, against 18 |
+| `collapse` | three at once | 166 | 0, 0, **1** | the only mate: 5.0, 4.9, **6.3** s, against 6 |
+| `partitions` | three at once | 173 | **3, 3, 4**, with healthy nodes at up to 18 s against 13.5 | the slow rack: 1.13, 1.08, 1.08 copies, against 1.3 |
+| `partitions` | beside fe1f93d | 137, 157, 284 | 0, **1, 5**; fe1f93d 1, 2, 5 | 1.12, 1.12, 1.05; fe1f93d 1.10, 1.10, 1.11 |
+| `bad-neighbour` | three at once | 189 | **6, 6, 6**, at up to 9.2 s against 7.8 | the stale mirror: 1.10, 1.09, 1.09 copies, against 1.2 |
+| `bad-neighbour` | beside fe1f93d | 362, 245, 213 | **9, 6, 5**; fe1f93d 8, 6, 5 | 1.09, 1.10, 1.10; fe1f93d 1.11, 1.07, 1.10 |
+| `bad-neighbour` | one at a time | 172, 148, 141 | 0, 0, **2**, at 8.3 s against 7.8 | 1.13, 1.13, 1.07 |
+
+Where both builds were short of CPU together, the new one was mostly the slower: by up to a fifth at a load of up to 284, and by up to a half at 360. That was not traced.
+The only mate's 9.1 s on 58ed6a6 was a collapsed node that fell silent, and was written off only after the 5 s that promise 5 demands. It remains [P6](bugs/P6-collapsed-loader.md).
