@@ -243,3 +243,11 @@ and `prefetch` rightly said so. The test now gives it 5 s, for all of which the 
 
 Since [S10f](bugs/S10f-allowances-add-up.md) a dialer cannot take the last descriptor. So `the_listener_outlasts_a_shortage_of_descriptors` now connects before it uses them all up. It keeps its demands, and adds two about the reserve.
 The expected failure that added up the allowances is replaced by an attack on a real agent, since they still add up to more. Nobody else has checked either change.
+
+## The tests of leases, now that a tie has two names
+
+By someone who did not write the change.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| `local/leases.rs` | Two names of one tie count as one. The move into a container renames both, and the deletion by hand removes both. | As strict. No assertion or limit changed. Either name alone still counts as a tie, so a leftover one still fails. Ties of two processes never count as one, since the pid comes first. |

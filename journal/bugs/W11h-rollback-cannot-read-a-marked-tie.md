@@ -11,4 +11,5 @@ Status: fixed
 
 **Cost.** A second name for each tie. Whoever deletes a tie by hand must delete both, as `ls` says.
 
-**Review.** None yet.
+**Review.** It held. The test fails with the cache as it was before the fix. With only the old name left, a reader kept its lease through a restart, and with only the marked one, so did a daemon.
+`evict` worked once each had ended. The real 0.1.0 was not run again.

@@ -12,9 +12,9 @@ and `evict` looks for loads after its search, not before.
 
 **Test.** `crates/cache/src/tests/locks.rs::loads_that_need_room_share_a_search_and_do_not_look_at_every_reader`, which counted 15 searches and 8,284 looks without the fix.
 The mending load has no test of its own. With each search delayed by 0.7 s, `evict` was refused in 3 rounds of 4 before the fix, and in none of 4 after it.
-A mending load that is slow for another reason still counts as loading until it next looks for its readers, within 0.5 s. So at a load over 200, on two cores,
-`users::what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_lease` failed once more. That was before `evict` looked for loads last, and the window has not been closed.
+One that is slow for another reason is [W15b](W15b-evict-refused-for-an-abandoned-load.md).
 
 **Cost.** While readers keep ending, `ls`, `evict` and a load that needs room may each wait for three searches in turn, or for more if the load must queue. `evict` does so twice.
 
-**Review.** None yet.
+**Review.** The test fails with the cache as it was before the fix. Ten loads queued behind a daemon stayed queued while four other readers came and went, and all were served once it was killed.
+The CPU figures were not measured again. The slow mending load was a bug of its own, now fixed.

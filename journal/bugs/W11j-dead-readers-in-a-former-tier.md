@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** It held. The test fails with the cache as it was before the fix. With four ended readers and one living daemon in the former tier, `--no-wait` gave 75, and 0 straight after the daemon was killed.

@@ -1,6 +1,9 @@
 //! `ls`, `pin`, `unpin` and `evict` on this node.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use chainload_cache::{Cache, ManageError, PinLasts, VersionStatus};
 use chainload_client::{
@@ -9,12 +12,21 @@ use chainload_client::{
     status::Member,
 };
 use chainload_model::Digest;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::sleep,
+};
 
-use crate::{blocking, loads::LoadTable, refusal};
+use crate::{
+    blocking,
+    loads::{LoadState, LoadTable},
+    refusal,
+};
 
 /// Each takes a thread, and may wait for the disk.
 const COMMANDS_AT_ONCE: usize = 16;
+/// For a load whose readers have gone to notice that, and let go. It looks at least twice a second.
+const PAUSES_FOR_ABANDONED_LOADS: [Duration; 8] = [Duration::from_millis(250); 8];
 
 #[derive(Clone)]
 pub struct Manager {
@@ -65,6 +77,17 @@ impl Manager {
     }
 
     pub async fn act(&self, action: Action, model: &ModelRef) -> Result<Outcome, ManageError> {
+        let is_wanted = |load: &LoadState| load.model.digest == model.digest && !load.ends_with_leases;
+        for pause in PAUSES_FOR_ABANDONED_LOADS {
+            match self.act_once(action, model).await {
+                Err(ManageError::Loading) if !self.loads.states().iter().any(is_wanted) => sleep(pause).await,
+                outcome => return outcome,
+            }
+        }
+        self.act_once(action, model).await
+    }
+
+    async fn act_once(&self, action: Action, model: &ModelRef) -> Result<Outcome, ManageError> {
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
         let loads = self.loads.clone();

@@ -146,6 +146,7 @@ pub(super) async fn while_leased(
     what: &str,
     whole: impl Future<Output = Result<(), Refusal>>,
 ) -> bool {
+    load.note_that_it_ends_with_leases();
     let (model, began) = (&load.model, Instant::now());
     let abandoned = async {
         while load.loader.cache.is_leased(model.digest) {

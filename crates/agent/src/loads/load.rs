@@ -49,6 +49,7 @@ impl Load {
             model: model.clone(),
             priority,
             is_follower,
+            ends_with_leases: false,
             step: Step::Asked,
             speed: Arc::default(),
         };
@@ -180,8 +181,12 @@ impl Load {
         }
     }
 
+    pub(super) fn note_that_it_ends_with_leases(&self) {
+        self.loader.table.change(self.id, |state| state.ends_with_leases = true);
+    }
+
     fn enter(&self, step: Step) {
-        self.loader.table.enter(self.id, step);
+        self.loader.table.change(self.id, |state| state.step = step);
     }
 }
 

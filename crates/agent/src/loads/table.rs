@@ -23,6 +23,8 @@ pub struct LoadState {
     pub priority: Priority,
     /// It only waits for files of a version that some reader has already.
     pub is_follower: bool,
+    /// It stops soon after the version's last lease.
+    pub ends_with_leases: bool,
     pub(super) step: Step,
     pub(super) speed: Arc<Mutex<Speedometer>>,
 }
@@ -76,8 +78,8 @@ impl LoadTable {
         id
     }
 
-    pub(super) fn enter(&self, id: u64, step: Step) {
-        self.0.send_modify(|all| all.get_mut(&id).expect("a load is listed until it is dropped").step = step);
+    pub(super) fn change(&self, id: u64, change: impl FnOnce(&mut LoadState)) {
+        self.0.send_modify(|all| change(all.get_mut(&id).expect("a load is listed until it is dropped")));
     }
 
     pub(super) fn remove(&self, id: u64) {

@@ -240,3 +240,23 @@ fn so_is_an_early_load_that_the_next_agent_has_taken_up() -> Result<()> {
     let right = fs::read(host.path("store/a/w.bin"))?;
     wait_until("it is mended", || fs::read(&file).is_ok_and(|bytes| bytes == right))
 }
+
+#[test]
+fn a_mending_load_whose_readers_have_gone_does_not_hold_up_evict() -> Result<()> {
+    // Such a load may happen to notice first.
+    for _ in 0..3 {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("a", &[16 * CHUNK, 5])?, host.agent(&[])?);
+        let (reader, dir) = host.reader(&model)?;
+        drop(agent);
+        (0..16).try_for_each(|chunk| flip(&dir.join("0"), (chunk * CHUNK) as u64))?;
+        let _agent = host.agent(&["--max-storage-rate", "10kB", "--scrub-every", "0.1"])?;
+        wait_until("the rot is found", || host.log().contains("have changed"))?;
+        let mut line = host.connect()?;
+        assert_eq!(line.ask("evict", &model)?["kind"], "in_use");
+        drop(reader);
+        let reply = line.ask("evict", &model)?;
+        assert_eq!(reply["event"], "done", "{reply}");
+    }
+    Ok(())
+}
