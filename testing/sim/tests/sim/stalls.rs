@@ -173,3 +173,18 @@ fn a_holder_that_accepts_no_calls_is_cast_out_though_its_accusers_come_one_by_on
         }
     }
 }
+
+/// The first rack can open no connection to the second, and host 1's link has fallen.
+#[test]
+fn a_domain_that_is_cut_off_goes_alone_though_a_member_crawls() {
+    let mut scenario = racks(&[3, 3]).at(0.0, LOAD_ALL);
+    scenario.models[0].bytes = 20_000_000;
+    let scenario = scenario.at(0.6, for_seconds(300.0, Who::Host(1), Fault::Slow(0.006)));
+    let scenario = scenario.at(0.7, for_seconds(300.0, Who::Rack(0), Fault::Cut(Cut::NoOutbound)));
+    known_bug("P12e", "held up", || {
+        for report in play(Scenario { starved: ms(600_000), ..scenario }) {
+            let mut healthy = report.waits.iter().filter(|wait| wait.host != 1);
+            assert_eq!(healthy.find(|wait| wait.took > ms(40_000)), None, "held up");
+        }
+    });
+}
