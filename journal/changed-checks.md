@@ -242,7 +242,15 @@ and `prefetch` rightly said so. The test now gives it 5 s, for all of which the 
 ## The listener's shortage of descriptors
 
 Since [S10f](bugs/S10f-allowances-add-up.md) a dialer cannot take the last descriptor. So `the_listener_outlasts_a_shortage_of_descriptors` now connects before it uses them all up. It keeps its demands, and adds two about the reserve.
-The expected failure that added up the allowances is replaced by an attack on a real agent, since they still add up to more. Nobody else has checked either change.
+The expected failure that added up the allowances is replaced by an attack on a real agent, since they still add up to more.
+
+By someone who wrote none of them:
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| `the_listener_outlasts_a_shortage_of_descriptors` | It connects first, and tests the reserve. | As strict: it does not pass if the listener panics at the shortage, or never tries again. It also fails without the reserve. The error now comes from the check for room, not from `accept`, and the same code handles both. |
+| `all_of_one_peers_allowances_fit_in_the_descriptors_that_the_unit_gives` | The same sum must fit in seven eighths. | Stricter, by reading. |
+| `all_of_one_peers_allowances_fit_in_few_descriptors`, an expected failure | `allowances_that_add_up_leave_descriptors_for_readers` replaces it. | As strict about what is left for readers: without the fix the agent has all 512 in use. But it is narrower. It makes only incoming calls, and leaves outgoing ones to the wire's test. And the old sum, which would still fail, also meant that one peer leaves room for other peers. No test now shows that it may not. |
 
 ## The tests of leases, now that a tie has two names
 

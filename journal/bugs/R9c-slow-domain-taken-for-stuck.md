@@ -13,3 +13,7 @@ so the five chunks a second that they gained counted for nothing. Lost packets h
 On real links it showed in 1 of 8 plays just before the fix, and in none of 24 with it, at a load of up to 170. In at least three of those, no member was healthy while the upstream was accused.
 
 **Cost.** A domain of slow loaders whose upstream really is faulty goes alone only once their own reads have ended. The false accusation remains: that is [R7](R7-silence-by-line.md).
+
+**Review.** The test fails with the fix taken out. In the planner alone, a slow loader that stopped gaining went alone 8 s later, and reporting the same chunks again did not put that off.
+One that gains a chunk every 7 s, or loses and regains the same one, kept its domain from going alone for all of 120 s. A healthy one does that too. By reading, a quarantined member's chunks also count while no loader is healthy.
+Nothing was run on real links.

@@ -9,3 +9,5 @@ The manifest's step took 14 s with 4,000 who came at once. Beside 6,000 follower
 **Test.** `crates/chain/tests/crowded_planner.rs`, whose four tests fail without the fix.
 **Cost.** In a domain of over 512 loaders, a plan may not name all who have fallen. A planner that misses over 128 followers may take longer to explain one who keeps away.
 Some cheaper searches are left, such as for a victim of each thief. With 8,000 followers, no step that was tried took over 0.6 s.
+**Review.** All four tests fail with the fix taken out. Four other crowds of 8,000 (accusers, holders, idlers and a mixture) took at most 0.18 s a step, at either level.
+The old and the new scheduler of manifests made the same 760,000 pairings in 20,000 random histories. The two caps were only read: each takes the lowest addresses, so the same members are left out each time. No real agent was run.
