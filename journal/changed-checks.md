@@ -165,7 +165,7 @@ Later, 272aaa0 made a link's buffer a setting, with the old default, and told th
 
 The first was [R7c](bugs/R7c-lost-packets-taken-for-errors.md)'s doing, and is back in the tests as a seed that passes. The second was chance. Of 8,700 other `tenth` seeds, 5 failed in each of the first two builds.
 R7d made 20000745 pass in its own order, by chance too, so its expected failure now plays that order and three more. That of R1 plays `uneven` 1047938 in its own order again, as well as in the next, which now passes by chance.
-Nobody else has checked those two changes.
+Both are [judged below](#the-last-fixes-to-the-chain).
 
 ## The registry's test of a passing seat
 
@@ -238,6 +238,7 @@ By someone who wrote none of them.
 
 `a_prefetch_waits_rather_than_evict_a_leased_version` gave `prefetch` 0.3 s, and demanded the message of a rollout that had begun. On two busy cores it once had not begun by then,
 and `prefetch` rightly said so. The test now gives it 5 s, for all of which the leased version must stay. Its assertions are unchanged.
+Someone who did not write the change read it, and found it as strict: the same status and message, and a lease that must hold for longer. It no longer shows that a rollout begins within 0.3 s, which nothing promises.
 
 ## The listener's shortage of descriptors
 
@@ -259,3 +260,20 @@ By someone who did not write the change.
 | check | what changed | verdict |
 | --- | --- | --- |
 | `local/leases.rs` | Two names of one tie count as one. The move into a container renames both, and the deletion by hand removes both. | As strict. No assertion or limit changed. Either name alone still counts as a tie, so a leftover one still fails. Ties of two processes never count as one, since the pid comes first. |
+
+## The last fixes to the chain
+
+By someone who wrote none of 2e9cb9e, 53ae392, 612c936 and dc2c67a. The third changed no test. No draw or limit changed, and the new fault `Far` excuses nothing.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| The meter's expected failure of P6b | A test in the simulator replaces it. | As strict on the wait, which is what a user sees: it takes 31 s without the fix. **Not the same claim:** the meter still does not forget, and nothing tests how soon a healed node plans or lends again. |
+| R1's expected failure, `uneven` 1047938 | 2e9cb9e played another order of messages, and dc2c67a plays both. | The first change was **weaker:** by that commit's own account, the seed's own order had come to break promise 4, and was no longer played. Now as strict: its own order shows the false fall again, and the mark can go only once both pass. |
+| R9's expected failure, `tenth` 20000745 | It plays its own order and three that were picked for failing. | As strict: the mark can go only once all four pass. Its own order passes by chance, and a new failure there would be hidden by the other three. |
+| `tenth` 20005091 and `delayed` 20004533 | 2e9cb9e picked orders that still failed. Now those and their own must pass. | Stricter. Each test fails without its fix, and both fleets pass in about 30 other orders. |
+| `tenth` 5004847 | It must pass again. | Stricter. It fails without R7d, and passes in 30 other orders. |
+| `tenth` 20006331 | It must pass, where it was an expected failure of R1. | Sound, since it passes in 30 other orders. But **it does not test R1d, as its name says:** it passes without that fix. Only the unit test does. |
+| R7's two expected failures behind a slow uplink | They are gone, and their seeds must pass. | **Weaker.** Both causes are still open, and no test shows either now. `tenth` 20006315 still goes alone and reads a chunk twice with the order of messages 8, and 20005091 has a false proof in 5 orders of 30. R7's remaining test shows only a false silence. |
+
+From 77000000, 900 fresh seeds each of `tenth`, `uneven`, `lopsided`, `delayed` and `churn` were played at 58ed6a6 and after these fixes. None failed in either, and none took twice as long and 10 s more.
+Nine had a false proof before, and five after. They did not show [P12e](bugs/P12e-crawling-member-keeps-a-domain-waiting.md), which a scripted case did.

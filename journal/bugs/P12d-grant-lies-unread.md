@@ -6,3 +6,6 @@ Status: fixed
 **Fix.** An idle thief takes at least one chunk from a reader that has read none of its grant for 7 s (`plan/grants/table.rs`). As ever, a read that has begun stays where it is.
 **Test.** `table.rs::a_chunk_that_lies_unread_is_stolen_even_by_one_who_was_once_as_slow`, and that seed in `testing/sim/tests/sim/seeds.rs`, which fail without the fix.
 **Cost.** None seen.
+
+**Review.** Both tests fail without the fix. That fleet stalled in 3 of 30 other orders of messages without the fixes of 2e9cb9e and 53ae392, and in none of 28 with them. No other relative was made.
+900 fresh `delayed` seeds pass, as they do at 58ed6a6, and take as long. Nothing was run on real agents.

@@ -12,3 +12,6 @@ Within one load, a verdict still lasts for as long as the node's trickle does.
 **Test.** `testing/sim/tests/sim/crawl.rs::a_link_that_has_healed_is_not_taken_for_fallen_in_its_next_load`, which takes 31 s without the fix.
 It replaces a test of the meter alone, which expected the meter to forget.
 **Cost.** A link that is still down must be proven so in each load, which takes seconds.
+
+**Review.** Its test fails without the fix. Of 144 simulated relatives, with other chunks, queues and gaps, the two that took 41 s now take under 2. Three still take 11 to 22 s, exactly as at 58ed6a6, and were not traced.
+In 144 more the link stayed down for a second load. A healthy node's median wait rose from 1.6 to 2.5 s, and its worst from 6.1 to 10.4: that is the cost, and is left under [P6](P6-collapsed-loader.md). Nothing was run on real agents.

@@ -8,3 +8,7 @@ Status: fixed
 **Test.** `testing/sim/tests/sim/seeds.rs::a_domain_does_not_go_alone_while_its_own_chunks_fill_its_uplink`, which fails without the fix.
 **Cost.** That fleet's slowest load takes about 650 s, where it took 600. A domain that really is cut off goes alone only 8 s after its last slow fetch or read has ended.
 A planner sees only its own version's fetches, so a queue of another's is still [R7](R7-silence-by-line.md).
+
+**Review.** **It caused [P12e](P12e-crawling-member-keeps-a-domain-waiting.md):** the last slow fetch may be minutes away, if a member's link has fallen. Its test fails without the fix.
+In 30 orders of messages, `tenth` 5004847 broke a rule in 5 without the fixes of 2e9cb9e and 53ae392, and in none with them. But 20006315 is not cured: 4 of 30 fail either way, one by going alone and reading a chunk twice,
+and three by a minute without a chunk. Both fleets still have false proofs in most orders. All this was in the simulator.
