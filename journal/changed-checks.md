@@ -234,6 +234,8 @@ By someone who wrote none of them.
 - **`test_a_kill_costs_only_time`** ran `evict` without waiting for the agent that it had restarted after the last file. It failed once, and does so at will if the agent starts 2 s late. It now waits, and no assertion changed.
   With every agent 0.7 s late, no other of 300 Python tests raced its start.
 
+A second person read both. The second is as strict. The first is too where one load holds all the restarts. Otherwise it has the same limit, but fewer restarts may meet in one load.
+
 ## A prefetch that must wait
 
 `a_prefetch_waits_rather_than_evict_a_leased_version` gave `prefetch` 0.3 s, and demanded the message of a rollout that had begun. On two busy cores it once had not begun by then,

@@ -206,10 +206,18 @@ pub fn give_back_after(time: Duration, share: Share) {
 mod tests {
     use super::*;
 
-    /// With fewer they do not, and only the wire's reserve is left.
     #[test]
     fn all_of_one_peers_allowances_fit_in_the_descriptors_that_the_unit_gives() {
-        let descriptors = 65_536;
+        assert_other_peers_have_room(65_536);
+    }
+
+    #[test]
+    fn all_of_one_peers_allowances_fit_in_few_descriptors() {
+        chainload_abilities::known_bug("S10g", "one peer can take", || assert_other_peers_have_room(2048));
+    }
+
+    /// The last eighth is the wire's reserve, for readers.
+    fn assert_other_peers_have_room(descriptors: u64) {
         // A stream has a second descriptor, for its alarm.
         let costs = [
             (Use::Connections, 1),

@@ -1,0 +1,21 @@
+# The test suite under load, and on two cores
+
+**Ten runs of the Rust tests,** without the simulator's, which use no real clock, at a load of 34 to 156 on 32 cores. Each took the latest commit, from 9c27533 to e36dc06.
+The first five passed. The last five failed only `late_lenders_are_probed`, every time, since a fix had [changed what its scene needs](changed-checks.md#the-fuzzers-late-lenders).
+An earlier eleven runs, with the Python tests, at a load of 20 to 160, had one flaky test, which was mended.
+
+**Other runs found these,** and each is fixed:
+
+| test | cause |
+| --- | --- |
+| `a_kill_at_any_step_of_an_early_start_…` | [The test](changed-checks.md#kills-at-each-step-of-the-cache) |
+| `a_holder_that_has_only_just_come_back_spares_storage` | Probably [R11](bugs/R11-answers-before-it-is-listed.md) |
+| `a_planner_does_not_grant_absent_chunks_…` | It took over 300 s at a load of 170, and is now three tests |
+| `what_even_root_alters_…` | Probably [W15b](bugs/W15b-evict-refused-for-an-abandoned-load.md) |
+| `a_prefetch_waits_rather_than_evict_a_leased_version` | [The test](changed-checks.md#a-prefetch-that-must-wait) |
+| The rolling upgrade, and `test_a_kill_costs_only_time` | [The tests](changed-checks.md#two-tests-that-raced-a-restart) |
+
+**On two cores,** at e61a541, 1,125 of the 1,128 Rust tests passed, in 50 minutes. Three of the cache's timed out while the rest of the machine, at a load of 300,
+had [jammed every file lock](bugs/S18-readers-of-proc-locks.md). They take 5 to 50 s on two cores without that. The Python tests passed five times on two cores, at 1ed3a99.
+
+At loads of 300 other tests time out too, and [R12](bugs/R12-juniors-plan-apart.md) can fail the upgrade.
