@@ -275,7 +275,7 @@ By someone who wrote none of 2e9cb9e, 53ae392, 612c936 and dc2c67a. The third ch
 | `tenth` 20005091 and `delayed` 20004533 | 2e9cb9e picked orders that still failed. Now those and their own must pass. | Stricter. Each test fails without its fix, and both fleets pass in about 30 other orders. |
 | `tenth` 5004847 | It must pass again. | Stricter. It fails without R7d, and passes in 30 other orders. |
 | `tenth` 20006331 | It must pass, where it was an expected failure of R1. | Sound, since it passes in 30 other orders. But **it does not test R1d, as its name says:** it passes without that fix. Only the unit test does. |
-| R7's two expected failures behind a slow uplink | They are gone, and their seeds must pass. | **Weaker.** Both causes are still open, and no test shows either now. `tenth` 20006315 still goes alone and reads a chunk twice with the order of messages 8, and 20005091 has a false proof in 5 orders of 30. R7's remaining test shows only a false silence. |
+| R7's two expected failures behind a slow uplink | They are gone, and their seeds must pass. | **Weaker.** Both causes are still open, and no test shows either now. `tenth` 20006315 still goes alone and reads a chunk twice with the order of messages 8, and 20005091 has a false proof in 5 orders of 30. R7's remaining test shows only a false silence. The first has since been restored, with that order. |
 
 From 77000000, 900 fresh seeds each of `tenth`, `uneven`, `lopsided`, `delayed` and `churn` were played at 58ed6a6 and after these fixes. None failed in either, and none took twice as long and 10 s more.
 Nine had a false proof before, and five after. They did not show [P12e](bugs/P12e-crawling-member-keeps-a-domain-waiting.md), which a scripted case did.

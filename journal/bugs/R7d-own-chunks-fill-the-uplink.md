@@ -4,11 +4,11 @@ Status: fixed
 **How it showed.** Behind an uplink of 62 kB/s with a queue of 8 s, a domain took others for faulty, and read chunks again: `tenth` 20006315 and 5004847.
 [R7c](R7c-lost-packets-taken-for-errors.md) had made that worse. In 100 orders of messages, the second fleet broke promise 5 in none at 58ed6a6, and in 18 after it.
 **Cause.** Calls to new exits timed out in the queue, and no chunk had landed for 8 s. A member does not count such a wait while a chunk is slowly coming, but its planner did.
-**Fix.** Nor does the planner, while any member has a fetch that has outlived the limit on stalls (`plan/domain.rs`). Of those 100 orders, none now breaks promise 5 or wastes reads.
+**Fix.** Nor does the planner, while any member has a fetch from outside that has outlived the limit on stalls (`plan/domain.rs`). Of those 100 orders, none now breaks promise 5 or wastes reads.
 **Test.** `testing/sim/tests/sim/seeds.rs::a_domain_does_not_go_alone_while_its_own_chunks_fill_its_uplink`, which fails without the fix.
 **Cost.** That fleet's slowest load takes about 650 s, where it took 600. A domain that really is cut off goes alone only 8 s after its last slow fetch or read has ended.
 A planner sees only its own version's fetches, so a queue of another's is still [R7](R7-silence-by-line.md).
 
-**Review.** **It caused [P12e](P12e-crawling-member-keeps-a-domain-waiting.md):** the last slow fetch may be minutes away, if a member's link has fallen. Its test fails without the fix.
+**Review.** **It caused [P12e](P12e-crawling-member-keeps-a-domain-waiting.md), since fixed:** the last slow fetch could be minutes away, if a member's link has fallen. Its test fails without the fix.
 In 30 orders of messages, `tenth` 5004847 broke a rule in 5 without the fixes of 2e9cb9e and 53ae392, and in none with them. But 20006315 is not cured: 4 of 30 fail either way, one by going alone and reading a chunk twice,
 and three by a minute without a chunk. Both fleets still have false proofs in most orders. All this was in the simulator.

@@ -361,7 +361,11 @@ impl DomainPlanner {
         let cut_off = self.roster.present().find_map(|entry| entry.state.cut_off).filter(|_| has_no_importer);
         // A chunk that is slow but still coming may be what fills our uplink, so that no call gets through it in time.
         let is_slow = |crawl: Crawl| IDLE_BEAT * crawl.seconds.into() > STALL;
-        let is_crawling = self.roster.present().any(|entry| entry.stats.crawl.is_some_and(is_slow));
+        let is_mate = |addr| self.roster.present().any(|entry| entry.addr == addr);
+        let is_crawling = self.roster.present().any(|entry| {
+            let is_from_outside = |it: &Crawl| it.is_lent || it.through == entry.addr || !is_mate(it.through);
+            entry.stats.crawl.filter(is_from_outside).is_some_and(is_slow)
+        });
         if self.layout.plans.is_empty() || is_crawling {
             self.grew = lines.now;
         } else if let Some(proof) =

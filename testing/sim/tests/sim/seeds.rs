@@ -154,6 +154,12 @@ mod no_fresh_seed {
     }
 
     #[test]
+    fn goes_alone_behind_its_own_uplinks_queue() {
+        let outcome = run(&Scenario { seed: 8, ..Tenth.draw(20_006_315) }, false);
+        known_bug("R7", "Fleet secession", || _ = outcome.unwrap_or_else(|breach| panic!("{breach}")));
+    }
+
+    #[test]
     fn goes_a_minute_without_a_chunk() {
         expect_failure("P12", "promise 4 broken", Lopsided, 20_071_187);
         expect_failure("P12", "promise 4 broken", Views, 20_004_371);

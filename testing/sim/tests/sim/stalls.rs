@@ -181,10 +181,8 @@ fn a_domain_that_is_cut_off_goes_alone_though_a_member_crawls() {
     scenario.models[0].bytes = 20_000_000;
     let scenario = scenario.at(0.6, for_seconds(300.0, Who::Host(1), Fault::Slow(0.006)));
     let scenario = scenario.at(0.7, for_seconds(300.0, Who::Rack(0), Fault::Cut(Cut::NoOutbound)));
-    known_bug("P12e", "held up", || {
-        for report in play(Scenario { starved: ms(600_000), ..scenario }) {
-            let mut healthy = report.waits.iter().filter(|wait| wait.host != 1);
-            assert_eq!(healthy.find(|wait| wait.took > ms(40_000)), None, "held up");
-        }
-    });
+    for report in play(Scenario { starved: ms(600_000), ..scenario }) {
+        let mut healthy = report.waits.iter().filter(|wait| wait.host != 1);
+        assert_eq!(healthy.find(|wait| wait.took > ms(40_000)), None, "held up");
+    }
 }
