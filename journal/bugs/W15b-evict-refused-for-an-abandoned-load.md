@@ -11,4 +11,6 @@ Status: fixed
 
 **Cost.** Such an `evict` takes 0.25 to 0.5 s longer. After 2 s it refuses as before. If the load had got nothing, the version goes with it, and `evict` exits with 66.
 
-**Review.** None yet.
+**Review.** It held. The test fails at its last `evict` with the agent as it was before the fix, and passes with it. On a real agent, `evict` worked within 0.35 s straight after an early reader had ended (9 times)
+or been killed (3), and after a plain load was killed (7). It refused at once while a reader lived, another load waited, or a new reader had just come, and that reader was served.
+Of 40 at once, one evicted and 39 exited with 66. The refusal after 2 s was only read, and `evict` across a fleet was not tried.
