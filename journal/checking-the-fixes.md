@@ -4,8 +4,53 @@ Someone who wrote none of the code ran the outside check and the first reproduct
 from the documents alone. It plays 26 stretches on fleets of up to 24 real agents, records every call, and judges the record against
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
-**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. The latest build checked, 0dca94f, broke promises 5, 6, 11 and 15,**
-each time while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)). Later commits were not checked in this way, and some of them change the chain.
+**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On a quiet machine, three runs on e23fd4a broke promise 14, as an agent panicked, and promise 6, in 3 of 456 trials.**
+One run on 5a61420, the latest build checked, broke nothing, though that build mends neither. Later commits were not checked in this way.
+Before those, 0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)).
+
+## The outside check on e23fd4a and 5a61420
+
+These are all the runs: whole, on fresh seeds, with release builds without link-time optimisation, on 32 cores. The first three ran side by side, partly beside the project's tests, two builds and the external judge.
+The fourth played eight stretches at once, to cover [one later change to the chain](bugs/P12e-crawling-member-keeps-a-domain-waiting.md). The rig was never starved, and no sampled `flock` took 4 ms.
+
+| seed | 372611 | 476106 | 507715 | 135773 |
+| --- | --- | --- | --- | --- |
+| build | e23fd4a | e23fd4a | e23fd4a | 5a61420 |
+| load | 8 to 39 | 8 to 39 | 8 to 39 | 2 to 30 |
+| calls, and `run`s among them | 17,951 and 7,461 | 18,067 and 7,459 | 19,557 and 8,069 | 19,358 and 8,002 |
+| faults | 881 | 888 | 894 | 901 |
+| promises held, broken, inconclusive | 45, 1, 0 | 45, 0, 1 | 45, 1, 0 | 46, 0, 0 |
+| 5. One read for each domain | held | inconclusive, 1 of 50 | held | held |
+| 6. A slow node stalls nobody | held | held | **broken, 3 of 152** | held |
+| 14. Nothing crashes | **broken, by one panic** | held | held | held |
+
+The same 14 promises as below are never exercised.
+
+| promise | seed | what happened |
+| --- | --- | --- |
+| 14 | 372611 | **New: no known issue covered it.** In `storm`, an agent aborted with "a chunk is fetched from one source at a time". Its link had just been down for 0.5 s, and a prefetch had yielded and begun again with restored chunks. |
+| 6 | 507715 | A loader's link fell to 1 Mbit/s, and its mate was held up for 10.4 s in `collapse`, and 12.1 and 10.6 s in `collapse-pair`. The fallen node had planned for the rack in the last two. Each time the healthy node's own planner first judged a node only slow, and had its proof after 10 to 12 s. [P6](bugs/P6-collapsed-loader.md) covers this, at the rate and within the time that the README gives. |
+| 5, inconclusive | 476106 | In `calm-uneven`, a node gave up a read after 11 s without a byte, as its link lost packets, and read those 38 kB again. That silence counts as a failure, as [R7](bugs/R7-silence-by-line.md) states. |
+
+**The panic.** `Load::restock` changes what a load wants, and counts on each upstream being disconnected. Since 72b3229, one with a late fetch stays connected, and keeps chunks as ready that the load now has.
+A unit test of that sequence gave the same panic on 5a61420, and passed once `restock` reviewed the upstreams. Neither build above has that fix.
+
+## The external judge on e23fd4a
+
+These are all the runs, two at a time, at a load of 2 to 30. **No promise was broken, but `collapse` missed a limit on every seed.**
+
+| scenario and figure | limit | seed 293045 | 500018 | 677123 |
+| --- | --: | --: | --: | --: |
+| `stragglers`: the slowest of three phases, s | 18 | 16.9 | 16.9 | 16.9 |
+| `partitions`: copies read beside a slow rack | 1.3 | 1.09 | 1.08 | 1.08 |
+| `bad-neighbour`: copies read beside a stale mirror | 1.2 | 1.09 | 1.11 | 1.08 |
+| `collapse`: with no fault, s | 3 | 2.3 | 2.5 | 2.6 |
+| `collapse`: fallen from the start, s | 6 | 5.9 | 3.4 | 5.6 |
+| `collapse`: the only mate, s | 6 | **8.1** | **7.4** | **8.1** |
+
+Every other figure was within its limit. The only mate is [P6](bugs/P6-collapsed-loader.md), though within the 10 s of promise 6.
+
+The first reproduction "a compile cache must not deadlock its model", which had failed in the jam below, ran once on this build at a load of 19, and said fixed.
 
 ## The outside check on 0dca94f
 
