@@ -4,7 +4,7 @@ Someone who wrote none of the code ran the outside check and the first reproduct
 from the documents alone. It plays 26 stretches on fleets of up to 24 real agents, records every call, and judges the record against
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
-**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On a quiet machine, three runs on e23fd4a broke promise 14, as an agent panicked, and promise 6, in 3 of 456 trials.**
+**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On a quiet machine, three runs on e23fd4a broke promise 14, as an agent panicked ([since fixed](bugs/H36-restock-keeps-stale-chunks.md)), and promise 6, in 3 of 456 trials.**
 One run on 5a61420, the latest build checked, broke nothing, though that build mends neither. Later commits were not checked in this way.
 Before those, 0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)).
 
@@ -33,7 +33,7 @@ The same 14 promises as below are never exercised.
 | 5, inconclusive | 476106 | In `calm-uneven`, a node gave up a read after 11 s without a byte, as its link lost packets, and read those 38 kB again. That silence counts as a failure, as [R7](bugs/R7-silence-by-line.md) states. |
 
 **The panic.** `Load::restock` changes what a load wants, and counts on each upstream being disconnected. Since 72b3229, one with a late fetch stays connected, and keeps chunks as ready that the load now has.
-A unit test of that sequence gave the same panic on 5a61420, and passed once `restock` reviewed the upstreams. Neither build above has that fix.
+A unit test of that sequence gave the same panic on 5a61420, and passed once `restock` reviewed the upstreams. Neither build above has that fix, which is [H36](bugs/H36-restock-keeps-stale-chunks.md).
 
 ## The external judge on e23fd4a
 

@@ -24,6 +24,7 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **Some parts of the chain's fixes have no test that fails without them.** The reviews of P6c, P12a and P12c say which.
 - **Not yet run on one final build:** every stretch of the project's checker on three seeds, and all the first reproductions. The external judge's `swap` has not been timed.
 - **Some later fixes were only read by a second person.** Each file's review says which.
+- **Seen once, and not traced:** with `--max-storage-rate 1MB`, each round of `run --early` and `evict` took about 20 s.
 - **0.2.0** is not yet tagged in the manifests.
 - **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124,
   and reading found no race. It had exited with 1 within 0.2 s. `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.

@@ -59,6 +59,7 @@ impl Load {
             self.backstop = Backstop::new(lines.now);
         }
         self.stop(lines);
+        self.downloader.review(&self.needs);
         self.is_running = should_run && !self.needs.is_complete();
     }
 
@@ -418,5 +419,33 @@ mod tests {
         assert!(!may_be_unread(100.0, 1024));
         assert!(may_be_unread(0.0, 1024), "nothing comes");
         assert!(may_be_unread(100.0, 2048), "what comes may be another's");
+    }
+
+    #[test]
+    fn what_a_restock_brings_is_not_fetched_from_an_upstream_that_is_late() {
+        use crate::{
+            talk::{Feed, Message, Offer},
+            transfer::Allowance,
+        };
+
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
+        let (mut load, traffic) = (Load::new(needs.manifest, Time::ZERO), Traffic::default());
+        let plan = Plan { feeds: vec![Feed::in_ring(addr(1), 0)], ..Plan::default() };
+        load.restock(ChunkSet::default(), true, &mut lines);
+        load.follow(&plan, &mut lines);
+        let conn = load.downloader.first_conn();
+        let all = Offer { chunks: ChunkSet::all(100), left: None, allowance: Allowance::ALL };
+        load.downloader.handle_message(conn, Some(Message::Offer(all)), &load.needs, &mut lines);
+        load.pump(&traffic, &mut lines);
+        let asked = ChunkSet::all(100).without(&load.needs.wanted);
+        (1..=6).for_each(|step| _ = lines.advance(ms(100) * step));
+        load.restock(load.needs.wanted.iter().take(50).collect(), true, &mut lines);
+        load.follow(&plan, &mut lines);
+        for chunk in asked.iter() {
+            load.handle_fetched((Source::Peer(addr(1)), chunk, &Outcome::Landed), &traffic, &mut lines);
+        }
+        load.pump(&traffic, &mut lines);
+        assert!(load.is_fetching());
     }
 }

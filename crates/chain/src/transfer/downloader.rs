@@ -54,6 +54,11 @@ impl Downloader {
         self.upstreams.sort_by_key(|upstream| (upstream.feed.rank, upstream.feed.distance == 0));
     }
 
+    #[cfg(test)]
+    pub fn first_conn(&self) -> ConnId {
+        self.upstreams[0].conn.unwrap()
+    }
+
     pub fn set_fallen(&mut self, fallen: &[Addr]) {
         self.upstreams.iter_mut().for_each(|up| up.is_condemned = fallen.contains(&up.feed.from));
     }
