@@ -7,4 +7,4 @@ Status: fixed
 **Test.** `crates/chain/src/member/load.rs::what_a_restock_brings_is_not_fetched_from_an_upstream_that_is_late`, which gives the same panic without the fix.
 **Cost.** None.
 
-**Review.** The change was read, and the whole suite run. No relative was tried.
+**Review.** The change was read, and the whole suite run. That seed of `storm` was played again, once, and every promise held, though a seed does not fix the timing. No relative was tried.
