@@ -41,13 +41,19 @@ pub struct CancelOnDrop {
 pub struct LoadOptions {
     /// [`Tier::Accel`] insists on accelerator memory. Otherwise any memory tier will do.
     pub tier: Option<Tier>,
+    // Off for the reasons at `run --no-wait`. Turn it on if the caller can go elsewhere; the gain was not measured.
+    // See journal/tiers-and-leases.md.
     /// Refuse, instead of queueing, when the version does not fit now.
     pub no_wait: bool,
     /// Bounds the whole load, the wait for the agent included.
     pub timeout: Option<Duration>,
+    // Keeps a model for a program that closes what it inherits; there is no gain to measure. Off, since dropping
+    // the lease then frees nothing. Turn it on before an `exec`, as `run` does. See journal/run-and-the-agent.md.
     /// Keep the lease until this process ends, even if the [`Lease`] is dropped or its descriptor closed.
     /// [`Lease::is_tied`] says whether the agent could.
     pub whole_process: bool,
+    // With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since a late file
+    // looks absent. Turn it on if the caller waits for each file. See journal/early-start.md.
     /// Return before the weights have arrived. [`Client::load_early`] sets this, and can wait for them.
     pub early: bool,
 }

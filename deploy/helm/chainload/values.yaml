@@ -14,6 +14,7 @@ etcd:
   # A Secret with ca.crt, tls.crt and tls.key, for an etcd that asks for a certificate.
   tlsSecret: ""
   # Brings up one etcd with no authentication and no lasting storage. Any pod can then start prefetches and slow loads.
+  # It saves setting etcd up, and is off for that risk: turn it on only to try the chart. Nothing was measured (journal/installing.md).
   trial: false
   trialImage: registry.k8s.io/etcd:3.5.21-0
 
@@ -25,6 +26,8 @@ secrets:
   # Has the key `secret`, which every agent shares. Agents pick up a change without a restart.
   cluster: chainload
   # Has ca.crt, tls.crt and tls.key, and turns on mutual TLS between agents.
+  # That hides traffic from whoever can tap the network, so set it if anyone can. It is off since it adds 0.6 to 0.9 CPU-s a GB to
+  # each hop (journal/tls-cost.md).
   tls: ""
   # Its keys become the agent's variables, such as AWS_ACCESS_KEY_ID or HF_TOKEN. It need not exist.
   storage: chainload-storage
@@ -85,13 +88,17 @@ extraVolumeMounts: []
 monitoring:
   # A PodMonitor and a PrometheusRule, for the Prometheus Operator. Without it, pods carry the usual
   # prometheus.io annotations, and files/alerts.yaml is an ordinary rule file.
+  # Off, since the install fails without that operator; turn it on if you run it. Nothing was measured (journal/installing.md).
   operator: false
   labels: {}
   # A ConfigMap with files/dashboard.json, for Grafana's sidecar. That file can also be imported by hand.
+  # Off, since it is of no use without that sidecar; turn it on if you run it. Nothing was measured (journal/installing.md).
   dashboard: false
 
 # A Deployment of vLLM that boots while its weights arrive.
 example:
+  # Off, since it takes GPUs and needs your image and model; turn it on for a first server. No cluster has run it
+  # (journal/installing.md). It uses --early, whose gain is in journal/early-start.md.
   enabled: false
   # vLLM's image with Chainload's wheel installed: see docs/deploying.md.
   image: ""

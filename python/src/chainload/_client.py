@@ -20,6 +20,9 @@ DEFAULT_SOCKET = "/run/chainload/agent.sock"
 def open(
     ref: str,
     *,
+    # With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since native code
+    # may take a late file for an absent one. Turn it on if Python opens the weights, or waits for them first.
+    # See journal/early-start.md.
     early: bool = False,
     socket: str | os.PathLike[str] | None = None,
     tier: Literal["accel", "ram"] = "ram",

@@ -38,6 +38,9 @@ pub struct Args {
     domain: String,
     #[command(flatten)]
     store: StoreLocation,
+    // Keeps whoever can publish from sending agents, with their tokens, to any source; there is no gain to measure.
+    // Off, since only the operator knows the list. Set it whenever agents hold tokens. No
+    // journal entry weighs it; see docs/sources.md.
     /// The hubs and registries that it may read, such as hf://our-org,oci://ghcr.io/our-org [default: any]
     #[arg(long, env = "CHAINLOAD_SOURCES", value_name = "PREFIXES", value_delimiter = ',')]
     sources: Option<Vec<String>>,
@@ -47,6 +50,9 @@ pub struct Args {
     /// Where peers reach this agent [default: --listen, or for 0.0.0.0 what the node's name resolves to]
     #[arg(long, env = "CHAINLOAD_ADVERTISE", value_name = "IP:PORT")]
     advertise: Option<SocketAddr>,
+    // Through a proxy, saves a handshake two round trips, and a hop takes 0.3 to 0.7 CPU-s a GB instead of 1.0.
+    // Off, since a handshake can then be passed on. Turn it on only if nobody else can stand in for the proxy, and
+    // cores are short. See journal/bugs/S1-handshake-passed-on.md.
     /// Do not encrypt calls that come through a proxy or NAT. Whoever can stand in for it can then act as an agent
     #[arg(long, env = "CHAINLOAD_TRUST_PROXY")]
     trust_proxy: bool,
@@ -74,6 +80,8 @@ struct Tiers {
     /// A shared-memory directory that stands in for accelerator memory [default: /dev/shm/chainload/accel]
     #[arg(long, env = "CHAINLOAD_ACCEL_DIR", value_name = "DIR")]
     accel_dir: Option<PathBuf>,
+    // Adds a tier above RAM. Off, since it is only a stand-in: no gain was measured, and nothing ran on a GPU. Turn
+    // it on to try placement across two memory tiers. See journal/tiers-and-leases.md.
     /// Its cap
     #[arg(long, env = "CHAINLOAD_ACCEL_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "0")]
     accel_size: u64,
@@ -86,6 +94,9 @@ struct Tiers {
     /// A directory on a local disk
     #[arg(long, env = "CHAINLOAD_DISK_DIR", value_name = "DIR", default_value = "/var/cache/chainload")]
     disk_dir: PathBuf,
+    // Lets a node restart after a reboot with no network. It need not be quicker: a disk at a fifth of the link's
+    // speed took 80 s, where peers took 16.6 s. Off, since only the operator knows how much of which disk is free.
+    // Turn it on wherever there is a local disk. See journal/restoring-from-peers.md.
     /// Its cap
     #[arg(long, env = "CHAINLOAD_DISK_SIZE", value_name = "SIZE", value_parser = parse_size, default_value = "0")]
     disk_size: u64,
@@ -123,6 +134,9 @@ struct Membership {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Transfers")]
 struct Transfers {
+    // These two caps leave room for others on a link, or on the store; that gain was not measured. Off, since a cap
+    // slows loads, and the right one depends on the site. Set them where other traffic suffers, or the store has a
+    // quota. No journal entry weighs them; journal/installing.md has what the second tells `doctor`.
     /// Bytes a second that this agent may send to peers [default: no cap]
     #[arg(long, env = "CHAINLOAD_MAX_SEND_RATE", value_name = "SIZE", value_parser = parse_rate)]
     max_send_rate: Option<u64>,
@@ -133,6 +147,9 @@ struct Transfers {
     #[arg(long, env = "CHAINLOAD_STORAGE_READERS", value_name = "N", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     storage_readers: u32,
+    // With disks at a third of the link's speed, a rebooted rack was ready in 6.9 s instead of 27.5. Off, since a
+    // warm restart is promised to touch no network. Turn it on if disks are slower than links, as the log will say.
+    // See journal/restoring-from-peers.md.
     /// Take a version that is on this node's disk from peers as well, whichever is quicker for each chunk
     #[arg(long, env = "CHAINLOAD_RESTORE_FROM_PEERS", value_parser = BoolishValueParser::new())]
     restore_from_peers: bool,
@@ -153,9 +170,14 @@ struct Access {
     /// A file with the secret that every agent of the cluster shares
     #[arg(long, env = "CHAINLOAD_SECRET_FILE", value_name = "PATH")]
     secret_file: Option<PathBuf>,
+    // Saves handing out a secret, and nothing else that was measured. Off, since anyone who reaches the port can
+    // then read and evict every model. Turn it on only for a trial on a closed network. See
+    // journal/peer-handshake.md.
     /// Do without a secret, and so serve anyone who reaches --listen
     #[arg(long, env = "CHAINLOAD_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
+    // Keeps chunks and commands from being read or changed on the wire. Off, since it needs certificates, and adds
+    // 0.6 to 0.9 CPU-s a GB to each hop. Turn it on if others can tap the network. See journal/tls-cost.md.
     /// The cluster's CA, in PEM; turns on mutual TLS between agents
     #[arg(long, env = "CHAINLOAD_TLS_CA", value_name = "PATH")]
     tls_ca: Option<PathBuf>,
@@ -165,6 +187,9 @@ struct Access {
     /// Its private key
     #[arg(long, env = "CHAINLOAD_TLS_KEY", value_name = "PATH")]
     tls_key: Option<PathBuf>,
+    // Picks up a new secret or certificate with no signal; there is no gain to measure. Off, since SIGHUP does that
+    // at a moment of the operator's choosing. Turn it on where nobody sends one, as in Kubernetes. See
+    // journal/upgrades.md.
     /// Read the secret and the TLS files again this often, as SIGHUP does at once [default: never]
     #[arg(long, env = "CHAINLOAD_RELOAD_EVERY", value_name = "TIME", value_parser = parse_duration)]
     reload_every: Option<Duration>,
@@ -182,6 +207,9 @@ struct Access {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Monitoring")]
 struct Monitoring {
+    // Gives metrics and health checks; neither gain nor cost was measured. Off, since the port has no
+    // authentication. Turn it on for any fleet that is monitored. See journal/installing.md for the alerts, and
+    // journal/peer-handshake.md for floods on it.
     /// Where to serve /metrics, /healthz and /readyz [default: nowhere]
     #[arg(long, env = "CHAINLOAD_METRICS_LISTEN", value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,

@@ -16,6 +16,8 @@ pub struct Args {
     /// Bytes a second, such as 12.5GB, for a link that does not tell its speed
     #[arg(long, env = "CHAINLOAD_LINK_SPEED", value_name = "SIZE", value_parser = parse_size)]
     link_speed: Option<u64>,
+    // Lets a script stop at a warning; there is no gain to measure. Off, since a node with warnings still loads.
+    // Turn it on to vet a new node. See journal/installing.md.
     /// Exit with 1 for a warning too, and not only for a failure
     #[arg(long, env = "CHAINLOAD_STRICT", value_parser = BoolishValueParser::new())]
     strict: bool,

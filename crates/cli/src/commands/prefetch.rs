@@ -31,6 +31,8 @@ pub struct Args {
     /// For how long nodes that join or restart stage it too
     #[arg(long, env = "CHAINLOAD_LIFETIME", value_name = "TIME", value_parser = parse_duration, default_value = "24h")]
     lifetime: Duration,
+    // Frees the terminal, and makes no rollout quicker. Off, so that exit code 0 means staged. Turn it on if
+    // something else watches `status`. Nothing was measured, and it has no journal entry.
     /// Return at once; `chainload status` shows the progress
     #[arg(long, env = "CHAINLOAD_DETACH", value_parser = BoolishValueParser::new())]
     detach: bool,

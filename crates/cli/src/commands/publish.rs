@@ -30,6 +30,9 @@ pub struct Args {
     /// The unit that is checked and relayed; part of the version [default: 4MiB]
     #[arg(long, env = "CHAINLOAD_CHUNK_SIZE", value_name = "SIZE", value_parser = parse_chunk_size)]
     chunk_size: Option<u32>,
+    // Saves copying a folder into the store by hand; there is no gain to measure. Off, since models are published
+    // where they lie, with no second copy. Turn it on for files that are only local, such as a compile cache. See
+    // journal/compile-caches.md, and journal/local-users.md for its risks.
     /// PATH is a local folder, such as a compile cache: copy it into the store first
     #[arg(long, env = "CHAINLOAD_UPLOAD", value_parser = BoolishValueParser::new())]
     upload: bool,

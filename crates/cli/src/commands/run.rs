@@ -34,6 +34,10 @@ const LEAST_FOR_A_LOOK: Duration = Duration::from_secs(2);
 pub struct Args {
     #[command(flatten)]
     version: VersionOnNode,
+    // Hides the transfer behind the engine's start: vLLM's first token came after 50 to 52 s instead of 79 to 84.
+    // Off, since an engine outside Python may take a late file for an absent one, and serve a wrong model. Turn it
+    // on for the engines that docs/first-token.md calls safe. See journal/early-start.md and
+    // journal/reaching-native-engines.md.
     /// Start the command before the weights have arrived. Python engines wait for each file. Unsafe for
     /// others, such as llama.cpp, which may take a late file for one that the model lacks
     #[arg(long, env = "CHAINLOAD_EARLY", value_parser = BoolishValueParser::new())]
@@ -45,6 +49,8 @@ pub struct Args {
     #[arg(long, env = "CHAINLOAD_TIER", default_value = "ram")]
     #[arg(value_parser = PossibleValuesParser::new(["accel", "ram"]).try_map(|tier| tier.parse::<Tier>()))]
     tier: Tier,
+    // Lets a scheduler try another node at once; that gain was not measured. Off, since room usually comes when the
+    // last server exits. Turn it on if something acts on code 75. See journal/tiers-and-leases.md for the queue.
     /// If the model does not fit now, exit with 75 instead of queueing
     #[arg(long, env = "CHAINLOAD_NO_WAIT", value_parser = BoolishValueParser::new())]
     no_wait: bool,

@@ -21,6 +21,9 @@ const VLLM_ROOT: &str = "VLLM_CACHE_ROOT";
 
 #[derive(clap::Args)]
 pub struct Flags {
+    // Spares vLLM some compiling: the first token came after 150 s instead of 202, in single runs on a busy CPU and
+    // none on a GPU. Off, since a cache must be built and published first. Turn it on if compiling is much of a
+    // start. See journal/compile-caches.md.
     /// Give the command a writable copy of this published compile cache; it starts without one that cannot be had
     #[arg(long, env = "CHAINLOAD_COMPILE_CACHE", value_name = "NAME@DIGEST")]
     compile_cache: Option<ShortRef>,
