@@ -73,8 +73,8 @@ impl Surveyor {
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
         status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
-        // Whoever is told that an earlier rollout goes on can count on it.
-        let trouble = ending::call_off(&self.registry, endings, &rollouts, &status.nodes).await.err();
+        // Whoever is told that an earlier rollout goes on, or that its replacement is staged, can count on it.
+        let trouble = ending::settle(&self.registry, endings, &rollouts, &status.nodes).await.err();
         status.registry_error = status.registry_error.or(trouble);
         status.rollouts = in_force(rollouts, &status.nodes);
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());

@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use super::is_spoilt;
+use super::{is_spoilt, is_staged};
 
 /// An ending lives this much longer than it should need to.
 pub const MARGIN: Duration = Duration::from_secs(3600);
 /// Longer than a target takes to delete an ending, so one that finds the version spoilt at the last moment is heard.
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(15);
-const CALL_OFF_TIMEOUT: Duration = Duration::from_secs(5);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Earlier builds pass it over.
 #[derive(Serialize, Deserialize)]
@@ -58,19 +58,25 @@ fn over(entries: &Rollouts, rollouts: &[Rollout]) -> impl Iterator<Item = String
     all(entries).filter(|ending| !rollouts.iter().any(|it| ending.is_with(it))).flat_map(|ending| ending.ends)
 }
 
-/// Deletes the endings of what these nodes have found spoilt. They would too, but may die first.
-pub async fn call_off(
+/// Deletes the endings of what these nodes have found spoilt, and the rollouts replaced by what they have staged.
+/// They would too, but may die first.
+pub async fn settle(
     registry: &Registry,
     mut endings: Vec<Ending>,
     rollouts: &[Rollout],
     nodes: &[NodeStatus],
 ) -> Result<(), String> {
     endings.retain(|ending| rollouts.iter().any(|it| ending.is_with(it) && is_spoilt(it, nodes)));
-    if endings.is_empty() {
+    let recorded: HashSet<_> = rollouts.iter().map(|it| &it.id).collect();
+    let replaced = rollouts
+        .iter()
+        .flat_map(|new| new.replaces.iter().filter(|old| recorded.contains(old) && is_staged(new, nodes)));
+    let doomed = Vec::from_iter(endings.iter().map(|ending| &ending.id).chain(replaced));
+    if doomed.is_empty() {
         return Ok(());
     }
-    let is_meant = |value: &Value| endings.iter().any(|ending| value["id"] == ending.id);
-    match timeout(CALL_OFF_TIMEOUT, registry.cancel_rollouts(&is_meant)).await {
+    let is_meant = |value: &Value| doomed.iter().any(|id| value["id"] == **id);
+    match timeout(SETTLE_TIMEOUT, registry.cancel_rollouts(&is_meant)).await {
         Ok(outcome) => outcome.map(drop).map_err(|error| error.to_string()),
         Err(_) => Err("the registry does not answer".into()),
     }

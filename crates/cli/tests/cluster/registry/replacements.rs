@@ -176,8 +176,8 @@ fn nor_if_it_is_cancelled_while_that_target_is_away() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_version_that_was_mended_replaces_the_last_though_the_target_that_staged_it_dies() -> Result<()> {
+/// Node 0 has found the next version spoilt. It was mended, and node 1 has staged it, but cannot delete the earlier rollout.
+fn mended() -> Result<(Cluster, Model, impl Sized)> {
     let (cluster, _) = rolled_out()?;
     let id = crate::cli::json(&cluster, 0, "status")?["rollouts"][0]["id"].as_str().unwrap().to_owned();
     let next = cluster.publish("llama", Shape::of(1000))?;
@@ -186,11 +186,50 @@ fn a_version_that_was_mended_replaces_the_last_though_the_target_that_staged_it_
     fs::write(&file, vec![7; sound.len()])?;
     assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
     fs::write(&file, sound)?;
-    // It dies before it has deleted the earlier rollout.
     let gate = Gate::open(etcd_addr(&cluster))?;
     gate.state().delay = Some((id.leak(), Duration::MAX));
     let agent = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
     wait_until("a latecomer stages it", || cached(&cluster, 1, &next)["ready"] == true)?;
+    Ok((cluster, next, agent))
+}
+
+fn await_staged(cluster: &Cluster) -> Result<()> {
+    wait_until("it is said to be staged", || {
+        printed(cluster, 0, &["status"]).is_ok_and(|it| it.contains("staged on 1 of 2"))
+    })
+}
+
+#[test]
+fn a_version_that_was_said_to_be_staged_replaces_the_last_though_its_target_dies() -> Result<()> {
+    for is_cancelled in [true, false] {
+        let (cluster, next, agent) = mended()?;
+        await_staged(&cluster)?;
+        drop(agent);
+        match is_cancelled {
+            true => _ = printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?,
+            false => expire(&cluster, &next)?,
+        }
+        assert_eq!(wanted(&cluster, 0), [""; 0], "it is back");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_agent_that_cannot_record_a_replacement_does_not_confirm_it() -> Result<()> {
+    let (cluster, _, _agent) = mended()?;
+    let mut code = 0;
+    wait_until("it has heard that it is staged", || {
+        let said;
+        (code, said) = outcome(&cluster, 1, &["status"]).unwrap();
+        said.contains("staged on 1 of 2")
+    })?;
+    assert_eq!(code, 1);
+    Ok(())
+}
+
+#[test]
+fn a_version_that_was_mended_replaces_the_last_though_the_target_that_staged_it_dies() -> Result<()> {
+    let (cluster, next, agent) = mended()?;
     drop(agent);
     printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
     let left = wanted(&cluster, 0);
