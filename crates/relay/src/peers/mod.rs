@@ -3,6 +3,7 @@
 pub mod alarm;
 pub mod allowance;
 pub mod call;
+pub mod callers;
 pub mod claims;
 mod congestion;
 pub mod manifests;

@@ -14,7 +14,11 @@ use crate::{
     coding::Content,
     origin::lending,
     peers::{
-        allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Share, Use, give_back_after},
+        allowance::{
+            BULK_DESCRIPTORS, MAX_DISK_BYTES, MAX_MANIFEST_BYTES, QUESTION_DESCRIPTORS, Share, Use,
+            give_back_after,
+        },
+        callers::Place,
         congestion,
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
@@ -29,13 +33,25 @@ const MIN_DISK_BYTES: u32 = MAX_DISK_BYTES / 64;
 
 pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
     congestion::avoid_bbr(&listener);
-    loop {
-        tokio::spawn(answer(listener.accept().await, shared.clone()));
+    let accept = async {
+        loop {
+            tokio::spawn(admit(listener.accept().await, shared.clone()));
+        }
+    };
+    tokio::join!(accept, shared.callers.keep_room());
+}
+
+async fn admit(connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
+    let open = shared.place_for(connection.tcp().peer_addr()?.ip())?;
+    let lost = open.lost();
+    tokio::select! {
+        biased;
+        () = lost => Ok(()),
+        outcome = answer(connection, open, shared) => outcome,
     }
 }
 
-async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
-    let open = shared.allowances.of(&connection, Use::Connections)?.try_one()?;
+async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) -> io::Result<()> {
     let (hello, room) = step(shared.allowances.messages(&connection)?.read(&mut connection)).await?;
     // Only a question may be of any length.
     let _room = matches!(hello, Hello::Ask(_)).then_some(room);
@@ -48,9 +64,13 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             };
             congestion::recover_quickly(&connection);
             let detached = connection.detach()?;
+            open.weigh(BULK_DESCRIPTORS);
             threads::spawn("send", move || async move {
-                let _held = (open, thread);
-                serve_chunks(detached.attach()?, version, by, &shared).await
+                let _held = thread;
+                tokio::select! {
+                    outcome = serve_chunks(detached.attach()?, version, by, &shared) => outcome,
+                    () = open.lost() => Ok(()),
+                }
             });
         }
         Hello::Manifest(version) => {
@@ -83,6 +103,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
         }
         Hello::Ask(question) => {
             let _turn = shared.allowances.of(&connection, Use::Questions)?.take(1).await;
+            open.weigh(QUESTION_DESCRIPTORS);
             if let Some(answerer) = shared.answerer.get() {
                 unless_abandoned(frame::write(&mut connection, &answerer(question).await)).await?;
             }

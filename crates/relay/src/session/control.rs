@@ -16,6 +16,7 @@ use crate::{
     Count, Shared,
     peers::{
         allowance::{Allowance, Share, Use},
+        callers::Place,
         claims::Claims,
     },
     session::{
@@ -49,7 +50,7 @@ impl Control {
         (version, id): (Digest, ConnId),
         peer: IpAddr,
         connect: impl Future<Output = io::Result<Connection>> + Send + 'static,
-        share: Share,
+        place: Place,
         inbox: Inbox,
         shared: Arc<Shared>,
     ) -> Self {
@@ -63,13 +64,13 @@ impl Control {
             _open,
         };
         tokio::spawn(async move {
-            let _share = share;
             let farewell = async {
                 _ = closed.await;
                 tokio::time::sleep(FAREWELL).await;
             };
             tokio::select! {
                 _ = async { converse((version, id, peer), connect.await?, queued, &backlog, &inbox, &shared).await } => {}
+                () = place.lost() => {}
                 () = farewell => {}
             }
             _ = inbox.send(Input::Heard(Heard { conn: id, from: peer, message: None }));

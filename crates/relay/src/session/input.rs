@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     RelayError,
-    peers::allowance::Share,
+    peers::callers::Place,
     session::{hearing::Heard, waiters::Reply},
 };
 
@@ -22,7 +22,7 @@ pub type Inbox = mpsc::UnboundedSender<Input>;
 pub enum Input {
     Event(Event),
     Heard(Heard),
-    Accepted(Connection, Share),
+    Accepted(Connection, Place),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
     Manifest(Manifest),
