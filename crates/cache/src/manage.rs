@@ -15,7 +15,7 @@ use crate::{
     Counters, Holder, ManageError, Obstacle, PinLasts, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT},
-    leases::{LockTable, untie},
+    leases::{Leases, untie},
     ledger::{backend::PendingRemoval, version::Backup},
     load::backup::lacks_disk_copy,
     shared::{Entry, Ledger, SharedLedger, Version},
@@ -50,7 +50,7 @@ impl Manager {
         ledger.versions.values().map(status).chain(ledger.absent_pins().map(absent)).collect()
     }
 
-    /// In order of name. Finding who holds the leases takes long if the machine has many locks.
+    /// In order of name. Finding who holds the leases may take a search of all processes.
     pub fn list(&self) -> Vec<VersionStatus> {
         untie::settle(|| untie::look(&self.ledger));
         let mut ledger = self.ledger.lock();
@@ -60,9 +60,8 @@ impl Manager {
         found.extend(ledger.absent_pins().map(|model| (absent(model), Vec::new())));
         drop(ledger);
         found.sort_by(|(a, _), (b, _)| a.model.cmp(&b.model));
-        let locks = LockTable::default();
         let with_holders = |(status, replicas): (VersionStatus, Vec<_>)| VersionStatus {
-            holders: if status.leased { holders(&replicas, &locks) } else { Vec::new() },
+            holders: if status.leased { holders(&replicas) } else { Vec::new() },
             ..status
         };
         found.into_iter().map(with_holders).collect()
@@ -142,7 +141,7 @@ impl Manager {
                 Err(Obstacle::Leased) => {
                     let replicas = ledger.versions[&digest].replicas();
                     drop(ledger);
-                    return Err(ManageError::Leased(holders(&replicas, &LockTable::default())));
+                    return Err(ManageError::Leased(holders(&replicas)));
                 }
             }
         }
@@ -266,6 +265,6 @@ fn status(version: &Version) -> VersionStatus {
     }
 }
 
-fn holders(replicas: &[Arc<Replica>], locks: &LockTable) -> Vec<Holder> {
-    replicas.iter().filter_map(|replica| replica.leases()).flat_map(|leases| leases.holders(locks)).collect()
+fn holders(replicas: &[Arc<Replica>]) -> Vec<Holder> {
+    replicas.iter().filter_map(|replica| replica.leases()).flat_map(Leases::holders).collect()
 }

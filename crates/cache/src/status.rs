@@ -19,7 +19,7 @@ pub struct VersionStatus {
     pub ready: bool,
     pub loading: bool,
     pub pinned: bool,
-    /// Can be true with no `holders`: one in another pid namespace cannot be named.
+    /// Can be true with no `holders`: one in another pid namespace cannot be named, nor can an earlier build's lock.
     pub leased: bool,
     pub holders: Vec<Holder>,
 }

@@ -14,6 +14,8 @@ use super::{
 pub struct Reader {
     /// Never empty.
     loads: Vec<Arc<Load>>,
+    /// If the agent can see it.
+    pid: Option<u32>,
 }
 
 /// Until the client has its lock, only this keeps the version in place.
@@ -23,9 +25,9 @@ pub struct Offered {
 }
 
 impl Reader {
-    pub fn begin(loader: &Arc<Loader>, model: ModelRef, with: Vec<ModelRef>) -> Self {
+    pub fn begin(loader: &Arc<Loader>, model: ModelRef, with: Vec<ModelRef>, pid: Option<u32>) -> Self {
         let begin = |model| Arc::new(Load::begin(loader, model, Priority::Reader));
-        Self { loads: [model].into_iter().chain(with).map(begin).collect() }
+        Self { loads: [model].into_iter().chain(with).map(begin).collect(), pid }
     }
 
     /// With `early`, the weights need not have arrived, and are left to that to finish.
@@ -75,7 +77,10 @@ impl Reader {
         let early = |fill: &Fill| early.filter(|_| placement != Placement::Memory || !fill.is_quick_copy());
         let offer_each = || {
             try_join_all(
-                self.loads.iter().zip(&fills).map(|(it, fill)| make_offer(it, fill.clone(), early(fill))),
+                self.loads
+                    .iter()
+                    .zip(&fills)
+                    .map(|(it, fill)| make_offer(it, fill.clone(), early(fill), self.pid)),
             )
         };
         let mut offered = offer_each().await?;
@@ -109,6 +114,7 @@ async fn make_offer(
     load: &Arc<Load>,
     fill: Arc<Fill>,
     early: Option<&EarlyLoads>,
+    pid: Option<u32>,
 ) -> Result<Offered, Refusal> {
     let mut arrival = None;
     if early.is_some() {
@@ -120,7 +126,7 @@ async fn make_offer(
         load.show_whole(&fill).await?;
     }
     // With no await since the stable path was set, so that it cannot move on without inheriting this lease.
-    let offer = fill.offer_lease().map_err(|error| load.tier_failed(&error))?;
+    let offer = fill.offer_lease(pid).map_err(|error| load.tier_failed(&error))?;
     if let Some((arrival, early_loads)) = arrival.zip(early) {
         arrival.carry_on(early_loads);
     }

@@ -191,7 +191,8 @@ impl Session<'_> {
         let _drawn =
             self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
-        let reader = Reader::begin(&agent.loader, model.clone(), with);
+        let pid = visible_pid(self.client);
+        let reader = Reader::begin(&agent.loader, model.clone(), with, pid);
         let outcome = self
             .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
                 reader.progress()
@@ -215,7 +216,6 @@ impl Session<'_> {
         agent.loader.metrics.served(seconds);
         let Offer { path, lease } = offered[0].offer();
         let with = offered[1..].iter().map(Offered::offer).collect();
-        let pid = visible_pid(self.client);
         send(&mut self.replies, &Reply::Ready { path, lease, with, unseen: pid.is_none() }).await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 

@@ -2,6 +2,7 @@
 //!
 //! A lease is a shared `flock`. Each reader locks a file of its own in the replica's folder. Nobody can list
 //! that folder or guess the name, so nobody else can take the lock, or keep the reader from taking it.
+//! The name ends with the process that asked, since to ask `/proc/locks` would hold up every lock on the machine.
 //! A command that closes the descriptors it inherits would drop its lock, so a lease can also be tied
 //! to a process, and through its [`mark`] to the daemons that it leaves.
 //! An agent that cannot see that process goes by the [`Tie`]'s keeper.
@@ -11,8 +12,7 @@ mod process;
 pub(crate) mod untie;
 
 use std::{
-    cell::OnceCell,
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fs::{self, File},
     io::{self, ErrorKind},
@@ -38,11 +38,8 @@ const HEIR_PREFIX: &str = "heir-of-";
 const HOME_LINK: &str = "home";
 
 /// The names of the files that our own [`Offer`]s have locked, which need not be tried.
+/// Held while one is made or tried, since a try takes the lock for a moment.
 static ON_OFFER: Mutex<BTreeSet<OsString>> = Mutex::new(BTreeSet::new());
-
-/// `/proc/locks`, read once if at all. Reading it holds up every `flock` and file lease on the machine.
-#[derive(Default)]
-pub(crate) struct LockTable(OnceCell<String>);
 
 /// The leases on the replica in a folder. They are offered, checked and ended under the ledger's lock.
 #[derive(Clone, Copy)]
@@ -87,17 +84,20 @@ impl Leases<'_> {
         Ok(self.live()?.count())
     }
 
-    /// `shown` is the folder's path for the reader.
-    pub fn offer(self, shown: &Path) -> io::Result<Offer> {
-        let name = OsString::from(format!("{LEASE}-{}", chainload_paths::unguessable()?));
+    /// `shown` is the folder's path for the reader, and `pid` is its process, if we can see that.
+    pub fn offer(self, shown: &Path, pid: Option<u32>) -> io::Result<Offer> {
+        let reader = pid.and_then(|pid| Process::of(pid).ok()).map(|it| format!("-{it}")).unwrap_or_default();
+        let name = OsString::from(format!("{LEASE}-{}{reader}", chainload_paths::unguessable()?));
+        let mut on_offer = ON_OFFER.lock();
         let lock = File::options().write(true).create_new(true).mode(0o444).open(self.0.join(&name))?;
         lock.try_lock_shared()?;
-        ON_OFFER.lock().insert(name.clone());
+        on_offer.insert(name.clone());
         Ok(Offer { path: shown.join(&name), name, lock })
     }
 
     pub fn tie_to_process(self, pid: u32) -> io::Result<Option<Tie>> {
-        let (process, path) = (Process::of(pid)?, |it: Process| self.0.join(format!("{TIE_PREFIX}{it}")));
+        let (process, path) =
+            (Process::of(pid)?.marked(), |it: Process| self.0.join(format!("{TIE_PREFIX}{it}")));
         // Earlier builds cannot read a name with a mark, so that is the file's second.
         let file = File::create(path(process.unmarked()))?;
         match fs::hard_link(path(process.unmarked()), path(process)) {
@@ -164,14 +164,18 @@ impl Leases<'_> {
         }
     }
 
-    pub fn holders(self, locks: &LockTable) -> Vec<Holder> {
+    /// It needs no lock.
+    pub fn holders(self) -> Vec<Holder> {
         let entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
         let tied = entries.iter().filter_map(|entry| tied_process(entry).filter(|it| may_be_tied(entry, it)));
         let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_in_another_namespace);
         let seen = seen.iter().map(|it| it.mark.and_then(Mark::bearer).unwrap_or(it.pid));
-        let mut pids: Vec<_> = locking_processes(&entries, locks).into_iter().chain(seen).collect();
-        pids.sort_unstable();
-        pids.dedup();
+        let mut holders = BTreeMap::from_iter(seen.map(|pid| (pid, process::command_of(pid))));
+        for (entry, reader) in entries.iter().filter_map(|entry| Some((entry, locking_process(entry)?))) {
+            if !reader.is_in_another_namespace() && !holders.contains_key(&reader.pid) && may_be_held(entry) {
+                holders.insert(reader.pid, reader.command());
+            }
+        }
         let unseen = BTreeSet::from_iter(unseen.into_iter().map(Process::unmarked));
         let advise = |it: Process| Holder {
             pid: it.pid,
@@ -179,7 +183,7 @@ impl Leases<'_> {
                 "out of the agent's sight; if it has ended, delete {TIE_PREFIX}{it}* in the tier"
             ),
         };
-        let seen = pids.into_iter().map(|pid| Holder { pid, command: process::command_of(pid) });
+        let seen = holders.into_iter().map(|(pid, command)| Holder { pid, command });
         seen.chain(unseen.into_iter().map(advise)).collect()
     }
 
@@ -219,8 +223,7 @@ impl Leases<'_> {
         let may_be_alive = |entry: &fs::DirEntry| {
             let is_alive = match tied_process(entry) {
                 Some(process) => may_be_tied(entry, &process),
-                None if ON_OFFER.lock().contains(&entry.file_name()) => true,
-                None if is_lock(entry) => may_be_locked(&entry.path()),
+                None if is_lock(entry) => may_be_held(entry),
                 None => return false,
             };
             if !is_alive && entry.file_name() != LEASE {
@@ -251,6 +254,11 @@ fn is_lock(entry: &fs::DirEntry) -> bool {
     entry.file_name().to_string_lossy().starts_with(LEASE)
 }
 
+fn may_be_held(lease: &fs::DirEntry) -> bool {
+    let on_offer = ON_OFFER.lock();
+    on_offer.contains(&lease.file_name()) || may_be_locked(&lease.path())
+}
+
 fn may_be_locked(path: &Path) -> bool {
     // Root may have left a named pipe here.
     match File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
@@ -272,16 +280,7 @@ fn tied_process(entry: &fs::DirEntry) -> Option<Process> {
     Process::parse(entry.file_name().to_str()?.strip_prefix(TIE_PREFIX)?)
 }
 
-fn locking_processes(entries: &[fs::DirEntry], locks: &LockTable) -> Vec<u32> {
-    let describe = |file: fs::Metadata| {
-        format!("{:02x}:{:02x}:{}", rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()), file.ino())
-    };
-    let ours: HashSet<_> =
-        entries.iter().filter(|it| is_lock(it)).flat_map(fs::DirEntry::metadata).map(describe).collect();
-    let holder = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [_, "FLOCK", _, _, pid, file, ..] if ours.contains(file) => pid.parse().ok(),
-        _ => None,
-    };
-    let table = locks.0.get_or_init(|| fs::read_to_string("/proc/locks").unwrap_or_default());
-    table.lines().filter_map(holder).collect()
+/// Who asked for this lease. A child may have inherited the lock since.
+fn locking_process(entry: &fs::DirEntry) -> Option<Process> {
+    Process::parse(entry.file_name().to_str()?.strip_prefix(LEASE)?.splitn(3, '-').nth(2)?)
 }

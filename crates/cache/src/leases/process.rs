@@ -1,4 +1,4 @@
-//! A process that a lease is tied to. It is dead only once the kernel has said so.
+//! A process that a lease is tied to, or named for. It is dead only once the kernel has said so.
 
 use std::{fmt, fs, io, os::unix::fs::MetadataExt, sync::OnceLock};
 
@@ -13,6 +13,7 @@ use super::mark::Mark;
 const HOST_NAMESPACE: u64 = 0xEFFF_FFFC;
 /// Ends the name of a process whose pid is the machine's. A container's has that namespace's number instead.
 const ON_HOST: &str = "host";
+const EXITED: &str = "exited; another process has its lease";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
@@ -35,7 +36,7 @@ impl Process {
             }
             started => started?.unwrap_or(0),
         };
-        Ok(Self { pid, started, namespace: our_namespace(), mark: Mark::made_by(pid) })
+        Ok(Self { pid, started, namespace: our_namespace(), mark: None })
     }
 
     pub fn parse(name: &str) -> Option<Self> {
@@ -46,6 +47,10 @@ impl Process {
         let mut mark =
             || Some(Mark { number: parts.next()?.parse().ok()?, owner: parts.next()?.parse().ok()? });
         Some(Self { pid, started, namespace, mark: mark() })
+    }
+
+    pub fn marked(self) -> Self {
+        Self { mark: Mark::made_by(self.pid), ..self }
     }
 
     pub fn unmarked(self) -> Self {
@@ -59,11 +64,13 @@ impl Process {
         }
         match start_time(self.pid) {
             Ok(started) => started.is_some_and(|started| started == self.started || self.started == 0),
-            // This needs no descriptor, and `/proc` cannot hide a process from it.
-            Err(_) => {
-                Pid::from_raw(self.pid as i32).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
-            }
+            Err(_) => exists(self.pid),
         }
+    }
+
+    /// Once it has ended, its pid may be another's.
+    pub fn command(&self) -> String {
+        if self.may_be_alive() { command_of(self.pid) } else { EXITED.into() }
     }
 
     /// Whether the agent that tied it numbered processes otherwise than we do.
@@ -104,8 +111,14 @@ impl fmt::Display for Process {
 pub fn command_of(pid: u32) -> String {
     match fs::read(format!("/proc/{pid}/comm")) {
         Ok(name) => String::from_utf8_lossy(name.trim_ascii_end()).replace(char::is_control, "?"),
-        Err(_) => "exited; a child has its lease".into(),
+        Err(_) if exists(pid) => "hidden from the agent".into(),
+        Err(_) => EXITED.into(),
     }
+}
+
+/// This needs no descriptor, and `/proc` cannot hide a process from it.
+fn exists(pid: u32) -> bool {
+    Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
 }
 
 /// A process never leaves it, and every look at a lease asks.

@@ -228,14 +228,14 @@ impl Fill {
         self.replica().show(view)
     }
 
-    /// Keep the offer and this fill until the reader has taken its lock.
-    pub fn offer_lease(&self) -> io::Result<Offer> {
+    /// Keep the offer and this fill until the reader has taken its lock. Listings name it by `pid`.
+    pub fn offer_lease(&self, pid: Option<u32>) -> io::Result<Offer> {
         let leases = self.replica().leases().ok_or(io::ErrorKind::Unsupported)?;
-        // Or the new file might be cleared away before it is locked.
+        // Or a look at the leases under that lock might miss this one.
         let _ledger = self.copier.ledger.lock();
         let mut offers = self.replica().offers_until_sweep.lock();
         *offers = offers.checked_sub(1).map_or_else(|| leases.sweep(), Ok)?;
-        leases.offer(&self.replica().home().shown())
+        leases.offer(&self.replica().home().shown(), pid)
     }
 
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.

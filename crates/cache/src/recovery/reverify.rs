@@ -257,7 +257,7 @@ impl Verifier {
             return;
         }
         rotten.iter().for_each(|id| _ = replica.forget(id));
-        let readers = replica.leases().map(|leases| leases.holders(&Default::default())).unwrap_or_default();
+        let readers = replica.leases().map(|leases| leases.holders()).unwrap_or_default();
         tracing::error!(
             model = %replica.model().short(), tier = %replica.layout.home, chunks = rotten.len(),
             readers = ?Vec::from_iter(readers.iter().map(|reader| reader.pid)),

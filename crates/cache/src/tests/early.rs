@@ -38,7 +38,7 @@ fn arrived(model: &Model, dir: &Path) -> BTreeSet<usize> {
 async fn start_early(fill: &Fill) -> (PathBuf, Offer) {
     fill.open_early().await.unwrap();
     assert!(fill.show(View::Early).unwrap());
-    (fill.stable_path(), fill.offer_lease().unwrap())
+    (fill.stable_path(), fill.offer_lease(None).unwrap())
 }
 
 #[tokio::test]
@@ -96,7 +96,7 @@ async fn a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_n
                 assert_eq!(after.len(), model.files.len(), "{said}");
                 fill.open_early().await.unwrap();
                 assert!(!fill.show(View::Early).unwrap(), "{said}");
-                (fill.stable_path(), fill.offer_lease().unwrap())
+                (fill.stable_path(), fill.offer_lease(None).unwrap())
             } else {
                 start_early(&fill).await
             };

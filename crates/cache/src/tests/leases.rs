@@ -122,9 +122,9 @@ async fn a_pin_outlasts_the_replica_that_it_was_made_for() {
 async fn leases_are_swept_less_often_the_more_there_are_but_the_dead_never_pile_up() {
     let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
     let fill = model.admit(&node.open()).await;
-    let live = [(); 100].map(|()| fill.offer_lease().unwrap());
+    let live = [(); 100].map(|()| fill.offer_lease(None).unwrap());
     let count = || fs::read_dir(live[0].path.parent().unwrap()).unwrap().count();
-    let counts = Vec::from_iter((0..500).map(|_| (fill.offer_lease().unwrap(), count()).1));
+    let counts = Vec::from_iter((0..500).map(|_| (fill.offer_lease(None).unwrap(), count()).1));
     let sweeps = counts.windows(2).filter(|pair| pair[1] <= pair[0]).count();
     assert!((4..=6).contains(&sweeps), "{sweeps}");
 }
@@ -135,10 +135,52 @@ async fn looking_for_what_to_mend_does_not_clear_away_a_lease_that_is_being_offe
     let cache = node.open();
     let fill = model.admit(&cache).await;
     let offers = std::thread::spawn(move || {
-        (0..20_000).for_each(|_| assert!(fill.offer_lease().unwrap().path.exists()));
+        (0..20_000).for_each(|_| assert!(fill.offer_lease(None).unwrap().path.exists()));
     });
     while !offers.is_finished() {
         cache.leased_with_gaps();
+    }
+    offers.join().unwrap();
+}
+
+#[tokio::test]
+async fn a_holder_is_named_only_while_its_lock_is_held_and_is_said_to_have_exited() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
+    let (cache, mut readers) = (node.open(), [(); 2].map(|()| sleeper(Stdio::null())));
+    let fill = model.admit(&cache).await;
+    let [kept, released] = readers.each_ref().map(|reader| {
+        let offer = fill.offer_lease(Some(reader.id())).unwrap();
+        let lease = File::open(&offer.path).unwrap();
+        lease.lock_shared().unwrap();
+        lease
+    });
+    let holders = || cache.manage().list().remove(0).holders;
+    let (pid, both) = (readers[0].id(), holders());
+    released.unlock().unwrap();
+    let one = holders();
+    for reader in &mut readers {
+        reader.kill().and_then(|()| reader.wait()).unwrap();
+    }
+    assert_eq!((both.len(), one), (2, vec![Holder { pid, command: "sleep".into() }]));
+    assert_eq!(holders(), [Holder { pid, command: "exited; another process has its lease".into() }]);
+    kept.unlock().unwrap();
+    assert_eq!(holders(), []);
+}
+
+#[tokio::test]
+async fn naming_the_holders_neither_spoils_an_offer_nor_passes_for_a_lease() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    let offers = std::thread::spawn(move || {
+        for _ in 0..20_000 {
+            drop(fill.offer_lease(Some(std::process::id())).unwrap());
+            assert!(!cache.has_readers());
+        }
+    });
+    while !offers.is_finished() {
+        replica.leases().unwrap().holders();
     }
     offers.join().unwrap();
 }

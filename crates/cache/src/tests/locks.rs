@@ -1,5 +1,5 @@
-//! Each reader of `/proc/locks` holds up every `flock` and file lease on the machine (S18). So the cache reads it
-//! seldom, and takes no lock that it can do without.
+//! Each reader of `/proc/locks` holds up every `flock` and file lease on the machine (S18). So the cache never
+//! reads it, and takes no lock that it can do without.
 
 use std::{env, fs, os::unix::fs::MetadataExt, path::Path, process::Command};
 
@@ -17,7 +17,7 @@ async fn script() {
     match case.as_str() {
         "offers" => {
             let fill = Model::new("a").admit(&cache).await;
-            let _offers = Vec::from_iter((0..MANY).map(|_| fill.offer_lease().unwrap()));
+            let _offers = Vec::from_iter((0..MANY).map(|_| fill.offer_lease(None).unwrap()));
             assert!(cache.has_readers());
         }
         "empty files" => drop(Model::sized("a", &[0; MANY]).load(&cache).await),
@@ -75,9 +75,9 @@ fn an_empty_file_takes_no_file_lease() {
 }
 
 #[test]
-fn a_listing_reads_the_table_of_locks_once() {
+fn a_listing_names_holders_without_the_table_of_locks() {
     let Some(reads) = count("listing", "/proc/locks") else { return };
-    assert_eq!(reads, 1);
+    assert_eq!(reads, 0);
 }
 
 #[test]

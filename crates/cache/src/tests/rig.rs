@@ -108,7 +108,8 @@ impl Model {
         fill.restore().await.unwrap();
         let missing = fill.missing();
         self.write(&fill, missing.iter());
-        let (dir, offer) = (fill.seal().await.unwrap().unwrap(), fill.offer_lease().unwrap());
+        let dir = fill.seal().await.unwrap().unwrap();
+        let offer = fill.offer_lease(Some(std::process::id())).unwrap();
         let lease = File::open(&offer.path).unwrap();
         lease.lock_shared().unwrap();
         self.check(&dir);
@@ -146,7 +147,7 @@ impl Model {
         (0..self.manifest.chunk_count()).filter(served).count()
     }
 
-    /// Without holders, since finding those would hold up the locks of every other test.
+    /// Without holders.
     pub fn status(&self, cache: &Cache) -> Option<VersionStatus> {
         cache.manage().versions().into_iter().find(|status| status.model.digest == self.digest())
     }

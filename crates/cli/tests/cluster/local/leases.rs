@@ -237,3 +237,20 @@ fn a_lease_outlasts_such_a_move_although_its_keeper_was_killed() -> Result<()> {
     });
     Ok(())
 }
+
+#[test]
+fn a_reader_that_has_only_its_lock_is_named_by_this_agent_and_the_next() -> Result<()> {
+    let host = Host::new()?.unprivileged()?;
+    let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let mut line = host.connect()?;
+    let lease = File::open(line.ask("load", &model)?["lease"].as_str().unwrap())?;
+    lease.lock_shared()?;
+    line.ask("leased", &model)?;
+    let holder =
+        || anyhow::Ok(host.connect()?.ask("list", &model)?["versions"][0]["holders"][0]["pid"].take());
+    assert_eq!(holder()?, std::process::id());
+    drop(agent);
+    let _agent = host.agent(&[])?;
+    assert_eq!(holder()?, std::process::id());
+    Ok(())
+}
