@@ -12,6 +12,8 @@ use crate::{Addr, Time, talk::Command, timing::BEAT};
 
 /// Rates look back over about this many busy seconds.
 const MEMORY: f64 = 1.5;
+/// As many as a head can read at once, and more than most models have besides their weights.
+const MAX_UNASKED_CHUNKS: usize = 64;
 
 #[derive(Default)]
 pub struct GrantTable {
@@ -176,6 +178,7 @@ impl GrantTable {
                 commands.push((addr, Command::Grant(chunks)));
             }
         }
+        commands.extend(self.overtake(held_by, now));
         for (left, rate) in thieves.into_iter().filter(|_| may_steal) {
             // Take as much as makes both finish together.
             commands.extend(self.rob(now, |victim| {
@@ -185,6 +188,25 @@ impl GrantTable {
             }));
         }
         commands
+    }
+
+    /// Chunks that go first may come free only after others were granted, as after a census. A reader would not ask
+    /// again until it had read those, so the fastest is granted them unasked.
+    fn overtake(&mut self, held_by: impl Fn(Addr) -> Option<ChunkSet>, now: Time) -> Option<(Addr, Command)> {
+        let free = Some(self.pool.common(&self.first)).filter(|free| !free.is_empty())?;
+        // What it has just given back would go round and round.
+        let is_behind = |it: &Reader| {
+            !it.granted.is_empty() && it.granted.is_disjoint(&self.first) && it.returned + BEAT < now
+        };
+        let behind = self.readers.iter_mut().filter(|(_, reader)| is_behind(reader) && !reader.is_stuck());
+        let (addr, reader, mut chunks) = behind
+            .filter_map(|(&addr, reader)| Some((addr, reader, free.without(&held_by(addr)?))))
+            .filter(|(.., chunks)| !chunks.is_empty())
+            .max_by(|(_, a, _), (_, b, _)| a.rate().total_cmp(&b.rate()))?;
+        let chunks = chunks.take_first(MAX_UNASKED_CHUNKS);
+        self.pool.remove_all(&chunks);
+        reader.granted.add_all(&chunks);
+        Some((addr, Command::Grant(chunks)))
     }
 
     /// Asks the slowest reader for `count` chunks, on behalf of a thief elsewhere.
@@ -241,6 +263,28 @@ mod tests {
         grants.pool.clear();
         let commands = grants.poll_commands(|_| Some(none.clone()), true, BEAT * 41);
         assert!(matches!(commands[..], [(to, Command::Revoke(1))] if to == victim), "{commands:?}");
+    }
+
+    #[test]
+    fn chunks_that_go_first_are_granted_unasked_to_the_fastest_but_not_straight_back() {
+        let (slow, fast): (Addr, Addr) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:1".parse().unwrap());
+        let (first, none) = (ChunkSet::all(2), ChunkSet::default());
+        let mut grants = GrantTable { first: first.clone(), pool: (30..40).collect(), ..Default::default() };
+        let poll = |grants: &mut GrantTable, beats| {
+            grants.poll_commands(|_| Some(ChunkSet::default()), true, BEAT * beats)
+        };
+        grants.adopt(slow, (10..20).collect());
+        grants.adopt(fast, (20..30).collect());
+        assert!(poll(&mut grants, 2).is_empty());
+        grants.update(fast, &(20..25).collect(), &none, 0);
+        grants.pool.add_all(&first);
+        for reader in [fast, slow] {
+            let commands = poll(&mut grants, 2);
+            assert!(matches!(&commands[..], [(to, Command::Grant(it))] if (*to, it) == (reader, &first)));
+            assert!(poll(&mut grants, 2).is_empty());
+            grants.update(reader, &none, &first, 0);
+        }
+        assert!(poll(&mut grants, 2).is_empty());
     }
 
     #[test]

@@ -128,3 +128,19 @@ fn loading_a_version_that_was_just_evicted_is_no_cause_for_a_warning() -> Result
     assert!(!host.log().contains("has read chunks from storage again"), "{}", host.log());
     Ok(())
 }
+
+/// The small files count as read, so for a second after the eviction only weights can be granted.
+#[test]
+fn an_early_start_straight_after_an_eviction_does_not_wait_for_weights() -> Result<()> {
+    let host = Host::new()?;
+    let model = host.publish_as("a", &[("config.json", 10), ("w.bin", 40 * CHUNK)])?;
+    let _agent = host.agent(&["--max-storage-rate", &(CHUNK / 2).to_string()])?;
+    succeeds(host.early(&model, &[], "true"))?;
+    wait_until("it is evicted", || succeeds(host.command(&["evict", &model])).is_ok())?;
+    let mut reader =
+        Background::start(&mut host.early(&model, &["--timeout", "60"], "echo; exec sleep 600"))?;
+    reader.lines().next();
+    let chunks = version(&host, &model)["tiers"]["ram"].as_u64().unwrap() / CHUNK as u64;
+    assert!(chunks < 6, "a whole grant came first: {chunks} chunks");
+    Ok(())
+}
