@@ -19,12 +19,11 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
 - **`scripts/test` has never run the checker's `crawl`,** which times real links, and [still fails now and then](../checking-the-fixes.md#the-projects-own-checker-on-58ed6a6). The simulator plays its cases there, to the same limit.
 - **One check is looser than at first, by one chunk:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests).
-- **No fix has been tried** for R12, and [S18](S18-readers-of-proc-locks.md) has two smaller ones left to try.
+- **No fix has been tried** for R12.
 - **Each attack on the security table has found something serious,** of late always by a holder of the secret. A planner's steps still have no time limit, and `scripts/fuzz fleet` can find one that is too slow.
 - **Some parts of the chain's fixes have no test that fails without them.** The reviews of P6c, P12a and P12c say which.
 - **Not yet run on one final build:** every stretch of the project's checker on three seeds, and all the first reproductions. The external judge's `swap` has not been timed.
 - **Some later fixes were only read by a second person.** Each file's review says which.
-- **Seen once, and not traced:** with `--max-storage-rate 1MB`, each round of `run --early` and `evict` took about 20 s.
 - **0.2.0** is not yet tagged in the manifests.
 - **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124,
   and reading found no race. It had exited with 1 within 0.2 s. `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.
