@@ -15,7 +15,7 @@ use crate::{
     AdmitError, Config, Device, Extent, Fill, Manager, OpenError, Placement, Readers, Request, Scrubber,
     SharedMemory, Tier, TierLocks, WaitingFor,
     admission::ticket::POLL_INTERVAL,
-    disk::Disk,
+    disk::{Disk, review::Review},
     leases::untie,
     ledger::{
         backend::{PendingRemoval, StoredReplica},
@@ -48,6 +48,7 @@ pub struct Cache {
     disk: Disk,
     verifier: Verifier,
     admitter: Admitter,
+    review: Review,
     pinning: Arc<[Mutex<()>; 3]>,
     found_pins: Arc<[Digest]>,
 }
@@ -74,7 +75,15 @@ impl Cache {
         verifier.verify_adopted();
         backups.catch_up();
         let admitter = Admitter { ledger: ledger.clone(), copier, backups };
-        Ok(Self { admitter, ledger, disk, verifier, pinning: Arc::default(), found_pins })
+        Ok(Self {
+            admitter,
+            ledger,
+            disk,
+            verifier,
+            review: Review::default(),
+            pinning: Arc::default(),
+            found_pins,
+        })
     }
 
     /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
@@ -137,7 +146,8 @@ impl Cache {
     pub fn tidy(&self) {
         self.ledger().refresh();
         self.admitter.backups.catch_up();
-        self.manage().restore_pins();
+        Tier::MEMORY.into_iter().for_each(|tier| self.manage().restore_pins(tier));
+        self.review.tick(self.manage());
     }
 
     /// Forgets the readers that have ended, while there is an agent that can tell. Call it every second too.
@@ -252,7 +262,7 @@ impl Cache {
         }
     }
 
-    /// Names a version after [`Self::held`] has shrunk for it.
+    /// Names a version after [`Self::held`] has shrunk for it, or has grown back.
     pub fn losses(&self) -> broadcast::Receiver<Digest> {
         self.ledger().losses.subscribe()
     }

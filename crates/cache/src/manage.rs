@@ -160,20 +160,15 @@ impl Manager {
         if withdrawn? || was_cached { Ok(()) } else { Err(ManageError::NotCached) }
     }
 
-    /// Whoever cleans out a memory tier takes its pins too, and the next agent may have no others.
-    pub(crate) fn restore_pins(&self) {
-        for tier in Tier::MEMORY {
-            let Some(_turn) = self.pinning[tier as usize].try_lock() else { continue };
-            let ledger = self.ledger.lock();
-            let (root, wanted) =
-                (ledger.tiers.root(tier).cloned(), Vec::from_iter(ledger.pins.values().cloned()));
-            drop(ledger);
-            let Some(root) = root else { continue };
-            wanted
-                .iter()
-                .filter(|pin| pins::is_missing(&root, pin))
-                .for_each(|pin| _ = pins::write(&root, pin));
-        }
+    /// Whoever cleans out a tier takes its pins too, and the next agent may have no others. Blocks, on disk for ever.
+    pub(crate) fn restore_pins(&self, tier: Tier) {
+        let Some(_turn) = self.pinning[tier as usize].try_lock() else { return };
+        let ledger = self.ledger.lock();
+        let (root, wanted) =
+            (ledger.tiers.root(tier).cloned(), Vec::from_iter(ledger.pins.values().cloned()));
+        drop(ledger);
+        let Some(root) = root else { return };
+        wanted.iter().filter(|pin| pins::is_missing(&root, pin)).for_each(|pin| _ = pins::write(&root, pin));
     }
 
     /// Makes every tier say what the ledger says by then, so that a late write cannot undo a later one.
@@ -224,8 +219,8 @@ impl Manager {
                 Err(ManageError::DiskFails(format!("off since the start: {cause}")))
             });
         };
-        let changed =
-            self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), move || change(&root));
+        let change = move || root.renew_root().and_then(|()| change(&root));
+        let changed = self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), change);
         changed.ok_or(ManageError::DiskHangs)?.map_err(|error| ManageError::DiskFails(error.to_string()))
     }
 }

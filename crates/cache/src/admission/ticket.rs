@@ -44,6 +44,8 @@ pub struct Ticket {
     priority: Priority,
     no_wait: bool,
     place: Place,
+    /// While this is false, it waits where it would have evicted.
+    pub(crate) may_evict: bool,
     has_demoted: bool,
     waits_for_disk_since: Option<Duration>,
     waits_for_load_since: Option<Duration>,
@@ -94,6 +96,7 @@ impl Ticket {
             priority,
             no_wait,
             place: ledger.queue.join(&requests),
+            may_evict: true,
             has_demoted: false,
             waits_for_disk_since: None,
             waits_for_load_since: None,
@@ -117,6 +120,7 @@ impl Ticket {
                 demotion = ledger.reserve_demotion(id);
                 MAKING_ROOM
             }
+            Ok(Move::Evict(_)) if !self.may_evict => MAKING_ROOM,
             Ok(Move::Evict(victims)) => {
                 let unsaved = victims.iter().filter(|&&id| is_on_its_way_to_disk(ledger, id)).count();
                 if unsaved == 0 || *self.waits_for_disk_since.get_or_insert(now) + DISK_TIMEOUT <= now {

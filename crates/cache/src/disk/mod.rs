@@ -3,6 +3,7 @@
 //!
 //! Async code waits for the disk through [`apart`], never on its own thread or in the pool that cached loads need.
 
+pub(crate) mod review;
 mod sync;
 
 use std::{
@@ -28,6 +29,7 @@ use crate::{
         files::{is_shortage, open_for_writing},
         open::probe_granule,
         replica::{PREFETCHED, Replica},
+        root::TierPath,
     },
 };
 
@@ -232,11 +234,12 @@ impl Disk {
         self.announcing_losses(&replica, || self.ask(create).ok_or_else(hangs)?)
     }
 
-    /// Blocks. Finds a hang that only removals and backups have met, since those wait for ever.
+    /// Blocks. Fails if the disk could not remove a copy, so it is due before any is evicted: a read-only disk would
+    /// otherwise lose one after another. Also finds a hang that only removals and backups have met, which wait for ever.
     pub fn probe(&self) -> io::Result<()> {
         let Some(root) = self.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
         let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT);
-        self.ask_through(helper, move || drop(probe_granule(&root))).ok_or_else(hangs)
+        self.ask_through(helper, move || probe_removal(&root)).ok_or_else(hangs)?
     }
 
     /// For work that may find that chunks have gone.
@@ -246,6 +249,15 @@ impl Disk {
             _ = self.ledger.lock().losses.send(replica.manifest.digest());
         }
         outcome
+    }
+}
+
+/// Blocks, perhaps for ever. A full disk can still remove files, and another probe may have removed this one's.
+pub(crate) fn probe_removal(root: &TierPath) -> io::Result<()> {
+    use io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+    match probe_granule(root) {
+        Err(error) if !matches!(error.kind(), NotFound | QuotaExceeded | StorageFull) => Err(error),
+        _ => Ok(()),
     }
 }
 

@@ -26,7 +26,7 @@ impl Disk {
         let copy = replica.on_disk.as_ref().expect("only a replica on disk is synced");
         let _turn = await_turn(&copy.syncing, timeout, || copy.steps())?;
         let helper = &mut DiskThread::with_timeout(timeout);
-        self.step(copy, helper, DiskCopy::check_data)?;
+        self.step(copy, helper, DiskCopy::check)?;
         let (range, in_doubt) = copy.begin_sync();
         if !range.is_empty() {
             let mut pieces_left = 0;

@@ -64,9 +64,18 @@ impl Contents {
 
     /// Returns whether that changed anything.
     pub fn set_held(&self, id: ChunkId, held: bool) -> bool {
+        self.set_held_in(&mut self.chunks.lock(), id, held)
+    }
+
+    /// For a chunk that no slot has brought. Returns whether that changed anything.
+    pub(crate) fn hold_unless_writing(&self, id: ChunkId) -> bool {
+        let mut chunks = self.chunks.lock();
+        !chunks.writing.contains(id) && self.set_held_in(&mut chunks, id, true)
+    }
+
+    fn set_held_in(&self, chunks: &mut Chunks, id: ChunkId, held: bool) -> bool {
         let chunk = self.manifest.chunk(id);
         let bytes = Space::only(self.layout.files[chunk.file], chunk.len.into());
-        let mut chunks = self.chunks.lock();
         let changed = if held { chunks.held.insert(id) } else { chunks.held.remove(id) };
         if changed {
             chunks.bytes = if held { chunks.bytes + bytes } else { chunks.bytes - bytes };

@@ -38,6 +38,7 @@ impl Admitter {
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         queued.while_it_needs_room(untie::settle_apart(|| untie::look(&self.ledger))).await;
+        queued.1.may_evict = !placement.is_disk();
         let admitted = loop {
             self.ledger.lock().make_way(&manifests, placement);
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
@@ -51,11 +52,14 @@ impl Admitter {
                     WaitingFor::Eviction
                 }
             };
+            let is_making_room = reason == WaitingFor::Eviction;
             if told.as_ref() != Some(&reason) {
                 on_wait(told.insert(reason));
             }
-            // The space that it waits for may be held by a removal or a backup that hangs.
-            if placement.is_disk() && probed.elapsed() > STALL_TIMEOUT {
+            // Other space that it waits for may be held by a backup that hangs.
+            let probes = placement.is_disk() && (is_making_room || probed.elapsed() > STALL_TIMEOUT);
+            queued.1.may_evict = probes || !placement.is_disk();
+            if probes {
                 let disk = self.copier.disk.clone();
                 apart(move || disk.probe()).await??;
                 probed = Instant::now();

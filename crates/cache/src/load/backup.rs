@@ -16,6 +16,7 @@ use chainload_model::Digest;
 use crate::{
     Placement, Tier,
     admission::ticket::POLL_INTERVAL,
+    disk::probe_removal,
     ledger::{
         contents::ReplicaId,
         layout::Sizes,
@@ -164,14 +165,14 @@ impl Backups {
     }
 
     fn run_backup(&self, digest: Digest, may_displace: MayDisplace) -> io::Result<()> {
-        let Some(claim) = self.reserve_disk(digest, may_displace) else { return Ok(()) };
+        let Some(claim) = self.reserve_disk(digest, may_displace)? else { return Ok(()) };
         let disk = &self.copier.disk;
         disk.announcing_losses(&claim.0, || claim.0.create())?;
         let mut synced = false;
         loop {
             if self.ledger.lock().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
                 synced &= self.copier.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
-            } else if !claim.0.is_complete() && self.reserve_disk(digest, may_displace).is_none() {
+            } else if !claim.0.is_complete() && self.reserve_disk(digest, may_displace)?.is_none() {
                 // It was whole, has rotted, and there is no room to mend it.
                 return Ok(());
             }
@@ -193,11 +194,15 @@ impl Backups {
     }
 
     /// `None` if the version is gone, or the disk has no room that can be had.
-    fn reserve_disk(&self, digest: Digest, may_displace: MayDisplace) -> Option<Arc<Claim>> {
+    fn reserve_disk(&self, digest: Digest, may_displace: MayDisplace) -> io::Result<Option<Arc<Claim>>> {
+        let mut probed = false;
         loop {
+            let may_evict = std::mem::take(&mut probed);
             let mut ledger = self.ledger.lock();
             ledger.refresh();
-            let manifest = ledger.versions.get(&digest)?.manifest.clone();
+            let Some(manifest) = ledger.versions.get(&digest).map(|it| it.manifest.clone()) else {
+                return Ok(None);
+            };
             ledger.make_way([&manifest], Placement::Only(Tier::Disk));
             let version = &ledger.versions[&digest];
             let name = version.model.name.clone();
@@ -211,22 +216,27 @@ impl Backups {
             match plan.admit(&[need], Placement::Only(Tier::Disk)) {
                 Step::Place(mut spots) => match spots.remove(0) {
                     Spot::New(layout) if layout.space.fits_in(free) => {
-                        return Some(ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup));
+                        return Ok(Some(
+                            ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup),
+                        ));
                     }
-                    Spot::Cached(id) if partial.is_some_and(|(_, growth)| growth.fits_in(free)) => {
-                        ledger.regrow(id, partial?.1, None);
-                        return Some(ledger.entry_mut(id)?.claim(Purpose::Backup));
+                    Spot::Cached(id) if let Some((_, growth)) = partial.filter(|it| it.1.fits_in(free)) => {
+                        ledger.regrow(id, growth, None);
+                        return Ok(ledger.entry_mut(id).map(|entry| entry.claim(Purpose::Backup)));
                     }
                     Spot::New(_) | Spot::Cached(_) => {}
                 },
-                Step::Evict(victims) => {
-                    for id in victims {
-                        ledger.evict(id);
-                    }
+                Step::Evict(victims) if may_evict => victims.into_iter().for_each(|id| _ = ledger.evict(id)),
+                Step::Evict(_) => {
+                    let root = ledger.tiers.root(Tier::Disk).cloned();
+                    drop(ledger);
+                    root.iter().try_for_each(probe_removal)?;
+                    probed = true;
+                    continue;
                 }
                 Step::Wait { .. } | Step::Demote(_) | Step::Preempt(_) => {
                     handle_no_room(&mut ledger, digest);
-                    return None;
+                    return Ok(None);
                 }
             }
             drop(ledger);

@@ -60,7 +60,7 @@ impl Scrubber {
         drop(ledger);
         for replica in replicas {
             if let Some(copy) = replica.on_disk.clone() {
-                self.disk.announcing_losses(&replica, || self.disk.ask(move || copy.check_data()));
+                self.disk.announcing_losses(&replica, || self.disk.ask(move || copy.check()));
                 continue;
             }
             let is_lost = |&file: &usize| match stat(&replica.model_dir.place(file)) {

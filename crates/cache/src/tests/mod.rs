@@ -19,6 +19,7 @@ mod passing;
 mod places;
 mod properties;
 mod race;
+mod review;
 mod rig;
 mod rot;
 mod scribbles;

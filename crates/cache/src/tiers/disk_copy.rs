@@ -16,14 +16,17 @@ use std::{
 
 use chainload_model::{ChunkId, ChunkSet};
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 
 use crate::{
-    crash,
+    Tier, crash,
     ledger::contents::Contents,
     tiers::{
         coded::stored_len,
-        files::{kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat},
+        extent::OpenFiles,
+        files::{is_shortage, kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat},
         folders::{DATA, Folders},
+        pins::remove_for_good,
         record::{RECORD, Record},
         replica::MARKS,
         root::TierPath,
@@ -38,6 +41,7 @@ const OVERLAY_FILE_SYSTEM: u32 = 0x794c_7630;
 pub(crate) struct DiskCopy {
     contents: Arc<Contents>,
     folders: Arc<Folders>,
+    open_files: Arc<OpenFiles>,
     state: Mutex<State>,
     /// Held while marks are written, so that they never say more than `state` does.
     marking: Mutex<()>,
@@ -47,15 +51,18 @@ pub(crate) struct DiskCopy {
 
 #[derive(Default)]
 struct State {
+    /// An unreadable chunk stays in it, until it is written anew or found rotten.
     synced: ChunkSet,
     /// Those that the sync under way covers.
     batch: ChunkSet,
     /// Their write may have been lost, with the error told to someone else.
     in_doubt: ChunkSet,
-    /// Not held, since reading them failed. The error may pass, so the next agent tries them again.
+    /// Not held, since reading them failed. The error may pass, so they are tried again, also by the next agent.
     unreadable: ChunkSet,
     /// The last sync failed, so the same may have happened to the record or the marks.
     has_failed: bool,
+    /// No later agent could use the copy, until a sync has written its record again.
+    lacks_record: bool,
     /// Goes up with each write, and with each step of a sync.
     steps: u64,
     /// What the folder occupies, unless it has been written since.
@@ -64,9 +71,9 @@ struct State {
 }
 
 impl DiskCopy {
-    pub fn new(contents: Arc<Contents>, folders: Arc<Folders>) -> Self {
+    pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, open_files: Arc<OpenFiles>) -> Self {
         let (state, marking, syncing) = Default::default();
-        Self { contents, folders, state, marking, syncing }
+        Self { contents, folders, open_files, state, marking, syncing }
     }
 
     /// Takes up what an earlier agent left. With no marks, any chunk that `data` reaches may be there.
@@ -85,8 +92,8 @@ impl DiskCopy {
 
     /// All that it holds would survive a power cut.
     pub fn is_synced(&self) -> bool {
-        let held = self.contents.held();
-        held.is_subset(&self.state.lock().synced)
+        let (held, state) = (self.contents.held(), self.state.lock());
+        held.is_subset(&state.synced) && !state.lacks_record
     }
 
     pub fn steps(&self) -> u64 {
@@ -111,6 +118,7 @@ impl DiskCopy {
     /// Blocks. Puts a verified chunk in its place, as it is or coded.
     pub fn write(&self, id: ChunkId, bytes: &[u8]) -> io::Result<()> {
         self.handle_write();
+        self.state.lock().synced.remove(id);
         let (had_chunks, path) = (!self.contents.chunks.lock().held.is_empty(), self.path(DATA));
         // A new file would have holes where the marks say that chunks are.
         let data = match if had_chunks { open_existing(&path) } else { open_for_writing(&path) } {
@@ -134,25 +142,42 @@ impl DiskCopy {
 
     /// Blocks. Returns whether any was held. A mark that cannot be cleared only costs another failed check.
     pub fn forget(&self, ids: &ChunkSet) -> bool {
-        self.cease_to_hold(ids, 0)
+        self.cease_to_hold(ids, 0, |state| {
+            state.synced.remove_all(ids);
+            state.unreadable.remove_all(ids);
+        })
     }
 
     /// Blocks. The same for a chunk that gave an error, and so may yet be there.
     pub fn put_off(&self, id: ChunkId) -> bool {
-        self.state.lock().unreadable.insert(id);
-        self.cease_to_hold(&ChunkSet::from_iter([id]), WRITTEN)
+        self.cease_to_hold(&ChunkSet::from_iter([id]), WRITTEN, |state| _ = state.unreadable.insert(id))
     }
 
-    pub fn has_unreadable_chunks(&self) -> bool {
-        !self.state.lock().unreadable.is_empty()
+    pub fn unreadable(&self) -> ChunkSet {
+        self.state.lock().unreadable.clone()
     }
 
-    fn cease_to_hold(&self, ids: &ChunkSet, mark: u8) -> bool {
+    /// Blocks. An unreadable chunk has been read after all, and was right. Returns whether it is held for that.
+    pub fn take_back(&self, id: ChunkId) -> bool {
         let _marking = self.marking.lock();
-        let were_held = Vec::from_iter(ids.iter().filter(|&id| self.contents.set_held(id, false)));
         let mut state = self.state.lock();
-        let State { synced, batch, in_doubt, .. } = &mut *state;
-        [synced, batch, in_doubt].into_iter().for_each(|set| set.remove_all(ids));
+        if !state.unreadable.contains(id) || !self.contents.hold_unless_writing(id) {
+            return false;
+        }
+        state.unreadable.remove(id);
+        if !state.synced.contains(id) {
+            state.in_doubt.insert(id);
+        }
+        true
+    }
+
+    fn cease_to_hold(&self, ids: &ChunkSet, mark: u8, note: impl FnOnce(&mut State)) -> bool {
+        let _marking = self.marking.lock();
+        let mut state = self.state.lock();
+        let were_held = Vec::from_iter(ids.iter().filter(|&id| self.contents.set_held(id, false)));
+        state.batch.remove_all(ids);
+        state.in_doubt.remove_all(ids);
+        note(&mut state);
         drop(state);
         if !were_held.is_empty()
             && let Ok(marks) = open_existing(&self.path(MARKS))
@@ -162,8 +187,31 @@ impl DiskCopy {
         !were_held.is_empty()
     }
 
+    /// Blocks. Looks at the copy as the next agent would find it, and stops counting on what that would miss.
+    pub fn check(&self) -> io::Result<()> {
+        self.folders.renew_roots()?;
+        self.check_data()?;
+        let cause = match Record::read(&self.path(RECORD), Tier::Disk) {
+            Ok(record) if record.digest == self.contents.manifest.digest() => return Ok(()),
+            Ok(_) => ErrorKind::InvalidData.into(),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(error) => error,
+        };
+        let is_news = !std::mem::replace(&mut self.state.lock().lacks_record, true);
+        if is_news && !self.contents.held().is_empty() && self.open_files.visit().is_ok() {
+            let model = self.contents.model().short();
+            tracing::warn!(%model, %cause, "its record on disk is unusable, and is written again");
+        }
+        Ok(())
+    }
+
+    /// Blocks. Or the page cache would answer for the disk.
+    pub fn uncache_record(&self) {
+        _ = open_for_reading(&self.path(RECORD)).map(|file| fadvise(&file, 0, None, Advice::DontNeed));
+    }
+
     /// Blocks. Forgets what has been deleted from under us, or cut off.
-    pub fn check_data(&self) -> io::Result<()> {
+    fn check_data(&self) -> io::Result<()> {
         let (held, data_bytes) = (self.contents.held(), data_bytes(self.folders.home())?);
         let gone: ChunkSet = held.iter().filter(|&id| self.ends_after(id, data_bytes)).collect();
         if !gone.is_empty() {
@@ -210,10 +258,11 @@ impl DiskCopy {
 
     /// Blocks. The last step: what leads to the data, and then the marks that vouch for it.
     pub fn end_sync(&self) -> io::Result<()> {
-        let (home, has_failed) =
-            (self.folders.home(), std::mem::replace(&mut self.state.lock().has_failed, true));
-        if has_failed {
-            Record::of(&self.contents).rewrite(&self.path(RECORD))?;
+        let (home, mut state) = (self.folders.home(), self.state.lock());
+        let rewrites_record = std::mem::replace(&mut state.has_failed, true) || state.lacks_record;
+        drop(state);
+        if rewrites_record {
+            self.rewrite_record()?;
         }
         open_for_reading(&self.path(RECORD))?.sync_all()?;
         crash::point("file synced");
@@ -224,7 +273,7 @@ impl DiskCopy {
         let State { batch, in_doubt, synced, unreadable, .. } = &mut *state;
         batch.remove_all(in_doubt);
         let mark = |id| {
-            if batch.contains(id) || synced.contains(id) {
+            if held.contains(id) && (batch.contains(id) || synced.contains(id)) {
                 SYNCED
             } else {
                 WRITTEN * u8::from(held.contains(id) || unreadable.contains(id))
@@ -241,7 +290,15 @@ impl DiskCopy {
         let batch = std::mem::take(&mut state.batch);
         state.synced.add_all(&batch);
         state.has_failed = false;
+        state.lacks_record &= !rewrites_record;
         Ok(())
+    }
+
+    /// An evicted copy must stay without one, even if it is evicted meanwhile.
+    fn rewrite_record(&self) -> io::Result<()> {
+        let _visit = self.open_files.visit()?;
+        Record::of(&self.contents).write(&self.path(RECORD), Tier::Disk)?;
+        self.open_files.visit().map(drop).inspect_err(|_| _ = remove_for_good(self.folders.home(), RECORD))
     }
 
     /// A failure does not say which bytes were lost, and the next try would pass without writing them.

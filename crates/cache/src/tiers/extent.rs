@@ -73,7 +73,7 @@ impl OpenFiles {
         self.evicted.send_replace(true);
     }
 
-    /// For checking or mending files in memory with no claim on them. Nothing is unlinked until the guard is
+    /// For checking or mending files with no claim on them. Nothing is unlinked until the guard is
     /// dropped, so whoever holds it for long asks again as it goes. Fails if they have been evicted.
     pub fn visit(&self) -> io::Result<RwLockReadGuard<'_, ()>> {
         let visit = self.visits.read_recursive();

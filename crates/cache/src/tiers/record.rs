@@ -45,12 +45,9 @@ impl Record {
     }
 
     pub fn write(&self, path: &TierPath, home: Tier) -> io::Result<()> {
-        open_for_writing(path)?.write_all_at(&self.encode(home), 0)
-    }
-
-    /// On disk. One that has gone stays gone, since its replica is being evicted.
-    pub fn rewrite(&self, path: &TierPath) -> io::Result<()> {
-        open_existing(path)?.write_all_at(&self.encode(Tier::Disk), 0)
+        let (file, bytes) = (open_for_writing(path)?, self.encode(home));
+        file.write_all_at(&bytes, 0)?;
+        if file.metadata()?.len() > bytes.len() as u64 { file.set_len(bytes.len() as u64) } else { Ok(()) }
     }
 
     /// Mends a damaged copy from the sound one. The error is `InvalidData` only if all was read, and none is sound.

@@ -101,12 +101,13 @@ impl Replica {
     pub fn new(contents: Contents, tiers: &Tiers) -> Self {
         let contents = Arc::new(contents);
         let folders = Arc::new(Folders::new(contents.clone(), tiers));
+        let open_files = Arc::<OpenFiles>::default();
         Self {
             model_dir: ModelDir::new(contents.clone(), folders.clone(), tiers),
             early_dir: EarlyDir::new(contents.manifest.clone(), folders.home().clone()),
             on_disk: contents
                 .is_on_disk()
-                .then(|| Arc::new(DiskCopy::new(contents.clone(), folders.clone()))),
+                .then(|| Arc::new(DiskCopy::new(contents.clone(), folders.clone(), open_files.clone()))),
             contents,
             folders,
             copying: Mutex::default(),
@@ -119,7 +120,7 @@ impl Replica {
             offers_until_sweep: Mutex::default(),
             ran_out: AtomicBool::new(false),
             is_forbidden: AtomicBool::new(false),
-            open_files: Arc::default(),
+            open_files,
             links: tiers.links().cloned(),
             accel: tiers.accel.clone(),
             watchdog: tiers.watchdog.clone(),
@@ -144,13 +145,17 @@ impl Replica {
         (!self.is_on_disk()).then(|| Leases(self.home()))
     }
 
-    /// Makes the home folder, once. In memory the replica exists when its lease file does.
+    /// Makes the home folder, once, or on disk whenever it has gone. In memory the replica exists when its lease file does.
     pub fn create(&self) -> io::Result<()> {
         let mut is_created = self.is_created.lock();
         if *is_created {
             self.folders.all().filter(|_| !self.is_on_disk()).for_each(|dir| Leases(dir).unlock_folder());
             self.model_dir.tree.measure_set_aside();
-            return self.on_disk.as_ref().map_or(Ok(()), |copy| copy.check_data());
+            let Some(copy) = &self.on_disk else { return Ok(()) };
+            copy.check()?;
+            if self.home().try_exists()? {
+                return Ok(());
+            }
         }
         self.folders.renew_roots()?;
         for dir in self.folders.all() {
@@ -364,7 +369,7 @@ impl StoredReplica for Replica {
     }
 
     fn is_in_doubt(&self) -> bool {
-        self.on_disk.as_ref().is_some_and(|copy| copy.has_unreadable_chunks())
+        self.on_disk.as_ref().is_some_and(|copy| !copy.unreadable().is_empty())
     }
 
     fn measure(&self) -> Option<Space> {

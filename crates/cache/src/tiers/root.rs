@@ -56,6 +56,7 @@ struct State {
     /// Apart from the handle, which a thread that hangs on the disk may keep for ever.
     lock: Option<MortalLock>,
     readers: Readers,
+    renewals: u64,
 }
 
 impl TierPath {
@@ -66,7 +67,7 @@ impl TierPath {
         let (handle, lock) = open_locked(&path)?;
         let handle_number = handle.as_raw_fd();
         let handle_path = PathBuf::from(format!("/proc/self/fd/{handle_number}"));
-        let state = Mutex::new(State { handle, lock: Some(lock), readers: Readers::Nobody });
+        let state = Mutex::new(State { handle, lock: Some(lock), readers: Readers::Nobody, renewals: 0 });
         Ok(Self {
             through_handle: handle_path.clone(),
             root: Arc::new(Root { tier, path, handle_number, handle_path, state }),
@@ -140,9 +141,15 @@ impl TierPath {
         let mut state = self.root.state.lock();
         rustix::io::dup3(handle, &mut state.handle, DupFlags::CLOEXEC)?;
         state.lock = state.lock.take().and(Some(lock));
+        state.renewals += 1;
         let readers = state.readers;
         drop(state);
         self.admit(readers)
+    }
+
+    /// How often the root has become another folder.
+    pub(crate) fn renewals(&self) -> u64 {
+        self.root.state.lock().renewals
     }
 
     /// Of all that is in this folder. One that has been deleted has none.
@@ -210,7 +217,7 @@ pub(crate) fn parse_replica_name(name: &str) -> Option<(u64, Digest)> {
 fn may_hang() -> bool {
     matches!(
         std::thread::current().name(),
-        Some("watched" | "cache-backup" | "cache-measure" | "cache-unlink")
+        Some("watched" | "cache-backup" | "cache-measure" | "cache-review" | "cache-unlink")
     )
 }
 

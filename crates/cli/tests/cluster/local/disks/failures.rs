@@ -4,6 +4,7 @@ use std::fs::{self, File};
 
 use anyhow::Result;
 use chainload_lab::wait_until;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{Host, volume::Volume};
 use crate::local::CHUNK;
@@ -135,6 +136,25 @@ fn a_spell_in_which_no_data_can_be_read_does_not_cost_the_copy() -> Result<()> {
 }
 
 #[test]
+fn a_load_that_has_only_its_disk_finishes_once_that_can_be_read_again() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[3 * CHUNK])?, host.boot(&[])?);
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let (data, sound) = (host.disk_folder(&model)?.join("data"), host.path("data"));
+    fs::rename(&data, &sound).and_then(|()| fs::create_dir(&data))?;
+    let mut agent = host.disk_agent(&[]);
+    // It refuses every call, so the load waits for it.
+    agent.env("CHAINLOAD_STORE", "http://127.0.0.1:1");
+    let _agent = host.start(agent, "home/socket")?;
+    let mut run = host.command(&["run", &model, "--timeout", "60s", "--", "true"]).spawn()?;
+    wait_until("it has tried all", || host.log().matches("dropping a rotten chunk").count() == 3)?;
+    renameat_with(CWD, &sound, CWD, &data, RenameFlags::EXCHANGE)?;
+    assert!(run.wait()?.success(), "{}", host.log());
+    Ok(())
+}
+
+#[test]
 fn an_agent_starts_on_a_read_only_disk_and_serves_from_it() -> Result<()> {
     let host = Host::new()?;
     let Some(volume) = Volume::on(&host)? else { return Ok(()) };
@@ -156,6 +176,25 @@ fn an_agent_starts_on_a_read_only_disk_and_serves_from_it() -> Result<()> {
     volume.remount("ro")?;
     let _agent = host.boot_without_storage(&[])?;
     host.load(&model).map(drop)
+}
+
+#[test]
+fn a_read_only_disk_loses_no_copy_to_a_load_or_a_prefetch() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let [a, b, c] = ["a", "b", "c"].map(|name| host.publish(name, &MODEL));
+    let (staged, other) = ([a?, b?], c?);
+    let _agent = host.boot(&["--disk-size", "7MB", "--state-dir", "home/state"])?;
+    staged.iter().try_for_each(|model| host.stage(model))?;
+    let are_kept = || staged.iter().all(|model| host.listed(model).is_some_and(|it| it.is_whole()));
+    volume.remount("ro")?;
+
+    host.load(&other)?;
+    wait_until("its backup has ended", || !are_kept() || host.log().contains("not kept on disk"))?;
+    assert!(are_kept(), "{}", host.log());
+    assert!(host.fails(&["prefetch", &other, "--tier", "disk", "--timeout", "60s"])?.contains("Read-only"));
+    assert!(are_kept(), "{}", host.log());
+    Ok(())
 }
 
 #[test]

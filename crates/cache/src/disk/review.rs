@@ -1,0 +1,138 @@
+//! Keeps what the ledger believes of the disk true, since nothing that a disk has said is its last word.
+//!
+//! Files may be deleted or spoilt, the tier's folder may be replaced or mounted over, and an error may pass. So the
+//! disk is asked again and again. What the ledger finds missing here, [`crate::load::backup`] writes again.
+
+use std::{collections::HashMap, sync::Arc, thread};
+
+use parking_lot::Mutex;
+
+use super::{Disk, DiskThread};
+use crate::{
+    Manager, Tier,
+    ledger::contents::ReplicaId,
+    tiers::{replica::Replica, root::TierPath},
+};
+
+/// Between checks of the copies. Each reads their records: 10 MB for a version of 640 GB.
+const CHECK_TICKS: u64 = 60;
+/// The longest pause before chunks that stay unreadable are tried again.
+const MOST_RETRY_TICKS: u64 = 64;
+
+#[derive(Clone, Default)]
+pub(crate) struct Review(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    ticks: u64,
+    /// It returns what it was told of the last check, or its own.
+    look: Option<thread::JoinHandle<Checked>>,
+    retries: HashMap<ReplicaId, Retry>,
+}
+
+/// When the copies were last checked, and in which root.
+#[derive(Clone, Copy, Default)]
+struct Checked {
+    tick: u64,
+    renewals: u64,
+}
+
+/// Of one copy's unreadable chunks.
+#[derive(Default)]
+struct Retry {
+    /// Since any last came back.
+    ticks: u64,
+    /// It returns whether any did.
+    thread: Option<thread::JoinHandle<bool>>,
+}
+
+impl Review {
+    /// Due every second. It waits for nothing, and starts no work while the last of its kind goes on.
+    pub fn tick(&self, manager: Manager) {
+        let ledger = manager.ledger.lock();
+        let Some(root) = ledger.tiers.root(Tier::Disk).cloned() else { return };
+        drop(ledger);
+        if manager.disk.watchdog.is_hanging() {
+            return;
+        }
+        let (mut doubted, mut state) = (copies(&manager.disk), self.0.lock());
+        doubted.retain(|it| it.on_disk.as_ref().is_some_and(|copy| !copy.unreadable().is_empty()));
+        state.retries.retain(|&id, _| doubted.iter().any(|it| it.id == id));
+        for replica in doubted {
+            state.retries.entry(replica.id).or_default().tick(&manager.disk, replica);
+        }
+        state.ticks += 1;
+        if state.look.as_ref().is_none_or(|it| it.is_finished()) {
+            let (tick, checked) = (state.ticks, state.look.take().and_then(|it| it.join().ok()));
+            state.look = spawn(move || look(&manager, &root, checked.unwrap_or_default(), tick));
+        }
+    }
+}
+
+impl Retry {
+    /// The pauses double, since each read of a bad sector may hold up the disk.
+    fn tick(&mut self, disk: &Disk, replica: Arc<Replica>) {
+        if let Some(ended) = self.thread.take_if(|it| it.is_finished())
+            && ended.join().unwrap_or(false)
+        {
+            self.ticks = 0;
+        }
+        self.ticks += 1;
+        let is_due = self.ticks.is_power_of_two() || self.ticks.is_multiple_of(MOST_RETRY_TICKS);
+        if is_due && self.thread.is_none() {
+            let disk = disk.clone();
+            self.thread = spawn(move || read_again(&disk, &replica));
+        }
+    }
+}
+
+/// Blocks, perhaps for ever. The watchdog would take a busy disk for one that hangs, and nobody waits for this.
+fn look(manager: &Manager, root: &TierPath, checked: Checked, tick: u64) -> Checked {
+    _ = root.renew_root();
+    manager.restore_pins(Tier::Disk);
+    let (disk, renewals) = (&manager.disk, root.renewals());
+    if renewals == checked.renewals && tick < checked.tick + CHECK_TICKS {
+        return checked;
+    }
+    if renewals != checked.renewals {
+        tracing::warn!(dir = ?root, "the disk tier's folder has been deleted or replaced");
+    }
+    // One that has no chunks may be in the making.
+    for replica in copies(disk).iter().filter(|it| !it.held().is_empty()) {
+        let Some(copy) = &replica.on_disk else { continue };
+        copy.uncache_record();
+        _ = disk.announcing_losses(replica, || copy.check());
+    }
+    Checked { tick, renewals }
+}
+
+/// Blocks. Returns whether any chunk came back. It stops at an error, so it starts anywhere: a bad sector at the front
+/// would otherwise hide all the rest.
+fn read_again(disk: &Disk, replica: &Arc<Replica>) -> bool {
+    let Some(copy) = &replica.on_disk else { return false };
+    let (mut ids, mut chunks) = (Vec::from_iter(copy.unreadable().iter()), 0);
+    let (start, helper) = (fastrand::usize(..ids.len().max(1)), &mut DiskThread::default());
+    ids.rotate_left(start);
+    for id in ids.into_iter().filter(|&id| !replica.holds(id)) {
+        match disk.verify(replica, id, helper) {
+            Some(_) => chunks += u32::from(copy.take_back(id)),
+            None if copy.unreadable().contains(id) => break,
+            None => {}
+        }
+    }
+    if chunks > 0 {
+        tracing::info!(model = %replica.model().short(), chunks, "chunks on disk can be read again");
+        _ = disk.ledger.lock().losses.send(replica.manifest.digest());
+    }
+    chunks > 0
+}
+
+fn copies(disk: &Disk) -> Vec<Arc<Replica>> {
+    let ledger = disk.ledger.lock();
+    ledger.versions.values().filter_map(|it| it.on_disk()).map(|it| it.replica.clone()).collect()
+}
+
+/// If it cannot, a later tick tries again.
+fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<thread::JoinHandle<T>> {
+    thread::Builder::new().name("cache-review".into()).spawn(work).ok()
+}

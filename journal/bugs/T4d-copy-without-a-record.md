@@ -1,0 +1,15 @@
+# T4d. A disk copy whose record was gone or spoilt stayed "staged", and the next start deleted it
+Status: fixed
+
+**How it showed.** With `record` deleted, `status` and `ls` still counted the copy, and each new `prefetch --tier disk` failed. With it zeroed, the prefetch exited with 0. After a reboot the version was gone.
+
+**Found by.** A tester of the cache, on real processes.
+
+**Cause.** The record was read only at start.
+
+**Fix.** Each [check of a copy](L5d-disk-folder-replaced.md) reads it. A copy with no usable record is not "on disk" until a sync has written one, which begins within a second. Its chunks are kept.
+
+**Test.** In `crates/cache/src/tests/review.rs`: `a_record_that_is_deleted_or_spoilt_is_written_again_with_or_without_a_prefetch` and `a_copy_is_not_on_disk_while_it_has_no_record`. Each fails without the fix.
+
+**Cost.** Each copy's record is read from the device once a minute, so the disk never sleeps, and from the page cache every 5 s during a rollout. That is 10 MB for a version of 640 GB.
+A reboot that comes before the next check still loses the copy.
