@@ -49,6 +49,7 @@ pub mod decisions {
             Demotion, Ledger,
             backend::{PendingRemoval, StoredReplica, TierBackend},
             contents::{Contents, ReplicaId},
+            rise::Rise,
             version::Claim,
         },
         space::Space,

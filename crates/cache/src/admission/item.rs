@@ -32,7 +32,8 @@ impl Item {
     }
 
     pub fn need<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan) -> Need<'_> {
-        let cached = self.reserved(ledger).or_else(|| self.suitable(ledger).next());
+        // Of two unfinished copies, the later was taking the place of the earlier.
+        let cached = self.reserved(ledger).or_else(|| self.suitable(ledger).last());
         let held = self.suitable(ledger).filter(|entry| !plan.may_evict(entry.replica.id));
         let held = held.min_by_key(|entry| entry.growth() != Space::default());
         let [cached, held] = [cached, held].map(|it| it.map(|entry| (entry.replica.id, entry.growth())));

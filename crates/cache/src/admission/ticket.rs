@@ -18,6 +18,7 @@ use crate::{
         credit::Credit,
         packing::rules_out,
         plan::{Hold, Need, RoomPlan, Spot, Step},
+        rise::Rise,
         version::{Claim, Purpose},
     },
     queue::{Delay, MAKING_ROOM, Place, WaitKind},
@@ -57,6 +58,8 @@ pub enum Decision<R: StoredReplica> {
     Wait(WaitingFor),
     /// Start this copy, and wait.
     Demote(Demotion<R>),
+    /// The same.
+    Rise(Rise<R>),
     Refuse(AdmitError),
 }
 
@@ -71,6 +74,7 @@ enum Move {
     Claim(Vec<ReplicaId>),
     Refuse,
     Demote(ReplicaId),
+    Rise(ReplicaId),
     Evict(Vec<ReplicaId>),
 }
 
@@ -111,13 +115,17 @@ impl Ticket {
         is_on_its_way_to_disk: impl Fn(&mut Ledger<M>, ReplicaId) -> bool,
     ) -> Decision<M::Replica> {
         ledger.refresh();
-        let mut demotion = None;
+        let mut started = None;
         let delay = match self.attempt(ledger, now) {
             Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
             Ok(Move::Refuse) => return Decision::Refuse(self.never_fits(ledger.tiers.caps())),
             Ok(Move::Demote(id)) => {
                 self.has_demoted = true;
-                demotion = ledger.reserve_demotion(id);
+                started = ledger.reserve_demotion(id).map(Decision::Demote);
+                MAKING_ROOM
+            }
+            Ok(Move::Rise(id)) => {
+                started = ledger.reserve_rise(id).map(Decision::Rise);
                 MAKING_ROOM
             }
             Ok(Move::Evict(_)) if !self.may_evict => MAKING_ROOM,
@@ -137,7 +145,7 @@ impl Ticket {
             {
                 Decision::Refuse(AdmitError::WouldWait(reason))
             }
-            (reason, _) => demotion.map_or(Decision::Wait(reason), Decision::Demote),
+            (reason, _) => started.unwrap_or(Decision::Wait(reason)),
         }
     }
 
@@ -212,7 +220,7 @@ impl Ticket {
             .filter(|it| self.placement.is_disk() || !it.is_loading_to_disk(ledger) || may_enter());
         rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
-        if !self.placement.is_disk() && is_demoting(ledger) {
+        if !self.placement.is_disk() && is_moving(ledger) {
             return Err(MAKING_ROOM);
         }
         self.review_drains(ledger, &plan, &needs, now);
@@ -270,7 +278,7 @@ impl Ticket {
     ) -> Option<Result<Move, Delay>> {
         let rising = || self.items.iter().filter(|item| item.may_rise(ledger));
         rising().next()?;
-        if is_demoting(ledger) {
+        if is_moving(ledger) {
             return self.has_demoted.then_some(Err(MAKING_ROOM));
         }
         let mut plan = plan.keeping(&needs);
@@ -299,7 +307,7 @@ impl Ticket {
         match step {
             Step::Place(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
             Step::Demote(id) => Ok(Move::Demote(id)),
-            Step::Evict(victims) => Ok(Move::Evict(victims)),
+            Step::Evict(victims) => Ok(self.spare_own(ledger, victims)),
             Step::Preempt(victims) => {
                 for (version, _) in victims.into_iter().filter_map(|id| ledger.find(id)) {
                     version.preempt.send_replace(());
@@ -312,6 +320,19 @@ impl Ticket {
                 let kind = if is_open_ended { WaitKind::Aside } else { WaitKind::Blocked };
                 Err((self.explain(ledger, plan), kind))
             }
+        }
+    }
+
+    /// A version is not evicted to make room for itself in the accelerator. The other victims go, and then it rises.
+    fn spare_own<M: TierBackend>(&self, ledger: &Ledger<M>, victims: Vec<ReplicaId>) -> Move {
+        let is_asked_for = |digest| self.items.iter().any(|item| item.model.digest == digest);
+        let (own, others): (Vec<_>, Vec<_>) = victims.into_iter().partition(|&id| {
+            self.placement == Placement::Only(Tier::Accel)
+                && ledger.find(id).is_some_and(|(version, _)| is_asked_for(version.model.digest))
+        });
+        match others.is_empty() {
+            true => own.iter().copied().find(|&id| ledger.can_rise(id)).map_or(Move::Evict(own), Move::Rise),
+            false => Move::Evict(others),
         }
     }
 
@@ -386,6 +407,6 @@ impl Ticket {
     }
 }
 
-fn is_demoting<M: TierBackend>(ledger: &Ledger<M>) -> bool {
-    ledger.entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Demotion))
+fn is_moving<M: TierBackend>(ledger: &Ledger<M>) -> bool {
+    ledger.entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Move))
 }

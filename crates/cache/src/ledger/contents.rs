@@ -62,6 +62,10 @@ impl Contents {
         self.chunks.lock().held.len() == u64::from(self.manifest.chunk_count())
     }
 
+    pub fn set_file_held(&self, file: usize, held: bool) {
+        self.manifest.chunks_of_file(file).for_each(|id| _ = self.set_held(id, held));
+    }
+
     /// Returns whether that changed anything.
     pub fn set_held(&self, id: ChunkId, held: bool) -> bool {
         self.set_held_in(&mut self.chunks.lock(), id, held)

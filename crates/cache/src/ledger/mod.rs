@@ -8,6 +8,7 @@ pub(crate) mod layout;
 pub(crate) mod links;
 pub(crate) mod packing;
 pub(crate) mod plan;
+pub(crate) mod rise;
 pub(crate) mod version;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -290,7 +291,7 @@ impl<M: TierBackend> Ledger<M> {
         }
         // Tried once: if it fails, the replica is evicted like any other.
         self.entry_mut(id)?.demoted_bytes = None;
-        let claim = self.reserve(&source.name, &source.manifest, layout, None).claim(Purpose::Demotion);
+        let claim = self.reserve(&source.name, &source.manifest, layout, None).claim(Purpose::Move);
         Some(Demotion { source, claim })
     }
 

@@ -66,7 +66,8 @@ pub struct Claim<R: StoredReplica>(pub Arc<R>);
 pub(crate) enum Purpose {
     Reader,
     Prefetch,
-    Demotion,
+    /// From one memory tier to the other.
+    Move,
     Backup,
 }
 
@@ -175,7 +176,7 @@ impl<R: StoredReplica> Version<R> {
             Hold::Kept(Obstacle::Pinned)
         } else if entry.is_leased() {
             Hold::Kept(Obstacle::Leased)
-        } else if [Purpose::Reader, Purpose::Demotion, Purpose::Backup].into_iter().any(used_for) {
+        } else if [Purpose::Reader, Purpose::Move, Purpose::Backup].into_iter().any(used_for) {
             Hold::Kept(Obstacle::Loading)
         } else if used_for(Purpose::Prefetch) {
             Hold::Prefetch
@@ -187,9 +188,11 @@ impl<R: StoredReplica> Version<R> {
     /// It has no chunks, or someone has deleted it, or a promotion or demotion has left it behind.
     pub fn is_useless(&self, entry: &Entry<R>) -> bool {
         let (replica, held) = (&entry.replica, entry.replica.held());
+        // Of two equal copies the later stays, but a pin undoes a demotion.
+        let rank = |it: &R| (self.pinned.then_some(it.layout.space[Tier::Accel]), it.id);
         let covers_it = |other: &Entry<R>| {
             let theirs = other.replica.held();
-            held.is_subset(&theirs) && (other.replica.id > replica.id || held.len() < theirs.len())
+            held.is_subset(&theirs) && (rank(&other.replica) > rank(replica) || held.len() < theirs.len())
         };
         !entry.is_claimed()
             && (held.is_empty() && !replica.is_complete() && !replica.is_in_doubt()

@@ -51,6 +51,10 @@ impl Admitter {
                     self.backups.demote(demotion);
                     WaitingFor::Eviction
                 }
+                Decision::Rise(rise) => {
+                    self.copier.start_rise(rise);
+                    WaitingFor::Eviction
+                }
             };
             let is_making_room = reason == WaitingFor::Eviction;
             if told.as_ref() != Some(&reason) {

@@ -7,7 +7,10 @@
 use std::{
     cell::OnceCell,
     io,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
 };
 
@@ -52,6 +55,10 @@ impl Backups {
             let mut ledger = ledger.lock();
             match copied {
                 Ok(_) => {
+                    // A pin may keep the source, which can then be demoted another time.
+                    if let Some(entry) = ledger.entry_mut(source.id).filter(|_| claim.0.is_complete()) {
+                        entry.demoted_bytes = Some(claim.0.layout.space[Tier::Ram]);
+                    }
                     ledger.counters.demotions += 1;
                     tracing::info!(model = %source.model().short(), "demoted to RAM");
                 }
@@ -226,6 +233,8 @@ impl Backups {
                     }
                     Spot::New(_) | Spot::Cached(_) => {}
                 },
+                // A victim may be the base that the load has yet to copy from.
+                Step::Evict(_) if version.in_memory().any(is_restoring) => {}
                 Step::Evict(victims) if may_evict => victims.into_iter().for_each(|id| _ = ledger.evict(id)),
                 Step::Evict(_) => {
                     let root = ledger.tiers.root(Tier::Disk).cloned();
@@ -289,6 +298,10 @@ fn handle_no_room(ledger: &mut Ledger, digest: Digest) {
         tracing::warn!(model = %version.model.short(), free_bytes, "no room on the disk tier; {fate}");
         version.backup = Backup::NoRoom;
     }
+}
+
+fn is_restoring(entry: &Entry) -> bool {
+    entry.is_loading() && !entry.replica.is_restored.load(Relaxed)
 }
 
 fn is_synced(entry: &Entry) -> bool {

@@ -113,6 +113,7 @@ impl Fill {
     /// The same, but does not read the `spared` chunks from disk.
     pub async fn restore_except(&self, spared: ChunkSet) -> io::Result<u64> {
         if self.is_complete() || self.held_bytes() == 0 && self.copier.ledger.lock().entries().count() == 1 {
+            self.replica().is_restored.store(true, Ordering::Relaxed);
             return Ok(0);
         }
         let cancel = CancelOnDrop::default();
@@ -122,6 +123,7 @@ impl Fill {
             copier.restore_except(&claim, &spared, Pace::Urgent, &cancelled)
         })
         .await??;
+        self.replica().is_restored.store(true, Ordering::Relaxed);
         self.copier.ledger.lock().counters.restored_bytes += copied;
         Ok(copied)
     }

@@ -21,6 +21,7 @@ mod properties;
 mod race;
 mod review;
 mod rig;
+mod rising;
 mod rot;
 mod scribbles;
 mod tampering;

@@ -212,3 +212,32 @@ async fn a_set_that_is_in_memory_is_admitted_although_no_search_would_find_it_a_
     let requests = set.iter().map(|it| Request { no_wait: true, ..it.request(Memory) }).collect();
     cache.admit_together(requests, |_| {}).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_version_that_is_pinned_while_it_is_demoted_stays_in_the_accelerator() {
+    let (node, [pinned, other]) = (Node::new([ONE, ONE, 0]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    pinned.load(&cache).await;
+    let source = cache.ledger().entries().next().unwrap().1.replica.clone();
+    // Keeps the copying from opening its source.
+    let (mut admission, stall) = (Box::pin(cache.admit(other.request(ACCEL), |_| {})), stall(source));
+    while pinned.tiers(&cache) != [Accel, Ram] {
+        assert!(tokio::time::timeout(Duration::from_millis(5), &mut admission).await.is_err());
+    }
+    cache.manage().pin(pinned.digest()).unwrap();
+    drop(stall);
+    wait_until(|| pinned.tiers(&cache).len() == 1);
+    assert_eq!(pinned.tiers(&cache), [Accel]);
+
+    cache.manage().unpin(pinned.digest()).unwrap();
+    admission.await.unwrap();
+    assert_eq!(pinned.tiers(&cache), [Ram]);
+}
+
+/// No file of the replica is opened until this is dropped.
+fn stall(replica: Arc<tiers::replica::Replica>) -> std::sync::mpsc::SyncSender<()> {
+    let (sender, receiver) = std::sync::mpsc::sync_channel(0);
+    std::thread::spawn(move || replica.folders.without_openers(|| receiver.iter().count()));
+    sender.send(()).unwrap();
+    sender
+}

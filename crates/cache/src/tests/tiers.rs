@@ -239,3 +239,19 @@ async fn the_files_are_gone_by_the_time_that_evict_returns() {
     cache.manage().evict(model.digest()).unwrap();
     assert_eq!(fs::read_dir(node.root(Accel)).unwrap().count(), 0);
 }
+
+#[tokio::test]
+async fn a_new_version_displaces_its_base_from_the_disk_only_after_copying_from_it() {
+    let (node, [unrelated, base]) = (Node::new([ONE, 0, 5 * ONE / 2]), ["a", "b"].map(Model::new));
+    let (cache, next) = (node.open(), Model::of("b", [base.files.clone(), vec![vec![1]]].concat()));
+    for model in [&unrelated, &base] {
+        model.load(&cache).await;
+        settle(&cache);
+    }
+    let fill = next.admit(&cache).await;
+    // Time for a backup to do the wrong thing. No length of it fails a sound one.
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    assert_eq!(next.finish(fill).await.fetched_chunks, 1);
+    settle(&cache);
+    assert_eq!(next.tiers(&cache), [Accel, Disk]);
+}

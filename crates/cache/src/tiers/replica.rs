@@ -67,6 +67,8 @@ pub struct Replica {
     pub(crate) on_disk: Option<Arc<DiskCopy>>,
     /// Held while copying from other replicas, so that whoever comes second finds the work done.
     pub copying: Mutex<()>,
+    /// Its present load has copied what the node had for it.
+    pub(crate) is_restored: AtomicBool,
     /// Rotten chunks that peers have asked for, since it was last checked whole.
     pub rot_met: AtomicU32,
     /// Chunks in memory that must be checked before another reader is given the replica.
@@ -111,6 +113,7 @@ impl Replica {
             contents,
             folders,
             copying: Mutex::default(),
+            is_restored: AtomicBool::new(false),
             rot_met: AtomicU32::new(0),
             suspects: Mutex::default(),
             unready: Mutex::default(),
@@ -197,6 +200,17 @@ impl Replica {
     pub(crate) fn adopt_on_disk(&self, marks: Option<&[u8]>, data_bytes: u64, occupied: u64) {
         self.on_disk.iter().for_each(|copy| copy.adopt(marks, data_bytes, occupied));
         *self.is_created.lock() = true;
+    }
+
+    /// Takes a whole file from another copy in the same tier. It is hashed before a reader gets it.
+    pub(crate) fn take_file(&self, source: &Self, file: usize) -> io::Result<()> {
+        let chunks = self.manifest.chunks_of_file(file);
+        // First, since the next agent forgets the marks of a file that is not there.
+        self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
+        self.model_dir.take(&source.model_dir, file)?;
+        _ = source.open_marks().and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
+        self.set_file_held(file, true);
+        Ok(())
     }
 
     /// Whole and durable, if it is on disk.
@@ -388,6 +402,7 @@ impl StoredReplica for Replica {
     }
 
     fn close(&self) {
+        self.is_restored.store(false, Relaxed);
         *self.marks.lock() = None;
         let regions = std::mem::take(&mut *self.regions.lock());
         regions.into_iter().for_each(|(file, region)| self.model_dir.close_region(file, region));

@@ -1,0 +1,14 @@
+# H20b. A version that was pinned while it was being demoted left the accelerator
+Status: fixed
+
+**How it showed.** `pin` exited with 0, and `ls` showed the version whole in the accelerator. A moment later it was only in RAM.
+
+**Found by.** A tester of the cache, on real processes.
+
+**Cause.** Of two whole copies the later one stayed, pinned or not.
+
+**Fix.** Of a pinned version's two, the one with more in the accelerator stays. It can be demoted again after `unpin`.
+
+**Test.** `crates/cache/src/tests/places.rs::a_version_that_is_pinned_while_it_is_demoted_stays_in_the_accelerator`, which fails without the fix.
+
+**Cost.** The copy is wasted, and the load that wanted the room waits for `unpin`.

@@ -1,0 +1,15 @@
+# L14a. A version's only copy was evicted to make room for itself
+Status: fixed
+
+**How it showed.** A version lay whole over both memory tiers. `run --tier accel` evicted it and fetched it again. With storage down it then waited, and so did a plain `run`.
+
+**Found by.** A tester of the cache, on real processes.
+
+**Cause.** The spread copy did not satisfy the request, so it was a victim like any other. Only a whole second copy in RAM could save it.
+
+**Fix.** The files that are in the accelerator already are renamed into the new copy, with their charge, and hashed before a reader gets them. The rest is copied from RAM.
+That goes on if the load is cancelled.
+
+**Test.** `crates/cache/src/tests/rising.rs`, whose tests fail without the fix.
+
+**Cost.** Readers of that version wait for the move. The old copy is still evicted if the move fails, or if the accelerator cannot spare the page or so that it keeps there meanwhile.

@@ -1,0 +1,14 @@
+# L14b. A new version's backup evicted its base, before the load had copied from it
+Status: fixed
+
+**How it showed.** The disk held the last version of a model and an unrelated one. The next version, which differed by a byte, was all read from storage.
+
+**Found by.** A tester of the cache, on real processes.
+
+**Cause.** Admission marks the earlier version as replaced, which makes it the first victim, and the backup made its room at once.
+
+**Fix.** A backup evicts nothing until its load has copied what the node has.
+
+**Test.** `crates/cache/src/tests/tiers.rs::a_new_version_displaces_its_base_from_the_disk_only_after_copying_from_it`, which fails without the fix.
+
+**Cost.** On a full disk, the backup begins only after that copying.
