@@ -1,7 +1,10 @@
 //! One client's conversation on the socket. When the client goes, so does whatever it asked for.
 
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::Arc,
+    task::Poll,
     time::{Duration, Instant},
 };
 
@@ -13,6 +16,7 @@ use chainload_client::{
     protocol::{Envelope, Offer, PROTOCOL, Reply, Request},
 };
 use futures::{SinkExt, StreamExt};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::{
     net::{
         UnixStream,
@@ -126,28 +130,44 @@ impl Session<'_> {
                 return Ok(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await));
             }
             Request::Pin { model } => {
-                let outcome = agent.manager.manage(Action::Pin, &model).await?;
+                let outcome = self.obey(agent.manager.manage(Action::Pin, &model)).await??;
                 return Ok(Reply::Done { until_reboot: outcome == Outcome::DoneUntilReboot });
             }
-            Request::Unpin { model } => _ = agent.manager.manage(Action::Unpin, &model).await?,
+            Request::Unpin { model } => _ = self.obey(agent.manager.manage(Action::Unpin, &model)).await??,
             Request::Evict { model, dry_run } => {
                 let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
-                agent.manager.manage(action, &model).await?;
+                self.obey(agent.manager.manage(action, &model)).await??;
             }
             Request::CommandFleet { action, model, targets } => {
-                return Ok(Reply::Report(agent.commander.command(action, &model, &targets).await));
+                return Ok(Reply::Report(
+                    self.obey(agent.commander.command(action, &model, &targets)).await?,
+                ));
             }
             Request::Status { targets, with_versions } => {
                 return Ok(Reply::Status(agent.surveyor.survey(&targets, with_versions).await));
             }
             Request::Prefetch { model, tier, targets, lifetime_seconds } => {
-                return Ok(Reply::Rollout(
-                    agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor).await?,
-                ));
+                let start = agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor);
+                return Ok(Reply::Rollout(self.obey(start).await??));
             }
-            Request::CancelPrefetch { model } => agent.rollouts.cancel(&model, &agent.surveyor).await?,
+            Request::CancelPrefetch { model } => {
+                self.obey(agent.rollouts.cancel(&model, &agent.surveyor)).await??
+            }
         }
         Ok(Reply::Done { until_reboot: false })
+    }
+
+    /// Takes each step of a command only if its client is still there, or it could undo what was confirmed since.
+    async fn obey<T>(&self, command: impl Future<Output = T>) -> anyhow::Result<T> {
+        let mut command = pin!(command);
+        poll_fn(|context| {
+            if has_hung_up(self.requests.get_ref().as_ref()) {
+                info!(pid = self.client.pid(), "command withdrawn");
+                return Poll::Ready(Err(anyhow::anyhow!("it withdrew its command")));
+            }
+            command.as_mut().poll(context).map(Ok)
+        })
+        .await
     }
 
     /// Reports on `work` until it ends. `None` if the client goes first.
@@ -235,6 +255,13 @@ impl Session<'_> {
         }
         Ok(())
     }
+}
+
+/// Asks the kernel, since the runtime's news is old after a pause. A client that has only ceased to send is still there.
+fn has_hung_up(stream: &UnixStream) -> bool {
+    let mut watched = [PollFd::new(stream, PollFlags::empty())];
+    _ = rustix::io::retry_on_intr(|| rustix::event::poll(&mut watched, Some(&Timespec::default())));
+    watched[0].revents().contains(PollFlags::HUP)
 }
 
 fn tie(agent: &Agent, fill: &chainload_cache::Fill, pid: u32) -> std::io::Result<()> {

@@ -1,5 +1,6 @@
 //! Fleet commands and rollouts, while etcd or the path to it is in trouble.
 
+mod abandoned;
 mod gate;
 mod listings;
 mod logins;

@@ -1,0 +1,11 @@
+# L10c. A command whose client had gone acted later, and undid what had been confirmed since
+Status: fixed
+
+**How it showed.** A `prefetch` waited for a failing store, and got Ctrl-C. When the store returned, it replaced a rollout that had been confirmed meanwhile, or brought back one that had been cancelled.
+A paused agent woke, read the `unpin` of a client that had long gone, and undid a confirmed `pin`.
+**Found by.** A tester of the operator's tools, on real processes.
+**Cause.** Only loads watched their connection. A start reads the rollouts and `turn` after it has waited for storage, so [L10](L10-cancelled-rollout-returns.md)'s guard did not cover it.
+**Fix.** Before each step of a `prefetch`, `--cancel`, `pin`, `unpin` or `evict`, the agent asks the kernel whether the client has hung up, and drops the command if so (`obey`, in `socket/session.rs`).
+A step that has begun is not called back: a call to a disk, or a command that has been sent to a node that had just picked up.
+**Test.** In `crates/cli/tests/cluster/registry/abandoned.rs`, `a_prefetch_that_is_interrupted_while_it_waits_replaces_no_rollout` and `an_agent_that_wakes_does_not_obey_clients_that_have_gone`, which fail without the fix.
+**Cost.** One `poll` for each step. Ctrl-C now stops a command to many nodes part of the way, and a client of the socket must stay for its answer.
