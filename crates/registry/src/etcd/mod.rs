@@ -77,6 +77,8 @@ pub struct Etcd {
     favourite: AtomicUsize,
     /// They outlive connections, and with them our seniority.
     leases: Mutex<Option<Leases>>,
+    /// The revision at which our entry among the members was created, or 0.
+    created: AtomicI64,
     /// The last that etcd told us, or 0.
     revision: AtomicI64,
 }
@@ -96,6 +98,7 @@ impl Etcd {
             login,
             favourite,
             leases: Mutex::default(),
+            created: AtomicI64::default(),
             revision: AtomicI64::default(),
         })
     }
@@ -162,7 +165,7 @@ impl Etcd {
         let (failure, next) = match admitted {
             Err(refusal) => (refusal, at + 1),
             Ok(()) => tokio::select! {
-                Err(failure) = Session::run(&client, me, &self.leases, reporter) => (failure, at + 1),
+                Err(failure) = Session::run(&client, me, &self.leases, &self.created, reporter) => (failure, at + 1),
                 better = self.await_better_member(&client, at, reporter) => {
                     (Status::deadline_exceeded("our member answers no reads, and another does"), better)
                 }

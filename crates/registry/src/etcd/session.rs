@@ -1,7 +1,12 @@
 //! Membership over one connection: register, mirror our part of etcd, and keep the lease alive.
 //! Any failure ends the session, and the next one lists everything again.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
@@ -30,6 +35,8 @@ type Parse = fn(&KeyValue) -> Option<Peer>;
 pub struct Session<'a> {
     client: &'a Client,
     me: &'a Peer,
+    /// The revision at which our entry was created, or 0 if we are to have a new one. It outlives the session.
+    created: &'a AtomicI64,
     lease: i64,
     long_lease: i64,
     /// Our entry among the members.
@@ -45,6 +52,7 @@ impl<'a> Session<'a> {
         client: &'a Client,
         me: &'a Peer,
         leases: &Mutex<Option<Leases>>,
+        created: &'a AtomicI64,
         reporter: &Reporter,
     ) -> Result<Infallible, Status> {
         let mut earlier = *leases.lock();
@@ -54,7 +62,7 @@ impl<'a> Session<'a> {
                 None => Leases::grant(client).await?,
             };
             *leases.lock() = Some(held);
-            let mut session = Self::new(client, me, held);
+            let mut session = Self::new(client, me, held, created);
             match session.register().await {
                 Err(status) if status.code() == Code::NotFound && earlier.take().is_some() => {
                     reporter.forgotten();
@@ -75,11 +83,17 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn new(client: &'a Client, me: &'a Peer, Leases { short: lease, long: long_lease }: Leases) -> Self {
+    fn new(
+        client: &'a Client,
+        me: &'a Peer,
+        Leases { short: lease, long: long_lease }: Leases,
+        created: &'a AtomicI64,
+    ) -> Self {
         let entry = keys::put_member(me, lease);
         Self {
             client,
             me,
+            created,
             lease,
             long_lease,
             entry,
@@ -160,6 +174,7 @@ impl<'a> Session<'a> {
 
     /// Returns when we should register again, or be watching other seats than we are.
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<(), Status> {
+        self.check_entry(reporter);
         let (watches, requests) = unbounded();
         self.prefixes().for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
         let mut watched = self.take_office(None, &watches).await?;
@@ -184,11 +199,13 @@ impl<'a> Session<'a> {
                 // To try again for what a full etcd refused, and to drop a rollout that has no lease.
                 () = sleep(PROBE_EVERY) => {}
             }
+            self.check_entry(reporter);
             let entry = self.own_entry().ok_or_else(|| Status::not_found("our entry is gone"))?;
             if entry.lease != self.lease {
                 let (node, addr) = (&self.me.node, String::from_utf8_lossy(&entry.value));
                 tracing::error!(node, %addr, "another agent has taken this node's name; give each its own");
                 self.entry = keys::put_namesake(self.me, self.lease);
+                self.created.store(0, Relaxed);
                 return Ok(());
             }
             watched = self.take_office(watched, &watches).await?;
@@ -196,6 +213,18 @@ impl<'a> Session<'a> {
                 return Ok(());
             }
             self.report(reporter);
+        }
+    }
+
+    /// If ours is gone, or has had to be created anew, those of others may have been deleted with it.
+    fn check_entry(&self, reporter: &Reporter) {
+        let now = self.own_entry().map_or(0, |entry| entry.create_revision);
+        if ![0, now].contains(&self.created.load(Relaxed)) {
+            reporter.forgotten();
+        }
+        // While it is gone the last one stands, so that the doubt lasts from our return.
+        if now != 0 {
+            self.created.store(now, Relaxed);
         }
     }
 

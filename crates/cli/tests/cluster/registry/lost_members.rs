@@ -173,6 +173,30 @@ fn listings_warn_while_agents_return_to_an_emptied_etcd() -> Result<()> {
 }
 
 #[test]
+fn a_command_fails_while_agents_return_to_an_etcd_whose_keys_were_deleted() -> Result<()> {
+    for is_watching in [true, false] {
+        let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
+        let gate = Gate::open(etcd_addr(&cluster))?;
+        let _asked = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+        cluster.start_agents([1])?;
+        await_keys(&cluster, "members", 2)?;
+        let model = held_by(&cluster, &[0, 1])?;
+        let _late = cluster.strike(Fault::Freeze, &[1])?;
+        if !is_watching {
+            gate.shut();
+        }
+        let [key, end] = ["/chainload/", "/chainload0"].map(|key| STANDARD.encode(key));
+        etcd(&cluster, "kv/deleterange", &json!({"key": key, "range_end": end}))?;
+        gate.state().is_shut = false;
+        await_keys(&cluster, "members", 1)?;
+        wait_until("it is back", || is_connected(&cluster, 0))?;
+        let (code, said) = outcome(&cluster, 0, &["pin", &model.reference, "--fleet"])?;
+        assert!(code == 1 && said.contains("may still be registering"), "{said}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_waiting_prefetch_outlasts_the_restart_of_a_target() -> Result<()> {
     let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
     let cluster = start_joined(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;

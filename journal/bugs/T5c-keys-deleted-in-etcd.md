@@ -1,0 +1,9 @@
+# T5c. After Chainload's keys were deleted in etcd, fleet commands missed agents without a warning
+Status: fixed
+
+**How it showed.** After `etcdctl del --prefix /chainload/`, 5 of 15 listings had three healthy nodes of four, and exited with 0. So did an `evict --fleet` that missed a node which was paused for 3 s.
+**Found by.** A tester of the operator's tools, on real processes.
+**Cause.** An agent doubted the list only if its lease was gone, or [the revision had fallen](T5a-restored-etcd.md). A deletion does neither.
+**Fix.** It also doubts it for 30 s when its own entry is gone, or has had to be created anew, as after a deletion while it was not connected.
+**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::a_command_fails_while_agents_return_to_an_etcd_whose_keys_were_deleted`, which fails without the fix.
+**Cost.** Fleet commands fail for those 30 s, as after any other loss of etcd's data.
