@@ -54,7 +54,10 @@ pub struct Directory {
 type Job = Box<dyn FnOnce(&Path) + Send>;
 
 /// Our place in a folder of peers, held until this is dropped.
-struct Entry(File);
+struct Entry {
+    path: PathBuf,
+    _lock: File,
+}
 
 #[derive(Default)]
 struct Places {
@@ -231,12 +234,13 @@ impl Entry {
         let (draft, mut file) = new_draft(folder)?;
         file.lock()?;
         file.write_all(&serde_json::to_vec(me)?)?;
-        let earlier = loop {
+        let (path, earlier) = loop {
             let earlier = paths_in(folder)?;
             let last =
                 earlier.iter().filter_map(|path| path.file_name()?.to_str()?.parse::<u64>().ok()).max();
-            match fs::hard_link(&draft, folder.join(format!("{:010}", last.unwrap_or(0) + 1))) {
-                Ok(()) => break earlier,
+            let path = folder.join(format!("{:010}", last.unwrap_or(0) + 1));
+            match fs::hard_link(&draft, &path) {
+                Ok(()) => break (path, earlier),
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 Err(error) => return Err(error),
             }
@@ -246,11 +250,12 @@ impl Entry {
         for dead in earlier.iter().filter(|path| matches!(read_living(path), Ok(None))) {
             _ = fs::remove_file(dead);
         }
-        Ok(Self(file))
+        Ok(Self { path, _lock: file })
     }
 
-    fn exists(&self) -> bool {
-        self.0.metadata().is_ok_and(|meta| meta.nlink() > 0)
+    /// Reads it as the others do, since it may have been deleted, moved or written over.
+    fn shows(entry: &Option<Self>, me: &Peer) -> io::Result<bool> {
+        entry.as_ref().map_or(Ok(false), |entry| Ok(read_living(&entry.path)?.as_ref() == Some(me)))
     }
 }
 
@@ -265,7 +270,7 @@ fn poll(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io:
 
 fn look(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<View> {
     let (domain, seats) = (root.join("members").join(escape(&me.domain)), root.join("seats"));
-    if !places.member.as_ref().is_some_and(Entry::exists) {
+    if !Entry::shows(&places.member, me)? {
         if places.member.is_some() {
             reporter.forgotten();
         }
@@ -276,7 +281,7 @@ fn look(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io:
     let rank = members.iter().position(|peer| peer == me).unwrap_or(usize::MAX);
     if rank > 0 {
         places.seat = None;
-    } else if !places.seat.as_ref().is_some_and(Entry::exists) {
+    } else if !Entry::shows(&places.seat, me)? {
         places.seat = Some(Entry::add(&seats, me)?);
     }
     let seats = living(&seats, if rank < SEAT_WATCHERS { usize::MAX } else { SEATS_FOR_JUNIORS })?;
