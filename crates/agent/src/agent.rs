@@ -126,6 +126,7 @@ impl Agent {
             relay: relay.clone(),
             reporter: reporter.clone(),
             ration: Default::default(),
+            spare_calls: Default::default(),
         };
         let commander = Commander {
             me: me.clone(),

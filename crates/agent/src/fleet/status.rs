@@ -17,7 +17,10 @@ use futures::{
     future::{join_all, select_ok},
     stream,
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 use super::{
     members::Fleet,
@@ -35,8 +38,10 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 const DOMAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A delegate that has not picked up by now is raced against the next.
 const HEAD_START: Duration = Duration::from_millis(500);
-/// After this many silent ones, the domain is probably cut off.
+/// This many get a head start, and then all the rest are called. As many may pick up and give no answer.
 const MAX_DELEGATES: usize = 3;
+/// To those others, by all surveys together. Each is a descriptor, which a domain that is cut off holds for seconds.
+const MAX_SPARE_CALLS: usize = 256;
 /// Larger domains are asked in parts, which bounds an answer and the connections behind it.
 const MAX_NODES_PER_DELEGATE: usize = 64;
 
@@ -47,6 +52,15 @@ pub struct Surveyor {
     pub relay: Relay,
     pub reporter: Reporter,
     pub ration: Arc<Ration>,
+    pub spare_calls: Arc<SpareCalls>,
+}
+
+pub struct SpareCalls(Semaphore);
+
+impl Default for SpareCalls {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_SPARE_CALLS))
+    }
 }
 
 impl Surveyor {
@@ -93,11 +107,16 @@ impl Surveyor {
         if group.contains(&self.me.addr) {
             return self.speak_for(others(self.me.addr), with_versions, unpack).await;
         }
-        let mut delegates = &group[..group.len().min(MAX_DELEGATES)];
-        while !delegates.is_empty() {
+        let mut delegates = group;
+        for _ in 0..MAX_DELEGATES {
+            if delegates.is_empty() {
+                break;
+            }
             let calls = delegates.iter().enumerate().map(|(turn, &addr)| {
                 Box::pin(async move {
-                    sleep(HEAD_START * turn as u32).await;
+                    sleep(HEAD_START * turn.min(MAX_DELEGATES) as u32).await;
+                    let _call =
+                        if turn < MAX_DELEGATES { None } else { Some(self.spare_calls.0.acquire().await) };
                     self.ask(addr, others(addr), with_versions).await.map(|answer| (turn, answer))
                 })
             });

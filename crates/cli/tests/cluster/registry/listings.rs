@@ -30,6 +30,21 @@ fn a_listing_fails_if_a_node_that_it_is_meant_to_have_is_silent_or_unknown() -> 
 }
 
 #[test]
+fn a_listing_has_the_juniors_of_a_domain_whose_seniors_are_dead_or_frozen() -> Result<()> {
+    for fault in [Fault::Crash, Fault::Freeze] {
+        let cluster = Cluster::without_agents(with_etcd(&[1, 6]))?;
+        for node in cluster.all() {
+            cluster.start_agents([node])?;
+            await_keys(&cluster, "members", node + 1)?;
+        }
+        let _down = cluster.strike(fault, &[1, 2, 3, 4])?;
+        let status = crate::cli::json(&cluster, 0, "status")?;
+        assert_eq!(status["silent"].as_array().unwrap().len(), 4, "{fault:?}: {}", status["silent"]);
+    }
+    Ok(())
+}
+
+#[test]
 fn without_etcd_a_listing_fails_unless_it_is_of_this_node_alone() -> Result<()> {
     let cluster = start_joined(with_etcd(&[2]))?;
     let _outage = cluster.strike(Fault::NoEtcd, &[])?;

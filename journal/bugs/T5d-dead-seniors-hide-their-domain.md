@@ -1,0 +1,9 @@
+# T5d. Healthy agents were listed as not answering, if their domain's three seniors had just died
+Status: fixed
+
+**How it showed.** Three of five agents were killed. `ls --fleet` named all five as silent, and exited with 1, until the dead had lapsed 10 s later.
+**Found by.** A tester of the operator's tools, on real processes.
+**Cause.** A survey tried three delegates, and then took the domain for cut off.
+**Fix.** If none of the three has picked up after 1.5 s, it calls all the rest, and the first to pick up speaks for the domain. That covers frozen seniors too.
+**Test.** `crates/cli/tests/cluster/registry/listings.rs::a_listing_has_the_juniors_of_a_domain_whose_seniors_are_dead_or_frozen`, which fails without the fix.
+**Cost.** A survey calls every node of a domain that is cut off. An agent makes at most 256 such calls at once, so beside that many silent nodes it is as before. A domain that is all dead takes 0.5 s longer.
