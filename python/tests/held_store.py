@@ -9,8 +9,8 @@ from urllib.parse import unquote
 
 
 class HeldStore:
-    def __init__(self, root):
-        self._gates = gates = defaultdict(threading.Event)
+    def __init__(self, root, gate=threading.Event):
+        self._gates = gates = defaultdict(gate)
         self._is_open = False
         store = self
 

@@ -1,27 +1,33 @@
 """Under `run --early`, no Python code takes a file that is late for one that the model lacks."""
 
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import threading
+import time
 import venv
 
 import numpy
 import pytest
 from conftest import BINARY, known_bug
+from held_store import HeldStore
 from safetensors.numpy import save
 
 SHARD, DEEP = "w.safetensors", "dense/d.safetensors"
 WEIGHTS = save({"w": numpy.ones(1000)})
 FILES = {"config.json": b"{}", SHARD: WEIGHTS, DEEP: WEIGHTS}
 PRELUDE = f"""
-import glob, io, os, pickle, shutil, sys
+import glob, io, os, pickle, pkgutil, posix, shutil, sys, tarfile
 from pathlib import Path
 folder, mine = map(Path, sys.argv[1:3])
 shard, size = folder / "{SHARD}", {len(WEIGHTS)}
 os.symlink(shard, mine / "link"); os.symlink("link", mine / "chain"); os.symlink(folder, mine / "folder")
 os.symlink("nowhere", mine / "dangling")
-beside, fd = (folder / "config.json").resolve().parent, os.open(folder, os.O_RDONLY)
+# As native code resolves it.
+beside = Path(posix.readlink(f"/proc/self/fd/{{os.open(folder / 'config.json', os.O_RDONLY)}}")).parent
+fd = os.open(folder, os.O_RDONLY)
 def entry(folder, name):
     with os.scandir(folder) as entries:
         return next(it for it in entries if it.name == name)
@@ -38,6 +44,10 @@ QUESTIONS = [
     "entry(folder, shard.name).is_file() and entry(fd, shard.name).stat().st_size == size",
     "entry(mine, 'link').is_file() and not entry(mine, 'link').is_file(follow_symlinks=False)",
     "shard.resolve().is_file() and shard.resolve(strict=True).is_file()",
+    "shard.resolve() == (mine / 'chain').resolve() == folder.resolve() / shard.name",
+    "(beside / shard.name).resolve() == beside / shard.name and (mine / 'link').is_symlink()",
+    "not any(it.is_symlink() for it in [shard, entry(fd, shard.name), entry(folder, 'config.json')])",
+    "entry(folder, shard.name).is_file(follow_symlinks=False) and entry(mine, 'link').is_symlink()",
     "(beside / shard.name).is_file() and (beside / shard.name).resolve().is_file()",
     "list(folder.glob(shard.name)) == [shard] and glob.glob(f'{folder}/*/*')",
     "not (folder / 'other.safetensors').exists() and not os.access(beside / 'other', os.F_OK)",
@@ -60,6 +70,10 @@ READS = [
     "shard.name in os.listdir(beside)",
     f"list(beside.glob('dense/*')) == [beside / '{DEEP}']",
     "os.path.getsize(Path(shutil.copytree(folder, mine / 'copy'), shard.name)) == size",
+    "os.lstat(Path(shutil.copytree(folder, mine / 'copy', symlinks=True), shard.name)).st_size == size",
+    "tarfile.open(shutil.make_archive(mine / 'a', 'tar', folder)).getmember(f'./{shard.name}').size == size",
+    "len(pkgutil.__loader__.get_data(str(shard))) == size",
+    "len(io.open_code(str(shard)).read()) == size",
 ]
 
 
@@ -105,8 +119,9 @@ def test_a_late_file_in_the_other_memory_tier_can_be_resolved(cluster, held, bar
     files = {"config.json": b"{}"} | {f"{n}.safetensors": bytes(1_000_000) for n in range(4)}
     tiers = {"accel_dir": cluster.dir / "accel", "accel_size": "3MB", "ram_size": "3MB"}
     script = """
+import os, posix
 from pathlib import Path
-beside = Path("{}/config.json").resolve().parent
+beside = Path(posix.readlink(f"/proc/self/fd/{os.open('{}/config.json', os.O_RDONLY)}")).parent
 print([it.resolve().is_file() for it in (beside / f"{n}.safetensors" for n in range(4))])
 """
     agent, ref = cluster.add_agent(store=held.url, **tiers), cluster.publish("m", files)
@@ -126,13 +141,15 @@ assert isinstance(file, safe_open) and file.keys() == ["w"]
     assert engine.wait() == 0
 
 
-def test_what_was_listed_as_a_link_can_still_be_followed_once_the_version_is_whole(start, bare, held):
+def test_a_file_is_no_link_before_or_after_the_version_is_whole(start, bare, held):
     script = """
-import time
-print(shard.is_symlink(), flush=True)
-while shard.is_symlink():
+import stat, time
+listed = entry(folder, shard.name)
+print(stat.S_ISLNK(posix.lstat(shard).st_mode), flush=True)
+while stat.S_ISLNK(posix.lstat(shard).st_mode):
+    assert not shard.is_symlink() and not listed.is_symlink()
     time.sleep(0.01)
-assert os.path.samefile(os.readlink(shard), shard)
+assert not shard.is_symlink() and not listed.is_symlink() and os.path.samefile(listed, shard)
 """
     engine = start(bare, "-c", PRELUDE + script)
     assert engine.stdout.readline() == "True\n"
@@ -303,3 +320,17 @@ print("serving")
     (cluster.store / "m" / SHARD).write_bytes(bytes(len(WEIGHTS)))
     held.release_all()
     assert (engine.stdout.read(), engine.wait()) == ("", 1)
+
+
+def test_opening_a_file_fails_though_its_load_takes_long_to_fail(cluster):
+    ref = cluster.publish("m", FILES)
+    (cluster.store / "m" / SHARD).write_bytes(bytes(len(WEIGHTS)))
+
+    class Slow(threading.Event):
+        def wait(self):
+            time.sleep(2.5)
+
+    script = OPENS_EARLY + "try: shard.read_bytes()\nexcept chainload.WeightsLost: print('lost')"
+    with contextlib.closing(HeldStore(cluster.store, Slow)) as store:
+        argv = [sys.executable, "-c", script, ref, cluster.add_agent(store=store.url).socket]
+        assert subprocess.run(argv, capture_output=True, text=True, timeout=90).stdout == "lost\n"

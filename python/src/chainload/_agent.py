@@ -29,13 +29,18 @@ def ask(
     subject: str,
     timeout: float | None,
     on_progress: Callable[[Progress], object] | None = None,
+    look: Callable[[], object] = lambda: None,
 ) -> T:
-    """Puts `request` to each life of the agent, until one replies with `event` and outlasts `conclude`."""
+    """Puts `request` to each life of the agent, until one replies with `event` and outlasts `conclude`.
+
+    `look` is called at least every few seconds meanwhile, and may raise.
+    """
     last, last_heard = Progress("manifest"), time.monotonic()
     deadline = None if timeout is None else last_heard + timeout
 
     def report(progress: Progress) -> None:
         nonlocal last, last_heard
+        look()
         last = progress
         if progress.stage != "connecting":
             last_heard = time.monotonic()
@@ -44,7 +49,7 @@ def ask(
 
     while True:
         try:
-            with closing(Connection(socket, deadline)) as agent:
+            with closing(Connection(socket, deadline, look)) as agent:
                 agent.connect()
                 agent.send(**request)
                 while (reply := agent.receive("progress", event))["event"] == "progress":

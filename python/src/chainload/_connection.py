@@ -6,7 +6,7 @@ import posix
 import socket
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -35,8 +35,10 @@ class DeadlinePassed(Exception):
 
 
 class Connection:
-    def __init__(self, path: str, deadline: float | None) -> None:
+    def __init__(self, path: str, deadline: float | None, look: Callable[[], object]) -> None:
+        """`look` is called now and then while the agent is silent, and may raise."""
         self._path = path
+        self._look = look
         self._deadline = deadline
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
         self._inode = _inode_of(path)
@@ -45,6 +47,8 @@ class Connection:
     def connect(self) -> None:
         """Whoever answers decides which bytes the reader gets, so it must be someone with that right."""
         with self._io():
+            # With a timeout, a full backlog does not block.
+            self._socket.settimeout(self._socket.gettimeout() or MAX_SECONDS)
             # An address holds 107 bytes, which the path may exceed. Its descriptor's is short.
             handle = os.open(self._path, os.O_PATH) if len(os.fsencode(self._path)) > MAX_ADDRESS else None
             try:
@@ -96,6 +100,7 @@ class Connection:
                 except TimeoutError as cause:
                     if not _is_the_sockets(cause, look_at):
                         raise
+                    self._look()
                     if _inode_of(self._path) in (None, self._inode):
                         continue
                     more = b""

@@ -48,7 +48,13 @@ class Version:
 
     def wait_for(self, name: str, timeout: float | None = None) -> Path:
         """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
-        self._wait_until({"file": name}, name, timeout, lambda: self.has_arrived(name))
+
+        def look() -> None:
+            """The agent's socket may be out of reach."""
+            if self.has_arrived(name):
+                raise Error(f"{name} has arrived without a word from the agent")
+
+        self._wait_until({"file": name}, name, timeout, lambda: self.has_arrived(name), look=look)
         return self.path / name
 
     def wait(
@@ -102,12 +108,13 @@ class Version:
         timeout: float | None,
         is_there: Callable[[], bool],
         on_progress: Callable[[Progress], object] | None = None,
+        look: Callable[[], object] = lambda: None,
     ) -> None:
         """The directory has the last word: a paused process may wake to a timeout, and to its files."""
         if is_there():
             return
         try:
-            self._ask("done", subject, timeout, on_progress, op="wait", until=until)
+            self._ask("done", subject, timeout, on_progress, look, op="wait", until=until)
         except Error:
             if not is_there():
                 raise
@@ -121,6 +128,7 @@ class Version:
         subject: str,
         timeout: float | None,
         on_progress: Callable[[Progress], object] | None = None,
+        look: Callable[[], object] = lambda: None,
         **request: object,
     ) -> dict[str, Any]:
         return ask(
@@ -131,6 +139,7 @@ class Version:
             subject=f"{subject} of {self.ref}",
             timeout=timeout,
             on_progress=on_progress,
+            look=look,
         )
 
     def __repr__(self) -> str:

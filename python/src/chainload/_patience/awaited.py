@@ -10,7 +10,7 @@ from .._errors import Denied, Error, TimedOut, WeightsLost
 from .._paths import MAX_LINKS
 from .._version import ARRIVING_VARIABLE, Version
 
-# The directory is looked at this often too, in case the agent's socket is out of reach.
+# The directory is looked at this often for a size, in case the agent's socket is out of reach.
 LOOK_SECONDS = 2
 POLL_SECONDS = 0.05
 # Engines swallow errors and serve without the file. `run` kills us 10 s after a failure, so we outwait it.
@@ -25,8 +25,9 @@ class Found(NamedTuple):
         failed = False
         while not self.version.has_arrived(self.name):
             try:
-                self.version.wait_for(self.name, LOOK_SECONDS)
-            except (TimedOut, Denied):
+                # With no timeout: to hang up would withdraw a load that is about to fail, and begin another.
+                self.version.wait_for(self.name)
+            except Denied:
                 time.sleep(POLL_SECONDS)
             except Error as cause:
                 if failed or not os.environ.get(ARRIVING_VARIABLE):
@@ -68,13 +69,15 @@ class _Places:
         for name in names:
             found, link, place = Found(version, name), os.path.join(early, name), os.path.join(model, name)
             with suppress(OSError):
-                self.files[os.path.normpath(os.path.join(os.path.dirname(link), os.readlink(link)))] = found
+                self.files[os.path.normpath(os.path.join(os.path.dirname(link), posix.readlink(link)))] = (
+                    found
+                )
             with suppress(OSError):
                 # A file in the other memory tier has its placeholder there.
                 if os.path.isabs(elsewhere := posix.readlink(place)):
                     folder, last = os.path.split(elsewhere)
                     self.files[os.path.join(os.path.realpath(folder), last)] = found
-            self.files[place] = found
+            self.files[link] = self.files[place] = found
             while place != model:
                 place = os.path.dirname(place)
                 self.folders.setdefault(place, []).append(found)
@@ -111,6 +114,14 @@ class Awaited:
                         return found
                 step = os.path.join(folder, posix.readlink(os.path.join(folder, name)))
         return None
+
+    def is_own(self, path: object, dir_fd: int | None = None) -> bool:
+        """Whether it is one of the links that stand for a file, and not just another that leads to one."""
+        if not self or not isinstance(path, str | bytes | os.PathLike):
+            return False
+        folder, name = os.path.split(os.fsdecode(path))
+        path = os.path.join(_resolve(folder, dir_fd), name)
+        return any(path in places.files for places in self.versions.copy().values())
 
     def wait_for_folder(self, path: object, dir_fd: int | None = None) -> None:
         """Only a folder that was reached by resolving a file's link can lack names. Others pass at once."""

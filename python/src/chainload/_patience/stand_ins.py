@@ -1,6 +1,10 @@
-"""Replacements for each way in which Python code asks about a file, or opens one."""
+"""Replacements for each way in which Python code asks about a file, or opens one.
+
+They show the links of a version that is arriving as the plain files that they stand for.
+"""
 
 import builtins
+import errno
 import glob
 import io
 import os
@@ -17,9 +21,6 @@ from typing import Any
 from .._errors import WeightsLost
 from .awaited import Awaited, Found
 
-# See `cache/src/tiers/model_tree.rs`.
-PLACEHOLDER = ".chainload/not-verified-yet"
-
 
 def awaited_here() -> Awaited | None:
     """Two copies of this code may be in one process, so it is kept on what they share."""
@@ -32,7 +33,7 @@ def make_files_wait(awaited: Awaited) -> None:
         return
     stand_ins = (
         *(_Stat(it, awaited) for it in (os.stat, os.lstat)),
-        *(_Open(it, awaited) for it in (os.open, os.link)),
+        *(_Open(it, awaited) for it in (os.open, os.link, os.statvfs, os.listxattr, os.getxattr)),
         _Access(os.access, awaited),
         _ReadLink(os.readlink, awaited),
         _List(os.listdir, awaited),
@@ -49,7 +50,12 @@ def make_files_wait(awaited: Awaited) -> None:
             if stand_in.__wrapped__ in it:
                 it.add(stand_in)
     builtins.open = io.open = patient_open = _Open(io.open, awaited)
-    replacements = {id(it.__wrapped__): it for it in (*stand_ins, patient_open)}
+    io.open_code = patient_open_code = _Open(io.open_code, awaited)
+    replacements = {id(it.__wrapped__): it for it in (*stand_ins, patient_open, patient_open_code)}
+    # A package's data is read through this, and so natively.
+    loader = sys.modules["_frozen_importlib_external"].FileLoader
+    get_data = loader.get_data
+    loader.get_data = lambda self, path: _Open(get_data.__get__(self), awaited)(path)
     rebind(replacements | {id(io.FileIO): _patient_file_class(io.FileIO, awaited)})
     if accessor := getattr(pathlib, "_NormalAccessor", None):  # Python 3.10 keeps its own.
         accessor.open, accessor.stat = io.open, os.stat
@@ -102,7 +108,7 @@ class _StandIn:
         self.__wrapped__, self.chainload_awaited = original, awaited
         self.__name__ = self.__qualname__ = original.__name__
         self.__doc__ = original.__doc__
-        self.__module__ = "io" if original is io.open else "os"
+        self.__module__ = "io" if original in (io.open, io.open_code) else "os"
 
     def __reduce__(self) -> str:
         """It is pickled by name, as the original is."""
@@ -119,12 +125,16 @@ class _StandIn:
         return self.__wrapped__(*args, **kwargs)
 
     def locate(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Found | None:
-        path = args[0] if args else kwargs.get("file") or kwargs.get("filename") or kwargs.get("path", ".")
+        path = _path_in(args, kwargs)
         self.chainload_awaited.wait_for_folder(path or ".", kwargs.get("dir_fd"))
         return self.chainload_awaited.locate(path, kwargs.get("dir_fd"))
 
     def handle_missing(self, found: Found, again: Callable[[], Any]) -> Any:
         raise NotImplementedError
+
+
+def _path_in(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    return args[0] if args else kwargs.get("file") or kwargs.get("filename") or kwargs.get("path", ".")
 
 
 class _Open(_StandIn):
@@ -134,6 +144,12 @@ class _Open(_StandIn):
 
 
 class _Stat(_StandIn):
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        seen, path, dir_fd = super().__call__(*args, **kwargs), _path_in(args, kwargs), kwargs.get("dir_fd")
+        if stat.S_ISLNK(seen.st_mode) and self.chainload_awaited.is_own(path, dir_fd):
+            return _Stat(posix.stat, self.chainload_awaited)(path, dir_fd=dir_fd)
+        return seen
+
     def handle_missing(self, found: Found, again: Callable[[], Any]) -> Any:
         link = posix.lstat(found.version.path / found.name)
         fields = list(link)
@@ -163,19 +179,10 @@ class _Access(_StandIn):
 
 class _ReadLink(_StandIn):
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        try:
-            target = self.__wrapped__(*args, **kwargs)
-        except OSError:
-            # Once whole, a version's path leads to plain files. `shutil.copytree` has seen links there.
-            found = self.locate(args, kwargs)
-            if found and args and os.fspath(args[0]) == str(found.version.path / found.name):
-                return os.path.realpath(args[0])
-            raise
-        # A path that was resolved to the placeholder would never lead to its file.
-        if os.fsdecode(target) != PLACEHOLDER or not (found := self.locate(args, kwargs)):
-            return target
-        path = str(found.version.path / found.name)
-        return path if isinstance(target, str) else os.fsencode(path)
+        target, path = self.__wrapped__(*args, **kwargs), _path_in(args, kwargs)
+        if self.chainload_awaited.is_own(path, kwargs.get("dir_fd")):
+            raise OSError(errno.EINVAL, os.strerror(errno.EINVAL), path)
+        return target
 
 
 class _List(_StandIn):
@@ -186,22 +193,24 @@ class _List(_StandIn):
 
 class _Scan(_List):
     def __call__(self, path: Any = None) -> Any:
-        return _Entries(super().__call__(path), path if isinstance(path, int) else None)
+        return _Entries(
+            super().__call__(path), path if isinstance(path, int) else None, self.chainload_awaited
+        )
 
 
 class _Entries:
     """What `os.scandir` returns."""
 
-    def __init__(self, entries: Any, dir_fd: int | None) -> None:
-        self._entries, self._dir_fd, self.close = entries, dir_fd, entries.close
+    def __init__(self, entries: Any, dir_fd: int | None, awaited: Awaited) -> None:
+        self._entries, self._dir_fd, self._awaited, self.close = entries, dir_fd, awaited, entries.close
 
     def __iter__(self) -> Iterator[Any]:
         return self
 
     def __next__(self) -> Any:
         entry = next(self._entries)
-        is_dangling = entry.is_symlink() and not posix.access(entry.path, os.F_OK, dir_fd=self._dir_fd)
-        return _DanglingEntry(entry, self._dir_fd) if is_dangling else entry
+        is_ours = entry.is_symlink() and self._awaited.locate(entry.path, self._dir_fd)
+        return _LinkEntry(entry, self._dir_fd) if is_ours else entry
 
     def __enter__(self) -> Any:
         return self
@@ -210,8 +219,8 @@ class _Entries:
         self.close()
 
 
-class _DanglingEntry:
-    """An `os.DirEntry` that follows its link through the stand-in for `os.stat`."""
+class _LinkEntry:
+    """An `os.DirEntry` that looks at its link through the stand-in for `os.stat`."""
 
     def __init__(self, entry: Any, dir_fd: int | None) -> None:
         self._entry, self._dir_fd = entry, dir_fd
@@ -227,6 +236,12 @@ class _DanglingEntry:
 
     def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
         return os.stat(self._entry.path, dir_fd=self._dir_fd, follow_symlinks=follow_symlinks)
+
+    def is_symlink(self) -> bool:
+        try:
+            return stat.S_ISLNK(self.stat(follow_symlinks=False).st_mode)
+        except FileNotFoundError:
+            return False
 
     def is_file(self, *, follow_symlinks: bool = True) -> bool:
         try:

@@ -1,0 +1,10 @@
+# W2s. Under `--early`, Python saw links where the files should be
+Status: fixed
+
+**How it showed.** `Path.resolve()` of a late file gave `arrived/2`, so a toy engine skipped the shard, missed `config.json`, and exited with 0. A tar archive, or `copytree(symlinks=True)`, held only dangling links.
+`pkgutil.get_data` and `io.open_code` did not wait.
+**Found by** a tester of the clients, on real processes.
+**Cause.** The stand-ins described a late file only at the end of its links, and showed the links themselves.
+**Fix.** `lstat`, `scandir` and `readlink` show each of the version's own links as the plain file that it stands for. That replaced two special cases in `readlink`. The two other ways to open a file wait too.
+**Test.** `python/tests/test_patience.py`: three more questions, four more reads, and `test_a_file_is_no_link_before_or_after_the_version_is_whole`. The last replaces a test that a link could still be followed once it had become a file.
+**Cost.** Each link that an early Python looks at is looked up. Native code still sees links ([W2a](W2a-native-engines-take-late-for-absent.md)).
