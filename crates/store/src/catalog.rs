@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use chainload_model::{Digest, Manifest, ManifestError, ModelRef, ShortRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use serde::Serialize;
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 };
 
 const MAX_TAG_BYTES: usize = 4096;
+/// Each try at setting a tag in a bucket is lost only to another that succeeded.
+const MAX_RIVALS: usize = 100;
 const RECORDS_IN_FLIGHT: usize = 16;
 
 #[derive(Clone, Debug, Serialize)]
@@ -36,12 +38,16 @@ impl Store {
     /// One attempt, like [`Self::read`].
     pub async fn manifest(&self, model: &ModelRef) -> Result<Manifest, StoreError> {
         let path = manifest_path(model.digest);
-        let bytes = self.read_whole(&path, Manifest::MAX_ENCODED_BYTES).await.map_err(unknown(model))?;
-        Manifest::decode(&bytes, model.digest).map_err(|cause| match cause {
-            // An earlier build may have published it, and the same files would be refused again.
-            ManifestError::Folders => StoreError::Invalid(format!("the version cannot be loaded: {cause}")),
-            _ => StoreError::damaged(path, cause),
-        })
+        let decode = |bytes: &[u8]| {
+            Manifest::decode(bytes, model.digest).map_err(|cause| match cause {
+                // An earlier build may have published it, and the same files would be refused again.
+                ManifestError::Folders => {
+                    StoreError::Invalid(format!("the version cannot be loaded: {cause}"))
+                }
+                _ => StoreError::damaged(&path, cause),
+            })
+        };
+        self.read_decoded(&path, Manifest::MAX_ENCODED_BYTES, decode).await.map_err(unknown(model))
     }
 
     /// Due before saying that something is not published: a mount point with nothing on it lacks everything.
@@ -107,22 +113,53 @@ impl Store {
             other => other?,
         };
         self.sync(&record_path(model)).await?;
-        self.write(&tag.path(), format!("{}\n", model.digest).into_bytes()).await?;
-        Ok(tag)
+        if let Backend::Directory(_) = &*self.backend {
+            return self.write(&tag.path(), format!("{}\n", model.digest).into_bytes()).await.map(|()| tag);
+        }
+        for _ in 0..MAX_RIVALS {
+            if retrying(|| self.replace_tag(&tag, model.digest)).await? {
+                return Ok(tag);
+            }
+        }
+        Err(StoreError::Unavailable { path: tag.path(), cause: "it keeps changing while we set it".into() })
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
         let path = tag.path();
-        let bytes = match retrying(|| self.read_whole(&path, MAX_TAG_BYTES)).await {
-            Err(StoreError::Missing(_)) => {
-                return self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string())));
-            }
-            other => other?,
+        let decode = |bytes: &[u8]| {
+            String::from_utf8_lossy(bytes).trim().parse().map_err(|cause| {
+                StoreError::Invalid(format!(
+                    "the tag {tag} is damaged ({cause}); set it with `chainload tag`"
+                ))
+            })
         };
-        let digest = String::from_utf8_lossy(&bytes).trim().parse().map_err(|cause| {
-            StoreError::Invalid(format!("the tag {tag} is damaged ({cause}); set it with `chainload tag`"))
-        })?;
-        Ok(ModelRef { name: tag.name.clone(), digest })
+        match retrying(|| self.read_decoded(&path, MAX_TAG_BYTES, decode)).await {
+            Err(StoreError::Missing(_)) => {
+                self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string())))
+            }
+            digest => Ok(ModelRef { name: tag.name.clone(), digest: digest? }),
+        }
+    }
+
+    /// A request that we have given up may land after a later one, so each replaces only the tag that it saw. A
+    /// bucket may know an object by its bytes, so each is a space longer than the last. Says whether it was in time.
+    async fn replace_tag(&self, tag: &Tag, digest: Digest) -> Result<bool, StoreError> {
+        use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Precondition};
+        let (objects, path) = (self.objects()?, parse_path(&tag.path())?);
+        let (size, mode) = match objects.head(&path).await {
+            Ok(it) => (it.size, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
+            Err(NotFound { .. }) => (0, PutMode::Create),
+            // S3 tells a login that may not list no more than this of a tag that is new.
+            Err(PermissionDenied { .. }) => (0, PutMode::Overwrite),
+            Err(error) => return Err(StoreError::from_objects(&path, error)),
+        };
+        let payload = PutPayload::from(format!("{:1$}\n", digest.to_string(), size as usize % MAX_TAG_BYTES));
+        let outcome = match objects.put_opts(&path, payload.clone(), mode.into()).await {
+            Err(AlreadyExists { .. } | Precondition { .. }) => return Ok(false),
+            Err(error) if StoreError::is_unsupported(&error) => objects.put(&path, payload).await,
+            outcome => outcome,
+        };
+        outcome.map(|_| true).map_err(|error| StoreError::from_objects(&path, error))
     }
 
     pub(crate) async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {

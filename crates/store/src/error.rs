@@ -76,7 +76,11 @@ impl StoreError {
         let io_kind = causes().find_map(|cause| Some(cause.downcast_ref::<io::Error>()?.kind()));
         let read_only = matches!(io_kind, Some(io::ErrorKind::ReadOnlyFilesystem));
         match (&error, status(&error)) {
-            (NotFound { .. }, _) | (_, Some(404 | 410)) => Self::Missing(path),
+            (NotFound { .. }, _) | (_, Some(410)) => Self::Missing(path),
+            // An object's own 404 is `NotFound`.
+            (_, Some(404)) => {
+                Self::Denied { path, cause: "the bucket, or the login for it, was not found (404)".into() }
+            }
             (PermissionDenied { .. } | Unauthenticated { .. }, _) | (_, Some(401 | 403)) => {
                 Self::Denied { path, cause }
             }

@@ -148,6 +148,27 @@ impl Store {
         Ok(bytes)
     }
 
+    /// One of our own files. An answer with no length looks whole though it was cut short, so before a web server's is
+    /// called damaged, it is asked for the next byte.
+    async fn read_decoded<T>(
+        &self,
+        path: &str,
+        max_bytes: usize,
+        decode: impl FnOnce(&[u8]) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let bytes = self.read_whole(path, max_bytes).await?;
+        let damage = match decode(&bytes) {
+            Err(damage) if matches!(&*self.backend, Backend::Remote(it) if it.objects().is_err()) => damage,
+            decoded => return decoded,
+        };
+        match self.read(path, bytes.len() as u64, 1).await {
+            Ok(_) => {
+                Err(StoreError::Unavailable { path: path.into(), cause: "the answer ended early".into() })
+            }
+            Err(error) => Err(if error.is_permanent() { damage } else { error }),
+        }
+    }
+
     /// For listing and for atomic, durable writes, which agents never need.
     fn objects(&self) -> Result<Arc<dyn ObjectStore>, StoreError> {
         match &*self.backend {

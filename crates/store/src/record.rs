@@ -134,8 +134,8 @@ impl Store {
 
     pub(crate) async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
         let path = record_path(model);
-        let bytes = self.read_whole(&path, MAX_RECORD_BYTES).await.map_err(unknown(model))?;
-        VersionRecord::decode(&bytes).map_err(|cause| StoreError::damaged(path, cause))
+        let decode = |bytes: &[u8]| VersionRecord::decode(bytes).map_err(|it| StoreError::damaged(&path, it));
+        self.read_decoded(&path, MAX_RECORD_BYTES, decode).await.map_err(unknown(model))
     }
 
     /// The paths of the version's notes.
@@ -149,11 +149,11 @@ impl Store {
 
     /// `None` if the note is gone or damaged.
     pub(crate) async fn read_note(&self, path: &str) -> Result<Option<Location>, StoreError> {
-        let bytes = match self.read_whole(path, MAX_RECORD_BYTES).await {
-            Err(error) if error.is_permanent() => return Ok(None),
-            bytes => bytes?,
-        };
-        Ok(serde_json::from_slice(&bytes).ok().filter(|place: &Location| place.check().is_ok()))
+        let decode = |bytes: &[u8]| serde_json::from_slice(bytes).map_err(|it| StoreError::damaged(path, it));
+        match self.read_decoded(path, MAX_RECORD_BYTES, decode).await {
+            Err(error) if error.is_permanent() => Ok(None),
+            place => Ok(Some(place?).filter(|place: &Location| place.check().is_ok())),
+        }
     }
 }
 

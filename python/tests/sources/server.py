@@ -40,7 +40,7 @@ class Server:
                 self.send_response(exchange.status)
                 if headers.get("Transfer-Encoding") == "chunked":
                     body = b"%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)
-                else:
+                elif headers.get("Connection") != "close":
                     headers = {"Content-Length": len(body), **headers}
                 for name, values in headers.items():
                     for value in values if isinstance(values, list) else [values]:

@@ -16,6 +16,7 @@ from checks import (
     read_folder,
     size,
 )
+from conftest import wait_until
 from hub import Hub, sha256
 from server import Server
 
@@ -257,3 +258,26 @@ def test_a_token_file_that_hangs_holds_up_no_other_load(hub, cluster, monkeypatc
     agent = cluster.add_agent()
     with hanging(token, lambda: agent.spawn("run", ref, "--", "true")):
         assert load(agent, cluster.publish("sound", {"a": b"a"})) == {"a": b"a"}
+
+
+def test_an_answer_with_no_length_that_is_cut_short_fails_no_load(hub, cluster):
+    files, cuts = checkpoint(), iter(range(12))
+    hub.push("org/llama", files)
+    ref = cluster.index("hf://org/llama")
+
+    def deliver(exchange):
+        status, headers, body = hub.deliver(exchange)
+        return status, headers | {"Connection": "close"}, body if next(cuts, None) is None else body[:-1]
+
+    with Server(deliver) as hub.cdn:
+        assert load(cluster.add_agent(), ref) == files
+
+
+def test_a_copy_in_the_store_rescues_a_load_that_waits_for_the_hub(hub, cluster):
+    files = checkpoint()
+    hub.push("org/llama", files)
+    ref, hub.withheld = cluster.index("hf://org/llama"), 503
+    server = cluster.add_agent().spawn("run", ref, "--timeout=60", "--", "true")
+    wait_until(lambda: any(it.status == 503 for it in hub.cdn.log))
+    assert cluster.publish("m", files) == ref
+    assert server.wait() == 0

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from bucket import Bucket
-from checks import BAD_DATA, BAD_REQUEST, assert_fails, checkpoint, hanging, load
+from checks import BAD_DATA, BAD_REQUEST, DENIED, assert_fails, checkpoint, hanging, load
 from conftest import known_bug
 from server import Server, served
 
@@ -233,3 +233,52 @@ def test_a_password_in_the_settings_is_never_shown(cluster, line, phrase):
     flags = [*places, "--ram-size=1MB", "--secret-file", cluster.secret, "--config", config]
     ended = cluster.command("agent", *flags, timeout=30)
     assert phrase in ended.stdout + ended.stderr and "hunter2" not in ended.stdout + ended.stderr
+
+
+@pytest.mark.parametrize("part", ["manifests", "versions", "tags"])
+def test_an_answer_with_no_length_that_is_cut_short_is_tried_again(cluster, part):
+    ref, cuts = cluster.publish("m", {"w": b"weights"}), iter(range(4))
+    cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
+
+    def answer(exchange):
+        status, headers, body = served(exchange, cluster.store)
+        is_cut = f"/{part}/" in exchange.path and next(cuts, None) is not None
+        return status, headers | {"Connection": "close"}, body[: len(body) // 2] if is_cut else body
+
+    with Server(answer) as server:
+        assert cluster.command("resolve", "m:prod", "--store", server.url).stdout.strip() == ref
+        assert load(cluster.add_agent(store=server.url), ref) == {"w": b"weights"}
+        (cluster.store / ".chainload/tags/m@prod").write_text("cut")
+        assert_fails(cluster.command("resolve", "m:prod", "--store", server.url), BAD_REQUEST, "damaged")
+
+
+def test_a_login_that_is_not_found_is_not_taken_for_a_tag_that_is_not(cluster, monkeypatch):
+    (token := cluster.dir / "token").write_text("secret")
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_WEB_IDENTITY_TOKEN_FILE"]:
+        monkeypatch.delenv(name, raising=False)
+    with Server(lambda _: (404, {}, b"")) as aws:
+        monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(token))
+        monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", f"{aws.url}/login")
+        outcome = cluster.command("resolve", "m:prod", "--store", f"s3://bucket?endpoint={aws.url}")
+    assert_fails(outcome, DENIED, "login")
+
+
+@pytest.mark.parametrize("fault", ["none", "late listing", "flipped bit"])
+def test_an_upload_that_does_not_read_back_is_not_published(cluster, fault):
+    files = {"a.so": bytes(600_000), "a/b": b"x", "a-": b"", "b.so": b"more"}
+    ref = cluster.publish("m", files)
+
+    def answer(exchange):
+        status, headers, body = bucket.answer(exchange)
+        if fault == "late listing" and "list-type" in exchange.path:
+            body = re.sub(rb"<Contents><Key>[^<]*/b.so</Key>.*?</Contents>", b"", body)
+        return status, headers, b"mord" if fault == "flipped bit" and body == b"more" else body
+
+    with Bucket({}) as bucket, Server(answer) as gateway:
+        store = bucket.store.replace(bucket.url, gateway.url)
+        outcome = cluster.try_index(cluster.store / "m", "--upload", store=store)
+        if fault == "none":
+            assert outcome.stdout.split()[-1] == ref
+        else:
+            assert_fails(outcome, 1, "does not read back")
+            assert not any("/versions/" in it for it in bucket.objects)

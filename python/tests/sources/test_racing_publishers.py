@@ -107,3 +107,20 @@ def test_a_version_keeps_its_first_and_last_folders_among_too_many(cluster):
         assert said.count("too many places") == (number >= 32)
     folders = folders_in(cluster, cluster.store)
     assert (len(folders), folders[0], folders[-1]) == (32, "00", "34")
+
+
+@pytest.mark.parametrize("last", [0, 2], ids=["rolled back", "moved on"])
+def test_a_tag_stays_though_an_earlier_request_lands_late(cluster, last):
+    with Bucket({f"{it}/w": bytes([it]) for it in range(3)}, has_conditions=True) as bucket:
+        flags = ["--store", bucket.store]
+        refs = [cluster.index(str(it), store=bucket.store) for it in range(3)]
+        for version in 0, 1, last:
+            cluster.command("tag", refs[version], "prod", *flags, check=True)
+        bucket.answer([it for it in bucket.log if it.method == "PUT" and "/tags/" in it.path][1])
+        assert cluster.command("resolve", "m:prod", *flags).stdout.strip() == refs[last]
+
+
+def test_a_crowd_that_sets_one_tag_all_succeed(cluster):
+    with Bucket({"m/w": FILES["w"]}, has_conditions=True) as bucket, ThreadPoolExecutor(16) as pool:
+        words = ["tag", cluster.index("m", store=bucket.store), "prod", "--store", bucket.store]
+        assert list(pool.map(lambda _: cluster.command(*words).returncode, range(16))) == [0] * 16

@@ -2,7 +2,7 @@ use std::time::Instant;
 
 use chainload_client::Speedometer;
 use chainload_model::Manifest;
-use chainload_store::{DEFAULT_CHUNK_BYTES, Selection};
+use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -38,12 +38,12 @@ pub struct Args {
     upload: bool,
 }
 
-pub fn run(mut args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
     let selection = Selection::new(&args.include, &args.exclude)?;
-    if args.upload {
-        args.path =
-            args.store.with(async |store| store.upload(args.path.as_ref(), &args.name, &selection).await)?;
-    }
+    let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
+    let upload =
+        async |store: Store| store.upload(args.path.as_ref(), &args.name, &selection, chunk_bytes).await;
+    let upload = args.upload.then(|| args.store.with(upload)).transpose()?;
     let (mut meter, mut speed) = (Meter::new(&args.name), Speedometer::default());
     let progress = |done: u64, total: u64| {
         speed.record(done, Instant::now());
@@ -57,10 +57,10 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         };
         meter.show(done, total, &detail);
     };
-    let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
-    let model = args
-        .store
-        .with(async |store| store.publish(&args.path, &args.name, &selection, chunk_bytes, progress).await)?;
+    let model = args.store.with(async |store| match &upload {
+        Some(upload) => store.publish_upload(upload, &args.name, &selection, progress).await,
+        None => store.publish(&args.path, &args.name, &selection, chunk_bytes, progress).await,
+    })?;
     meter.finish("published");
     for pattern in selection.unused_excludes() {
         output::note(format_args!(

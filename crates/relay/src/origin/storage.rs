@@ -170,8 +170,11 @@ impl Reader {
                 );
             }
         }
-        if job.outcome == Outcome::Corrupt || read.as_ref().is_err_and(StoreError::is_permanent) {
+        let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
+        if whereabouts.handle_read(is_down) || job.outcome == Outcome::Corrupt || (read.is_err() && !is_down)
+        {
             let found = self.store.read_elsewhere(&self.model, &place, file, (offset, len, hash)).await;
+            let found = if is_down { found.or(Ok(None)) } else { found };
             let Some((place, bytes)) = found.map_err(|error| attempt.failed(&error))? else {
                 read.map_err(|error| attempt.failed(&error))?;
                 self.has_erred.store(true, Relaxed);
@@ -179,7 +182,7 @@ impl Reader {
             };
             let good = place.path_of(file);
             if whereabouts.handle_found(job.id, place) {
-                tracing::warn!("{path} is gone or has changed, so {good} is read instead");
+                tracing::warn!("{path} is gone, has changed or is down, so {good} is read instead");
             }
             job.supply(&bytes).await;
         } else {

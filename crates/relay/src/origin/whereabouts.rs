@@ -1,10 +1,18 @@
 //! Which of a version's places one transfer reads. It stays with a place until a chunk is bad there and good in another.
+//! A place that is down counts as bad once that has lasted.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use chainload_model::ChunkId;
 use chainload_store::Location;
 use parking_lot::Mutex;
+
+/// Longer than a hiccup, and rare enough that looking elsewhere adds little to a store that is overloaded.
+const OUTAGE: Duration = Duration::from_secs(10);
 
 pub struct Whereabouts(Mutex<Known>);
 
@@ -12,16 +20,26 @@ struct Known {
     usual: Arc<Location>,
     /// For the next attempt at each chunk that was found elsewhere, since `usual` may have changed again by then.
     found: HashMap<ChunkId, Arc<Location>>,
+    /// The first failure since the last good read, or the last look elsewhere.
+    down_since: Option<Instant>,
 }
 
 impl Whereabouts {
     pub fn new(first: Location) -> Self {
-        Self(Mutex::new(Known { usual: first.into(), found: HashMap::new() }))
+        Self(Mutex::new(Known { usual: first.into(), found: HashMap::new(), down_since: None }))
     }
 
     pub fn of(&self, chunk: ChunkId) -> Arc<Location> {
         let mut known = self.0.lock();
         known.found.remove(&chunk).unwrap_or_else(|| known.usual.clone())
+    }
+
+    /// Returns whether it is time to look elsewhere.
+    pub fn handle_read(&self, is_down: bool) -> bool {
+        let (since, now) = (&mut self.0.lock().down_since, Instant::now());
+        let is_due = is_down && since.is_some_and(|since| now - since >= OUTAGE);
+        *since = is_down.then(|| since.filter(|_| !is_due).unwrap_or(now));
+        is_due
     }
 
     /// Returns whether that is a change of place.

@@ -10,6 +10,7 @@ use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_n
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
+use self::upload::Upload;
 use crate::{
     Location, Selection, Store, StoreError,
     backend::{Backend, ListedFile, OWN_FOLDER, parse_path},
@@ -50,6 +51,29 @@ impl Store {
         selection: &Selection,
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
+    ) -> Result<ModelRef, StoreError> {
+        self.publish_if(path, name, selection, chunk_bytes, progress, |_| true).await
+    }
+
+    pub async fn publish_upload(
+        &self,
+        upload: &Upload,
+        name: &str,
+        selection: &Selection,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<ModelRef, StoreError> {
+        let is_same = |copy: &Manifest| copy.digest() == upload.manifest.digest();
+        self.publish_if(&upload.path, name, selection, upload.manifest.chunk_bytes(), progress, is_same).await
+    }
+
+    async fn publish_if(
+        &self,
+        path: &str,
+        name: &str,
+        selection: &Selection,
+        chunk_bytes: u32,
+        progress: impl FnMut(u64, u64),
+        is_right: impl Fn(&Manifest) -> bool,
     ) -> Result<ModelRef, StoreError> {
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
         // Fail now, not after the hashing, if the store cannot be written at all.
@@ -106,6 +130,10 @@ impl Store {
 
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
+        if !is_right(&manifest) {
+            let cause = "it does not read back as it was written, so nothing was published; try again".into();
+            return Err(StoreError::Unavailable { path: path.into(), cause });
+        }
         // The links serve as fallbacks, in case it is their targets that move.
         let mut by_links = vec![folder.to_owned()];
         if let Backend::Directory(directory) = &*self.backend {

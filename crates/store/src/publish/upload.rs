@@ -2,7 +2,7 @@
 
 use std::{os::fd::OwnedFd, path::Path, time::SystemTime};
 
-use chainload_model::check_name;
+use chainload_model::{Digest, FileEntry, Manifest, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, buffered::BufWriter};
 use tokio::{
@@ -10,7 +10,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
 };
 
-use super::{changed, check_unchanged};
+use super::{changed, check, check_unchanged};
 use crate::{
     Selection, Store, StoreError,
     backend::{
@@ -27,31 +27,44 @@ const UPLOADS: &str = "chainload-uploads";
 const FILES_IN_FLIGHT: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 
+/// A folder's copy in the store.
+#[derive(Debug)]
+pub struct Upload {
+    /// It is a new one each time, so no published file ever changes.
+    pub path: String,
+    /// What the folder held. The copy is published only if it reads back the same.
+    pub(super) manifest: Manifest,
+}
+
 impl Store {
-    /// Returns the copy's path in the store. It is a new one each time, so no published file ever changes.
     pub async fn upload(
         &self,
         folder: &Path,
         name: &str,
         selection: &Selection,
-    ) -> Result<String, StoreError> {
+        chunk_bytes: u32,
+    ) -> Result<Upload, StoreError> {
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let copy = format!("{UPLOADS}/{name}/{}-{}", now.as_nanos(), std::process::id());
         let folder = &folder.canonicalize().map_err(|cause| unreadable(folder, cause))?;
         let top = open_folder(folder).map_err(|cause| unreadable(folder, cause))?;
         let files = files_under(folder, selection)?;
+        let entries =
+            Vec::from_iter(files.iter().map(|it| FileEntry { path: it.path.clone(), size: it.size }));
+        check(&entries, selection, chunk_bytes)?;
         let upload = async {
-            let hashes =
-                stream::iter(&files).map(|file| retrying(|| self.upload_file(&top, &copy, &file.path)));
+            let hashes = stream::iter(&files)
+                .map(|file| retrying(|| self.upload_file(&top, &copy, &file.path, chunk_bytes)));
             let hashes: Vec<_> = hashes.buffered(FILES_IN_FLIGHT).try_collect().await?;
             // Times alone would miss a write through a mapping.
-            for (file, hash) in files.iter().zip(hashes) {
-                if copy_file(&top, &file.path, tokio::io::sink()).await? != hash {
+            for (file, hash) in files.iter().zip(&hashes) {
+                if copy_file(&top, &file.path, chunk_bytes, tokio::io::sink()).await? != *hash {
                     return Err(changed(&file.path));
                 }
             }
-            check_unchanged(&files, &files_under(folder, selection)?)
+            check_unchanged(&files, &files_under(folder, selection)?)?;
+            Manifest::new(chunk_bytes, entries, hashes.concat()).map_err(|cause| unreadable(folder, cause))
         };
         let outcome = upload.await;
         if outcome.as_ref().is_err_and(StoreError::is_permanent) {
@@ -59,31 +72,49 @@ impl Store {
                 _ = self.objects()?.delete(&path).await;
             }
         }
-        outcome.map(|()| copy)
+        outcome.map(|manifest| Upload { path: copy, manifest })
     }
 
-    async fn upload_file(&self, top: &OwnedFd, copy: &str, file: &str) -> Result<blake3::Hash, StoreError> {
-        copy_file(top, file, BufWriter::new(self.objects()?, parse_path(&format!("{copy}/{file}"))?)).await
+    async fn upload_file(
+        &self,
+        top: &OwnedFd,
+        copy: &str,
+        file: &str,
+        chunk_bytes: u32,
+    ) -> Result<Vec<Digest>, StoreError> {
+        copy_file(
+            top,
+            file,
+            chunk_bytes,
+            BufWriter::new(self.objects()?, parse_path(&format!("{copy}/{file}"))?),
+        )
+        .await
     }
 }
 
-/// Returns the hash of what it copied.
+/// Returns the hash of each chunk that it copied.
 async fn copy_file(
     top: &OwnedFd,
     file: &str,
+    chunk_bytes: u32,
     mut target: impl AsyncWrite + Unpin,
-) -> Result<blake3::Hash, StoreError> {
+) -> Result<Vec<Digest>, StoreError> {
     let unread = |cause| unreadable(file.as_ref(), cause);
     let unwritten = |cause| StoreError::from_io(format_args!("the copy of {file}"), cause);
     // It may have become a link since it was listed.
     let mut source = File::from_std(open_beneath(top, file.as_ref()).map_err(unread)?);
-    let (mut hasher, mut piece) = (blake3::Hasher::new(), vec![0; PIECE_BYTES]);
-    while let count @ 1.. = source.read(&mut piece).await.map_err(unread)? {
-        hasher.update(&piece[..count]);
-        target.write_all(&piece[..count]).await.map_err(unwritten)?;
+    let (mut hashes, mut piece) = (Vec::new(), vec![0; PIECE_BYTES]);
+    loop {
+        let (mut hasher, mut chunk) = (blake3::Hasher::new(), (&mut source).take(chunk_bytes.into()));
+        while let count @ 1.. = chunk.read(&mut piece).await.map_err(unread)? {
+            hasher.update(&piece[..count]);
+            target.write_all(&piece[..count]).await.map_err(unwritten)?;
+        }
+        if hasher.count() == 0 {
+            return target.shutdown().await.map(|()| hashes).map_err(unwritten);
+        }
+        hashes.push(hasher.finalize().into());
     }
-    target.shutdown().await.map_err(unwritten)?;
-    Ok(hasher.finalize())
 }
 
 /// Links are refused: the folder may be an engine's to write, and must not lead us to other files.

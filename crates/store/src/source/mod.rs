@@ -74,7 +74,8 @@ impl Sources {
             return Ok(());
         }
         let first = offset.saturating_add(place.start());
-        let range = format!("bytes={first}-{}", first.saturating_add(u64::from(len) - 1));
+        let last = first.saturating_add(u64::from(len) - 1);
+        let range = format!("bytes={first}-{last}");
         let limit = ANSWER_TIMEOUT + self.web.slowest() * 4;
         let answer = tokio::time::timeout(limit, self.open(&place, &range)).await;
         let mut answer =
@@ -83,6 +84,9 @@ impl Sources {
         if answer.status() != StatusCode::PARTIAL_CONTENT && !is_whole_file {
             return Err(StoreError::Invalid(format!("the server of {path} does not support `Range`")));
         }
+        // With no length, an answer that was cut short ends like any other.
+        let range = answer.headers().get(reqwest::header::CONTENT_RANGE).and_then(|it| it.to_str().ok());
+        let is_promised = range.is_some_and(|it| it.contains(&format!("-{last}/")));
         let mut room = len as usize;
         while let Some(piece) = web::next_piece(path, &mut answer).await? {
             room = room
@@ -90,7 +94,11 @@ impl Sources {
                 .ok_or_else(|| web::unavailable(path, "the answer is too long"))?;
             take(&piece);
         }
-        if room > 0 { Err(StoreError::Shrunk(path.to_owned())) } else { Ok(()) }
+        match room {
+            0 => Ok(()),
+            _ if is_promised => Err(web::unavailable(path, "the answer ended early")),
+            _ => Err(StoreError::Shrunk(path.to_owned())),
+        }
     }
 
     pub async fn read_to_vec(&self, path: &str, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {

@@ -150,14 +150,26 @@ async fn an_upload_copies_files_refuses_links_and_never_changes_an_earlier_one()
     let (root, local) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let store = open(root.path());
     symlink("/etc/passwd", local.path().join("link")).unwrap();
-    let refusal = store.upload(local.path(), "m", &Selection::default()).await.unwrap_err();
+    let refusal = store
+        .upload(local.path(), "m", &Selection::default(), chainload_store::DEFAULT_CHUNK_BYTES)
+        .await
+        .unwrap_err();
     assert!(refusal.to_string().contains("link: it is a link"), "{refusal}");
     let selection = Selection::new(&[], &["link".into()]).unwrap();
     let mut uploads = Vec::new();
     for files in [1, 2].map(|byte| [("deep/empty", vec![]), ("kernel.so", vec![byte; 2500])]) {
         write(local.path(), &files);
         uploads.push((
-            publish(&store, &store.upload(local.path(), "m", &selection).await.unwrap(), "m").await,
+            publish(
+                &store,
+                &store
+                    .upload(local.path(), "m", &selection, chainload_store::DEFAULT_CHUNK_BYTES)
+                    .await
+                    .unwrap()
+                    .path,
+                "m",
+            )
+            .await,
             files,
         ));
     }
@@ -171,7 +183,11 @@ async fn an_upload_copies_nothing_that_is_left_out_of_the_version() {
     let (root, local) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     write(local.path(), &[(".git/config", vec![1]), ("hub.token", vec![2]), ("kernel.so", vec![3])]);
     let selection = Selection::new(&[], &["*.token".into()]).unwrap();
-    let copy = open(root.path()).upload(local.path(), "m", &selection).await.unwrap();
+    let copy = open(root.path())
+        .upload(local.path(), "m", &selection, chainload_store::DEFAULT_CHUNK_BYTES)
+        .await
+        .unwrap()
+        .path;
     let names = fs::read_dir(root.path().join(copy)).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(Vec::from_iter(names), ["kernel.so"]);
 }
@@ -183,7 +199,8 @@ async fn an_upload_does_not_follow_a_link_that_replaces_a_file_meanwhile() {
     let names = Vec::from_iter((0..200).map(|at| at.to_string()));
     names.iter().for_each(|name| fs::write(local.path().join(name), "kernel").unwrap());
     let (store, selection) = (open(root.path()), Selection::default());
-    let mut upload = std::pin::pin!(store.upload(local.path(), "m", &selection));
+    let mut upload =
+        std::pin::pin!(store.upload(local.path(), "m", &selection, chainload_store::DEFAULT_CHUNK_BYTES));
     assert!(futures::poll!(&mut upload).is_pending());
     for file in names.iter().map(|name| local.path().join(name)) {
         fs::remove_file(&file).and_then(|()| symlink("/etc/passwd", &file)).unwrap();
