@@ -210,6 +210,15 @@ def test_the_tier_is_mounted_after_a_reboot_and_kept_through_a_restart(tmp_path)
     assert re.fullmatch(rf"model\ntmpfs .*size={3 << 20}k.*huge=within_size.*\n", printed)
 
 
+def test_a_tier_that_holds_more_than_its_new_size_does_not_keep_the_agent_from_starting(tmp_path):
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    mount = shlex.join(["sh", str(ALERTS.with_name("mount-tier.sh")), str(tmp_path / "ram")])
+    script = f"""{mount} size=4m; head -c 3M /dev/zero >ram/model; {mount} size=1m; ls ram
+        {mount} size=8m,noswap; findmnt -no OPTIONS ram"""
+    printed = subprocess.check_output(["unshare", "--mount", "sh", "-ec", script], cwd=tmp_path, text=True)
+    assert re.fullmatch(r"model\n.*size=8192k.*\n", printed)
+
+
 def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
     rules = render(MOST)["PrometheusRule"]["spec"]
     (tmp_path / "rules.yaml").write_text(json.dumps(rules))
@@ -222,6 +231,7 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
         'chainload_loads_total{outcome="refused"}': "3x900",
         "chainload_load_wait_seconds_count": "0+1x900",
         "chainload_load_wait_seconds_sum": "0+55x900",
+        "chainload_longest_wait_seconds": "55x900",
         "chainload_storage_failing": "0x900",
         "chainload_registry_connected": "1x900",
         "chainload_rotten_chunks_total": "0x900",
@@ -254,6 +264,7 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
         }
 
     cases = [case(healthy, []), *(case(healthy | fault, [name]) for name, fault in faults.items())]
+    cases.append(case(healthy | {"chainload_longest_wait_seconds": "0x80 120x10"}, ["LoadsSlow"]))
     (tmp_path / "cases.yaml").write_text(json.dumps({"rule_files": ["rules.yaml"], "tests": cases}))
     subprocess.run(["promtool", "check", "rules", ALERTS], check=True)
     subprocess.run(["promtool", "test", "rules", "cases.yaml"], cwd=tmp_path, check=True)

@@ -56,6 +56,7 @@ pub mod decisions {
     };
 }
 
+pub use admission::outlook::Outlook;
 pub use cache::{Cache, Parts};
 pub use chainload_model::Tier;
 pub use disk::apart;

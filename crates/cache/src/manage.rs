@@ -12,7 +12,7 @@ use chainload_watchdog::Patience;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{
-    Counters, Holder, ManageError, Obstacle, PinLasts, Tier, TierUsage, VersionStatus,
+    Counters, Holder, ManageError, Obstacle, Outlook, PinLasts, Request, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT},
     leases::{Leases, untie},
@@ -74,6 +74,12 @@ impl Manager {
         let (caps, used) = (ledger.tiers.caps, ledger.used());
         let on = Tier::ALL.into_iter().filter(|&tier| caps[tier] > 0);
         on.map(|tier| TierUsage { tier, cap_bytes: caps[tier], used_bytes: used[tier] }).collect()
+    }
+
+    pub fn outlook(&self, request: &Request) -> Outlook {
+        let mut ledger = self.ledger.lock();
+        ledger.refresh();
+        Outlook::of(&ledger, request)
     }
 
     pub fn counters(&self) -> Counters {

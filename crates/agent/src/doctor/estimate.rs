@@ -1,6 +1,6 @@
 //! How long a version would take here: its missing bytes over the tightest thing that they must cross.
 
-use chainload_cache::{Tier, TierUsage};
+use chainload_cache::{Outlook, Tier, TierUsage};
 use chainload_client::{
     CachedVersion, ModelRef,
     doctor::{Estimate, Finding},
@@ -45,6 +45,15 @@ pub fn judge(
     let finding =
         Finding::ok(check, format!("{what}, and would take about {seconds:.1} s, limited by {limited_by}"));
     (finding, Some(Estimate { model: model.clone(), bytes, seconds, limited_by }))
+}
+
+pub fn judge_room(model: &ModelRef, outlook: Outlook) -> Option<Finding> {
+    let (found, advice) = match outlook {
+        Outlook::Fits => return None,
+        Outlook::WaitsForUnpin => ("is kept out by pinned versions", "unpin one, or raise --ram-size"),
+        Outlook::NeverFits => ("has files that do not fit the memory tiers", "raise --ram-size"),
+    };
+    Some(Finding::fail("load", format!("{} {found}", model.short()), advice))
 }
 
 fn limit(missing: u64, is_on_disk: bool, speeds: &Speeds) -> Option<(u64, String)> {

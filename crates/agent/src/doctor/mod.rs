@@ -12,10 +12,10 @@ mod storage;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use chainload_cache::Cache;
+use chainload_cache::{Cache, Placement, Priority, Request};
 use chainload_client::{
     ModelRef,
-    doctor::{Diagnosis, Finding},
+    doctor::{Diagnosis, Finding, Verdict},
     status::Member,
 };
 use chainload_registry::Registry;
@@ -91,7 +91,12 @@ impl Doctor {
                 self.manager.list().await.into_iter().find(|version| version.model.digest == model.digest);
             let finding;
             (finding, estimate) = estimate::judge(model, manifest.total_bytes(), held, &used, &speeds);
-            findings.push(finding);
+            let (name, placement, priority) = (model.name.clone(), Placement::Memory, Priority::Reader);
+            let request = Request { name, manifest, placement, priority, no_wait: true };
+            let no_room = estimate::judge_room(model, self.cache.manage().outlook(&request));
+            let no_room = no_room.filter(|_| finding.verdict != Verdict::Fail);
+            estimate = estimate.filter(|_| no_room.is_none());
+            findings.push(no_room.unwrap_or(finding));
         }
         Diagnosis { node: self.me.node.clone(), findings, estimate }
     }

@@ -91,8 +91,7 @@ impl EarlyLoad {
             return;
         }
         let copy = (self.load.model.digest, self.fill.tiers());
-        let task =
-            tokio::spawn(async move { while_leased(&self.load, "an early load", self.whole.clone()).await });
+        let task = tokio::spawn(async move { _ = finish(&self.load, self.whole.clone()).await });
         let mut tasks = early_loads.0.lock();
         tasks.retain(|_, task| !task.is_finished());
         // The latest reader's load takes over, since an error that is older than that reader must not end it.
@@ -107,7 +106,7 @@ pub fn resume(loader: &Arc<Loader>) {
     for model in loader.cache.leased_early() {
         let load = Arc::new(Load::begin(loader, model, Priority::Reader));
         tokio::spawn(async move {
-            if while_leased(&load, "an early load", wait(&load, Until::Whole)).await {
+            if finish(&load, wait(&load, Until::Whole)).await {
                 // Its readers may have had all the files once, and so wait for none.
                 let (loader, model) = (load.loader.clone(), load.model.clone());
                 drop(load);
@@ -138,6 +137,15 @@ pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
     let manifest = load.manifest().await?;
     let file = find(load, &manifest, path)?;
     Ok(Reply::File { size: manifest.files()[file].size, header: manifest.header(file).map(Into::into) })
+}
+
+/// Returns whether it has failed.
+async fn finish(load: &Load, whole: impl Future<Output = Result<(), Refusal>>) -> bool {
+    let has_failed = while_leased(load, "an early load", whole).await;
+    if has_failed {
+        load.loader.metrics.refused();
+    }
+    has_failed
 }
 
 /// Returns whether it has failed.

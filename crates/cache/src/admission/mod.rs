@@ -1,4 +1,5 @@
 //! Who gets space, and when. No I/O, so the simulator runs this very code.
 
 pub(crate) mod item;
+pub(crate) mod outlook;
 pub(crate) mod ticket;

@@ -41,6 +41,7 @@ pub struct Args {
     timeout: Option<Duration>,
     /// End every rollout of this version instead
     #[arg(long, env = "CHAINLOAD_CANCEL", value_parser = BoolishValueParser::new())]
+    #[arg(conflicts_with_all = ["domains", "nodes"])]
     cancel: bool,
 }
 

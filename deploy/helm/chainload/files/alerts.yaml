@@ -26,7 +26,10 @@ groups:
           summary: Loads fail on {{ $labels.instance }}; its log has the cause.
 
       - alert: ChainloadLoadsSlow
-        expr: increase(chainload_load_wait_seconds_sum[15m]) > 90 * increase(chainload_load_wait_seconds_count[15m])
+        # An early start's wait is short, however long its weights take.
+        expr: |
+          increase(chainload_load_wait_seconds_sum[15m]) > 90 * increase(chainload_load_wait_seconds_count[15m])
+          or chainload_longest_wait_seconds > 90
         labels: { severity: warning }
         annotations:
           summary: Servers on {{ $labels.instance }} waited over 90 s for a model; run `chainload doctor` there.

@@ -1,0 +1,9 @@
+# H34a. With the chart, a smaller RAM tier kept the agent from starting
+Status: fixed
+
+**How it showed.** The tier held 60 MiB, and its size went from 70 to 50. The init script failed each time. So it did when `noswap` was added. Kubernetes was not run.
+**Found by** a tester of the operator's tools, on real processes.
+**Cause.** The kernel refuses such a remount, and only the agent can free the space.
+**Fix.** A refused remount is a warning, and the size alone is tried then. The agent keeps to its own cap.
+**Test.** `python/tests/test_chart.py::test_a_tier_that_holds_more_than_its_new_size_does_not_keep_the_agent_from_starting`.
+**Cost.** None.

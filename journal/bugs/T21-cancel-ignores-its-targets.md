@@ -1,0 +1,9 @@
+# T21. `prefetch --cancel --domains A` ended the rollouts of other domains too
+Status: fixed
+
+**How it showed.** It exited with 0, and said nothing of them.
+**Found by** two testers, of the clients and of the operator's tools, on real processes.
+**Cause.** `--cancel` never looked at the targets.
+**Fix.** It refuses `--domains` and `--nodes`.
+**Test.** `python/tests/test_operating.py::test_a_rollout_cannot_be_cancelled_for_some_nodes`.
+**Cost.** A script that gives them now exits with 2.

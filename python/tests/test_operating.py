@@ -1,0 +1,52 @@
+"""What the operator is told is true."""
+
+import json
+import socket
+from urllib.request import urlopen
+
+import pytest
+from conftest import wait_until
+
+
+def test_an_early_load_that_fails_is_counted_as_refused(cluster, held):
+    ref = cluster.publish("m", {"config.json": b"{}", "w.safetensors": b"weights"})
+    (cluster.store / "m/w.safetensors").write_text("changed")
+    with socket.socket() as reserved:
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        agent = cluster.add_agent(store=held.url, metrics_listen=address)
+        server = agent.spawn("run", ref, "--early", "--", "sh", "-c", "echo; sleep 600")
+        server.stdout.readline()
+    held.release_all()
+    assert server.wait() == 65
+    wait_until(lambda: b'loads_total{outcome="refused"}' in urlopen(f"http://{address}/metrics").read())
+
+
+@pytest.mark.parametrize("obstacle", ["pinned", "do not fit"])
+def test_doctor_fails_a_version_that_can_never_get_in(cluster, obstacle):
+    old, new = (cluster.publish(name, {"w": name.encode() * 1_000_000}) for name in ["old", "new"])
+
+    def finding(ref):
+        findings = json.loads(agent.command("doctor", ref, "--json").stdout)["findings"]
+        return str(next(it for it in findings if it["check"] == "load"))
+
+    if obstacle == "pinned":
+        agent = cluster.add_agent(ram_size="4MB")
+        agent.command("run", old, "--", "true", check=True)
+        assert "'fail'" not in finding(new)
+        agent.command("pin", old, check=True)
+        assert "'fail'" not in finding(old)
+    else:
+        agent = cluster.add_agent(ram_size="2MB", accel_size="2MB", accel_dir=cluster.dir / "accel")
+        assert agent.command("run", new, "--", "true").returncode == 73
+    assert "'fail'" in finding(new) and obstacle in finding(new)
+
+
+@pytest.mark.parametrize("flag", ["--domains=other", "--nodes=other"])
+def test_a_rollout_cannot_be_cancelled_for_some_nodes(cluster, flag):
+    agent, ref = cluster.add_agent(), cluster.publish("m", {"w": b"weights"})
+    agent.command("run", ref, "--", "true", check=True)
+    agent.command("prefetch", ref, "--detach", check=True)
+    assert agent.command("prefetch", ref, "--cancel", flag).returncode == 2
+    agent.command("prefetch", ref, "--cancel", check=True)
