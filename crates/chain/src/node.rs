@@ -32,6 +32,8 @@ pub struct Node {
     rounds: u32,
     /// After a pause we stand aside, or a node that keeps stopping would be elected whenever it woke.
     aside_until: Time,
+    /// Our domain's planner, for as long as we stand aside.
+    deputy: Option<Addr>,
     /// When we last began a read for another node.
     lent_at: Option<Time>,
 }
@@ -65,6 +67,7 @@ impl Node {
             due: Due::default(),
             rounds: 0,
             aside_until: Time::ZERO,
+            deputy: None,
             lent_at: None,
         }
     }
@@ -194,6 +197,17 @@ impl Node {
             _ if is_jammed || self.lines.now < self.aside_until => Standing::Aside,
             _ => Standing::Ready,
         });
+        let deputy = self.member.follower.planner().filter(|_| self.lines.standing() != Standing::Ready);
+        if mem::replace(&mut self.deputy, deputy) != deputy
+            && let Some(referral) = self.referral()
+        {
+            let may_follow = |role| matches!(role, Role::Planner(Level::Fleet) | Role::Candidate);
+            self.lines.send_all(may_follow, &referral);
+        }
+    }
+
+    fn referral(&self) -> Option<Message> {
+        self.deputy.map(|planner| Message::Summon { level: Level::Fleet, planner, is_senior: false })
     }
 
     /// A planner with no follower but its own node has nothing to give up.
@@ -402,6 +416,7 @@ impl Node {
             Message::Knock(_) => {
                 lines.set_role(conn, Role::Candidate);
                 lines.send(conn, Message::Present(lines.standing()));
+                self.referral().into_iter().for_each(|referral| self.lines.send(conn, referral));
             }
             Message::Summon { level, planner, is_senior } => {
                 lines.send(conn, Message::Present(lines.standing()));

@@ -4,6 +4,8 @@
 //! reach: nodes that can reach each other pick the same planner. An election never ends. We stay on the line to every
 //! candidate that we have passed over, so one that was only late is followed as soon as it is heard, and is never
 //! taken for dead.
+//!
+//! Domains know each other only by their seats. So if no seat is ready, the deputies that they name come next.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +26,8 @@ pub struct Election {
     knocks: BTreeMap<Addr, Knock>,
     /// A planner that knows us for its junior, though we do not know it.
     stranger: Option<Addr>,
+    /// In the order of the seats that have named them.
+    deputies: Vec<Addr>,
     widened: Time,
     /// How often each has answered and soon hung up, with no command in between, and when we last knocked.
     hang_ups: BTreeMap<Addr, (u32, Time)>,
@@ -36,6 +40,8 @@ struct Knock {
     /// When the first was made, if that went unanswered. This one is then not waited for.
     first_at: Option<Time>,
     answer: Option<Standing>,
+    /// Who plans for its domain while it stands aside.
+    deputy: Option<Addr>,
     /// A grant may still be on its way, which must not be taken for an answer to our joining again.
     is_leaving: bool,
 }
@@ -51,6 +57,9 @@ impl Election {
         };
         match *message {
             Message::Present(standing) => knock.answer = Some(standing),
+            Message::Summon { level: Level::Fleet, planner, .. } if self.level == Level::Fleet => {
+                knock.deputy = Some(planner)
+            }
             Message::Command(_) => _ = self.hang_ups.remove(addr),
             Message::Leave => knock.is_leaving = false,
             _ => {}
@@ -106,14 +115,15 @@ impl Election {
     /// The winner and an open line to it, unless someone more senior may yet answer.
     pub fn poll_winner(&mut self, seniors: &[Addr], lines: &mut Lines) -> Option<(Addr, ConnId)> {
         let me = lines.me;
-        let last_resort = std::iter::once(me).filter(|me| !seniors.contains(me));
+        self.note_deputies(seniors, lines);
+        let last_resort = self.deputies.clone().into_iter().chain([me]).filter(|it| !seniors.contains(it));
         let stranger = self.stranger.filter(|stranger| !seniors.contains(stranger));
         let candidates = stranger.into_iter().chain(seniors.iter().copied()).chain(last_resort);
         let (mut aside, mut winner, mut is_open, mut considered) = (Vec::new(), None, false, Vec::new());
         // While nobody answers, knock on twice as many doors each time.
         let (mut doors, may_widen) = (self.knocks.len() + 1, lines.waited(self.widened) >= RETRY);
         for addr in candidates {
-            if self.shuns(addr, lines) {
+            if self.shuns(addr, lines) || considered.contains(&addr) {
                 continue;
             }
             considered.push(addr);
@@ -143,6 +153,14 @@ impl Election {
         let gone = self.knocks.extract_if(.., |&addr, _| on(addr));
         gone.filter_map(|(_, knock)| knock.conn).for_each(|conn| lines.close(conn));
         self.stranger.take_if(|stranger| on(*stranger));
+    }
+
+    /// Hangs up on those who are no longer named, since a seat may name any number in turn.
+    fn note_deputies(&mut self, seniors: &[Addr], lines: &mut Lines) {
+        let named = seniors.iter().map_while(|addr| self.knocks.get(addr)).filter_map(|knock| knock.deputy);
+        let mut former = std::mem::replace(&mut self.deputies, named.collect());
+        former.retain(|addr| *addr != lines.me && !self.deputies.contains(addr) && !seniors.contains(addr));
+        self.hang_up(|addr| former.contains(&addr), lines);
     }
 
     fn shuns(&self, addr: Addr, lines: &Lines) -> bool {

@@ -68,5 +68,21 @@ fn racks_whose_seniors_have_all_paused_share_one_copy() {
         racks(&[3, 3]).at(0.0, LOAD_ALL).at(0.1, for_seconds(1.2, Who::Hosts(hosts.into()), Fault::Freeze))
     };
     assert_copies_at_most(1.5, pausing(&[0, 1]));
-    known_bug("R12", "0 chunks twice in a rack", || assert_copies_at_most(1.5, pausing(&[0, 1, 3, 4])));
+    assert_copies_at_most(1.5, pausing(&[0, 1, 3, 4]));
+}
+
+/// The dead keep their seats for as long as their leases last.
+#[test]
+fn racks_share_one_copy_if_one_senior_has_paused_and_the_other_has_died() {
+    let scenario = racks(&[3, 3]).at(0.0, LOAD_ALL);
+    let scenario = scenario.at(0.7, for_seconds(1.2, Who::DomainPlanner(0), Fault::Freeze));
+    assert_copies_at_most(1.5, scenario.at(0.7, for_good(Who::DomainPlanner(1), Fault::Crash)));
+}
+
+#[test]
+fn racks_whose_seniors_keep_pausing_share_one_copy_and_do_not_wait_for_them() {
+    let stutter = |rack| for_seconds(30.0, Who::DomainPlanner(rack), Fault::Stutter(ms(1500), ms(500)));
+    for report in play(racks(&[3, 3]).at(0.0, LOAD_ALL).at(0.7, stutter(0)).at(0.7, stutter(1))) {
+        assert!(report.storage_copies <= 1.5 && report.slowest(false) < 14.0, "{report}");
+    }
 }
