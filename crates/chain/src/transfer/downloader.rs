@@ -542,6 +542,32 @@ mod tests {
         assert!(!is_sound_with_no_line(BEAT, true), "no queue explains the closed line");
     }
 
+    /// How many fetches begin on a link of 100 bytes a second, if its upstream's answers are so late.
+    fn fetches_behind_a_queue(delay: Time) -> usize {
+        let (mut needs, mut lines) = (Needs::of_chunks(8), Lines::new(addr(0), Time::ZERO));
+        let (mut downloader, ring) = (Downloader::default(), Feed::in_ring(addr(1), 0));
+        downloader.set_feeds(&[ring], &needs, &mut lines);
+        let conn = downloader.upstreams[0].conn.unwrap();
+        lines.handle_reached(conn);
+        lines.handle_message(conn, &Message::Pong);
+        lines.tick();
+        lines.ping(conn);
+        lines.advance(delay);
+        let traffic = Traffic { memory: BEAT, inflow: Some(100.0), in_flight: 1 << 10, ..Traffic::default() };
+        lines.note_backlog(&traffic);
+        let all = Offer { chunks: ChunkSet::all(8), left: None, allowance: Allowance::ALL };
+        offer(&mut downloader, ring, all, &needs, &mut lines);
+        downloader.pump(&mut needs, &traffic, &mut lines);
+        lines.actions.iter().filter(|action| matches!(action, Action::Fetch(..))).count()
+    }
+
+    /// That saves packets from being lost, which the simulator cannot show.
+    #[test]
+    fn a_swamped_link_takes_one_chunk_at_a_time() {
+        assert_eq!(fetches_behind_a_queue(BEAT), 1);
+        assert!(fetches_behind_a_queue(Time::ZERO) > 1);
+    }
+
     #[test]
     fn the_ring_is_not_hurried_for_what_we_must_import() {
         let mut needs = Needs::of_chunks(200);

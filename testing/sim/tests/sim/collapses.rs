@@ -117,6 +117,17 @@ fn a_collapsed_lender_with_a_short_queue_finds_that_out_for_itself() {
     }
 }
 
+/// Its borrower is unheard behind a queue of 4 s. If the lender took the version for unwanted, that could last 38 s.
+#[test]
+fn a_collapsed_lender_goes_on_planning_for_the_fleet_while_it_lends() {
+    let mut scenario = fleet(&[2, 2], 4096, false).at(0.0, Step::Load(Who::Host(0), 1));
+    (scenario.fleet.queue, scenario.fleet.buffer_bytes) = (Time::from_millis(1), 512 << 10);
+    let scenario = scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0)));
+    for report in play(scenario.at(10.5, load(1))) {
+        assert!(report.slowest(false) <= 10.0, "{report}");
+    }
+}
+
 #[test]
 fn a_collapsed_holder_is_never_waited_for_on_an_agents_first_load() {
     known_bug("P5", "held up for", || assert_prompt(&[(4096, false)], Who::Host(0), holder));

@@ -154,6 +154,11 @@ mod no_fresh_seed {
     }
 
     #[test]
+    fn reads_a_chunk_twice_because_messages_fill_its_planners_link() {
+        expect_failure("R7", "promise 5 broken", Family::Uneven, 22_001_295);
+    }
+
+    #[test]
     fn goes_alone_behind_its_own_uplinks_queue() {
         let outcome = run(&Scenario { seed: 8, ..Tenth.draw(20_006_315) }, false);
         known_bug("R7", "Fleet secession", || _ = outcome.unwrap_or_else(|breach| panic!("{breach}")));

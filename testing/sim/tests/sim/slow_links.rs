@@ -33,6 +33,26 @@ fn slow_nodes_go_no_minute_without_a_chunk_and_nor_do_their_fast_mates() {
     }
 }
 
+/// A lane stays with a slow node until it says that its own link is the limit. Single runs vary widely, so this takes their mean.
+#[test]
+fn fast_nodes_do_not_wait_for_the_lanes_of_swamped_mates() {
+    let mut waits = Vec::new();
+    for (sizes, speeds) in [
+        (&[3, 3, 2][..], [1.0, SLOW, SLOW, SLOW, 1.0, 1.0, SLOW, 1.0]),
+        (&[4, 4], [1.0, SLOW, SLOW, 1.0, 1.0, SLOW, 1.0, 1.0]),
+    ] {
+        for bytes in [1_500_000, 3_000_000, 5_000_000] {
+            let mut scenario = fleet(sizes, &speeds).at(0.0, LOAD_ALL);
+            (scenario.models[0].bytes, scenario.starved) = (bytes, scenario.starved * 2);
+            for report in play(scenario) {
+                let fast = report.waits.iter().filter(|wait| speeds[wait.host] > SLOW);
+                waits.extend(fast.map(|wait| wait.took.as_secs_f64()).reduce(f64::max));
+            }
+        }
+    }
+    assert!(waits.iter().sum::<f64>() / (waits.len() as f64) < 13.0, "{waits:.0?}");
+}
+
 #[test]
 fn a_fast_node_whose_peers_are_all_slow_does_not_take_their_queues_for_its_own() {
     for late in [0.0, 3.0, 8.0] {

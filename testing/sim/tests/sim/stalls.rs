@@ -174,6 +174,15 @@ fn a_holder_that_accepts_no_calls_is_cast_out_though_its_accusers_come_one_by_on
     }
 }
 
+/// Otherwise each loader has to find that out for itself, which takes them up to 76 s.
+#[test]
+fn a_loader_tells_its_planner_of_a_holder_that_lies_before_it_goes_alone() {
+    let scenario = racks(&[16]).at(0.0, for_good(Who::Host(0), Fault::Corrupt(1.0)));
+    for report in play(scenario.at(0.0, load(0)).at(30.0, LOAD_ALL)) {
+        assert!(report.slowest(false) < 25.0, "{report}");
+    }
+}
+
 /// The first rack can open no connection to the second, and host 1's link has fallen.
 #[test]
 fn a_domain_that_is_cut_off_goes_alone_though_a_member_crawls() {
