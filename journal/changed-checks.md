@@ -122,7 +122,7 @@ simulator changed, and it has no new excuse. **One failing seed was set aside, t
 | Simulated lenders | One that wants the version refuses, and `Lent` is told before the read. | The refusal matches `origin/lending.rs`, and reads are counted as before. **The model is still kinder in one way:** it tells `Lent` only of reads that succeed, and a real lender tells it of those that fail too. So no seed has a domain that wrongly believes that it has read a chunk. |
 | Promise 5's message | It names the longest silence. | As strict. The figure is only printed. |
 | The table of grades | A failed link is graded so after 250 ms, not 500. | As strict: the times are still exact. It is the rule that became hastier. |
-| A jam (`talk/lines.rs`) | Each line has its own peer, and is first measured as near. | The same assertions, on a narrower case, and the prompt peer still decides the second. Lines that were never answered no longer show a jam. `a_jam_takes_two_peers_that_were_known_to_be_near` now shows that they, far peers, and two lines to one peer do not count. |
+| A jam (`talk/lines/queues.rs`) | Each line has its own peer, and is first measured as near. | The same assertions, on a narrower case, and the prompt peer still decides the second. Lines that were never answered no longer show a jam. `a_jam_takes_two_peers_that_were_known_to_be_near` now shows that they, far peers, and two lines to one peer do not count. |
 | `a_node_whose_own_link_crawls_does_not_ask_every_standby` | Deleted with its rule. | **Restored later,** with a rule, in `transfer/bypass.rs`. It was lost, though the first review counted on it. Such a node then asked every standby that has upload to spare, which [once filled queues for a minute](bypass.md#behind-a-jammed-uplink). Only the simulator's stalls and time limits would notice. |
 | The three tests in `transfer/bypass.rs` | Deleted. | **Partly lost.** A node that is slow itself may now take from a standby, so that assertion went with its rule. A silent primary, having enough, and no second copy in a site are tested in `downloader.rs`, the last more strictly. A primary that is only slow is tested there again. |
 | Large sets beside leases | 6 to 11 versions, not 9 to 11. | Stricter. With 400 cases for 200, each old size is drawn as often as before. |

@@ -5,7 +5,7 @@ Status: fixed
 Promise 4 broke in 4 of 24 plays. A slow node that was "fetching" for 143 s, and fast ones that waited 63 and 71 s, had shown the same, but their logs are gone.
 **Cause.** It fetched from four sources at once. They overflowed its queue, so TCP backed off for over 3 s, which ended the fetch and lost what had come.
 Each also looked late, and was moved to another source, from its first byte.
-**Fix.** A link is *swamped* while even its best rate needs 3 s for what is coming, and no peer answers promptly (`talk/lines.rs`). A load then has one chunk on its way at a time, moves none,
+**Fix.** A link is *swamped* while even its best rate needs 3 s for what is coming, and no peer answers promptly (`talk/lines/queues.rs`). A load then has one chunk on its way at a time, moves none,
 and tells its planner that its own link is the limit. A stall of a peer or a lender is waited out for as long as the chunk had been coming, up to 15 s (`relay/src/peers/protocol.rs`).
 **Test.** `testing/sim/tests/sim/slow_links.rs::slow_nodes_go_no_minute_without_a_chunk_and_nor_do_their_fast_mates` and
 `crates/relay/src/tests/stalls.rs::a_chunk_that_has_long_been_coming_is_not_begun_again_for_a_shorter_stall`, which fail without the fix.

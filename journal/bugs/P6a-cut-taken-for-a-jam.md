@@ -5,7 +5,7 @@ Status: fixed
 If the cut came before the load, it waited 5 or 6 s. The simulator shows the same at fe1f93d, so the fixes since then did not cause it.
 **Cause.** Its fetches got nothing and all its peers were late, so it took the cut for a jam of its own link. It then allowed every call the longest
 round trip that there is: 10 s for each election, and 25 s for a roll call.
-**Fix.** A queue lets something through. With no word from anyone for 2 s and no bytes of a chunk, a jam earns no patience (`talk/lines.rs`).
+**Fix.** A queue lets something through. With no word from anyone for 2 s and no bytes of a chunk, a jam earns no patience (`talk/lines/queues.rs`).
 On real links, five cuts at 0 to 1 s then took 11 to 19 s, against 17 to 35.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_node_that_is_cut_off_in_mid_load_reads_for_itself_within_ten_seconds`, which fails without the fix.
 **Cost.** None seen. A proof still takes 5 s of silence.

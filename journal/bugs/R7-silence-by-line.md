@@ -5,14 +5,14 @@ Status: partly fixed
 **Cause.** Only lines for planning counted, and a new call got 5 s whatever else was heard.
 **Fix.** A word on any line ends a silence, about any version, and so does a chunk. A node that is still heard gets twice as long to answer a call.
 Silence on one line accuses nobody. Where our own chunks could explain it, silence counts only after up to 30 s: on a slow link that already had a queue,
-and while they come slowly to us and no peer is prompt (`talk/lines.rs`).
+and while they come slowly to us and no peer is prompt (`talk/lines/mod.rs`).
 **Still open.** In `uneven` 1050739 a planner's link drops to 12.5 kB/s, and one chunk keeps it deaf for 11 s. That patience moved its first write-off
 from 6.9 to 14.6 s, and the second read from 9.4 to 28.8 s. But its followers stay unheard once the chunk is through, probably behind their own messages.
 Behind an uplink's queue of 8 s, a domain is still written off, or goes alone if the chunks in that queue are another version's: the fleet of `tenth` 20000745 reads a chunk twice in 1 of 100 orders of messages.
 An exit can change faster than a call gets through, so that an importer gets nothing and its backstop reads. [R7b](R7b-hope-lost-behind-a-queue.md), [R7d](R7d-own-chunks-fill-the-uplink.md) and [R7e](R7e-exits-change-faster-than-calls.md) are relatives.
 On real links of 25 kB/s, lost packets can silence a node, or a read of storage, for over 5 s. A handshake that they hold up can also be taken for a pause.
 After [R7c](R7c-lost-packets-taken-for-errors.md), a slow planner still went alone for "errors" in 1 of 20 plays of `calm-uneven`, and read nothing twice. That was not traced.
-**Test.** `talk/lines.rs::a_peer_that_is_heard_about_another_version_is_not_silent`, and `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`,
+**Test.** `talk/lines/mod.rs::a_peer_that_is_heard_about_another_version_is_not_silent`, and `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`,
 whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` and `goes_alone_behind_its_own_uplinks_queue` are expected to fail.
 **Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. On links under 2 MB/s, a node that vanishes may be waited for 30 s.
 

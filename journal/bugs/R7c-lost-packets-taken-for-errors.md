@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** In half of the plays of the outside check's `calm-uneven`, a planner logged that another rack's "gives errors or wrong bytes". Nothing did.
 **Cause.** Any call or fetch that timed out counted as an error, and so did 5 s of silence on a border's line alone. On a full link of 25 kB/s, both happen all the time.
-**Fix.** Neither counts while that node is still heard, and either our own link is [swamped](P12c-slow-link-begins-again.md) or its answers wait in a queue (`talk/lines.rs`).
+**Fix.** Neither counts while that node is still heard, and either our own link is [swamped](P12c-slow-link-begins-again.md) or its answers wait in a queue (`talk/lines/queues.rs`).
 If a planner has been silent on all its lines, the proof now says that.
 **Test.** `crates/chain/src/transfer/upstream.rs::a_stall_is_no_failure_while_the_peer_is_heard_through_a_queue` and
 `plan/topology/border.rs::a_silent_line_accuses_no_planner_that_is_heard_through_a_queue`, which fail without the fix.
