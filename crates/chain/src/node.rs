@@ -32,7 +32,7 @@ pub struct Node {
     rounds: u32,
     /// After a pause we stand aside, or a node that keeps stopping would be elected whenever it woke.
     aside_until: Time,
-    /// Our domain's planner, for as long as we stand aside.
+    /// Who plans for our domain while we stand aside after a pause, if there are other domains to tell.
     deputy: Option<Addr>,
     /// When we last began a read for another node.
     lent_at: Option<Time>,
@@ -197,11 +197,14 @@ impl Node {
             _ if is_jammed || self.lines.now < self.aside_until => Standing::Aside,
             _ => Standing::Ready,
         });
-        let deputy = self.member.follower.planner().filter(|_| self.lines.standing() != Standing::Ready);
+        let has_other_domains = self.directory.as_ref().is_some_and(|it| it.seats.len() > 1);
+        let is_needed = has_other_domains && self.lines.now < self.aside_until;
+        let deputy = self.member.follower.planner().filter(|&it| is_needed && it != self.config.me);
         if mem::replace(&mut self.deputy, deputy) != deputy
             && let Some(referral) = self.referral()
         {
-            let may_follow = |role| matches!(role, Role::Planner(Level::Fleet) | Role::Candidate);
+            let may_follow =
+                |role| matches!(role, Role::Planner(Level::Fleet) | Role::Candidate(Level::Fleet));
             self.lines.send_all(may_follow, &referral);
         }
     }
@@ -356,7 +359,7 @@ impl Node {
 
     /// Hands a message, or `None` for the end of its connection, to the part that owns it.
     fn route(&mut self, conn: ConnId, message: Option<Message>) {
-        if let (Some(Role::New | Role::Candidate), Some(first)) = (self.lines.role(conn), &message) {
+        if let (Some(Role::New | Role::Candidate(_)), Some(first)) = (self.lines.role(conn), &message) {
             self.greet(conn, first);
         }
         let lines = &mut self.lines;
@@ -413,10 +416,12 @@ impl Node {
             Message::Probe(_) | Message::Test(_) | Message::Ballast(_) => {
                 lines.send(conn, Message::Present(lines.standing()))
             }
-            Message::Knock(_) => {
-                lines.set_role(conn, Role::Candidate);
+            Message::Knock(level) => {
+                lines.set_role(conn, Role::Candidate(level));
                 lines.send(conn, Message::Present(lines.standing()));
-                self.referral().into_iter().for_each(|referral| self.lines.send(conn, referral));
+                if let Some(referral) = self.referral().filter(|_| level == Level::Fleet) {
+                    self.lines.send(conn, referral);
+                }
             }
             Message::Summon { level, planner, is_senior } => {
                 lines.send(conn, Message::Present(lines.standing()));

@@ -41,7 +41,7 @@ pub enum Message {
 
     /// To a candidate for planner.
     Knock(Level),
-    /// From a planner, to one who has not joined. A candidate that stands aside also sends it on the lines that it has,
+    /// From a planner, to one who has not joined. A candidate that has paused also sends it on the lines that it has,
     /// to name its deputy: the planner of its domain, whom other domains would not find.
     Summon {
         level: Level,

@@ -86,3 +86,11 @@ fn racks_whose_seniors_keep_pausing_share_one_copy_and_do_not_wait_for_them() {
         assert!(report.storage_copies <= 1.5 && report.slowest(false) < 14.0, "{report}");
     }
 }
+
+#[test]
+fn racks_whose_seniors_have_all_collapsed_share_one_copy() {
+    let collapse = |rack| for_seconds(30.0, Who::DomainPlanner(rack), Fault::Slow(0.006));
+    let mut scenario = racks(&[3, 3]).at(0.0, LOAD_ALL).at(0.7, collapse(0)).at(0.7, collapse(1));
+    scenario.fleet.set_queues(ms(100), false);
+    known_bug("R12", "chunks twice in a rack", || assert_copies_at_most(1.5, scenario));
+}

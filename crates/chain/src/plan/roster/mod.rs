@@ -140,7 +140,7 @@ impl Roster {
             Message::Present(_) => self.roll_call.handle_answer(conn, true),
             Message::Leave => {
                 self.handle_closed(conn);
-                lines.set_role(conn, Role::Candidate);
+                lines.set_role(conn, Role::Candidate(self.level));
                 lines.send(conn, Message::Leave);
             }
             _ => {}

@@ -27,7 +27,7 @@ pub enum Role {
     Follower(Level),
     Planner(Level),
     /// From one who would follow us, or has.
-    Candidate,
+    Candidate(Level),
     Border,
     /// To a lender that is late.
     Probe,
@@ -85,7 +85,7 @@ struct Conn {
 impl Conn {
     /// Only a word on such a line shows that a node could join us. One that has seceded still trades chunks.
     fn is_for_planning(&self) -> bool {
-        self.twin.is_none() && matches!(self.role, Role::Planner(_) | Role::Candidate | Role::Follower(_))
+        self.twin.is_none() && matches!(self.role, Role::Planner(_) | Role::Candidate(_) | Role::Follower(_))
     }
 }
 
@@ -260,7 +260,7 @@ impl Lines {
     pub fn set_standing(&mut self, standing: Standing) {
         if std::mem::replace(&mut self.standing, standing) != standing {
             self.send_all(
-                |role| matches!(role, Role::Planner(_) | Role::Candidate),
+                |role| matches!(role, Role::Planner(_) | Role::Candidate(_)),
                 &Message::Present(standing),
             );
         }
@@ -368,7 +368,8 @@ impl Lines {
             }
         }
         // Distance is best measured before any chunks flow.
-        if matches!(message, Message::Join { .. } | Message::Summon { .. }) {
+        let is_summons = matches!(*message, Message::Summon { planner, .. } if conn.peer == Some(planner));
+        if is_summons || matches!(message, Message::Join { .. }) {
             self.ping(id);
         }
     }
