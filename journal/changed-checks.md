@@ -230,7 +230,7 @@ By someone who wrote none of them.
 - **The rolling upgrade** needed eight restarts to fit into a load of about 15 s. At a load of 150 to 370 each took up to 6 s, and six runs of six ended with "the load is over, so this shows nothing".
   Now the agents that are left restart during another load. Each restart still comes in mid-load, and all the loads together may read only the tenth of a copy more that the one could.
   Where the restarts fit into one load, nothing has changed: at a load of 140 both forms passed. It fails with a new build that forgets the old protocol.
-  One run of three met [R12](bugs/R12-juniors-plan-apart.md), which can still fail the test if agents get no processor for a second.
+  One run of three met [R12](bugs/R12-juniors-plan-apart.md), which could then fail the test if agents got no processor for a second.
 - **`test_a_kill_costs_only_time`** ran `evict` without waiting for the agent that it had restarted after the last file. It failed once, and does so at will if the agent starts 2 s late. It now waits, and no assertion changed.
   With every agent 0.7 s late, no other of 300 Python tests raced its start.
 

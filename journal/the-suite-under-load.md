@@ -18,4 +18,4 @@ An earlier eleven runs, with the Python tests, at a load of 20 to 160, had one f
 **On two cores,** at e61a541, 1,125 of the 1,128 Rust tests passed, in 50 minutes. Three of the cache's timed out while the rest of the machine, at a load of 300,
 had [jammed every file lock](bugs/S18-readers-of-proc-locks.md). They take 5 to 50 s on two cores without that. The Python tests passed five times on two cores, at 1ed3a99.
 
-At loads of 300 other tests time out too, and [R12](bugs/R12-juniors-plan-apart.md) can fail the upgrade.
+At loads of 300 other tests time out too, and [R12](bugs/R12-juniors-plan-apart.md) could fail the upgrade, until a senior that has paused came to name its deputy.

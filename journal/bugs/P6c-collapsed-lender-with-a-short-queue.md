@@ -7,6 +7,7 @@ Behind a queue of 1 s the probe needs 16 s anyway.
 **Fix.** A lender counts the reads that it is making. One that takes seconds is a crawl like any other, which its queue or its self-test can prove a fall (`health/crawl.rs`).
 It goes on planning for the fleet meanwhile, since it needs its lines for that. A borrower takes its word at once, and probes as often as it needs to.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_lender_with_a_short_queue_finds_that_out_for_itself`, which fails without the fix.
+`a_collapsed_lender_goes_on_planning_for_the_fleet_while_it_lends`, added after the review, fails if it stops planning: 38 s against 9.
 **Cost.** A lender whose storage is very slow tests its link as a loader does, and can be fooled in the same ways ([R1](R1-false-fall.md)). A queue of 4 s is still [P6](P6-collapsed-loader.md).
 
 **Review.** Its test fails if a lender does not count its reads. It passes if the lender stops planning meanwhile. No proof was false in 864 simulated runs with a lender at 6% to 20%, half of them with very slow storage.

@@ -14,6 +14,7 @@ The simulator's model was not changed. In the same 8,000 `tenth` seeds, promise 
 link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938, in 7 of 12 orders of messages; in 3 others a load goes a minute without a chunk). A peak is measured to about a tenth, so a link at a twentieth may be waited for.
 Fresh seeds show two more ways, each on a link at a tenth that three versions share: a loader's test of its upstream condemns its own link (the fleet of `tenth` 21001771, in 7 of 24 orders of messages),
 or a planner condemns both ends of a fetch (`tenth` 20007653). Lifting that test's verdict as soon as more arrives, or withholding it while the loader sends, did not cure the second.
+In `tenth` 22003935 a lender's read is slow, on a link at a tenth behind a narrow uplink. Two of its planner's pings, 2 s apart, are each late by a moment, which looks like a standing queue. No cure was tried.
 A link that moves far away in mid-load is still condemned if its bytes come with no pause: see [R1b](R1b-distance-taken-for-a-queue.md).
 After [R1a](R1a-slow-peers-look-like-a-fall.md), a fast node whose mates all have 25 kB/s was still judged "all but stopped" in 2 of 32 plays of the outside check's `calm-uneven`, and once 4 chunks were read again. That was not traced, but [R1c](R1c-fresh-read-counts-against-the-link.md) looked the same.
 **Test.** `testing/sim/tests/sim/rereads.rs::a_link_at_six_or_seven_percent_is_no_failure`, and those seeds in

@@ -19,9 +19,8 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
 - **`scripts/test` has never run the checker's `crawl`,** which times real links, and [still fails now and then](../checking-the-fixes.md#the-projects-own-checker-on-58ed6a6). The simulator plays its cases there, to the same limit.
 - **One check is looser than at first, by one chunk:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests).
-- **No fix has been tried** for R12.
 - **Each attack on the security table has found something serious,** of late always by a holder of the secret. A planner's steps still have no time limit, and `scripts/fuzz fleet` can find one that is too slow.
-- **Some parts of the chain's fixes have no test that fails without them.** The reviews of P6c, P12a and P12c say which.
+- **The simulator's rule of keeping quiet can raise a false alarm.** It allows for the chunks of one version only, and in `uneven` 22002152 a host rightly offers those of two.
 - **Not yet run on one final build:** every stretch of the project's checker on three seeds, and all the first reproductions. The external judge's `swap` has not been timed.
 - **Some later fixes were only read by a second person.** Each file's review says which.
 - **0.2.0** is not yet tagged in the manifests.
