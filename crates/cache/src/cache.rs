@@ -23,7 +23,7 @@ use crate::{
     },
     load::{admit::Admitter, backup::Backups, restore::Copier},
     policy::{Policy, ReuseGap},
-    recovery::{restart::recover, reverify::Verifier},
+    recovery::{remount::Commands, restart::recover, reverify::Verifier},
     shared::{Entry, Ledger, SharedLedger, Version},
     tiers::{open::Tiers, replica::Replica},
 };
@@ -49,6 +49,7 @@ pub struct Cache {
     verifier: Verifier,
     admitter: Admitter,
     review: Review,
+    commands: Arc<Commands>,
     pinning: Arc<[Mutex<()>; 3]>,
     found_pins: Arc<[Digest]>,
 }
@@ -81,6 +82,7 @@ impl Cache {
             disk,
             verifier,
             review: Review::default(),
+            commands: Arc::default(),
             pinning: Arc::default(),
             found_pins,
         })
@@ -111,8 +113,8 @@ impl Cache {
 
     /// What an operator can see and do.
     pub fn manage(&self) -> Manager {
-        let Self { ledger, disk, pinning, found_pins, .. } = self.clone();
-        Manager { ledger, disk, pinning, found_pins }
+        let Self { ledger, disk, pinning, commands, found_pins, .. } = self.clone();
+        Manager { ledger, disk, pinning, commands, found_pins }
     }
 
     /// One round takes `period`, or longer if there is too much to check at a gentle rate.

@@ -18,6 +18,7 @@ use crate::{
     leases::{Leases, untie},
     ledger::{backend::PendingRemoval, version::Backup},
     load::backup::lacks_disk_copy,
+    recovery::remount::Commands,
     shared::{Entry, Ledger, SharedLedger, Version},
     space::Space,
     tiers::{
@@ -38,6 +39,7 @@ pub struct Manager {
     pub(crate) disk: Disk,
     /// Held while a tier's pins are written.
     pub(crate) pinning: Arc<[Mutex<()>; 3]>,
+    pub(crate) commands: Arc<Commands>,
     /// Those of earlier agents, undone or not. They may have had tiers that this one has not.
     pub(crate) found_pins: Arc<[Digest]>,
 }
@@ -115,20 +117,25 @@ impl Manager {
 
     /// Blocks, but not for long. The tiers are told even if the ledger knows of no pin: an earlier try may have failed.
     pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
-        let began = SystemTime::now();
+        let (began, _running) = (SystemTime::now(), self.commands.begin());
         let is_known = self.ledger.lock().set_pinned(digest, false).is_some();
         let was_recorded = self.record_pin(digest)?;
         let ledger = self.ledger.lock();
         let reached_enough = ledger.tiers.root(Tier::Disk).is_some() && ledger.tiers.links().is_some();
+        let may_have_missed = self.found_pins.contains(&digest) && !tiers_off(&ledger).is_empty();
         drop(ledger);
         if !reached_enough {
             self.note_for_other_tiers(digest, Some(began))?;
+        } else if may_have_missed && let Err(error) = self.note_for_other_tiers(digest, Some(began)) {
+            // The note in memory does for all but a start that has only the other memory tier.
+            tracing::warn!(version = digest.short(), %error, "cannot note an unpin for the tier that is off");
         }
         if is_known || was_recorded { Ok(()) } else { Err(ManageError::NotCached) }
     }
 
     /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
+        let _running = self.commands.begin();
         untie::settle(|| untie::look(&self.ledger));
         let (mut ledger, mut patience) =
             (self.ledger.lock(), Patience::in_steps(EVICT_TIMEOUT, POLL_INTERVAL));
@@ -163,7 +170,15 @@ impl Manager {
         while was_cached && ledger.removals.iter().any(is_worth_waiting_for) && pause(&mut ledger) {
             ledger.refresh();
         }
-        if withdrawn? || was_cached { Ok(()) } else { Err(ManageError::NotCached) }
+        let (unpins, off) = (ledger.tiers.unpins.clone(), tiers_off(&ledger));
+        drop(ledger);
+        (withdrawn? || was_cached).then_some(()).ok_or(ManageError::NotCached)?;
+        let note = |tier| unpins.of_evictions_from(tier).record(digest, Some(SystemTime::now()));
+        // Most nodes never had those tiers, and may have no use for a state folder.
+        if let Err(error) = off.into_iter().try_for_each(note) {
+            tracing::warn!(version = digest.short(), %error, "cannot note an eviction for the tiers that are off");
+        }
+        Ok(())
     }
 
     /// Whoever cleans out a tier takes its pins too, and the next agent may have no others. Blocks, on disk for ever.
@@ -232,7 +247,7 @@ impl Manager {
 }
 
 /// Makes sure that no later agent takes up the version's copies from before `later_ids`. Returns whether one would have.
-fn withdraw(root: &TierPath, digest: Digest, later_ids: u64) -> io::Result<bool> {
+pub(crate) fn withdraw(root: &TierPath, digest: Digest, later_ids: u64) -> io::Result<bool> {
     let mut had_record = false;
     for name in root.names()? {
         if parse_replica_name(&name).is_some_and(|(id, of)| of == digest && id < later_ids) {
@@ -240,6 +255,10 @@ fn withdraw(root: &TierPath, digest: Digest, later_ids: u64) -> io::Result<bool>
         }
     }
     root.sync_root().map(|()| had_record)
+}
+
+fn tiers_off(ledger: &Ledger) -> Vec<Tier> {
+    Tier::ALL.into_iter().filter(|&tier| ledger.tiers.root(tier).is_none()).collect()
 }
 
 fn absent(model: &ModelRef) -> VersionStatus {

@@ -10,12 +10,15 @@ use parking_lot::Mutex;
 use super::{Disk, DiskThread};
 use crate::{
     Manager, Tier,
-    ledger::contents::ReplicaId,
+    ledger::{backend::PendingRemoval, contents::ReplicaId, version::Backup},
+    recovery::remount::take_up_disk,
     tiers::{replica::Replica, root::TierPath},
 };
 
 /// Between checks of the copies. Each reads their records: 10 MB for a version of 640 GB.
 const CHECK_TICKS: u64 = 60;
+/// Without headway for this long, work that has no time limit has the disk probed.
+const STALL_TICKS: u64 = 5;
 /// The longest pause before chunks that stay unreadable are tried again.
 const MOST_RETRY_TICKS: u64 = 64;
 
@@ -28,6 +31,7 @@ struct State {
     /// It returns what it was told of the last check, or its own.
     look: Option<thread::JoinHandle<Checked>>,
     retries: HashMap<ReplicaId, Retry>,
+    stall: Stall,
 }
 
 /// When the copies were last checked, and in which root.
@@ -46,6 +50,14 @@ struct Retry {
     thread: Option<thread::JoinHandle<bool>>,
 }
 
+/// Finds a hang that only backups, removals or this review have met. They wait for ever, so nobody would hear of it.
+#[derive(Default)]
+struct Stall {
+    steps: u64,
+    ticks: u64,
+    probe: Option<thread::JoinHandle<()>>,
+}
+
 impl Review {
     /// Due every second. It waits for nothing, and starts no work while the last of its kind goes on.
     pub fn tick(&self, manager: Manager) {
@@ -62,9 +74,28 @@ impl Review {
             state.retries.entry(replica.id).or_default().tick(&manager.disk, replica);
         }
         state.ticks += 1;
-        if state.look.as_ref().is_none_or(|it| it.is_finished()) {
+        let is_looking = state.look.as_ref().is_some_and(|it| !it.is_finished());
+        state.stall.tick(&manager.disk, is_looking);
+        if !is_looking {
             let (tick, checked) = (state.ticks, state.look.take().and_then(|it| it.join().ok()));
             state.look = spawn(move || look(&manager, &root, checked.unwrap_or_default(), tick));
+        }
+    }
+}
+
+impl Stall {
+    fn tick(&mut self, disk: &Disk, is_looking: bool) {
+        let steps = copies(disk).iter().flat_map(|it| &it.on_disk).map(|copy| copy.steps()).sum();
+        let ledger = disk.ledger.lock();
+        let is_busy = is_looking
+            || ledger.versions.values().any(|it| it.backup == Backup::Running)
+            || ledger.removals.iter().any(|it| it.is_under_way() && it.space()[Tier::Disk] > 0);
+        drop(ledger);
+        self.ticks = if is_busy && steps == self.steps { self.ticks + 1 } else { 0 };
+        self.steps = steps;
+        if self.ticks >= STALL_TICKS && self.probe.as_ref().is_none_or(|it| it.is_finished()) {
+            let disk = disk.clone();
+            (self.ticks, self.probe) = (0, spawn(move || _ = disk.probe()));
         }
     }
 }
@@ -95,15 +126,23 @@ fn look(manager: &Manager, root: &TierPath, checked: Checked, tick: u64) -> Chec
         return checked;
     }
     if renewals != checked.renewals {
-        tracing::warn!(dir = ?root, "the disk tier's folder has been deleted or replaced");
+        check_copies(disk);
+        if take_up_disk(manager, root).is_err() {
+            return checked;
+        }
+        tracing::warn!(dir = ?root, "the disk tier's folder has been deleted or replaced; using the new one");
     }
+    check_copies(disk);
+    Checked { tick, renewals }
+}
+
+fn check_copies(disk: &Disk) {
     // One that has no chunks may be in the making.
     for replica in copies(disk).iter().filter(|it| !it.held().is_empty()) {
         let Some(copy) = &replica.on_disk else { continue };
         copy.uncache_record();
         _ = disk.announcing_losses(replica, || copy.check());
     }
-    Checked { tick, renewals }
 }
 
 /// Blocks. Returns whether any chunk came back. It stops at an error, so it starts anywhere: a bad sector at the front

@@ -82,7 +82,10 @@ impl<M: TierBackend> Ledger<M> {
         removals: Vec<<M::Replica as StoredReplica>::Removal>,
         pins: Vec<ModelRef>,
     ) {
-        self.pins.extend(pins.into_iter().map(|model| (model.digest, model)));
+        for model in pins {
+            self.versions.entry(model.digest).and_modify(|version| version.pinned = true);
+            self.pins.entry(model.digest).or_insert(model);
+        }
         for replica in replicas {
             let digest = replica.manifest.digest();
             self.insert(replica);

@@ -21,6 +21,7 @@ use crate::{
         layout::Sizes,
         version::STAGED_SECONDS,
     },
+    manage::withdraw,
     shared::Ledger,
     space::Space,
     tiers::{
@@ -42,7 +43,7 @@ const PART_IS_OFF: &str = "a part is in a tier that is off";
 
 /// What has been taken up so far.
 #[derive(Default)]
-struct Found {
+pub(super) struct Found {
     replicas: Vec<Replica>,
     removals: Vec<Removal>,
     staged: Vec<(ReplicaId, u64)>,
@@ -51,9 +52,9 @@ struct Found {
 }
 
 /// All that is needed of a replica's folder on disk.
-struct DiskFolder {
-    id: ReplicaId,
-    digest: Digest,
+pub(super) struct DiskFolder {
+    pub id: ReplicaId,
+    pub digest: Digest,
     dir: TierPath,
     record: io::Result<Record>,
     marks: Option<Vec<u8>>,
@@ -67,6 +68,7 @@ struct DiskFolder {
 /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
 pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     let (mut found, mut once_pinned) = (Found::default(), Vec::new());
+    finish_evictions(&ledger.tiers);
     match look_at_disk(&ledger.tiers) {
         Ok((names, folders)) => {
             found.note_pins(Tier::Disk, &names);
@@ -114,17 +116,26 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
         });
     }
     let pins = found.spread_pins(&ledger.tiers);
-    found.replicas.sort_by_key(|replica| replica.id);
     untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
-    ledger.take_up(found.replicas, found.removals, pins);
-    for (id, seconds_left) in found.staged {
-        ledger.entry_mut(id).into_iter().for_each(|entry| entry.staged_seconds_left = seconds_left);
-    }
+    found.hand_over(ledger, pins);
     once_pinned.extend(ledger.pins.keys());
     Ok(once_pinned)
 }
 
 impl Found {
+    /// On disk, those that have an earlier build's pin.
+    pub fn pinned_copies(&self) -> impl Iterator<Item = ModelRef> {
+        self.replicas.iter().map(|it| it.model()).filter(|model| self.pins.contains_key(&model.digest))
+    }
+
+    pub fn hand_over(mut self, ledger: &mut Ledger, pins: Vec<ModelRef>) {
+        self.replicas.sort_by_key(|replica| replica.id);
+        ledger.take_up(self.replicas, self.removals, pins);
+        for (id, seconds_left) in self.staged {
+            ledger.entry_mut(id).into_iter().for_each(|entry| entry.staged_seconds_left = seconds_left);
+        }
+    }
+
     fn note_pins(&mut self, tier: Tier, names: &[String]) {
         for ModelRef { name, digest } in names.iter().filter_map(|name| pins::parse(name)) {
             let (known_as, tiers) = self.pins.entry(digest).or_default();
@@ -133,7 +144,8 @@ impl Found {
         }
     }
 
-    fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
+    pub fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
+        let removal = folder.removal();
         let DiskFolder {
             id,
             digest,
@@ -150,8 +162,6 @@ impl Found {
         if has_old_pin {
             self.pins.entry(digest).or_default();
         }
-        let space = Space::only(Tier::Disk, occupied);
-        let removal = || Removal::new(vec![(Tier::Disk, dir.clone())], None, space, Arc::default());
         match record.and_then(|record| self.rebuild(&ledger.tiers, id, Tier::Disk, &dir, record)) {
             Ok(replica) => {
                 replica.adopt_on_disk(marks.as_deref(), data_bytes, occupied);
@@ -160,13 +170,13 @@ impl Found {
             }
             Err(cause) if is_certain(&cause) => {
                 tracing::warn!(?dir, %cause, "removing a copy that has no usable record");
-                self.removals.push(removal());
+                self.removals.push(removal);
             }
             Err(cause) => {
                 let plan = "keeping it for the next start, unless its room is needed and it is not pinned";
                 tracing::warn!(?dir, %cause, "cannot read a copy's record; {plan}");
                 ledger.counters.disk_errors += 1;
-                ledger.unread.push((digest, removal()));
+                ledger.unread.push((digest, removal));
             }
         }
     }
@@ -286,6 +296,22 @@ impl Found {
     }
 }
 
+/// Withdraws the copies that were evicted while their tier was off. A replica's id is about its agent's start, in
+/// microseconds, so a note that outstays this spares the later ones.
+fn finish_evictions(tiers: &Tiers) {
+    let on = Tier::ALL.into_iter().filter(|&tier| tiers.root(tier).is_some());
+    for (tier, digest, at) in tiers.unpins.evictions_from(on.collect()) {
+        let later_ids = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        let Some(Ok(was_there)) = in_root(tiers, tier, move |root| withdraw(root, digest, later_ids)) else {
+            continue;
+        };
+        if was_there {
+            tracing::info!(version = digest.short(), %tier, "it was evicted while this tier was off");
+        }
+        _ = tiers.unpins.of_evictions_from(tier).record(digest, None);
+    }
+}
+
 /// When an earlier build unpinned it, if some copy shows that; and whether no other leaves a doubt.
 fn old_unpin(tiers: &Tiers, digest: Digest) -> (Option<SystemTime>, bool) {
     let look = |tier| in_root(tiers, tier, move |root| pins::old_unpins(root, digest));
@@ -344,8 +370,14 @@ fn look_at_disk(tiers: &Tiers) -> io::Result<(Vec<String>, Vec<DiskFolder>)> {
 }
 
 impl DiskFolder {
+    /// It begins once it is polled.
+    pub fn removal(&self) -> Removal {
+        let space = Space::only(Tier::Disk, self.occupied);
+        Removal::new(vec![(Tier::Disk, self.dir.clone())], None, space, Arc::default())
+    }
+
     /// Blocks. `None` if it is no folder. Only a shortage is an error.
-    fn look_at(id: ReplicaId, digest: Digest, dir: TierPath) -> io::Result<Option<Self>> {
+    pub fn look_at(id: ReplicaId, digest: Digest, dir: TierPath) -> io::Result<Option<Self>> {
         if !is_folder(&dir) {
             return Ok(None);
         }
@@ -374,7 +406,7 @@ impl DiskFolder {
 }
 
 /// Anything with another name is not ours to remove.
-fn replica_folders(
+pub(super) fn replica_folders(
     root: &TierPath,
     names: &[String],
 ) -> impl Iterator<Item = ((ReplicaId, Digest), TierPath)> {

@@ -206,7 +206,8 @@ async fn an_unpin_that_cannot_be_noted_fails_and_holds_once_it_is_repeated() {
         assert_eq!(cache.manage().unpin(model.digest()).is_ok(), is_cached);
         node.reboot(cache);
         node.caps = ALL_ON;
-        assert!(!is_pinned(&node, &model), "the pin is back; cached: {is_cached}");
+        let pinned = model.status(&node.open()).map(|it| it.pinned);
+        assert_eq!(pinned, is_cached.then_some(false), "the pin or the copy is back");
     }
 }
 
@@ -221,4 +222,38 @@ async fn a_pin_fails_while_the_note_of_an_unpin_cannot_be_removed() {
     assert!(failure.to_string().contains("--state-dir"), "{failure}");
     std::fs::remove_dir(note).unwrap();
     manager.pin(model.digest()).unwrap();
+}
+
+#[tokio::test]
+async fn an_unpin_with_one_memory_tier_off_outlasts_a_start_with_only_that_one() {
+    let (mut node, model) = (Node::new([ONE, ONE, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    cache.manage().pin(model.digest()).unwrap();
+    settle(&cache);
+    drop(cache);
+    node.caps = [0, ONE, 2 * ONE];
+    node.open().manage().unpin(model.digest()).unwrap();
+    node.caps = [ONE, 0, 2 * ONE];
+    assert!(!model.status(&node.open()).unwrap().pinned);
+}
+
+#[tokio::test]
+async fn a_version_that_was_evicted_while_a_tier_was_off_stays_away_until_it_is_loaded_again() {
+    for off in [Tier::Accel, Tier::Disk] {
+        let (mut node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+        let (cache, caps) = (node.open(), node.caps);
+        model.load(&cache).await;
+        settle(&cache);
+        drop(cache);
+        node.caps[off as usize] = 0;
+        node.open().manage().evict(model.digest()).unwrap();
+
+        node.caps = caps;
+        let cache = node.open();
+        assert!(model.status(&cache).is_none(), "with {off} off");
+        settle(&cache);
+        model.load(&cache).await;
+        assert_eq!(model.check_served(&node.reboot(cache)), 16);
+    }
 }

@@ -49,8 +49,8 @@ async fn a_pin_and_a_copy_come_back_to_a_disk_that_has_been_cleaned_out() {
     cache.manage().pin(model.digest()).unwrap();
     settle(&cache);
     fs::remove_dir_all(node.root(Tier::Disk)).unwrap();
-    let names = || fs::read_dir(node.root(Tier::Disk)).map_or(0, Iterator::count);
-    tidy_until(&cache, || names() == 2 && is_on_disk(&cache, &model));
+    let names = || fs::read_dir(node.root(Tier::Disk)).into_iter().flatten().flatten();
+    tidy_until(&cache, || names().any(|it| it.path().is_dir()) && is_on_disk(&cache, &model));
     let cache = node.reboot(cache);
     assert!(model.status(&cache).unwrap().pinned);
     assert_eq!(model.check_served(&cache), 16);
@@ -120,10 +120,62 @@ async fn chunks_that_could_not_be_read_are_held_again_once_they_can_unless_they_
     let mut bytes = fs::read(&data).unwrap();
     // Each read of a folder fails.
     fs::remove_file(&data).and_then(|()| fs::create_dir(&data)).unwrap();
-    assert_eq!(model.check_served(&cache), 0);
+    // Not as for a peer, which would start a check of the whole copy, and that could meet it half replaced.
+    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    (0..16).for_each(|id| _ = cache.manage().disk.verify(&replica, id, &mut Default::default()));
+    assert!(cache.held(model.digest()).is_empty());
 
     bytes[0] ^= 1;
     fs::remove_dir(&data).and_then(|()| fs::write(&data, bytes)).unwrap();
     tidy_until(&cache, || cache.held(model.digest()).len() == 15);
     assert_eq!(model.load(&cache).await.fetched_chunks, 1);
+}
+
+#[tokio::test]
+async fn the_copies_and_pins_of_a_disk_that_is_mounted_late_are_taken_up_and_charged() {
+    let (node, [staged, served]) = (Node::new([ONE, 0, 3 * ONE]), ["staged", "served"].map(Model::new));
+    let cache = node.open();
+    stage(&cache, &staged).await;
+    cache.manage().pin(staged.digest()).unwrap();
+    let hidden = hide_disk(&node);
+    let cache = node.reboot(cache);
+    served.load(&cache).await;
+    settle(&cache);
+
+    fs::remove_dir_all(node.root(Tier::Disk))
+        .and_then(|()| fs::rename(hidden, node.root(Tier::Disk)))
+        .unwrap();
+    tidy_until(&cache, || is_on_disk(&cache, &staged) && is_on_disk(&cache, &served));
+    assert!(staged.status(&cache).unwrap().pinned);
+    node.check_ledger(&cache);
+    assert_eq!(staged.check_served(&cache), 16);
+    let cache = node.reboot(cache);
+    assert_eq!([staged, served].map(|model| model.check_served(&cache)), [16, 16]);
+}
+
+#[tokio::test]
+async fn a_disk_that_is_mounted_late_brings_back_no_pin_that_was_undone() {
+    let (mut node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    cache.manage().pin(model.digest()).unwrap();
+    drop(cache);
+    node.caps[2] = 0;
+    node.open().manage().unpin(model.digest()).unwrap();
+
+    node.caps[2] = 2 * ONE;
+    let (hidden, cache) = (hide_disk(&node), node.open());
+    fs::rename(hidden, node.root(Tier::Disk)).unwrap();
+    tidy_until(&cache, || is_on_disk(&cache, &model));
+    assert!(!model.status(&cache).unwrap().pinned);
+}
+
+/// XFS would reserve as much again, beyond the end of the file and beyond the cap.
+#[tokio::test]
+async fn data_on_disk_does_not_grow_as_it_is_written() {
+    let (node, model) = (Node::new([0, 0, 2 * ONE]), Model::new("a"));
+    let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
+    let cache = node.open();
+    model.write(&cache.admit(request, |_| {}).await.unwrap(), [0]);
+    assert_eq!(disk_file(&node, "data").metadata().unwrap().len(), model.manifest.total_bytes());
 }

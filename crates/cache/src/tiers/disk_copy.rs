@@ -121,13 +121,22 @@ impl DiskCopy {
         self.state.lock().synced.remove(id);
         let (had_chunks, path) = (!self.contents.chunks.lock().held.is_empty(), self.path(DATA));
         // A new file would have holes where the marks say that chunks are.
-        let data = match if had_chunks { open_existing(&path) } else { open_for_writing(&path) } {
+        let data = match if had_chunks { open_existing(&path) } else { self.make_data() } {
             Err(error) if error.kind() == ErrorKind::NotFound => self.check_data().and(Err(error)),
             opened => opened,
         };
         let written = data.and_then(|data| data.write_all_at(bytes, self.start_of(id)));
         self.handle_write();
         written
+    }
+
+    /// At its full length, since XFS gives a file that grows as much again in reserve, which would pass the cap.
+    fn make_data(&self) -> io::Result<File> {
+        let data = open_for_writing(&self.path(DATA))?;
+        let len = self.contents.manifest.chunk_count().checked_sub(1).map_or(0, |last| self.end_of(last));
+        // Only the writes must work.
+        _ = data.set_len(len);
+        Ok(data)
     }
 
     /// Blocks. The chunk has been written.
@@ -234,7 +243,7 @@ impl DiskCopy {
     pub fn begin_sync(&self) -> (std::ops::Range<u64>, ChunkSet) {
         let mut state = self.state.lock();
         state.batch = self.contents.held().without(&state.synced);
-        let end_of = |id| self.start_of(id) + u64::from(self.contents.manifest.chunk(id).len);
+        let end_of = |id| self.end_of(id);
         let range = state.batch.min().map_or(0, |id| self.start_of(id))..state.batch.max().map_or(0, end_of);
         (range, state.batch.common(&state.in_doubt))
     }
@@ -342,6 +351,10 @@ impl DiskCopy {
     fn start_of(&self, id: ChunkId) -> u64 {
         let chunk = self.contents.manifest.chunk(id);
         self.folders.start_in_data(chunk.file) + chunk.offset
+    }
+
+    fn end_of(&self, id: ChunkId) -> u64 {
+        self.start_of(id) + u64::from(self.contents.manifest.chunk(id).len)
     }
 
     fn path(&self, name: &str) -> TierPath {

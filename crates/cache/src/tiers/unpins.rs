@@ -1,4 +1,5 @@
 //! Notes of the pins that were undone while a tier that may have them was off, and no note in memory would do.
+//! The versions that were evicted while a tier was off are noted in the same way, in a folder for that tier.
 //!
 //! Each is an empty file `DIGEST`, in a folder that no tier's flag moves. That may hang, so nothing waits long for it.
 
@@ -10,7 +11,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use chainload_model::Digest;
+use chainload_model::{Digest, Tier};
 
 use super::root::sync_with_those_above;
 
@@ -20,6 +21,23 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct LastingUnpins(pub Option<PathBuf>);
 
 impl LastingUnpins {
+    pub fn of_evictions_from(&self, tier: Tier) -> Self {
+        Self(self.0.as_ref().map(|dir| dir.join(format!("evicted-{tier}"))))
+    }
+
+    /// All that are noted for these tiers. In doubt, there are none.
+    pub fn evictions_from(&self, tiers: Vec<Tier>) -> Vec<(Tier, Digest, SystemTime)> {
+        let folders =
+            Vec::from_iter(tiers.into_iter().flat_map(|it| Some((it, self.of_evictions_from(it).0?))));
+        let read = |(tier, dir): (Tier, PathBuf)| {
+            let notes = require_own(&dir).and_then(|()| fs::read_dir(dir)).into_iter().flatten().flatten();
+            notes.filter_map(move |it| {
+                Some((tier, it.file_name().to_str()?.parse().ok()?, it.metadata().ok()?.modified().ok()?))
+            })
+        };
+        self.in_time(move |_| Ok(folders.into_iter().flat_map(read).collect())).unwrap_or_default()
+    }
+
     /// Makes the note durable, or with `None` its removal. It overrules the pins from before its time.
     pub fn record(&self, digest: Digest, unpinned_at: Option<SystemTime>) -> io::Result<()> {
         self.in_time(move |dir| {

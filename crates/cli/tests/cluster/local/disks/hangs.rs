@@ -175,3 +175,13 @@ fn reads_of_storage_that_keep_failing_do_not_keep_a_chunk_from_a_disk_that_has_c
     assert!(host.log().contains("the disk tier hangs"), "{}", host.log());
     Ok(())
 }
+
+#[test]
+fn a_hang_that_only_a_backup_has_met_is_reported() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (model, _agent) = (host.publish("m", &[CHUNK])?, host.boot(&["--state-dir", "home/state"])?);
+    let _frozen = volume.freeze()?;
+    host.load(&model)?;
+    wait_until("it says so", || host.log().contains("the disk tier hangs"))
+}

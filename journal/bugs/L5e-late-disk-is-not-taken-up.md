@@ -1,0 +1,14 @@
+# L5e. The copies and pins on a disk that was mounted late stayed unknown until a restart
+Status: fixed
+
+**How it showed.** They were not served, and not counted against the cap. Since [L5d](L5d-disk-folder-replaced.md), a disk that was unmounted and mounted again would have ended the same way.
+
+**Found by.** Its fixer, by reading.
+
+**Cause.** The disk was listed only at start.
+
+**Fix.** It is listed whenever the tier's folder has changed (`cache/src/recovery/remount.rs`). A pin that a note of an `unpin` overrules is removed, as at start.
+
+**Test.** In `crates/cache/src/tests/review.rs`: `the_copies_and_pins_of_a_disk_that_is_mounted_late_are_taken_up_and_charged`, which fails without the fix, and `a_disk_that_is_mounted_late_brings_back_no_pin_that_was_undone`.
+
+**Cost.** An `unpin` or `evict` that comes while the disk is not mounted reaches only the file system beneath, so the mount undoes it, where the next restart did.
