@@ -82,7 +82,7 @@ impl Backups {
             true if version.in_memory().any(Entry::is_leased) => is_spare,
             true => is_not_queued,
             false if !is_behind(version) => return,
-            false if is_in_use(ledger, version) => is_spare,
+            false if is_whole && is_in_use(ledger, version) => is_spare,
             false => |_, _, _| false,
         };
         self.start(ledger, digest, move |backups| backups.run_backup(digest, may_displace));

@@ -116,6 +116,22 @@ async fn idle_versions_do_not_take_turns_on_the_disk_at_each_restart() {
 }
 
 #[tokio::test]
+async fn a_restart_displaces_nothing_for_a_pinned_version_that_nobody_is_finishing() {
+    let (node, [part, whole]) = (Node::new([3 * ONE, 0, ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    part.write(&*part.admit(&cache).await, 0..5);
+    settle(&cache);
+    whole.load(&cache).await;
+    settle(&cache);
+    cache.manage().pin(part.digest()).unwrap();
+    assert!(whole.tiers(&cache).contains(&Tier::Disk) && part.tiers(&cache) == [Tier::Accel]);
+    drop(cache);
+    let cache = node.open();
+    settle(&cache);
+    assert!(whole.tiers(&cache).contains(&Tier::Disk));
+}
+
+#[tokio::test]
 async fn a_staged_copy_is_kept_for_a_day_or_while_its_rollout_lasts_and_no_longer() {
     let (node, [served, staged]) =
         (Node::new([3 * ONE, 0, 3 * ONE / 2]), ["served", "staged"].map(Model::new));
