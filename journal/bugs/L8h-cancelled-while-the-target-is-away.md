@@ -7,7 +7,7 @@ and both were gone. Both in etcd and in a directory. No release had this.
 **Fix.** Every replacement gets an [ending](L8b-rollout-of-overwritten-files.md), whatever its lifetime. So the lack of one is a lasting record that the version was found spoilt, and `--cancel` heeds it.
 A repeat's ending replaces the last, or a script that retries would fill the 1 MiB.
 **Test.** In `crates/cli/tests/cluster/registry/replacements.rs`, `nor_if_it_is_cancelled_while_that_target_is_away` and `repeats_of_a_replacement_leave_one_ending`, each of which fails without its part of the fix.
-**Cost.** One more key and lease for each replacement, until some 40 s after the replaced rollout is gone. While every target that found it spoilt is away, `status` lists only the spoilt one.
+**Cost.** One more key and lease for each replacement, until some 40 s after the replaced rollout is gone.
 If one target found it spoilt, and another staged it and died within 7 s and before any survey, `--cancel` leaves the earlier rollout: [L8i](L8i-cancelled-after-the-stager-died.md).
 
 **Review.** A second person ran twelve histories on three agents, each in etcd and in a directory, and looked again after the sweep. They had a paused or killed target, a restart of every agent, repeats, mended files,

@@ -87,10 +87,11 @@ impl Surveyor {
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
         status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
+        let suspects = ending::lacking(&rollouts, &endings);
         // Whoever is told that an earlier rollout goes on, or that its replacement is staged, can count on it.
         let trouble = ending::settle(&self.registry, endings, &rollouts, &status.nodes).await.err();
         status.registry_error = status.registry_error.or(trouble);
-        status.rollouts = in_force(rollouts, &status.nodes);
+        status.rollouts = in_force(rollouts, &suspects, &status.nodes);
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();

@@ -51,6 +51,13 @@ impl LoadTable {
         self.0.borrow().values().cloned().collect()
     }
 
+    pub fn is_queued(&self, version: Digest) -> bool {
+        self.0
+            .borrow()
+            .values()
+            .any(|it| it.model.digest == version && matches!(it.step, Step::Queued { .. }))
+    }
+
     pub(super) fn has(&self, version: Digest) -> bool {
         self.0.borrow().values().any(|load| load.model.digest == version)
     }

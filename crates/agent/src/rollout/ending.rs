@@ -37,6 +37,17 @@ impl Ending {
     }
 }
 
+/// The ids of the replacements that have no ending, since some target has found them spoilt.
+pub fn lacking(rollouts: &[Rollout], endings: &[Ending]) -> HashSet<String> {
+    let ended: HashSet<_> = endings.iter().flat_map(|it| it.ends.iter().map(|id| (&it.with, id))).collect();
+    let ids: HashSet<_> = rollouts.iter().map(|it| &it.id).collect();
+    let lacks = |it: &&Rollout| {
+        it.replaces.iter().any(|id| ids.contains(id))
+            && !it.replaces.iter().any(|id| ended.contains(&(&it.model, id)))
+    };
+    rollouts.iter().filter(lacks).map(|it| it.id.clone()).collect()
+}
+
 pub fn all(entries: &Rollouts) -> impl Iterator<Item = Ending> {
     entries.values().filter_map(|value| Ending::deserialize(value).ok())
 }

@@ -2,7 +2,7 @@
 //! it has come. An agent stages a rollout once in its life, so it never fights a later eviction.
 //!
 //! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
-//! some target has staged its replacement. Only a target that finds that one's files spoilt takes the earlier one up again.
+//! some target has staged its replacement. Only if a target finds that one's files spoilt is the earlier one taken up again.
 
 pub mod ending;
 mod start;
@@ -36,6 +36,8 @@ use crate::{
 const REST_PER_LOOK: u32 = 100;
 const LEAST_REST: Duration = Duration::from_secs(5);
 const MOST_REST: Duration = Duration::from_secs(60);
+/// Between looks at whether a replacement that another has found spoilt waits for room here.
+const BETWEEN_QUEUE_LOOKS: Duration = Duration::from_secs(1);
 
 pub struct Rollouts {
     me: Member,
@@ -45,12 +47,13 @@ pub struct Rollouts {
     loader: Arc<Loader>,
     /// How far this node has come with each rollout that concerns it.
     staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
-    failed: Notify,
+    /// A replacement has been staged, or has failed.
+    finished: Notify,
 }
 
 impl Rollouts {
     pub fn new(me: Member, registry: Registry, store: Store, cache: Cache, loader: Arc<Loader>) -> Self {
-        Self { me, registry, store, cache, loader, staging: Mutex::default(), failed: Notify::new() }
+        Self { me, registry, store, cache, loader, staging: Mutex::default(), finished: Notify::new() }
     }
 
     /// A copy counts as staged only while it is there.
@@ -84,7 +87,15 @@ impl Rollouts {
                 changes.borrow_and_update().as_ref().map(read).unwrap_or_default();
             let staging = |it: &Rollout| self.staging.lock().get(&it.id).map(|(_, staging)| staging.clone());
             let is_spoilt = |it: &Rollout| staging(it).as_ref().is_some_and(shows_spoilt);
-            let on_hold = on_hold(&wanted, is_spoilt);
+            // It may have been mended, so we try it first. Side by side, either could evict the other.
+            let suspects = ending::lacking(&wanted, &endings);
+            let gets_nowhere = |it: &Rollout| match staging(it) {
+                Some(Staging::Failed(_)) => true,
+                Some(Staging::Running) => self.loader.table.is_queued(it.model.digest),
+                Some(Staging::Staged) | None => false,
+            };
+            let on_hold =
+                on_hold(&wanted, |it| is_spoilt(it) || (suspects.contains(&it.id) && gets_nowhere(it)));
             let due: HashSet<_> =
                 wanted.iter().map(|it| &it.id).filter(|&id| !on_hold.contains(id)).collect();
             endings.retain(|ending| wanted.iter().any(|it| ending.is_with(it) && is_spoilt(it)));
@@ -106,9 +117,12 @@ impl Rollouts {
             }
             drop(earlier);
             self.staging.lock().retain(|id, _| tasks.contains_key(id));
+            let is_trying =
+                suspects.iter().any(|id| matches!(self.staging.lock().get(id), Some((_, Staging::Running))));
             tokio::select! {
+                () = sleep(BETWEEN_QUEUE_LOOKS), if is_trying => {}
                 changed = changes.changed() => changed.expect("the agent keeps its registry"),
-                () = self.failed.notified() => {}
+                () = self.finished.notified() => {}
             }
         }
     }
@@ -130,10 +144,13 @@ impl Rollouts {
             }
         };
         let has_failed = matches!(staging, Staging::Failed(_));
-        let digest = rollout.model.digest;
+        let (digest, is_replacement) = (rollout.model.digest, !rollout.replaces.is_empty());
         self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
+        if is_replacement {
+            self.finished.notify_one();
+        }
         if has_failed {
-            return self.failed.notify_one();
+            return;
         }
         // Someone may be counting on this copy, for as long as the rollout lasts.
         let mut took = Duration::ZERO;
@@ -149,9 +166,14 @@ impl Rollouts {
     }
 }
 
-/// Leaves out those that are on hold.
-pub fn in_force(mut rollouts: Vec<Rollout>, nodes: &[NodeStatus]) -> Vec<Rollout> {
-    let on_hold = on_hold(&rollouts, |it| is_spoilt(it, nodes));
+/// Leaves out those that are on hold. The `suspects` are the replacements that [lack an ending](ending::lacking).
+pub fn in_force(
+    mut rollouts: Vec<Rollout>,
+    suspects: &HashSet<String>,
+    nodes: &[NodeStatus],
+) -> Vec<Rollout> {
+    let on_hold =
+        on_hold(&rollouts, |it| is_spoilt(it, nodes) || (suspects.contains(&it.id) && !is_staged(it, nodes)));
     rollouts.retain(|it| !on_hold.contains(&it.id));
     rollouts
 }

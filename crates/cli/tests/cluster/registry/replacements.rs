@@ -32,7 +32,10 @@ fn publish_apart(cluster: &Cluster, folder: &str) -> Result<Model> {
 }
 
 fn publish_spoilt(cluster: &Cluster) -> Result<Model> {
-    let spoilt = cluster.publish("llama", Shape::of(1000))?;
+    spoil(cluster.publish("llama", Shape::of(1000))?)
+}
+
+fn spoil(spoilt: Model) -> Result<Model> {
     for file in fs::read_dir(spoilt.source.join("experts"))?.flatten() {
         fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
     }
@@ -53,6 +56,74 @@ fn a_version_whose_files_were_overwritten_replaces_no_rollout() -> Result<()> {
     })?;
     printed(&cluster, 0, &["prefetch", &spoilt.reference, "--cancel"])?;
     assert_eq!(wanted(&cluster, 0), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn the_earlier_rollout_goes_on_for_a_node_that_cannot_find_the_next_spoilt() -> Result<()> {
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = Cluster::without_agents(Spec { registry, ..Spec::new(BINARY, &[2]) })?;
+        cluster.start_agents([0])?;
+        let good = publish_apart(&cluster, "good")?;
+        printed(&cluster, 0, &["prefetch", &good.reference])?;
+        let spoilt = spoil(cluster.publish("llama", Shape::of(2_000_000))?)?;
+        assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference])?.0, 65);
+        cluster.nodes[0].kill_agent();
+        let _small = start_with(&cluster, 1, &[("--ram-size", "1000000")])?;
+        assert!(wanted(&cluster, 1).contains(&good.reference), "it is not listed");
+        wait_until("a latecomer stages it", || cached(&cluster, 1, &good)["ready"] == true)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn and_for_one_whose_server_leaves_no_room_for_the_next() -> Result<()> {
+    let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
+    let cluster = Cluster::without_agents(Spec { tiers, ..with_etcd(&[2]) })?;
+    let alone = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
+    let server = cluster.load(1, &cluster.publish("other", Shape::of(2_000_000))?)?;
+    server.served()?;
+    drop(alone);
+    cluster.start_agents([0])?;
+    let good = publish_apart(&cluster, "good")?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    let spoilt = spoil(cluster.publish("llama", Shape::of(2_000_000))?)?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &spoilt.reference])?.0, 65);
+    cluster.start_agents([1])?;
+    wait_until("a latecomer stages it", || cached(&cluster, 1, &good)["ready"] == true)
+}
+
+#[test]
+fn a_latecomer_with_room_for_one_version_keeps_the_next_if_that_has_been_mended() -> Result<()> {
+    let (cluster, old) = rolled_out()?;
+    let next = cluster
+        .publish("next", Shape::of(2_000_000))
+        .and_then(|_| cluster.publish_folder("next", "llama", Shape::of(2_000_000).chunk_bytes))?;
+    let file = fs::read_dir(next.source.join("experts"))?.next().unwrap()?.path();
+    let sound = fs::read(&file)?;
+    fs::write(&file, vec![7; sound.len()])?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
+    fs::write(&file, sound)?;
+    cluster.start_agents([1])?;
+    await_keys(&cluster, "rollouts", 1)?;
+    assert_eq!(cached(&cluster, 1, &next)["ready"], true);
+    assert!(cached(&cluster, 1, &old).is_null());
+    Ok(())
+}
+
+#[test]
+fn and_the_earlier_one_if_it_has_not() -> Result<()> {
+    let (cluster, old) = rolled_out()?;
+    let shape = Shape::of(2_000_000);
+    cluster.publish("next", shape)?;
+    let next = spoil(cluster.publish_folder("next", "llama", shape.chunk_bytes)?)?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
+    cluster.start_agents([1])?;
+    wait_until("it has tried both", || {
+        let log = cluster.nodes[1].log();
+        log.contains("cannot stage") && log.contains(" staged ")
+    })?;
+    assert_eq!(cached(&cluster, 1, &old)["ready"], true);
     Ok(())
 }
 
