@@ -49,6 +49,8 @@ pub enum Event {
     ManifestFailed(Source, Option<Failure>),
     /// Our own storage gave this when we read it for another node.
     LendingFailed(Failure),
+    /// Another node knows the version by a name that we have not tried.
+    NewName,
     /// We are about to read this chunk from storage for another node. One that wants the version must refuse instead.
     Lent(ChunkId),
     /// Storage has refused that read, and sent none of it.
@@ -138,6 +140,8 @@ pub enum Action {
     Abort(Source),
     /// A read of storage replaces an earlier one. A fetch from a peer or lender runs beside it, and replaces the last such.
     FetchManifest(Source),
+    /// Tell this lender by what name we know the version. Nothing comes back.
+    TellName(Addr),
     /// Our own storage gave this, and no other node can help. Answer with an [`Inventory`] that wants nothing.
     Fail(Failure),
     Note(Note),

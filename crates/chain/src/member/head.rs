@@ -100,6 +100,15 @@ impl Head {
         for source in permit.lenders.iter().map(|&lender| Source::Lender(lender)) {
             self.channels.entry(source).or_default();
         }
+        // A lender takes over the debt of the one that it replaces, or each turn would bring a chunk beyond the cap.
+        let only_in = |one: &Permit, other: &Permit| {
+            let lenders = one.lenders.iter().filter(|lender| !other.lenders.contains(lender));
+            lenders.map(|&lender| Source::Lender(lender)).collect::<Vec<_>>()
+        };
+        for (old, new) in only_in(&self.permit, &permit).into_iter().zip(only_in(&permit, &self.permit)) {
+            let owed = self.channels.get(&old).map(|channel| channel.owed).unwrap_or_default();
+            self.channels.entry(new).and_modify(|channel| channel.owed = channel.owed.max(owed));
+        }
         if permit.heads == 0 && self.permit.heads > 0 {
             self.give_back(usize::MAX);
         }
@@ -404,6 +413,17 @@ fn is_full(reads: usize, bytes: f64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_lender_brings_no_chunk_beyond_the_cap() {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let permit = |host| Permit { heads: 1, lenders: vec![addr(host)], bytes_per_second: Some(1) };
+        let (mut head, mut lines) = (Head::default(), Lines::new(addr(0), Time::ZERO));
+        head.set_permit(permit(1));
+        head.read(0, Source::Lender(addr(1)), &mut Needs::of_chunks(2), &mut lines);
+        head.set_permit(permit(2));
+        assert!(!head.is_free(&head.channels[&Source::Lender(addr(2))], lines.now));
+    }
 
     #[test]
     fn lenders_that_are_named_without_end_are_forgotten() {

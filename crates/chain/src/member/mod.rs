@@ -236,6 +236,11 @@ impl Member {
         }
     }
 
+    /// What we have failed to lend may be there under this one.
+    pub fn handle_new_name(&mut self) {
+        self.blame.take_if(|_| self.want == Want::Nothing);
+    }
+
     pub fn handle_stop(&mut self, length: Time, now: Time) {
         self.blame.iter_mut().for_each(|blame| blame.handle_pause(length));
         if let Some(load) = &mut self.load {
@@ -420,6 +425,11 @@ impl Member {
         match (command, &mut self.load) {
             (Command::ManifestFrom(source), None) if self.want == Want::Manifest => {
                 self.manifest_fetcher.fetch(source, lines);
+            }
+            (Command::ManifestFrom(Source::Lender(lender)), Some(load))
+                if load.is_running && self.blame.is_some() =>
+            {
+                lines.act(Action::TellName(lender));
             }
             (Command::Wait, _) => self.waits_until = lines.now + PENALTY,
             (Command::Census(_), _) => self.follower.news.answers += 1,

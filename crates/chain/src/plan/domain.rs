@@ -165,7 +165,13 @@ impl DomainPlanner {
                 (self.route, self.roster.is_dirty) = (route, true);
                 self.border.watch(&self.route, lines);
             }
-            Command::ManifestFrom(source) => (self.manifest_from, self.roster.is_dirty) = ((source, 1), true),
+            Command::ManifestFrom(source) => {
+                (self.manifest_from, self.roster.is_dirty) = ((source, 1), true);
+                // Each member may know the version by another name.
+                if let Source::Lender(_) = source {
+                    self.roster.tell_all(&Message::Command(command), lines);
+                }
+            }
             Command::Grant(chunks) => self.accept(&chunks, None),
             Command::Regrant(chunks, proof) => self.accept(&chunks, Some(proof)),
             Command::Revoke(count) => {

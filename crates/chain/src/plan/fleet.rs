@@ -11,6 +11,7 @@ use super::{
         inquiry::{Hope, Inquiry, Missing},
         lending::Lending,
         permits,
+        turns::Turns,
     },
     roster::{Roster, entry::Entry},
     topology::{ring::Ring, sites},
@@ -34,6 +35,9 @@ pub struct FleetPlanner {
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
     lending: Lending,
+    /// Those who were last dealt out to read chunks.
+    dealt: Vec<Addr>,
+    turns: Turns,
     handover: Handover,
     /// Chunks that a census has asked about. A domain that joins later may have imported them.
     missed: ChunkSet,
@@ -99,6 +103,7 @@ impl FleetPlanner {
         if is_dirty || is_tick {
             self.roster.spread_manifest(self.manifest_source(budget), lines);
             self.refill_pool();
+            self.take_turns(budget, lines.now);
             self.inquire(lines);
         }
         // One far domain may only be behind a queue, so reads that have begun are not stopped for it.
@@ -153,13 +158,6 @@ impl FleetPlanner {
         }
     }
 
-    /// Idle nodes that might read storage. Those of a domain where it is blamed come last.
-    fn lenders(&self) -> impl Iterator<Item = Addr> {
-        let mut domains: Vec<_> = self.roster.present().map(|entry| &entry.state).collect();
-        domains.sort_by_key(|domain| domain.blame.by_any);
-        domains.into_iter().flat_map(|domain| domain.lenders.iter().copied())
-    }
-
     /// Whether any node that wants the version can read its own storage, as far as we know.
     fn can_anyone_read(&self) -> bool {
         self.roster.unblamed().any(|domain| domain.storage_failures == 0)
@@ -167,9 +165,33 @@ impl FleetPlanner {
 
     /// Where fetchers get a manifest that no node has, and how many may go there at once.
     fn manifest_source(&self, budget: Budget) -> (Source, usize) {
-        match self.lenders().next() {
-            Some(lender) if !self.can_anyone_read() => (Source::Lender(lender), 1),
+        // A whole domain may be cut off from storage, so the next turn goes to another.
+        let domains = self.roster.present().map(|entry| &entry.state);
+        let lenders = domains.flat_map(|domain| {
+            let wasted: u32 = domain.lenders.iter().map(|&lender| self.turns.rank(lender)).sum();
+            domain.lenders.iter().map(move |&it| (it, (self.turns.rank(it), wasted, domain.blame.by_any)))
+        });
+        match lenders.min_by_key(|&(_, rank)| rank) {
+            Some((lender, _)) if !self.can_anyone_read() => (Source::Lender(lender), 1),
             _ => (Source::Storage, budget.readers.div_ceil(2) as usize),
+        }
+    }
+
+    fn take_turns(&mut self, budget: Budget, now: Time) {
+        let domains = || self.roster.present().map(|entry| &entry.state);
+        let named = match self.manifest_source(budget).0 {
+            Source::Lender(_) if self.is_reading() => self.dealt.clone(),
+            Source::Lender(lender) if domains().any(|it| it.want == Want::Manifest) => vec![lender],
+            _ => Vec::new(),
+        };
+        self.turns.watch(named, self.roster.held.len(), now);
+        if !domains().any(|domain| domain.blame.is_reading)
+            && let Some(was_first) = self.turns.poll(now)
+        {
+            self.roster.is_dirty = true;
+            if was_first {
+                self.inquiry.put_off(now);
+            }
         }
     }
 
@@ -184,15 +206,23 @@ impl FleetPlanner {
         if self.roster.awaits_census() {
             return;
         }
-        let hope = match (self.roster.unblamed().next(), self.lenders().next()) {
+        let lender = self.roster.present().find_map(|entry| entry.state.lenders.first());
+        let hope = match (self.roster.unblamed().next(), lender) {
             _ if is_reading || self.can_anyone_read() => Hope::Readers,
             (Some(_), _) => Hope::Loaders,
             (None, Some(_)) => Hope::Lenders,
             (None, None) => Hope::Nobody,
         };
-        if let Some(command) = self.inquiry.poll(self.missing(), hope, lines.now) {
-            self.roster.tell_all(&Message::Command(command), lines);
+        let Some(command) = self.inquiry.poll(self.missing(), hope, lines.now) else { return };
+        // The lenders may have stood down over one borrower's wrong name, so one of them hears everyone's.
+        if matches!((&command, hope), (Command::Check(_), Hope::Nobody))
+            && let Some(lender) = self.turns.recall()
+        {
+            for domain in self.roster.present().filter(|entry| entry.state.blame.by_any) {
+                self.roster.command(domain.addr, Command::ManifestFrom(Source::Lender(lender)), lines);
+            }
         }
+        self.roster.tell_all(&Message::Command(command), lines);
     }
 
     /// What those who blame their storage are stuck on.
@@ -238,10 +268,14 @@ impl FleetPlanner {
         // Lenders in other domains cost uplink, so they only make up half of the budget.
         let near: usize =
             lending.iter().filter(|entry| entry.is_loading()).map(|entry| entry.state.lenders.len()).sum();
-        let room = (budget.readers - heads) as usize;
-        let count = near.max((budget.readers / 2).saturating_sub(heads) as usize).min(room);
-        let lenders = lending.iter().flat_map(|entry| &entry.state.lenders).copied();
-        let lenders: Vec<_> = lenders.take(count).collect();
+        // Heads whose reads all fail take nothing from it.
+        let (taken, least) = if can_anyone_read { (heads, 0) } else { (0, 1) };
+        let room = (budget.readers - taken) as usize;
+        let count = near.max((budget.readers / 2).saturating_sub(taken) as usize).min(room).max(least);
+        let mut lenders: Vec<_> = lending.iter().flat_map(|entry| &entry.state.lenders).copied().collect();
+        lenders.sort_by_cached_key(|&lender| self.turns.rank(lender));
+        lenders.truncate(count);
+        self.dealt.clone_from(&lenders);
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         // If every loader blames its storage, one of them still has to borrow.

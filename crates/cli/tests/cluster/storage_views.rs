@@ -56,6 +56,43 @@ fn a_lone_loader_with_no_storage_gets_everything_through_an_idle_node() -> Resul
     cluster.load(0, &cluster.publish("m", Shape::of(1_000_000))?)?.served().map(drop)
 }
 
+/// Node 0 has no storage, and node 1 knows the version as `name`. It may be at work first, or come second.
+fn assert_loads_beside(name: &str, racks: &[usize]) -> Result<()> {
+    let (mut cluster, empty) = (Cluster::without_agents(Spec::new(BINARY, racks))?, tempfile::tempdir()?);
+    cluster.nodes[0].store_url = empty.path().display().to_string();
+    cluster.start_agents(cluster.all())?;
+    for round in 0..4 {
+        let model = cluster.publish(&format!("m{round}"), Shape::of(1_000_000 + round * 1000))?;
+        let (_, digest) = model.reference.split_once('@').expect("it has a digest");
+        let mut wrong = Model { reference: format!("{name}@{digest}"), ..model.clone() };
+        if name == "gone" {
+            let copy = cluster.store_dir().join(name);
+            Command::new("cp").arg("-rT").arg(&model.source).arg(&copy).status()?;
+            wrong = cluster.publish_folder(name, name, Shape::of(1).chunk_bytes)?;
+            assert!(wrong.reference.ends_with(digest));
+            fs::remove_dir_all(copy)?;
+        }
+        let other = cluster.load(1, &wrong)?;
+        if round % 2 == 0 {
+            let idle = &cluster.nodes[cluster.nodes.len() - 1];
+            wait_until("a lender has failed it", || idle.log().contains(&digest[..8]))?;
+        }
+        cluster.load(0, &model)?.served()?;
+        drop(other);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mistyped_name_on_one_node_does_not_fail_another_that_must_borrow() -> Result<()> {
+    [&[3][..], &[1, 1, 2]].into_iter().try_for_each(|racks| assert_loads_beside("typo", racks))
+}
+
+#[test]
+fn a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow() -> Result<()> {
+    [&[3][..], &[1, 1, 2]].into_iter().try_for_each(|racks| assert_loads_beside("gone", racks))
+}
+
 #[test]
 fn a_closed_port_and_a_mistyped_directory_are_reported_as_that() -> Result<()> {
     let closed = format!("http://{}", TcpListener::bind("127.0.0.1:0")?.local_addr()?);

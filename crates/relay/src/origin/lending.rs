@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_chain::{Event, Failure, Node};
+use chainload_chain::{Event, Node};
 use chainload_model::{ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
 use chainload_store::Location;
 use chainload_wire::{Connection, frame};
@@ -21,7 +21,7 @@ use crate::{
     Count, Shared,
     background::Pacer,
     coding::{self, Content, Decoder},
-    origin::{precheck::PATIENCE, storage::Attempt},
+    origin::{names, precheck::PATIENCE, storage::Attempt},
     peers::{
         alarm::Alarm,
         allowance::{Share, Use},
@@ -144,18 +144,20 @@ async fn receive(
     decoder.alarm.set(1)
 }
 
-/// After a failure that would come again, the planner has to find another lender.
-pub fn stop_lending(model: &ModelRef, failure: Option<Failure>, shared: &Shared) {
-    if let Some(failure) = failure {
-        session::send_if_running(shared, model.digest, Input::Event(Event::LendingFailed(failure)));
-    }
+/// An errand for a chunk that no version has. The lender learns the name, reads nothing, and hangs up.
+pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>) -> io::Result<()> {
+    let (_room, mut connection) = (shared.room_for_stream(1)?, shared.call(lender, &Hello::Lend).await?);
+    let (file, offset, len, takes_coding, is_background) = Default::default();
+    let (id, hash, by) = (MAX_CHUNKS, model.digest, shared.me);
+    let errand = Errand { model, file, id, offset, len, hash, takes_coding, is_background, by };
+    step(frame::write(&mut connection, &errand)).await
 }
 
 /// Reads nothing of the chunk. It reports its own failure, as it may outlast the errand.
 async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Location> {
     let found = shared.store.locate(&model).await;
     let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
-    found.inspect_err(|error| stop_lending(&model, attempt.failed(error), &shared)).ok()
+    found.inspect_err(|error| names::handle_failed(&model, attempt.failed(error), &shared)).ok()
 }
 
 /// Runs one errand. `folder` remembers where the last one's version lies, unless the store failed it.
@@ -167,6 +169,7 @@ pub async fn lend(
 ) -> io::Result<()> {
     let Errand { model, file, id, offset, len, hash, takes_coding, is_background, by } =
         frame::read(connection, MAX_FRAME_BYTES).await?;
+    let model = names::choose(model, shared);
     if len > Manifest::MAX_CHUNK_BYTES || id >= MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
     }
@@ -235,7 +238,7 @@ pub async fn lend(
                     .await;
             }
             Ok(Err(failure)) => {
-                stop_lending(&model, failure, shared);
+                names::handle_failed(&model, failure, shared);
                 Reply::Failed
             }
             Err(_) => Reply::StillReading,

@@ -12,7 +12,7 @@ use crate::{
     Shared,
     background::Pacer,
     coding::Content,
-    origin::lending,
+    origin::{lending, names},
     peers::{
         allowance::{
             BULK_DESCRIPTORS, MAX_DISK_BYTES, MAX_MANIFEST_BYTES, QUESTION_DESCRIPTORS, Share, Use,
@@ -81,10 +81,11 @@ async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) ->
             }
         }
         Hello::LendManifest(model) => {
+            let model = names::choose(model, &shared);
             let _turn = wait_for(&connection, Use::LentManifests, 1, &shared).await?;
             match manifest_from_storage(&model, &shared).await {
                 Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
-                Err(failure) => lending::stop_lending(&model, failure, &shared),
+                Err(failure) => names::handle_failed(&model, failure, &shared),
             }
         }
         Hello::Rotten(version, chunk) => {

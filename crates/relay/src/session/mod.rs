@@ -27,7 +27,7 @@ use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
     Count, RelayError, Shared, Supplier, TransferStatus,
-    origin::{restorer::Restorer, storage::Origin},
+    origin::{lending, names::Names, restorer::Restorer, storage::Origin},
     peers::{
         allowance::{Share, Use},
         call::Sign,
@@ -53,6 +53,7 @@ pub struct Handle {
     inbox: Inbox,
     pub manifest: Option<Arc<Manifest>>,
     pub status: Option<TransferStatus>,
+    pub names: Names,
     is_granting: bool,
     /// From the allowance of the peer that started it.
     _share: Option<Share>,
@@ -80,7 +81,15 @@ fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<S
     let handle = sessions.entry(version).or_insert_with(|| {
         let (inbox, inputs) = mpsc::unbounded_channel();
         tokio::spawn(Session::new(shared.clone(), version, inbox.clone()).run(inputs));
-        Handle { inbox, manifest: None, status: None, is_granting: false, _share, claim: None }
+        Handle {
+            inbox,
+            manifest: None,
+            status: None,
+            names: Names::default(),
+            is_granting: false,
+            _share,
+            claim: None,
+        }
     });
     _ = handle.inbox.send(input);
 }
@@ -288,6 +297,7 @@ impl Session {
             Input::Fill(model, fill, reply) => {
                 self.shared.troubles.confirm(model.digest);
                 self.shared.troubles.handle_new_load(model.digest);
+                self.model = Some(model.clone());
                 self.origin = Some(Origin::new(model, self.shared.clone()));
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, reply));
@@ -406,6 +416,11 @@ impl Session {
                 });
                 let place = &mut self.manifest_fetches[usize::from(source == Source::Storage)];
                 place.replace(fetch.abort_handle()).inspect(|earlier| earlier.abort());
+            }
+            Action::TellName(lender) => {
+                let Some(model) = self.model.clone() else { return };
+                let call = tokio::spawn(lending::tell_name(lender, model, shared));
+                self.manifest_fetches[0].replace(call.abort_handle()).inspect(|earlier| earlier.abort());
             }
             Action::Fail(failure) => self.handle_input(Input::Fail(match failure {
                 Failure::UnknownVersion(why) => RelayError::UnknownVersion(

@@ -298,6 +298,8 @@ impl World<'_> {
                 Action::Fetch(source, chunk) => self.fetch(host, model, source, chunk),
                 Action::Abort(source) => self.abort(host, model, source),
                 Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
+                // Every host knows a model by the same name.
+                Action::TellName(_) => {}
                 Action::Fail(failure) => {
                     self.check_failure(host, model, &failure);
                     self.report.failed_loads += 1;

@@ -7,6 +7,7 @@ mod collapses;
 mod crawl;
 mod found;
 mod leases;
+mod lenders;
 mod line_rate;
 mod model;
 mod rereads;

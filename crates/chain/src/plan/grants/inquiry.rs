@@ -48,6 +48,11 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
+    /// A lender has used up its turn, and the next must have as long.
+    pub fn put_off(&mut self, now: Time) {
+        self.hoped = now;
+    }
+
     /// Returns a command for every node.
     pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Command> {
         let known = self.missing.filter(|&(known, _)| Some(known) == missing);

@@ -6,3 +6,4 @@ pub mod inquiry;
 pub mod lending;
 pub mod permits;
 pub mod table;
+pub mod turns;

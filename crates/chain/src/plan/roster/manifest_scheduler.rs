@@ -7,6 +7,8 @@ use crate::{Addr, Source, Time, timing::ANSWER};
 #[derive(Default)]
 pub struct ManifestScheduler {
     assignments: BTreeMap<Addr, Assignment>,
+    /// Fetchers take turns at lenders, since one may have named the version wrongly.
+    borrowed: usize,
 }
 
 struct Assignment {
@@ -46,7 +48,8 @@ impl ManifestScheduler {
             .filter(|&source| taken.insert(source))
             .collect();
         let mut sent = Vec::new();
-        for &(fetcher, is_blamed) in fetchers {
+        let first = if let Source::Lender(_) = outside { self.borrowed % fetchers.len().max(1) } else { 0 };
+        for &(fetcher, is_blamed) in fetchers[first..].iter().chain(&fetchers[..first]) {
             let last = self.assignments.get(&fetcher);
             if last.is_some_and(|assignment| assignment.deadline > now) {
                 continue;
@@ -66,6 +69,7 @@ impl ManifestScheduler {
                 break;
             };
             outside_users += usize::from(source == outside);
+            self.borrowed += usize::from(matches!(source, Source::Lender(_)));
             if Some(source) == holder {
                 free.remove(usize::from(free[0] != source));
             }

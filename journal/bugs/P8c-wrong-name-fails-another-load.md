@@ -1,0 +1,13 @@
+# P8c. A wrong name on one node failed a right load on another
+Status: fixed
+
+**How it showed.** A denied node asked for `name@DIGEST`, and another node for `typo@DIGEST`, or by a name whose folder was gone. The first exited with 65 after 2 s.
+**Found by.** A tester of the fleet, on real processes.
+**Cause.** Storage is searched by name, but lenders stood down for the digest. They all failed on the wrong name's errands.
+**Fix.** A lender tries every name that it has heard before it stands down, and stands again when it hears a new one (`crates/relay/src/origin/names.rs`).
+Domains take turns at a lender for the manifest, and all members of one who seek it ask. Once every lender has stood down, each node that blames its storage tells its name to
+up to three of them before any load is given up. The messages are as they were.
+**Test.** `crates/cli/tests/cluster/storage_views.rs::a_mistyped_name_on_one_node_does_not_fail_another_that_must_borrow` and
+`a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow`, which fail without the fix.
+**Cost.** A lender may read a manifest once for each member of a domain, where it was once. By reading, the right name can still go unheard if the wrong one came first,
+and the storage of those three lenders is bad too.
