@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use chainload_lab::{Cluster, Rates, Shape, Spec};
+use chainload_abilities::known_bug;
+use chainload_lab::{Cluster, Rates, Shape, Spec, wait_until};
 
-use crate::{BINARY, MODEL_BYTES, all_served};
+use crate::{BINARY, MODEL_BYTES, all_served, cli::printed};
 
 const CAP: u64 = 2_000_000;
 
@@ -28,6 +29,64 @@ fn the_cap_on_storage_is_for_the_whole_fleet() -> Result<()> {
     let (model, since) = (cluster.publish("m", Shape::of(MODEL_BYTES))?, Instant::now());
     all_served(&cluster.load_on(cluster.all(), &model)?)?;
     assert_within_cap(model.bytes, since);
+    Ok(())
+}
+
+#[test]
+fn the_cap_on_storage_holds_for_a_version_with_a_chunk_for_each_reader() -> Result<()> {
+    let cluster = capped("--max-storage-rate", &[6])?;
+    let shape = Shape { files: 1, chunk_bytes: CAP, ..Shape::of(6 * CAP) };
+    let (model, since) = (cluster.publish("m", shape)?, Instant::now());
+    cluster.load(0, &model)?.served()?;
+    assert_within_cap(model.bytes, since);
+    Ok(())
+}
+
+#[test]
+fn the_cap_on_storage_holds_for_first_chunks() -> Result<()> {
+    // Each of these is worth a minute.
+    let agent_args = vec!["--max-storage-rate=1000".into()];
+    let cluster = Cluster::start(Spec { agent_args, ..Spec::new(BINARY, &[1]) })?;
+    let since = Instant::now();
+    for (name, bytes) in [("a", 60_000), ("b", 61_000)] {
+        let shape = Shape { files: 1, chunk_bytes: 1 << 20, ..Shape::of(bytes) };
+        cluster.load(0, &cluster.publish(name, shape)?)?.served()?;
+    }
+    known_bug("P7d", "beyond the cap", || assert!(since.elapsed().as_secs() >= 59, "beyond the cap"));
+    Ok(())
+}
+
+#[test]
+fn domains_that_do_not_feed_each_other_share_the_cap_on_storage() -> Result<()> {
+    let agent_args = vec![format!("--max-storage-rate={CAP}"), "--cross-domain=false".into()];
+    let cluster = Cluster::start(Spec { rates: Rates::default(), agent_args, ..Spec::new(BINARY, &[1; 4]) })?;
+    for node in cluster.all() {
+        let has_met = || printed(&cluster, node, &["status"]).is_ok_and(|it| it.starts_with("4 nodes"));
+        wait_until("they have met", has_met)?;
+    }
+    let (model, since) = (cluster.publish("m", Shape::of(2 * CAP))?, Instant::now());
+    all_served(&cluster.load_on(cluster.all(), &model)?)?;
+    assert_within_cap(cluster.reads(&model).bytes(), since);
+    Ok(())
+}
+
+#[test]
+fn many_versions_share_the_budget_of_readers() -> Result<()> {
+    // No read ends within this test, so all who have begun one are reading at once.
+    let (rates, agent_args) =
+        (Rates { storage_per_node: Some(20_000), ..Rates::default() }, vec!["--storage-readers=1".into()]);
+    let cluster = Cluster::start(Spec { rates, agent_args, ..Spec::new(BINARY, &[4]) })?;
+    let shape = |node| Shape { files: 1, chunk_bytes: 4 << 20, ..Shape::of(3_000_000 + node as u64 * 1000) };
+    let models: Result<Vec<_>> =
+        cluster.all().map(|node| cluster.publish(&format!("m{node}"), shape(node))).collect();
+    let _loads = cluster
+        .all()
+        .zip(&models?)
+        .map(|(node, model)| cluster.load(node, model))
+        .collect::<Result<Vec<_>>>()?;
+    let readers = || cluster.all().filter(|&node| cluster.received_bytes(node) > 100_000).count();
+    _ = wait_until("too many read", || readers() > 2);
+    known_bug("P7e", "read at once", || assert!(readers() <= 2, "{} read at once", readers()));
     Ok(())
 }
 
