@@ -8,4 +8,5 @@ Status: fixed
 The wait before giving up begins again whenever a lender's first turn runs out. Under a cap, a lender takes over the debt of the one that it replaces.
 **Test.** `testing/sim/tests/sim/lenders.rs::lenders_that_cannot_reach_storage_make_way_for_one_that_can` and `whole_racks_that_cannot_reach_storage_make_way_for_one_that_can`,
 which fail without the fix. The first reproduction loads in 2.5 s, or in 6 s if two lenders have no route.
+With P8b and P8c, 4,760 seeds of five families broke no promise, before or after. Four of `views` took much longer, and in each fewer loads failed.
 **Cost.** Each silent lender that is tried costs 2 to 3 s, so a load that nobody can supply fails later: after 45 s at most if the manifest is missing. [P8d](P8d-seventeenth-lender.md) is left.
