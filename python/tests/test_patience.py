@@ -128,6 +128,19 @@ print([it.resolve().is_file() for it in (beside / f"{n}.safetensors" for n in ra
     assert agent.command("run", ref, "--early", "--", bare, "-c", script).stdout == f"{[True] * 4}\n"
 
 
+def test_late_files_are_beside_one_that_lies_in_the_accelerator(cluster, held, bare):
+    files = {"config.json": bytes(2_000_000)} | {f"{n}.safetensors": bytes(500_000) for n in range(4)}
+    tiers = {"accel_dir": cluster.dir / "accel", "accel_size": "2300kB", "ram_size": "2300kB"}
+    script = """
+from pathlib import Path
+beside = Path('{}/config.json').resolve().parent
+print([(beside / f"{n}.safetensors").resolve().is_file() for n in range(4)])
+"""
+    agent, ref = cluster.add_agent(store=held.url, **tiers), cluster.publish("m", files)
+    engine = agent.command("run", ref, "--early", "--", bare, "-c", script)
+    assert engine.stdout == f"{[True] * 4}\n"
+
+
 def test_safetensors_waits_though_it_is_imported_late(start, held):
     script = """
 sys.addaudithook(lambda event, _: event == 'socket.connect' and print(flush=True))

@@ -91,6 +91,9 @@ impl Manager {
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
         let loads = self.loads.clone();
+        if matches!(action, Action::Pin) {
+            cache.note_name(model);
+        }
         let is_wanted = move || loads.states().iter().any(|load| load.model.digest == digest);
         let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {

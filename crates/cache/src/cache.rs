@@ -25,7 +25,7 @@ use crate::{
     policy::{Policy, ReuseGap},
     recovery::{remount::Commands, restart::recover, reverify::Verifier},
     shared::{Entry, Ledger, SharedLedger, Version},
-    tiers::{open::Tiers, replica::Replica},
+    tiers::{names, open::Tiers, replica::Replica},
 };
 
 const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -147,6 +147,7 @@ impl Cache {
     /// Moves removals on, and tries failed ones again, and the same for copies to disk. Call it every second.
     pub fn tidy(&self) {
         self.ledger().refresh();
+        names::keep(&self.ledger(), &self.disk);
         self.admitter.backups.catch_up();
         Tier::MEMORY.into_iter().for_each(|tier| self.manage().restore_pins(tier));
         self.review.tick(self.manage());
@@ -188,10 +189,20 @@ impl Cache {
         self.ledger().versions.values().any(|version| version.in_memory().any(Entry::is_leased))
     }
 
-    /// Those that are held or pinned.
+    /// If the version is held, it is known by this name too from now on.
+    pub fn note_name(&self, model: &ModelRef) {
+        let mut ledger = self.ledger();
+        ledger.note_name(model);
+        names::keep(&ledger, &self.disk);
+    }
+
+    /// Those that are held or pinned, under each of their names.
     pub fn models(&self) -> Vec<ModelRef> {
         let ledger = self.ledger();
-        ledger.versions.values().map(|version| &version.model).chain(ledger.absent_pins()).cloned().collect()
+        let held = ledger.versions.iter().flat_map(|(&digest, version)| {
+            version.names.iter().map(move |name| ModelRef { name: name.clone(), digest })
+        });
+        held.chain(ledger.absent_pins().cloned()).collect()
     }
 
     pub fn is_leased(&self, version: Digest) -> bool {

@@ -62,6 +62,10 @@ impl Load {
     pub async fn show_whole(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
         self.complete(fill).await?;
         self.counted.call_once(|| self.loader.metrics.completed(self.asked.elapsed()));
+        self.show(fill)
+    }
+
+    fn show(&self, fill: &Fill) -> Result<(), Refusal> {
         fill.show(View::Whole).map(drop).map_err(|error| self.tier_failed(&error))
     }
 
@@ -88,7 +92,10 @@ impl Load {
                 biased;
                 () = rival_appears => {}
                 () = fill.preempted() => {}
-                outcome = self.complete(&fill) => return outcome,
+                outcome = self.complete(&fill) => {
+                    // Or its path would go with the copy that this one replaces.
+                    return outcome.and_then(|()| if fill.is_for_disk() { Ok(()) } else { self.show(&fill) });
+                }
             }
             tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
         }

@@ -113,6 +113,7 @@ impl Loader {
 
     /// Storage is searched by name, so a failure under another name is no answer to a load. Nor is one from
     /// before the load was asked for, since storage may have been mended in between.
+    /// A version that is held under other names too gets a second try, under one that is still published.
     async fn share<T: Clone, F>(
         self: &Arc<Self>,
         running: &PerVersion<T>,
@@ -135,18 +136,26 @@ impl Loader {
                 SharedAttempt { outcome, names, as_of: trouble.map_or(began, |trouble| trouble.seen) }
             };
             let SharedAttempt { outcome, names, as_of } = running.join(model.digest, attempt).await;
-            if outcome.is_ok() || (names.contains(&model.name) && (is_retry || as_of >= asked)) {
+            let is_final = || is_retry || as_of >= asked && self.other_names(model).next().is_none();
+            if outcome.is_ok() || (names.contains(&model.name) && is_final()) {
                 return outcome;
             }
             is_retry = true;
         }
     }
 
-    /// `own` if it is published, or else any name that is and that the version is wanted under. Otherwise a crowd of
+    fn other_names(&self, own: &ModelRef) -> impl Iterator<Item = ModelRef> {
+        self.cache.models().into_iter().filter(move |model| model.digest == own.digest && model != own)
+    }
+
+    /// `own` if it is published, or else any name that is and that the version is wanted or held under. Otherwise a crowd of
     /// wrong names could keep the right one from its turn.
     async fn best_name(&self, own: &ModelRef) -> ModelRef {
         let wanted = self.table.states().into_iter().map(|load| load.model);
-        let others: BTreeSet<_> = wanted.filter(|model| model.digest == own.digest && model != own).collect();
+        let others: BTreeSet<_> = wanted
+            .filter(|model| model.digest == own.digest && model != own)
+            .chain(self.other_names(own))
+            .collect();
         if others.is_empty() {
             return own.clone();
         }

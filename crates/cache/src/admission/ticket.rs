@@ -172,6 +172,7 @@ impl Ticket {
             let claim = ledger.entry_mut(ids[item]).expect("found under the same lock").claim(purpose);
             let model = &self.items[item].model;
             ledger.policy.handle_use(model);
+            ledger.note_name(model);
             Admitted {
                 claim,
                 preempted: is_prefetch.then(|| ledger.versions[&model.digest].preempt.subscribe()),

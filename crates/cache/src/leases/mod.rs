@@ -35,7 +35,7 @@ const TIE_PREFIX: &str = "tied-";
 /// With the name of another replica's folder, a link to that one's root. Its leases count for this one too.
 const HEIR_PREFIX: &str = "heir-of-";
 /// In a replica's folder in its other tier, a link to the root of the tier that has the leases.
-const HOME_LINK: &str = "home";
+pub(crate) const HOME_LINK: &str = "home";
 
 /// The names of the files that our own [`Offer`]s have locked, which need not be tried.
 /// Held while one is made or tried, since a try takes the lock for a moment.

@@ -13,6 +13,8 @@ pub type ReplicaId = u64;
 pub struct Contents {
     pub id: ReplicaId,
     pub name: String,
+    /// Those that its folder records besides.
+    pub(crate) other_names: Mutex<Vec<String>>,
     pub manifest: Arc<Manifest>,
     pub layout: Layout,
     pub(crate) chunks: Mutex<Chunks>,
@@ -29,7 +31,14 @@ pub(crate) struct Chunks {
 
 impl Contents {
     pub fn new(id: ReplicaId, name: &str, manifest: Arc<Manifest>, layout: Layout) -> Self {
-        Self { id, name: name.to_owned(), manifest, layout, chunks: Mutex::default() }
+        Self {
+            id,
+            name: name.to_owned(),
+            other_names: Mutex::default(),
+            manifest,
+            layout,
+            chunks: Mutex::default(),
+        }
     }
 
     pub fn model(&self) -> ModelRef {

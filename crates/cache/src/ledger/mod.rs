@@ -102,6 +102,10 @@ impl<M: TierBackend> Ledger<M> {
         self.versions.get(&digest).map(|version| held_by(version.entries.iter()))
     }
 
+    pub(crate) fn note_name(&mut self, model: &ModelRef) {
+        self.versions.get_mut(&model.digest).into_iter().for_each(|version| version.note_name(&model.name));
+    }
+
     /// Returns the version, for the tiers to record it. `None` if it has neither a replica nor a pin.
     pub fn set_pinned(&mut self, digest: Digest, pinned: bool) -> Option<ModelRef> {
         let cached = self.versions.get_mut(&digest).map(|version| {
@@ -305,12 +309,14 @@ impl<M: TierBackend> Ledger<M> {
         let demoted_bytes = (charge[Tier::Accel] > 0).then(in_ram);
         let version = self.versions.entry(manifest.digest()).or_insert_with(|| Version {
             model: replica.model(),
+            names: Vec::new(),
             manifest: manifest.clone(),
             entries: Vec::new(),
             pinned: self.pins.contains_key(&manifest.digest()),
             backup: Backup::Idle,
             preempt: watch::Sender::new(()),
         });
+        replica.other_names.lock().iter().chain([&replica.name]).for_each(|name| version.note_name(name));
         version.entries.push_mut(Entry::new(replica, demoted_bytes))
     }
 

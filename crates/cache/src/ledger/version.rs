@@ -14,9 +14,15 @@ use crate::{
 /// For this long after a prefetch, its copy on disk is not spare. It is a rollout's default lifetime.
 pub(crate) const STAGED_SECONDS: u64 = 24 * 3600;
 
+/// A version that is asked for under more keeps the first and the latest.
+const MOST_NAMES: usize = 16;
+
 /// Always has a replica: at most one on disk, and more than one in memory only while it moves.
 pub(crate) struct Version<R: StoredReplica> {
+    /// Under its first name.
     pub model: ModelRef,
+    /// All that it was asked for under, the latest last.
+    pub names: Vec<String>,
     pub manifest: Arc<Manifest>,
     pub entries: Vec<Entry<R>>,
     /// As the ledger's pins say.
@@ -151,6 +157,14 @@ impl<R: StoredReplica> Entry<R> {
 }
 
 impl<R: StoredReplica> Version<R> {
+    pub fn note_name(&mut self, name: &str) {
+        self.names.retain(|it| it != name);
+        self.names.push(name.to_owned());
+        if self.names.len() > MOST_NAMES {
+            self.names.remove(usize::from(self.names[0] == self.model.name));
+        }
+    }
+
     pub fn in_memory(&self) -> impl Iterator<Item = &Entry<R>> {
         self.entries.iter().filter(|entry| !entry.replica.is_on_disk())
     }

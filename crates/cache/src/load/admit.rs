@@ -12,6 +12,7 @@ use crate::{
     leases::untie,
     load::{backup::Backups, restore::Copier},
     shared::SharedLedger,
+    tiers::names,
 };
 
 /// What admission counts its time from.
@@ -88,6 +89,7 @@ impl Admitter {
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
             replica.create()?;
         }
+        names::keep(&self.ledger.lock(), &self.copier.disk);
         Ok(Arc::new(fill))
     }
 }

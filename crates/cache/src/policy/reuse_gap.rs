@@ -30,6 +30,8 @@ struct History {
 
 impl Policy for ReuseGap {
     fn handle_use(&mut self, model: &ModelRef) {
+        // Its next version will come under the name that it was last used by.
+        self.history.entry(model.digest).and_modify(|known| known.name.clone_from(&model.name));
         // Several workers of one server, starting together, are one use.
         if self.history.get(&model.digest).is_some_and(|known| known.last_use == self.now) {
             return;

@@ -27,6 +27,7 @@ use crate::{
     tiers::{
         disk_copy::data_bytes,
         files::{self, is_shortage, measure, unless_shortage},
+        names,
         open::Tiers,
         pins::{self, OLD_PIN, OldUnpin},
         record::{BOOT, RECORD, Record},
@@ -60,6 +61,7 @@ pub(super) struct DiskFolder {
     marks: Option<Vec<u8>>,
     data_bytes: u64,
     occupied: u64,
+    other_names: Vec<String>,
     has_old_pin: bool,
     staged_seconds_left: u64,
 }
@@ -154,6 +156,7 @@ impl Found {
             marks,
             data_bytes,
             occupied,
+            other_names,
             has_old_pin,
             staged_seconds_left,
         } = folder;
@@ -164,6 +167,7 @@ impl Found {
         }
         match record.and_then(|record| self.rebuild(&ledger.tiers, id, Tier::Disk, &dir, record)) {
             Ok(replica) => {
+                *replica.other_names.lock() = other_names;
                 replica.adopt_on_disk(marks.as_deref(), data_bytes, occupied);
                 self.replicas.push(replica);
                 self.keep_one_on_disk(digest);
@@ -212,6 +216,7 @@ impl Found {
             });
             match read {
                 Ok((replica, marks)) => {
+                    *replica.other_names.lock() = names::read(dir);
                     replica.adopt(&marks);
                     self.replicas.push(replica);
                     return Ok(());
@@ -391,6 +396,7 @@ impl DiskFolder {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let staged_seconds_left = files::stat(&dir.join(PREFETCHED))
             .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64)));
+        let other_names = names::read(&dir);
         Ok(Some(Self {
             id,
             digest,
@@ -399,6 +405,7 @@ impl DiskFolder {
             marks,
             data_bytes,
             occupied,
+            other_names,
             has_old_pin,
             staged_seconds_left,
         }))

@@ -15,6 +15,7 @@ mod leases;
 mod locks;
 mod measuring;
 mod mishaps;
+mod names;
 mod passing;
 mod places;
 mod properties;

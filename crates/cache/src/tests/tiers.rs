@@ -255,3 +255,24 @@ async fn a_new_version_displaces_its_base_from_the_disk_only_after_copying_from_
     settle(&cache);
     assert_eq!(next.tiers(&cache), [Accel, Disk]);
 }
+
+#[tokio::test]
+async fn each_file_of_a_spread_version_resolves_to_a_place_beside_all_the_others() {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::sized("wide", &[4 * CHUNK; 7]));
+    let cache = node.open();
+    let check = |dir: &Path| {
+        let top = |file: &std::path::PathBuf| file.canonicalize().unwrap().ancestors().nth(3).unwrap().into();
+        let tops: std::collections::BTreeSet<std::path::PathBuf> = files_under(dir).iter().map(top).collect();
+        assert_eq!(tops.len(), 2);
+        tops.iter().for_each(|top| model.check(top));
+        node.check_ledger(&cache);
+        tops
+    };
+    let dir = model.load(&cache).await.dir.clone();
+    for link in ["home", "rest"] {
+        let away = check(&dir).into_iter().find(|top| top.starts_with(node.root(Accel))).unwrap();
+        fs::remove_file(away.with_file_name(link)).unwrap();
+        assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+    }
+    check(&dir);
+}

@@ -12,6 +12,7 @@ pub(crate) mod folders;
 mod mapping;
 pub(crate) mod model_dir;
 mod model_tree;
+pub(crate) mod names;
 pub(crate) mod open;
 pub(crate) mod orphans;
 pub(crate) mod pins;

@@ -215,7 +215,7 @@ impl ModelDir {
     pub fn list_missing(&self) -> io::Result<()> {
         let linker = Linker::default();
         (0..self.contents.layout.files.len()).try_for_each(|file| {
-            self.stand_in_for(file, &linker).and_then(|()| self.tree.link_from_home(file))
+            self.stand_in_for(file, &linker).and_then(|()| self.tree.link_from_other_tier(file))
         })
     }
 

@@ -25,9 +25,10 @@ use super::{
 };
 use crate::{
     Tier,
+    leases::HOME_LINK,
     ledger::{
         contents::Contents,
-        links::{ARRIVED, MODEL},
+        links::{ARRIVED, MODEL, REST, to_home},
     },
     space::Space,
 };
@@ -81,12 +82,12 @@ impl ModelTree {
         if self.is_closed() {
             return Ok(true);
         }
-        (0..self.contents.layout.files.len()).try_for_each(|file| self.link_from_home(file))?;
+        (0..self.contents.layout.files.len()).try_for_each(|file| self.link_from_other_tier(file))?;
         self.all_folders().try_for_each(|folder| stamp(&folder, FOLDER_MODE))?;
         // In this order, so that a change shows either in the listing or in the next fingerprint.
         let closed = self.fingerprint();
         for tier in self.contents.layout.tiers() {
-            let (folders, mut entries) = (self.folders_in(tier), 0);
+            let (folders, mut entries) = (self.model_folders(), 0);
             for folder in &folders {
                 let (own, strays) = self.list(tier, folder, &folders)?;
                 if !strays.is_empty() {
@@ -94,7 +95,7 @@ impl ModelTree {
                 }
                 entries += own;
             }
-            if entries + 1 != folders.len() + self.paths_in(tier).count() {
+            if entries + 1 != folders.len() + self.paths().count() {
                 return Ok(false);
             }
         }
@@ -107,14 +108,35 @@ impl ModelTree {
         closed.is_some() && closed == self.fingerprint()
     }
 
-    /// A file in the other tier appears as a link. That may take a page, so the layout must be reserved.
-    pub fn link_from_home(&self, file: usize) -> io::Result<()> {
-        let home = self.contents.layout.home;
-        if self.contents.layout.files[file] == home {
-            return Ok(());
+    /// Each tier lists all the files, so that one who resolves a file finds its neighbours. A link may take a page,
+    /// so the layout must be reserved.
+    pub fn link_from_other_tier(&self, file: usize) -> io::Result<()> {
+        let Contents { manifest, layout, .. } = &*self.contents;
+        let Some(tier) = layout.tiers().find(|&tier| tier != layout.files[file]) else { return Ok(()) };
+        if tier != layout.home {
+            self.ways_home().try_for_each(|(target, link)| make_link(&target, &link))?;
         }
-        let link = self.in_model(home, self.contents.manifest.files()[file].path.as_ref());
-        self.in_own_folders(home, || make_link(&self.folders.in_model(file).shown(), &link))
+        let link = self.in_model(tier, manifest.files()[file].path.as_ref());
+        self.in_own_folders(tier, || make_link(&self.link_to(file), &link))
+    }
+
+    /// Most links to home are short, and so take no page.
+    fn link_to(&self, file: usize) -> PathBuf {
+        match self.contents.layout.files[file] == self.contents.layout.home {
+            true => to_home(&self.contents.manifest.files()[file].path),
+            false => self.folders.in_model(file).shown(),
+        }
+    }
+
+    /// The links that those pass through, each after its target.
+    fn ways_home(&self) -> impl Iterator<Item = (PathBuf, TierPath)> {
+        let (layout, home) = (&self.contents.layout, self.folders.home());
+        let is_needed = layout.files.contains(&layout.home);
+        layout.tiers().filter(move |&tier| is_needed && tier != layout.home).flat_map(|tier| {
+            let rest = Path::new(HOME_LINK).join(home.file_name().expect("a folder has a name")).join(MODEL);
+            let away = self.folders.of(tier);
+            [(home.shown_root().into(), away.join(HOME_LINK)), (rest, away.join(REST))]
+        })
     }
 
     /// A folder that root has made and filled cannot be removed, or even moved. If one is in the way of `work`,
@@ -151,11 +173,12 @@ impl ModelTree {
     }
 
     fn fingerprint(&self) -> Option<u64> {
-        self.all_folders().map(|folder| stat(&folder)).collect::<io::Result<Vec<_>>>().ok().map(fingerprint)
+        let places = self.all_folders().chain(self.ways_home().map(|(_, link)| link));
+        places.map(|place| stat(&place)).collect::<io::Result<Vec<_>>>().ok().map(fingerprint)
     }
 
     fn remove_strays_in(&self, tier: Tier) -> io::Result<()> {
-        let folders = self.folders_in(tier);
+        let folders = self.model_folders();
         for folder in &folders {
             let path = self.in_model(tier, folder);
             make_dirs(&path)?;
@@ -200,8 +223,8 @@ impl ModelTree {
                 && fs::hard_link(place, other.join(path)).is_ok()
         };
         let replace = || -> io::Result<_> {
-            self.folders_in(tier).iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
-            let (kept, lost): (Vec<_>, Vec<_>) = self.paths_in(tier).partition(is_linked);
+            self.model_folders().iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
+            let (kept, lost): (Vec<_>, Vec<_>) = self.paths().partition(is_linked);
             lost.iter().try_for_each(|path| symlink(placeholder(), other.join(path)))?;
             rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?;
             Ok((kept, lost))
@@ -230,20 +253,17 @@ impl ModelTree {
         self.contents
             .layout
             .tiers()
-            .flat_map(|tier| self.folders_in(tier).into_iter().map(move |it| (tier, it)))
+            .flat_map(|tier| self.model_folders().into_iter().map(move |it| (tier, it)))
             .map(|(tier, folder)| self.in_model(tier, folder))
     }
 
-    /// Of the files that are in one tier, or have a link there.
-    fn paths_in(&self, tier: Tier) -> impl Iterator<Item = &str> {
-        let files = self.contents.manifest.files().iter().zip(&self.contents.layout.files);
-        let here = files.filter(move |&(_, &place)| place == tier || tier == self.contents.layout.home);
-        here.map(|(file, _)| &*file.path)
+    fn paths(&self) -> impl Iterator<Item = &str> {
+        self.contents.manifest.files().iter().map(|file| &*file.path)
     }
 
-    /// The model's folders in one tier, each before those inside it.
-    fn folders_in(&self, tier: Tier) -> BTreeSet<&Path> {
-        self.paths_in(tier).flat_map(|path| Path::new(path).ancestors().skip(1)).collect()
+    /// The model's folders, each before those inside it.
+    fn model_folders(&self) -> BTreeSet<&Path> {
+        self.paths().flat_map(|path| Path::new(path).ancestors().skip(1)).collect()
     }
 
     fn is_in_its_place(&self, tier: Tier, name: &Path, found: &Stat) -> bool {
@@ -253,7 +273,7 @@ impl ModelTree {
         let leads_to = |target: &Path| fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == target);
         match self.contents.layout.files[file] == tier {
             true => kind(found).is_file() || leads_to(placeholder()),
-            false => tier == self.contents.layout.home && leads_to(&self.folders.in_model(file).shown()),
+            false => leads_to(&self.link_to(file)),
         }
     }
 }

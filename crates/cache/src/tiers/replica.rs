@@ -4,6 +4,7 @@
 //!
 //! - `record`: the manifest and the layout;
 //! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
+//! - the version's other [names](super::names);
 //! - in memory, the leases and `model/`, where files in the other tier appear as links;
 //! - in each memory tier, `filling/`: the files that are not whole and verified yet, and `opening/`;
 //! - if a reader has started early, the links of [`super::early`];
@@ -284,7 +285,7 @@ impl Replica {
     /// Due whenever a file may have been finished, or ceased to be.
     pub(crate) fn update_gate(&self, file: usize) -> io::Result<()> {
         if self.early_dir.is_open() && self.is_ready(file) {
-            self.model_dir.tree.link_from_home(file)?;
+            self.model_dir.tree.link_from_other_tier(file)?;
         }
         self.early_dir.update_gate(file, |file| self.is_ready(file))
     }

@@ -1,6 +1,6 @@
 //! What a node already has is not fetched again.
 
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, process::Stdio};
 
 use anyhow::Result;
 use chainload_client::{Client, Tier};
@@ -111,4 +111,53 @@ fn a_fine_tune_demotes_its_base_and_reads_only_the_changed_chunk() -> Result<()>
     assert_eq!(bytes_in(&cluster, &tuned, Tier::Accel), MODEL_BYTES);
     assert_eq!(bytes_in(&cluster, &base, Tier::Ram), MODEL_BYTES);
     Ok(())
+}
+
+fn path_of(cluster: &Cluster, model: &Model) -> Result<PathBuf> {
+    let printed = cluster.cli(0, &["run", &model.reference, "--", "echo", "{}"])?.stdout;
+    Ok(String::from_utf8(printed)?.trim().into())
+}
+
+#[test]
+fn the_path_of_a_pinned_version_follows_a_prefetch_to_the_accelerator() -> Result<()> {
+    let tiers = Tiers { accel: ROOM_FOR_ONE, ram: ROOM_FOR_ONE, disk: 0 };
+    let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    let prefetch = |tier| cluster.cli(0, &["prefetch", &model.reference, "--tier", tier]);
+    assert!(prefetch("ram")?.status.success());
+    assert!(cluster.cli(0, &["pin", &model.reference])?.status.success());
+    let path = path_of(&cluster, &model)?;
+    assert!(prefetch("accel")?.status.success());
+    wait_until("it has left RAM", || bytes_in(&cluster, &model, Tier::Ram) == 0)?;
+    model.check(&path)
+}
+
+#[test]
+fn a_leased_version_is_mended_under_its_second_name_once_the_first_is_withdrawn() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
+    let staging = cluster.publish("staging", Shape::of(MODEL_BYTES))?;
+    let prod = cluster.publish_folder("staging", "prod", Shape::of(MODEL_BYTES).chunk_bytes)?;
+    let path = path_of(&cluster, &staging)?;
+    let mut reader = cluster.command();
+    reader.args(["run", &prod.reference, "--socket"]).arg(&cluster.nodes[0].socket).args(["--", "cat"]);
+    let mut reader = reader.stdin(Stdio::piped()).spawn()?;
+    wait_until("it is leased", || {
+        Client::new(&cluster.nodes[0].socket).list().unwrap()[0].holders.len() == 1
+    })?;
+    for record in fs::read_dir(cluster.store_dir().join(".chainload/versions"))? {
+        let record = record?;
+        if record.file_name().to_string_lossy().starts_with("staging@") {
+            fs::remove_file(record.path())?;
+        }
+    }
+
+    let down = cluster.strike(Fault::Crash, &[0])?;
+    let lost =
+        WalkDir::new(&path).into_iter().flatten().find(|it| it.file_type().is_file()).unwrap().into_path();
+    fs::set_permissions(lost.parent().unwrap(), fs::Permissions::from_mode(0o755))?;
+    fs::remove_file(&lost)?;
+    down.heal()?;
+    wait_until("it is mended", || lost.exists())?;
+    reader.wait()?;
+    prod.check(&path)
 }

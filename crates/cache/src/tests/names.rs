@@ -1,0 +1,41 @@
+//! One version under several names.
+
+use super::rig::*;
+use crate::{Tier::Disk, *};
+
+fn names(cache: &Cache) -> Vec<String> {
+    let mut names = Vec::from_iter(cache.models().into_iter().map(|model| model.name));
+    names.sort();
+    names
+}
+
+#[tokio::test]
+async fn a_second_name_outlasts_a_restart_and_a_reboot() {
+    let (node, staging) = (Node::new([ONE, 0, 2 * ONE]), Model::new("staging"));
+    let cache = node.open();
+    staging.load(&cache).await;
+    Model { name: "org/prod".into(), ..staging.clone() }.load(&cache).await;
+    settle(&cache);
+    drop(cache);
+    let cache = node.open();
+    assert_eq!(names(&cache), ["org/prod", "staging"]);
+    cache.tidy();
+    wait_until(|| files_under(&node.root(Disk)).iter().any(|it| it.ends_with("name.org+prod")));
+    let cache = node.reboot(cache);
+    assert_eq!(names(&cache), ["org/prod", "staging"]);
+    node.check_nothing_leaked(&cache);
+}
+
+#[tokio::test]
+async fn a_crowd_of_names_is_bounded_and_spares_the_first_and_the_latest() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("first"));
+    let cache = node.open();
+    let dir = model.load(&cache).await.dir.clone();
+    for at in 0..100 {
+        Model { name: format!("n{at}"), ..model.clone() }.load(&cache).await;
+    }
+    assert!(files_under(dir.parent().unwrap()).len() < 40);
+    drop(cache);
+    let names = names(&node.open());
+    assert!(["first", "n99"].iter().all(|it| names.contains(&it.to_string())), "{names:?}");
+}

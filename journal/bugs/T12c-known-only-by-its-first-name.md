@@ -1,0 +1,17 @@
+# T12c. A version was known only by the first name that it was loaded under
+Status: fixed
+
+**How it showed.** The same files were published as `staging` and then as `prod`, and a node had run both. With the store away, `run prod@` and twelve digits waited, though the version was in memory.
+Once `prod` was withdrawn, `evict` of it exited with 66. Once `staging` was, a file that a reader of `prod` had lost was never fetched again.
+
+**Found by.** A tester of the cache, on real processes.
+
+**Cause.** The ledger and each copy's record kept one name, and storage is searched by name.
+
+**Fix.** A version keeps up to 16 names under which it was loaded or pinned, as empty files `name.NAME` in its copies' folders. Short digests match any of them.
+A load that fails is tried once more, under a name that is still published. The eviction policy goes by the latest.
+
+**Test.** `crates/cache/src/tests/names.rs`, and `crates/cli/tests/cluster/tiers.rs::a_leased_version_is_mended_under_its_second_name_once_the_first_is_withdrawn`. They fail without the fix.
+
+**Cost.** That second try, for a version with several names. Earlier builds ignore the files. They are not synced, so a power cut may lose the latest.
+`ls` still shows the first name, and a pin with no copy keeps only that.
