@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** A refused remount is a warning, and the size alone is tried then. The agent keeps to its own cap.
 **Test.** `python/tests/test_chart.py::test_a_tier_that_holds_more_than_its_new_size_does_not_keep_the_agent_from_starting`.
 **Cost.** None.
+**Review,** by a tester. With the script on a real tmpfs and a real agent, a tier that was too full started, served four versions within its new cap, and took its new size at the next restart; a refused `noswap` still let it grow. Kubernetes was not run.

@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** It also does after 10 s without a good read, and then every 10 s. The copy must have the same name, as sources.md says.
 **Test.** `python/tests/sources/test_hub.py::test_a_copy_in_the_store_rescues_a_load_that_waits_for_the_hub`.
 **Cost.** In an outage, each reader asks for the record and its notes every 10 s.
+**Review,** by a tester. A copy in the store rescued waiting servers, on one node and on three, from a registry that answered 503 or 429, dropped the connection or cut its answers, within 7 s. From one that hung or stalled it took up to 36 s.

@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** Before a web server's file is called damaged, it is asked for the next byte. A source's answer is held to its `Content-Range`.
 **Test.** `test_an_answer_with_no_length_that_is_cut_short_*`, in `python/tests/sources/test_odd_stores.py` and `test_hub.py`.
 **Cost.** One more request for a damaged file. A server that answers that with 500 is taken to be down.
+**Review,** by a tester. Cut manifests, records, tags and chunks were retried. Files that really were empty, halved or too long were still called damaged within 2 s, behind nginx and behind Python's own web server.

@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** Only the object's own does. Another is denied access, and names the bucket and the login.
 **Test.** `python/tests/sources/test_odd_stores.py::test_a_login_that_is_not_found_is_not_taken_for_a_tag_that_is_not`.
 **Cost.** A listing of a bucket that does not exist now exits with 77.
+**Review,** by a tester. A metadata service that answers 404 now gives the same exit codes as one that answers 403. No other 404 was tried.

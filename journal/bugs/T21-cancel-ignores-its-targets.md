@@ -7,3 +7,5 @@ Status: fixed
 **Fix.** It refuses `--domains` and `--nodes`.
 **Test.** `python/tests/test_operating.py::test_a_rollout_cannot_be_cancelled_for_some_nodes`.
 **Cost.** A script that gives them now exits with 2.
+**Review,** by a tester. `--cancel` with targets exits with 2, and leaves the rollouts. But `CHAINLOAD_CANCEL=false` now refuses any `prefetch` that has targets.
+That is mended, and in the test.

@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** A failure counts as `refused` too. `ChainloadLoadsSlow` also reads `longest_wait_seconds`.
 **Test.** `python/tests/test_operating.py::test_an_early_load_that_fails_is_counted_as_refused`, and a case in `test_chart.py::test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet`.
 **Cost.** One wait of over 90 s now fires that alert, where it took a mean of that.
+**Review,** by a tester. A failed early load was counted as refused, also after an agent's restart, and once for four readers; a good, a killed and a timed-out one were not. The alert's rule was only read.

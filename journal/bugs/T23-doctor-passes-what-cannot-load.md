@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** It asks the calculation that admits loads.
 **Test.** `python/tests/test_operating.py::test_doctor_fails_a_version_that_can_never_get_in`.
 **Cost.** None.
+**Review,** by a tester. In 328 random cases of tiers, pins and file sizes, `doctor` failed a version exactly when `run` then could not get it in.

@@ -7,4 +7,6 @@ Status: fixed
 **Cause.** The stand-ins described a late file only at the end of its links, and showed the links themselves.
 **Fix.** `lstat`, `scandir` and `readlink` show each of the version's own links as the plain file that it stands for. That replaced two special cases in `readlink`. The two other ways to open a file wait too.
 **Test.** `python/tests/test_patience.py`: three more questions, four more reads, and `test_a_file_is_no_link_before_or_after_the_version_is_whole`. The last replaces a test that a link could still be followed once it had become a file.
-**Cost.** Each link that an early Python looks at is looked up. Native code still sees links ([W2a](W2a-native-engines-take-late-for-absent.md)).
+**Cost.** Each link that an early Python looks at is looked up. Native code still sees links, now also at a path that Python has resolved ([W2a](W2a-native-engines-take-late-for-absent.md)).
+**Review,** by a tester. Real vLLM and transformers passed four of the early-start tests, transformers with remote code and a resolved folder gave the same logits as after a plain start, and 20 of 28 further ways to look at a file agreed with a plain run, on Python 3.11 only. One step back: `resolve()` of a file that has arrived now ends at a link, so `O_NOFOLLOW` fails on it, and `os.link` or `cp -a` of it gives a dangling link. By reading, the replaced test and the changed ones are as strict as before.
+The first two are mended, and in the test. `cp -a` is native, and stays so.

@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** It keeps one connection, and looks at the directory meanwhile.
 **Test.** `python/tests/test_patience.py::test_opening_a_file_fails_though_its_load_takes_long_to_fail`.
 **Cost.** None.
+**Review,** by a tester. An `open` after `open(early=True)` got its bytes or `WeightsLost` with the agent killed, paused or its socket deleted, and from 100 threads, and an alarm's handler still ended it. A wait goes on after another thread closes the model.

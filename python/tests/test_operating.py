@@ -1,6 +1,7 @@
 """What the operator is told is true."""
 
 import json
+import os
 import socket
 from urllib.request import urlopen
 
@@ -47,6 +48,7 @@ def test_doctor_fails_a_version_that_can_never_get_in(cluster, obstacle):
 def test_a_rollout_cannot_be_cancelled_for_some_nodes(cluster, flag):
     agent, ref = cluster.add_agent(), cluster.publish("m", {"w": b"weights"})
     agent.command("run", ref, "--", "true", check=True)
-    agent.command("prefetch", ref, "--detach", check=True)
+    env = os.environ | {"CHAINLOAD_CANCEL": "false"}
+    agent.command("prefetch", ref, "--detach", "--domains=rack", env=env, check=True)
     assert agent.command("prefetch", ref, "--cancel", flag).returncode == 2
     agent.command("prefetch", ref, "--cancel", check=True)

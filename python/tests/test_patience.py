@@ -73,6 +73,8 @@ READS = [
     "os.lstat(Path(shutil.copytree(folder, mine / 'copy', symlinks=True), shard.name)).st_size == size",
     "tarfile.open(shutil.make_archive(mine / 'a', 'tar', folder)).getmember(f'./{shard.name}').size == size",
     "len(pkgutil.__loader__.get_data(str(shard))) == size",
+    "os.fstat(os.open(shard.resolve(), os.O_RDONLY | os.O_NOFOLLOW)).st_size == size",
+    "not os.link(shard, beside.parent / 'hard') and posix.lstat(beside.parent / 'hard').st_size == size",
     "len(io.open_code(str(shard)).read()) == size",
 ]
 

@@ -29,6 +29,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         placement,
         priority: Priority::Reader,
         no_wait: true,
+        has_lease: false,
     };
     let tier = |dir: &Path| Some(TierConfig { dir: dir.into(), cap_bytes: 2 * manifest.total_bytes() });
     let cache = Cache::open(Config {

@@ -25,7 +25,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (name, placement, priority) = ("zeros".into(), Placement::Memory, Priority::Reader);
     let started = Instant::now();
     let _fill = cache
-        .admit(Request { name, manifest: manifest.clone(), placement, priority, no_wait: true }, |_| {})
+        .admit(
+            Request {
+                name,
+                manifest: manifest.clone(),
+                placement,
+                priority,
+                no_wait: true,
+                has_lease: false,
+            },
+            |_| {},
+        )
         .await?;
     eprintln!("reserved {} chunks in {:.1?}", manifest.chunk_count(), started.elapsed());
 

@@ -16,6 +16,8 @@ pub struct Request {
     pub priority: Priority,
     /// Refuse rather than wait for other loads and leases. Eviction and demotion are still waited for.
     pub no_wait: bool,
+    /// No drain holds it back, since the lease that it has would keep that drain from working.
+    pub has_lease: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

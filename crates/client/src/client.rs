@@ -45,6 +45,10 @@ pub struct LoadOptions {
     // See journal/tiers-and-leases.md.
     /// Refuse, instead of queueing, when the version does not fit now.
     pub no_wait: bool,
+    // Off, since new readers would starve a queued load; there is no gain to measure. Turn it on only to have the
+    // agent look again at what is leased. See journal/bugs/H4b-compile-cache-defeats-drains.md.
+    /// The caller has leases on these versions already, so it is not held back for a load that waits for them.
+    pub has_lease: bool,
     /// Bounds the whole load, the wait for the agent included.
     pub timeout: Option<Duration>,
     // Keeps a model for a program that closes what it inherits; there is no gain to measure. Off, since dropping
@@ -255,6 +259,7 @@ impl Client {
             model: model.clone(),
             tier: options.tier,
             no_wait: options.no_wait,
+            has_lease: options.has_lease,
             early: options.early,
             with: with.into(),
         })?;

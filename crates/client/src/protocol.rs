@@ -32,6 +32,9 @@ pub enum Request {
         tier: Option<Tier>,
         #[serde(default)]
         no_wait: bool,
+        /// The client has leases on these versions already.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_lease: bool,
         /// Be ready once every file but the weights is there.
         #[serde(default)]
         early: bool,

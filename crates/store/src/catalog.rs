@@ -116,8 +116,10 @@ impl Store {
         if let Backend::Directory(_) = &*self.backend {
             return self.write(&tag.path(), format!("{}\n", model.digest).into_bytes()).await.map(|()| tag);
         }
+        let mut refused = None;
         for _ in 0..MAX_RIVALS {
-            if retrying(|| self.replace_tag(&tag, model.digest)).await? {
+            refused = retrying(|| self.replace_tag(&tag, model.digest, refused.as_ref())).await?;
+            if refused.is_none() {
                 return Ok(tag);
             }
         }
@@ -142,24 +144,33 @@ impl Store {
     }
 
     /// A request that we have given up may land after a later one, so each replaces only the tag that it saw. A
-    /// bucket may know an object by its bytes, so each is a space longer than the last. Says whether it was in time.
-    async fn replace_tag(&self, tag: &Tag, digest: Digest) -> Result<bool, StoreError> {
+    /// bucket may know an object by its bytes, so each is a space longer than the last. Returns the
+    /// condition, if that was refused.
+    async fn replace_tag(
+        &self,
+        tag: &Tag,
+        digest: Digest,
+        refused: Option<&PutMode>,
+    ) -> Result<Option<PutMode>, StoreError> {
         use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Precondition};
         let (objects, path) = (self.objects()?, parse_path(&tag.path())?);
         let (size, mode) = match objects.head(&path).await {
+            Ok(it) if it.e_tag.is_none() => (it.size, PutMode::Overwrite),
             Ok(it) => (it.size, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
             Err(NotFound { .. }) => (0, PutMode::Create),
             // S3 tells a login that may not list no more than this of a tag that is new.
             Err(PermissionDenied { .. }) => (0, PutMode::Overwrite),
             Err(error) => return Err(StoreError::from_objects(&path, error)),
         };
+        // Nobody has moved it, so the bucket cannot judge that condition.
+        let mode = if refused == Some(&mode) { PutMode::Overwrite } else { mode };
         let payload = PutPayload::from(format!("{:1$}\n", digest.to_string(), size as usize % MAX_TAG_BYTES));
-        let outcome = match objects.put_opts(&path, payload.clone(), mode.into()).await {
-            Err(AlreadyExists { .. } | Precondition { .. }) => return Ok(false),
+        let outcome = match objects.put_opts(&path, payload.clone(), mode.clone().into()).await {
+            Err(AlreadyExists { .. } | Precondition { .. }) => return Ok(Some(mode)),
             Err(error) if StoreError::is_unsupported(&error) => objects.put(&path, payload).await,
             outcome => outcome,
         };
-        outcome.map(|_| true).map_err(|error| StoreError::from_objects(&path, error))
+        outcome.map(|_| None).map_err(|error| StoreError::from_objects(&path, error))
     }
 
     pub(crate) async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {

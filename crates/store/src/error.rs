@@ -63,7 +63,8 @@ impl StoreError {
     /// Whether a bucket does not know the kind of request, such as a write with a condition.
     pub(crate) fn is_unsupported(error: &object_store::Error) -> bool {
         matches!(error, object_store::Error::NotImplemented { .. })
-            || matches!(status(error), Some(400 | 501))
+            || status(error) == Some(501)
+            || status(error) == Some(400) && is_final(400, &error.to_string())
     }
 
     pub(crate) fn from_objects(path: impl Display, error: object_store::Error) -> Self {

@@ -11,6 +11,7 @@ import pytest
 from bucket import Bucket
 from checks import load
 from conftest import BINARY, wait_until
+from server import Server
 
 FILES = {"w": b"weights"}
 
@@ -124,3 +125,29 @@ def test_a_crowd_that_sets_one_tag_all_succeed(cluster):
     with Bucket({"m/w": FILES["w"]}, has_conditions=True) as bucket, ThreadPoolExecutor(16) as pool:
         words = ["tag", cluster.index("m", store=bucket.store), "prod", "--store", bucket.store]
         assert list(pool.map(lambda _: cluster.command(*words).returncode, range(16))) == [0] * 16
+
+
+@pytest.mark.parametrize("oddity", ["no ETag", "always 412", "one timeout"])
+def test_a_tag_drops_its_condition_only_in_a_bucket_that_cannot_judge_it(cluster, oddity):
+    timeouts = iter([True])
+
+    def answer(exchange):
+        if "/tags/" not in exchange.path:
+            return bucket.answer(exchange)
+        if "If-Match" in exchange.headers and oddity == "always 412":
+            return 412, {}, b""
+        if "If-Match" in exchange.headers and oddity == "one timeout" and next(timeouts, False):
+            return 400, {}, b"<Error><Code>RequestTimeout</Code></Error>"
+        status, headers, body = bucket.answer(exchange)
+        if oddity == "no ETag" and exchange.method == "HEAD":
+            headers.pop("ETag", None)
+        return status, headers, body
+
+    with Bucket({f"{it}/w": bytes([it]) for it in range(2)}, has_conditions=True) as bucket:
+        with Server(answer) as gateway:
+            flags = ["--store", bucket.store.replace(bucket.url, gateway.url)]
+            for ref in [cluster.index(str(it), store=bucket.store) for it in range(2)]:
+                cluster.command("tag", ref, "prod", *flags, check=True)
+            assert cluster.command("resolve", "m:prod", *flags).stdout.strip() == ref
+        last = [it for it in gateway.log if it.method == "PUT"][-1]
+        assert ("If-Match" in last.headers) == (oddity == "one timeout")

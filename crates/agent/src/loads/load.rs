@@ -29,6 +29,7 @@ pub struct Load {
     pub model: ModelRef,
     priority: Priority,
     pub is_follower: bool,
+    pub has_lease: bool,
     counted: Once,
     _awaited: Option<Awaited>,
 }
@@ -55,7 +56,7 @@ impl Load {
         };
         let id = loader.table.add(state);
         let (loader, asked, counted) = (loader.clone(), Instant::now(), Once::new());
-        Self { loader, id, asked, model, priority, is_follower, counted, _awaited }
+        Self { loader, id, asked, model, priority, is_follower, has_lease: false, counted, _awaited }
     }
 
     /// Completes a version in memory, and makes its stable path lead there.
@@ -136,6 +137,7 @@ impl Load {
             placement,
             priority: load.priority,
             no_wait,
+            has_lease: load.has_lease,
         };
         let requests = loads.iter().zip(manifests).map(request).collect();
         let admitted = first.loader.cache.admit_together(requests, |reason| {

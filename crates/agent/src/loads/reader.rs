@@ -25,8 +25,18 @@ pub struct Offered {
 }
 
 impl Reader {
-    pub fn begin(loader: &Arc<Loader>, model: ModelRef, with: Vec<ModelRef>, pid: Option<u32>) -> Self {
-        let begin = |model| Arc::new(Load::begin(loader, model, Priority::Reader));
+    pub fn begin(
+        loader: &Arc<Loader>,
+        model: ModelRef,
+        with: Vec<ModelRef>,
+        pid: Option<u32>,
+        has_lease: bool,
+    ) -> Self {
+        let begin = |model| {
+            let mut load = Load::begin(loader, model, Priority::Reader);
+            load.has_lease = has_lease;
+            Arc::new(load)
+        };
         Self { loads: [model].into_iter().chain(with).map(begin).collect(), pid }
     }
 

@@ -104,8 +104,8 @@ impl Session<'_> {
             agent.access.require_admin(self.client).await?;
         }
         match request {
-            Request::Load { model, tier, no_wait, early, with } => {
-                self.load(model, with, tier, no_wait, early).await?
+            Request::Load { model, tier, no_wait, has_lease, early, with } => {
+                self.load(model, with, tier, no_wait, has_lease, early).await?
             }
             Request::Wait { model, until } => {
                 self.await_searches(&[&model]).await?;
@@ -197,6 +197,7 @@ impl Session<'_> {
         with: Vec<ModelRef>,
         tier: Option<Tier>,
         no_wait: bool,
+        has_lease: bool,
         early: bool,
     ) -> anyhow::Result<()> {
         if with.len() >= MAX_VERSIONS {
@@ -212,7 +213,7 @@ impl Session<'_> {
             self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
         let pid = visible_pid(self.client);
-        let reader = Reader::begin(&agent.loader, model.clone(), with, pid);
+        let reader = Reader::begin(&agent.loader, model.clone(), with, pid, has_lease);
         let outcome = self
             .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
                 reader.progress()

@@ -44,6 +44,7 @@ pub struct Ticket {
     placement: Placement,
     priority: Priority,
     no_wait: bool,
+    has_lease: bool,
     place: Place,
     /// While this is false, it waits where it would have evicted.
     pub(crate) may_evict: bool,
@@ -82,7 +83,7 @@ impl Ticket {
     /// # Panics
     /// If there is no request. The first one's terms hold for all.
     pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Self {
-        let Request { placement, priority, no_wait, .. } = requests[0];
+        let Request { placement, priority, no_wait, has_lease, .. } = requests[0];
         let key = |request: &Request| (Reverse(request.manifest.total_bytes()), request.manifest.digest());
         let mut distinct = Vec::from_iter(&requests);
         distinct.sort_by_key(|request| key(request));
@@ -99,6 +100,7 @@ impl Ticket {
             placement,
             priority,
             no_wait,
+            has_lease,
             place: ledger.queue.join(&requests),
             may_evict: true,
             has_demoted: false,
@@ -264,7 +266,8 @@ impl Ticket {
     }
 
     fn check_drain<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
-        let may_wait = |it: &&Item| self.priority == Priority::Reader && !it.is_pinned(ledger);
+        let may_wait =
+            |it: &&Item| self.priority == Priority::Reader && !self.has_lease && !it.is_pinned(ledger);
         let cached = self.items.iter().filter(may_wait).filter_map(|it| it.whole(ledger));
         let cached = Vec::from_iter(cached.map(|it| (it.replica.id, it.charge)));
         ledger.queue.check_drain(self.place, &cached, now)

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use chainload_client::{
-    Client, Error, Progress, Stage, Tier,
+    Client, Error, Progress, Refusal, RefusalKind, Stage, Tier,
     status::{FleetStatus, Rollout},
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
@@ -41,7 +41,6 @@ pub struct Args {
     timeout: Option<Duration>,
     /// End every rollout of this version instead
     #[arg(long, env = "CHAINLOAD_CANCEL", value_parser = BoolishValueParser::new())]
-    #[arg(conflicts_with_all = ["domains", "nodes"])]
     cancel: bool,
 }
 
@@ -54,6 +53,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         error => error.into(),
     };
+    if args.cancel && args.targets.domains.iter().chain(&args.targets.nodes).any(|it| !it.is_empty()) {
+        let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes";
+        return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
+    }
     let model = client.resolve(&args.version.model).map_err(explain)?;
     if args.cancel {
         client.cancel_prefetch(&model)?;

@@ -89,14 +89,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
     let python_folder = args.early.then(early::PythonFolder::write).flatten();
-    let mut cache = CompileCache::new(args.compile_cache, client.clone());
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
         timeout: time_left(),
-        whole_process: !cache.is_wanted(),
+        has_lease: false,
+        whole_process: true,
         early: python_folder.is_some(),
     };
+    let mut cache = CompileCache::new(args.compile_cache, client.clone());
     let leases = client.load_with(&models[0], &models[1..], &options, |progress| {
         meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
         cache.follow_model(progress.stage);
@@ -108,18 +109,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
         let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
-        let look = |no_wait, timeout| {
-            let options = LoadOptions { no_wait, timeout, whole_process: true, ..options };
-            client.load_with(&models[0], &models[1..], &options, |_| {})
-        };
-        let again = match look(true, timeout) {
-            // To queue with the leases would keep out the very load that we wait for.
-            Err(Error::Refused(it)) if it.kind == RefusalKind::NoRoom && !args.no_wait => {
-                leases.clear();
-                look(false, time_left())
-            }
-            again => again,
-        };
+        let options = LoadOptions { no_wait: false, has_lease: true, timeout, ..options };
+        let again = client.load_with(&models[0], &models[1..], &options, |_| {});
         leases = again.map_err(|error| explain(error, &label))?;
     }
 

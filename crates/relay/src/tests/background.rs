@@ -18,7 +18,14 @@ pub async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
     let files = vec![FileEntry { path: "a".into(), size: CHUNK.len() as u64 }];
     let manifest = Arc::new(Manifest::new(CHUNK.len() as u32, files, vec![Digest::of(&CHUNK)]).unwrap());
     let (placement, priority) = (Placement::Memory, Priority::Reader);
-    let request = chainload_cache::Request { name: "m".into(), manifest, placement, priority, no_wait: true };
+    let request = chainload_cache::Request {
+        name: "m".into(),
+        manifest,
+        placement,
+        priority,
+        no_wait: true,
+        has_lease: false,
+    };
     let fill = relay.cache.admit(request, |_| {}).await.unwrap();
     let mut slot = fill.slot(0).unwrap();
     slot.write(&CHUNK).unwrap();

@@ -37,8 +37,14 @@ impl Loader {
         let files = vec![FileEntry { path: "a".into(), size: raw.len() as u64 }];
         let manifest = Arc::new(Manifest::new(raw.len() as u32, files, vec![Digest::of(raw)]).unwrap());
         let (relay, placement, priority) = (relay(dir.path()), Placement::Memory, Priority::Reader);
-        let request =
-            chainload_cache::Request { name: "m".into(), manifest, placement, priority, no_wait: true };
+        let request = chainload_cache::Request {
+            name: "m".into(),
+            manifest,
+            placement,
+            priority,
+            no_wait: true,
+            has_lease: false,
+        };
         let fill = relay.cache.admit(request, |_| {}).await.unwrap();
         Self { relay, fill, dir }
     }

@@ -106,7 +106,7 @@ class Awaited:
         with suppress(OSError, ValueError):
             for _ in range(MAX_LINKS):
                 folder, name = os.path.split(step)
-                folder = _resolve(folder, dir_fd)
+                folder = resolve(folder, dir_fd)
                 if not folder:
                     break
                 for places in self.versions.copy().values():
@@ -120,21 +120,21 @@ class Awaited:
         if not self or not isinstance(path, str | bytes | os.PathLike):
             return False
         folder, name = os.path.split(os.fsdecode(path))
-        path = os.path.join(_resolve(folder, dir_fd), name)
+        path = os.path.join(resolve(folder, dir_fd), name)
         return any(path in places.files for places in self.versions.copy().values())
 
     def wait_for_folder(self, path: object, dir_fd: int | None = None) -> None:
         """Only a folder that was reached by resolving a file's link can lack names. Others pass at once."""
-        folder = _resolve(path, dir_fd) if self else ""
+        folder = resolve(path, dir_fd) if self else ""
         for places in self.versions.copy().values():
             for found in places.folders.get(folder, []):
                 found.wait()
 
 
-def _resolve(path: object, dir_fd: int | None) -> str:
+def resolve(path: object, dir_fd: int | None) -> str:
     """Where the links end, or "". It is not `os.path.realpath`, since that calls the stand-ins."""
     if isinstance(path, int):
-        return _resolve(".", path)
+        return resolve(".", path)
     if not isinstance(path, str | bytes | os.PathLike):
         return ""
     with suppress(OSError, ValueError):

@@ -19,7 +19,7 @@ from types import ModuleType
 from typing import Any
 
 from .._errors import WeightsLost
-from .awaited import Awaited, Found
+from .awaited import Awaited, Found, resolve
 
 
 def awaited_here() -> Awaited | None:
@@ -33,7 +33,8 @@ def make_files_wait(awaited: Awaited) -> None:
         return
     stand_ins = (
         *(_Stat(it, awaited) for it in (os.stat, os.lstat)),
-        *(_Open(it, awaited) for it in (os.open, os.link, os.statvfs, os.listxattr, os.getxattr)),
+        *(_PastLinks(it, awaited) for it in (os.open, os.link)),
+        *(_Open(it, awaited) for it in (os.statvfs, os.listxattr, os.getxattr)),
         _Access(os.access, awaited),
         _ReadLink(os.readlink, awaited),
         _List(os.listdir, awaited),
@@ -141,6 +142,19 @@ class _Open(_StandIn):
     def handle_missing(self, found: Found, again: Callable[[], Any]) -> Any:
         found.wait()
         return again()
+
+
+class _PastLinks(_Open):
+    """`link`, and `open` with `O_NOFOLLOW`, would stop at a link that we have shown as a file."""
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        flags = args[1] if len(args) > 1 else kwargs.get("flags")
+        stops = self.__name__ == "link" or (isinstance(flags, int) and flags & os.O_NOFOLLOW)
+        awaited, dir_fd = self.chainload_awaited, kwargs.get("dir_fd", kwargs.get("src_dir_fd"))
+        if args and stops and awaited.is_own(args[0], dir_fd) and (found := awaited.locate(args[0], dir_fd)):
+            found.wait()
+            args = (resolve(args[0], dir_fd), *args[1:])
+        return super().__call__(*args, **kwargs)
 
 
 class _Stat(_StandIn):

@@ -178,8 +178,10 @@ impl World<'_> {
             {
                 // Every other model is a new version of the one before, which the policy takes into account.
                 let (name, manifest) = (format!("model-{}", model / 2), self.manifests[model].clone());
-                let ticket =
-                    Ticket::take(ledger, vec![Request { name, manifest, placement, priority, no_wait }]);
+                let ticket = Ticket::take(
+                    ledger,
+                    vec![Request { name, manifest, placement, priority, no_wait, has_lease: false }],
+                );
                 self.last_number += 1;
                 process.stage = Stage::Queued(Box::new(Queued {
                     ticket,

@@ -96,7 +96,7 @@ impl CompileCache {
         let (cache, _first) = lease.context("it did not arrive in time (--compile-cache-wait)")??;
         // It may have arrived long before the model, so the agent looks at it again.
         let timeout = Some(wait.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK));
-        let options = LoadOptions { timeout, no_wait: true, ..LoadOptions::default() };
+        let options = LoadOptions { timeout, has_lease: true, ..LoadOptions::default() };
         let lease = self.client.load(&cache, &options, |_| {})?;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
         let place = place.context("there is no home directory; give --compile-cache-dir")?;
