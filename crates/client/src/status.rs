@@ -1,7 +1,7 @@
 //! What the fleet is doing. Agents pass these to each other too, as JSON. A new field needs
 //! `#[serde(default)]`, since an older agent will not send it.
 
-use std::{net::SocketAddr, ops::AddAssign};
+use std::{collections::BTreeSet, net::SocketAddr, ops::AddAssign};
 
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
@@ -156,6 +156,32 @@ impl Targets {
             || self.domains.iter().any(|domain| member.is_within(domain))
             || self.nodes.contains(&member.node)
     }
+
+    /// Whether they [include](Self::include) any of those members.
+    pub fn include_any(&self, places: &Places) -> bool {
+        (*self == Self::default() && !places.nodes.is_empty())
+            || self.domains.iter().any(|path| places.has_one_within(path))
+            || self.nodes.iter().any(|node| places.nodes.contains(&**node))
+    }
+}
+
+/// The names and domains of many members, for comparing with many targets.
+pub struct Places<'a> {
+    nodes: BTreeSet<&'a str>,
+    domains: BTreeSet<&'a str>,
+}
+
+impl<'a> Places<'a> {
+    pub fn of(members: &'a [Member]) -> Self {
+        let (nodes, domains) = members.iter().map(|it| (&*it.node, &*it.domain)).unzip();
+        Self { nodes, domains }
+    }
+
+    fn has_one_within(&self, path: &str) -> bool {
+        let site = format!("{}/", path.strip_suffix('/').unwrap_or(path));
+        self.domains.contains(path)
+            || self.domains.range(&*site..).next().is_some_and(|it| it.starts_with(&site))
+    }
 }
 
 impl Member {
@@ -192,5 +218,20 @@ mod tests {
             Member { node: "n".into(), domain: "zone-a/rack-17".into(), addr: ([10, 0, 0, 1], 1).into() };
         let paths = ["zone-a", "zone-a/", "zone-a/rack-17", "zone", "zone-a/rack-1", "rack-17"];
         assert_eq!(paths.map(|path| member.is_within(path)), [true, true, true, false, false, false]);
+    }
+}
+
+#[test]
+fn targets_include_any_of_many_just_if_they_include_one() {
+    let member =
+        |domain: &str| Member { node: "n".into(), domain: domain.into(), addr: ([127, 0, 0, 1], 1).into() };
+    let names = ["", "/", "a", "a/", "a-", "a/b", "a/b/", "a//b", "a/bc", "/a", "n"];
+    for (name, domain) in names.iter().flat_map(|name| names.map(|domain| (name, domain))) {
+        let (members, names) = ([member(domain), member("a-b")], vec![name.to_string()]);
+        for (domains, nodes) in [(names.clone(), vec![]), (vec![], names), (vec![], vec![])] {
+            let targets = Targets { domains, nodes };
+            let expected = members.iter().any(|it| targets.include(it));
+            assert_eq!(targets.include_any(&Places::of(&members)), expected, "{targets:?}, {domain}");
+        }
     }
 }

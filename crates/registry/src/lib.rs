@@ -28,10 +28,13 @@ use tokio::{
 
 use crate::{
     directory::Directory,
+    endings::Endings,
     etcd::Etcd,
     publisher::{Reporter, Term},
 };
 
+/// The most members of its domain that an agent follows, and the most seats. A fleet of 10,000 may be all in one domain.
+const MAX_PEERS: usize = 16_384;
 /// A directory on a sound disk is read well within this.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -96,6 +99,7 @@ struct Inner {
     view: watch::Receiver<Option<View>>,
     refresher: Refresher,
     membership: Option<AbortHandle>,
+    endings: Arc<Endings>,
 }
 
 enum Service {
@@ -139,6 +143,7 @@ impl Registry {
             view,
             refresher: Refresher(refresher),
             membership,
+            endings: Arc::default(),
         }));
         registry.resume_deadlines();
         registry.follow_leases();
@@ -258,7 +263,9 @@ impl Registry {
                 self.0.reporter.set_rollouts(live);
             }
         }
-        new.iter().for_each(|it| self.end_after(sleep(it.lifetime), it.value.clone()));
+        for it in new {
+            tokio::spawn(self.end_after(sleep(it.lifetime), [(it.id.to_owned(), it.value.clone())].into()));
+        }
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Peer, Rollouts, View, memory};
+use crate::{MAX_PEERS, Peer, Rollouts, View, memory};
 
 /// Remembered peers are nearly always right, so there is little to gain by waiting for better.
 const WAIT_WITH_MEMORY: Duration = Duration::from_secs(1);
@@ -193,8 +193,13 @@ impl Publisher {
                 if let Some(before) = self.view().filter(|_| rejoined) {
                     (self.lingering, self.linger_until) = (before, Some(now + LINGER));
                 }
-                self.lingering.members.retain(|old| view.members.iter().all(|new| new.node != old.node));
-                self.lingering.seats.retain(|old| view.seats.iter().all(|new| new.domain != old.domain));
+                let nodes: HashSet<_> = view.members.iter().map(|peer| &peer.node).collect();
+                let domains: HashSet<_> = view.seats.iter().map(|peer| &peer.domain).collect();
+                self.lingering.members.retain(|old| !nodes.contains(&old.node));
+                self.lingering.seats.retain(|old| !domains.contains(&old.domain));
+                // Or each rejoin could add a whole list.
+                self.lingering.members.truncate(MAX_PEERS.saturating_sub(view.members.len()));
+                self.lingering.seats.truncate(MAX_PEERS.saturating_sub(view.seats.len()));
                 // Our own domain's seat follows from its members, and needs no guess.
                 self.lingering.seats.retain(|old| old.domain != self.me.domain);
                 self.listed = Some(view);
@@ -222,7 +227,8 @@ impl Publisher {
         let listed = self.listed.as_ref()?;
         let me = &self.me;
         // An entry with our name or our address is us, or is left from an earlier life, unless both are listed.
-        let is_namesake = |peer: &Peer| listed.members.contains(me) && listed.members.contains(peer);
+        let named: HashSet<_> = listed.members.iter().filter(|peer| peer.node == me.node).collect();
+        let is_namesake = |peer: &Peer| named.contains(me) && named.contains(peer);
         let is_me = |peer: &Peer| {
             peer.domain == me.domain && (peer.addr == me.addr || (peer.node == me.node && !is_namesake(peer)))
         };

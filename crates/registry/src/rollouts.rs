@@ -13,7 +13,7 @@ use crate::{RegistryError, deadline};
 pub type Rollouts = BTreeMap<String, Value>;
 
 /// Every agent lists them all as it registers. This is about 20,000 named nodes, or 3,000 plain rollouts.
-const MAX_BYTES: usize = 1 << 20;
+pub(crate) const MAX_BYTES: usize = 1 << 20;
 
 /// Picks out some rollouts.
 pub type Choice<'a> = &'a (dyn Fn(&Value) -> bool + Sync);

@@ -19,6 +19,8 @@ pub struct Roster {
     pub rollouts: Rollouts,
     /// Why agents cannot register.
     pub alarm: Option<String>,
+    /// Why these lists are not whole.
+    pub cut: Option<String>,
 }
 
 impl Roster {

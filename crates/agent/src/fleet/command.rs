@@ -2,13 +2,13 @@
 //! Status goes through a delegate and tries another if that one is silent, but a delegate that was only
 //! paused would repeat a command long after the operator had moved on.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use chainload_cache::ManageError;
 use chainload_client::{
     ModelRef,
     command::{Action, Outcome, Report},
-    status::{Member, Rollout, Targets},
+    status::{Member, Places, Rollout, Targets},
 };
 use chainload_registry::Registry;
 use chainload_relay::Relay;
@@ -41,12 +41,11 @@ pub struct Commander {
 impl Commander {
     pub async fn command(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
         let mut fleet = Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
-        let is_meant = |rollout: &Rollout| {
-            rollout.model.digest == model.digest && fleet.members.iter().any(|it| rollout.targets.include(it))
-        };
+        let places = Places::of(&fleet.members);
+        let is_meant = |it: &Rollout| it.model.digest == model.digest && it.targets.include_any(&places);
         // Only the targets know whether a replaced rollout has been taken up again.
-        let replaced = Vec::from_iter(fleet.rollouts.iter().flat_map(|it| &it.replaces));
-        if fleet.rollouts.iter().any(|it| is_meant(it) && replaced.contains(&&it.id)) {
+        let replaced: HashSet<_> = fleet.rollouts.iter().flat_map(|it| &it.replaces).collect();
+        if fleet.rollouts.iter().any(|it| is_meant(it) && replaced.contains(&it.id)) {
             fleet.rollouts = self.surveyor.survey(targets, false).await.rollouts;
         }
         fleet.rollouts.retain(is_meant);

@@ -65,7 +65,8 @@ impl Fleet {
             lapsed: among(targets, lapsed()),
             rollouts: rollout::decode(&roster.rollouts),
             endings: rollout::ending::all(&roster.rollouts).collect(),
-            doubt,
+            // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
+            doubt: roster.cut.clone().or(doubt),
         }
     }
 
@@ -94,6 +95,7 @@ fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
 
 /// Those who answer at these peers' addresses. The `suspects` count too if all is silent there.
 pub(super) async fn hail(relay: &Relay, peers: Vec<Peer>, suspects: &[Peer]) -> HashSet<Peer> {
+    let suspects = &HashSet::<_>::from_iter(suspects);
     let calls = stream::iter(peers).map(|peer| async move {
         let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
         match timeout(HAIL_TIMEOUT, call).await {

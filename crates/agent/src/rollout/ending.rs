@@ -2,7 +2,10 @@
 //! So an *ending* lies beside them in the registry, and outlives both. Whoever finds the new version spoilt deletes it.
 //! Every replacement has one, so the lack of it tells that the version was found spoilt, when no target is there to say so.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use chainload_client::{
     ModelRef,
@@ -13,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use super::{is_spoilt, is_staged};
+use super::Findings;
 
 /// An ending lives this much longer than it should need to.
 pub const MARGIN: Duration = Duration::from_secs(3600);
@@ -31,9 +34,21 @@ pub struct Ending {
     pub expires_unix_seconds: u64,
 }
 
+/// The ids that some rollouts replace, by the version that replaces them. Both lists may be long, so neither is searched.
+pub struct Replaced<'a>(HashMap<&'a ModelRef, HashSet<&'a String>>);
+
+impl<'a> Replaced<'a> {
+    pub fn by(rollouts: impl IntoIterator<Item = &'a Rollout>) -> Self {
+        let mut replaced = HashMap::<_, HashSet<_>>::new();
+        rollouts.into_iter().for_each(|it| replaced.entry(&it.model).or_default().extend(&it.replaces));
+        Self(replaced)
+    }
+}
+
 impl Ending {
-    pub fn is_with(&self, rollout: &Rollout) -> bool {
-        self.with == rollout.model && self.ends.iter().any(|id| rollout.replaces.contains(id))
+    /// Whether it belongs to one of those rollouts.
+    pub fn is_with(&self, replaced: &Replaced) -> bool {
+        replaced.0.get(&self.with).is_some_and(|ids| self.ends.iter().any(|id| ids.contains(id)))
     }
 }
 
@@ -66,7 +81,8 @@ pub fn decode(entries: &Rollouts) -> Vec<Rollout> {
 }
 
 fn over(entries: &Rollouts, rollouts: &[Rollout]) -> impl Iterator<Item = String> {
-    all(entries).filter(|ending| !rollouts.iter().any(|it| ending.is_with(it))).flat_map(|ending| ending.ends)
+    let replaced = Replaced::by(rollouts);
+    all(entries).filter(move |ending| !ending.is_with(&replaced)).flat_map(|ending| ending.ends)
 }
 
 /// Deletes the endings of what these nodes have found spoilt, and the rollouts replaced by what they have staged.
@@ -77,16 +93,18 @@ pub async fn settle(
     rollouts: &[Rollout],
     nodes: &[NodeStatus],
 ) -> Result<(), String> {
-    endings.retain(|ending| rollouts.iter().any(|it| ending.is_with(it) && is_spoilt(it, nodes)));
+    let found = Findings::of(nodes);
+    let spoilt = Replaced::by(rollouts.iter().filter(|it| found.is_spoilt(it)));
+    endings.retain(|ending| ending.is_with(&spoilt));
     let recorded: HashSet<_> = rollouts.iter().map(|it| &it.id).collect();
-    let replaced = rollouts
-        .iter()
-        .flat_map(|new| new.replaces.iter().filter(|old| recorded.contains(old) && is_staged(new, nodes)));
-    let doomed = Vec::from_iter(endings.iter().map(|ending| &ending.id).chain(replaced));
+    let staged = rollouts.iter().filter(|it| found.is_staged(it));
+    let replaced = staged.flat_map(|new| &new.replaces).filter(|old| recorded.contains(old));
+    let doomed: HashSet<_> =
+        endings.iter().map(|ending| &ending.id).chain(replaced).map(String::as_str).collect();
     if doomed.is_empty() {
         return Ok(());
     }
-    let is_meant = |value: &Value| doomed.iter().any(|id| value["id"] == **id);
+    let is_meant = |value: &Value| value["id"].as_str().is_some_and(|id| doomed.contains(id));
     match timeout(SETTLE_TIMEOUT, registry.cancel_rollouts(&is_meant)).await {
         Ok(outcome) => outcome.map(drop).map_err(|error| error.to_string()),
         Err(_) => Err("the registry does not answer".into()),

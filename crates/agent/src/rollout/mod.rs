@@ -21,10 +21,14 @@ use chainload_client::{
 use chainload_registry::Registry;
 use chainload_store::Store;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::sleep,
+};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
+use self::ending::Replaced;
 pub use self::ending::decode;
 use crate::{
     loads::{Load, Loader},
@@ -38,6 +42,11 @@ const LEAST_REST: Duration = Duration::from_secs(5);
 const MOST_REST: Duration = Duration::from_secs(60);
 /// Between looks at whether a replacement that another has found spoilt waits for room here.
 const BETWEEN_QUEUE_LOOKS: Duration = Duration::from_secs(1);
+/// Rollouts that are being staged, or wait for room. The rest wait for a turn, at no cost.
+const MAX_STAGING: usize = 128;
+/// A search starts a session here and on the planners, which lasts for seconds even if the digest is made up.
+/// So it keeps its turn for this long, and rollouts start no more searches than one local user may.
+const SEARCH_TURN: Duration = Duration::from_millis(100 * MAX_STAGING as u64);
 
 pub struct Rollouts {
     me: Member,
@@ -49,11 +58,13 @@ pub struct Rollouts {
     staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
     /// A replacement has been staged, or has failed.
     finished: Notify,
+    turns: Arc<Semaphore>,
 }
 
 impl Rollouts {
     pub fn new(me: Member, registry: Registry, store: Store, cache: Cache, loader: Arc<Loader>) -> Self {
-        Self { me, registry, store, cache, loader, staging: Mutex::default(), finished: Notify::new() }
+        let turns = Semaphore::new(MAX_STAGING).into();
+        Self { me, registry, store, cache, loader, staging: Mutex::default(), finished: Notify::new(), turns }
     }
 
     /// A copy counts as staged only while it is there.
@@ -98,7 +109,8 @@ impl Rollouts {
                 on_hold(&wanted, |it| is_spoilt(it) || (suspects.contains(&it.id) && gets_nowhere(it)));
             let due: HashSet<_> =
                 wanted.iter().map(|it| &it.id).filter(|&id| !on_hold.contains(id)).collect();
-            endings.retain(|ending| wanted.iter().any(|it| ending.is_with(it) && is_spoilt(it)));
+            let spoilt = Replaced::by(wanted.iter().filter(|it| is_spoilt(it)));
+            endings.retain(|ending| ending.is_with(&spoilt));
             let endings = HashSet::from_iter(endings.into_iter().map(|ending| ending.id));
             self.registry.end_rollouts_soon(&Vec::from_iter(&endings - &called_off));
             called_off = endings;
@@ -129,9 +141,18 @@ impl Rollouts {
 
     async fn stage(self: Arc<Self>, rollout: Rollout) {
         let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
+        let turn = Arc::new(self.turns.clone().acquire_owned().await.expect("it is never closed"));
+        if self.loader.is_new(&rollout.model) {
+            // In a task, so that the rollout's end does not give it back.
+            let turn = turn.clone();
+            tokio::spawn(async move {
+                sleep(SEARCH_TURN).await;
+                drop(turn);
+            });
+        }
         let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
         let outcome = load.ahead_of_readers(placement).await;
-        drop(load);
+        drop((load, turn));
         let staging = match outcome {
             Ok(()) => {
                 info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
@@ -172,8 +193,9 @@ pub fn in_force(
     suspects: &HashSet<String>,
     nodes: &[NodeStatus],
 ) -> Vec<Rollout> {
+    let found = Findings::of(nodes);
     let on_hold =
-        on_hold(&rollouts, |it| is_spoilt(it, nodes) || (suspects.contains(&it.id) && !is_staged(it, nodes)));
+        on_hold(&rollouts, |it| found.is_spoilt(it) || (suspects.contains(&it.id) && !found.is_staged(it)));
     rollouts.retain(|it| !on_hold.contains(&it.id));
     rollouts
 }
@@ -188,13 +210,33 @@ fn shows_spoilt(staging: &Staging) -> bool {
     matches!(staging, Staging::Failed(refusal) if refusal.kind == RefusalKind::BadSource)
 }
 
-/// One of these nodes has found it so, and none has staged it.
-fn is_spoilt(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
-    nodes.iter().filter_map(|node| node.staging(rollout)).any(shows_spoilt) && !is_staged(rollout, nodes)
+/// What some nodes say of the rollouts, by id.
+struct Findings<'a> {
+    staged: HashSet<&'a String>,
+    spoilt: HashSet<&'a String>,
 }
 
-fn is_staged(rollout: &Rollout, nodes: &[NodeStatus]) -> bool {
-    nodes.iter().any(|node| matches!(node.staging(rollout), Some(Staging::Staged)))
+impl<'a> Findings<'a> {
+    fn of(nodes: &'a [NodeStatus]) -> Self {
+        let ids = |shows: fn(&Staging) -> bool| {
+            nodes
+                .iter()
+                .flat_map(|node| &node.staging)
+                .filter(|(_, it)| shows(it))
+                .map(|(id, _)| id)
+                .collect()
+        };
+        Self { staged: ids(|it| matches!(it, Staging::Staged)), spoilt: ids(shows_spoilt) }
+    }
+
+    /// One node has found it so, and none has staged it.
+    fn is_spoilt(&self, rollout: &Rollout) -> bool {
+        self.spoilt.contains(&rollout.id) && !self.is_staged(rollout)
+    }
+
+    fn is_staged(&self, rollout: &Rollout) -> bool {
+        self.staged.contains(&rollout.id)
+    }
 }
 
 /// A version that has moved up from RAM to the accelerator is as good.

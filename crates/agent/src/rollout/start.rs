@@ -17,9 +17,8 @@ use serde_json::Value;
 use tokio::time::timeout;
 
 use super::{
-    Rollouts, decode,
-    ending::{self, Ending},
-    is_spoilt, is_staged,
+    Findings, Rollouts, decode,
+    ending::{self, Ending, Replaced},
 };
 use crate::{fleet::Surveyor, refusal};
 
@@ -143,7 +142,8 @@ impl Rollouts {
             expires_unix_seconds: unix_seconds().saturating_add(lifetime.as_secs()),
         });
         // Or repeats would fill the registry.
-        let replaces = &|old: &Value| Ending::deserialize(old).is_ok_and(|old| old.is_with(new));
+        let replaced = Replaced::by([new]);
+        let replaces = &|old: &Value| Ending::deserialize(old).is_ok_and(|old| old.is_with(&replaced));
         let ending = NewRollout { id: &id, value, lifetime, replaces, unless: &|_| false };
         // Second, since by itself it would end them.
         self.registry.start_together(&[wish, ending]).await
@@ -167,13 +167,14 @@ impl Rollouts {
         let refuse = |error| self.registry_refusal(model, &error);
         let entries = self.registry.list_rollouts().await.map_err(refuse)?;
         let all = decode(&entries);
-        let mut doomed = Vec::new();
+        let (ids, mut doomed) = (HashSet::<_>::from_iter(all.iter().map(|it| &it.id)), HashSet::new());
         for rollout in all.iter().filter(|it| it.model == *model) {
-            if all.iter().any(|old| rollout.replaces.contains(&old.id)) {
+            if rollout.replaces.iter().any(|old| ids.contains(old)) {
                 let nodes = surveyor.survey(&rollout.targets, false).await.nodes;
-                let endings = Vec::from_iter(ending::all(&entries).filter(|it| it.is_with(rollout)));
+                let (found, replaced) = (Findings::of(&nodes), Replaced::by([rollout]));
+                let endings = Vec::from_iter(ending::all(&entries).filter(|it| it.is_with(&replaced)));
                 // Whoever found it spoilt, and deleted its ending, may be away by now.
-                match is_spoilt(rollout, &nodes) || (endings.is_empty() && !is_staged(rollout, &nodes)) {
+                match found.is_spoilt(rollout) || (endings.is_empty() && !found.is_staged(rollout)) {
                     true => doomed.extend(endings.into_iter().map(|it| it.id)),
                     false => doomed.extend(rollout.replaces.clone()),
                 }
@@ -181,7 +182,7 @@ impl Rollouts {
         }
         // First, so that no target finds them released, or ended.
         if !doomed.is_empty() {
-            let is_doomed = |value: &Value| doomed.iter().any(|id| value["id"] == *id);
+            let is_doomed = |value: &Value| value["id"].as_str().is_some_and(|id| doomed.contains(id));
             self.registry.cancel_rollouts(&is_doomed).await.map_err(refuse)?;
         }
         let is_meant = |value: &Value| Rollout::deserialize(value).is_ok_and(|it| it.model == *model);

@@ -18,7 +18,7 @@ use super::messages::{KeyValue, Put};
 use crate::{Peer, escape, rollouts::has_expired, unescape};
 
 pub const MEMBERS: &str = "/chainload/members/";
-const SEATS: &str = "/chainload/seats/";
+pub const SEATS: &str = "/chainload/seats/";
 const COUNCIL: &str = "/chainload/council/";
 const SITES: &str = "/chainload/sites/";
 pub const ROLLOUTS: &str = "/chainload/rollouts/";

@@ -3,6 +3,8 @@
 
 use prost::{Message, Oneof};
 
+use super::mirror::MAX_LISTED;
+
 #[derive(Clone, Message)]
 pub struct Header {
     #[prost(int64, tag = "3")]
@@ -29,6 +31,8 @@ pub struct Range {
     key: Vec<u8>,
     #[prost(bytes, tag = "2")]
     range_end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    limit: i64,
     /// Zero is the latest.
     #[prost(int64, tag = "4")]
     revision: i64,
@@ -39,12 +43,19 @@ pub struct Range {
 }
 
 impl Range {
-    /// The keys under `prefix`, oldest first.
+    /// The keys under `prefix`, oldest first. If they are too many, one more than there is room for.
     pub fn under(prefix: &str) -> Self {
         const ASCENDING: i32 = 1;
         const BY_CREATION: i32 = 2;
         let (key, range_end) = bounds(prefix);
-        Self { key, range_end, revision: 0, sort_order: ASCENDING, sort_target: BY_CREATION }
+        Self {
+            key,
+            range_end,
+            limit: MAX_LISTED as i64 + 1,
+            revision: 0,
+            sort_order: ASCENDING,
+            sort_target: BY_CREATION,
+        }
     }
 
     pub fn at(self, revision: i64) -> Self {

@@ -5,6 +5,7 @@ mod keys;
 mod liveness;
 mod login;
 mod messages;
+mod mirror;
 mod requests;
 mod session;
 

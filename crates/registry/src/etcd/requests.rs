@@ -15,6 +15,7 @@ use super::{
     client::{Client, DELETE, GRANT, PUT, REVOKE, STATUS, TIME_TO_LIVE, TXN, describe, is_silence},
     keys,
     messages::*,
+    mirror::{List, too_long},
 };
 use crate::{
     LEAVE_TIMEOUT, Peer, RegistryError, Rollouts, Roster,
@@ -35,8 +36,8 @@ const MAX_STRUCK_AT_ONCE: usize = 100;
 
 impl Etcd {
     pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
+        let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::ROLLOUTS];
         let look = async |client: Client| {
-            let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::ROLLOUTS];
             let pulse = self.take_pulse(&client, reporter);
             let (lists, health, pulse) =
                 tokio::join!(list(&client, prefixes), client.call(STATUS, ()), pulse);
@@ -47,7 +48,9 @@ impl Etcd {
                 (_, Err(status)) => Err(status),
             }
         };
-        let ([members, recent, all, rollouts], errors) = self.ask(look).await?;
+        let (lists, errors) = self.ask(look).await?;
+        let cut = lists.iter().zip(prefixes).find(|(list, _)| list.is_cut()).map(|(_, it)| too_long(it));
+        let [members, recent, all, rollouts] = lists;
         let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
         let marks: HashMap<_, _> = recent.iter().map(|entry| (&*entry.key, &*entry.value)).collect();
         let present: HashSet<_> = registered.iter().collect();
@@ -71,7 +74,7 @@ impl Etcd {
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
         });
-        Ok(Roster { registered, lapsed, former, succeeded, rollouts: live(&rollouts), alarm })
+        Ok(Roster { registered, lapsed, former, succeeded, rollouts: live(&rollouts), alarm, cut })
     }
 
     /// Writes only if it is not there. A late copy brings back a name that the next command strikes off.
@@ -110,7 +113,7 @@ impl Etcd {
 
     pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
         let [entries] = self.ask(async |client| list(&client, [keys::ROLLOUTS]).await).await?;
-        Ok(live(&entries))
+        all_live(&entries)
     }
 
     /// At most how long a rollout's lease has left. `None` if it has none.
@@ -136,7 +139,7 @@ impl Etcd {
     pub async fn shorten(&self, id: &str, left: Duration, slack: Duration) -> Result<(), RegistryError> {
         let key = keys::of_rollout(id);
         let [entries] = self.ask(async |client| list(&client, [&key]).await).await?;
-        let entry = entries.into_iter().find(|it| it.key == key.as_bytes() && it.lease != 0);
+        let entry = entries.iter().find(|it| it.key == key.as_bytes() && it.lease != 0).cloned();
         let Some(KeyValue { value, lease, mod_revision, .. }) = entry else { return Ok(()) };
         let LeaseTerm { ttl_seconds, granted_seconds } =
             self.send(TIME_TO_LIVE, LeaseId { id: lease }).await?;
@@ -168,11 +171,12 @@ impl Etcd {
                 // A copy whose answer we did not get.
                 return Ok(());
             }
-            let replaced = make_room(new, &live(&entries))?;
+            let replaced = make_room(new, &all_live(&entries)?)?;
             let deletes = replaced.iter().map(|id| Step::from(Delete { key: keys::of_rollout(id) }));
             let steps =
                 deletes.chain(puts.iter().cloned().chain([keys::next_turn()]).map(Step::from)).collect();
-            let is_our_turn = Compare::modified(keys::TURN, turns.first().map_or(0, |it| it.mod_revision));
+            let is_our_turn =
+                Compare::modified(keys::TURN, turns.iter().next().map_or(0, |it| it.mod_revision));
             if self.send::<_, TxnDone>(TXN, Txn::only_if(is_our_turn, steps)).await?.succeeded {
                 return Ok(());
             }
@@ -248,10 +252,15 @@ impl Etcd {
 }
 
 /// What lies under each prefix, at one moment.
-async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -> Result<[Vec<KeyValue>; N], Status> {
-    Ok(client.list(&prefixes).await?.1.try_into().expect("a list for each prefix"))
+async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -> Result<[List; N], Status> {
+    let mut lists = client.list(&prefixes).await?.1.into_iter();
+    Ok(prefixes.map(|prefix| List::of(prefix, lists.next().expect("a list for each prefix"))))
 }
 
-fn live(entries: &[KeyValue]) -> Rollouts {
+fn all_live(entries: &List) -> Result<Rollouts, RegistryError> {
+    if entries.is_cut() { Err(RegistryError::Invalid(too_long(keys::ROLLOUTS))) } else { Ok(live(entries)) }
+}
+
+fn live(entries: &List) -> Rollouts {
     entries.iter().filter_map(keys::live_rollout).collect()
 }

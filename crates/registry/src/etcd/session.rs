@@ -2,7 +2,6 @@
 //! Any failure ends the session, and the next one lists everything again.
 
 use std::{
-    collections::BTreeMap,
     convert::Infallible,
     sync::atomic::{AtomicI64, Ordering::Relaxed},
     time::Duration,
@@ -18,6 +17,7 @@ use super::{
     keys::{self, ROLLOUTS},
     liveness::{Leases, PROBE_EVERY},
     messages::*,
+    mirror::Mirror,
 };
 use crate::{
     Peer, View,
@@ -29,6 +29,8 @@ use crate::{
 const GATHER: Duration = Duration::from_millis(50);
 /// Everyone hears of each move on the council, so in a mass start they must not chase every new seat.
 const MOVE_EVERY: Duration = Duration::from_millis(250);
+/// At most, while a list is too long to be kept whole.
+const LIST_EVERY: Duration = Duration::from_secs(10);
 
 type Parse = fn(&KeyValue) -> Option<Peer>;
 
@@ -41,8 +43,8 @@ pub struct Session<'a> {
     long_lease: i64,
     /// Our entry among the members.
     entry: Put,
-    /// Our domain's members, the councils, the rollouts and, if we are on a council, its seats, by key.
-    mirror: BTreeMap<Vec<u8>, KeyValue>,
+    /// Our domain's members, the councils, the rollouts and, if we are on a council, its seats.
+    mirror: Mirror,
     has_seat: bool,
     has_warned: bool,
 }
@@ -97,7 +99,7 @@ impl<'a> Session<'a> {
             lease,
             long_lease,
             entry,
-            mirror: BTreeMap::new(),
+            mirror: empty_mirror(me, lease),
             has_seat: false,
             has_warned: false,
         }
@@ -110,7 +112,7 @@ impl<'a> Session<'a> {
         let domain = keys::domain_prefix(&self.me.domain);
         let seat = keys::put_seat(self.me, self.lease).into();
         let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
-        let lists: Vec<_> = self.prefixes().map(|prefix| Step::from(Range::under(&prefix))).collect();
+        let lists: Vec<_> = prefixes(self.me).map(|prefix| Step::from(Range::under(&prefix))).collect();
         let join = [self.put_entry().into(), keys::put_on_roster(self.me).into()];
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
@@ -128,7 +130,7 @@ impl<'a> Session<'a> {
 
     /// A full etcd still answers reads and renewals, so an entry that we have can be kept.
     async fn carry_on(&mut self, full: Status) -> Result<i64, Status> {
-        let prefixes: Vec<_> = self.prefixes().collect();
+        let prefixes: Vec<_> = prefixes(self.me).collect();
         let (revision, lists) =
             self.client.list(&Vec::from_iter(prefixes.iter().map(String::as_str))).await?;
         self.has_seat = false;
@@ -141,10 +143,10 @@ impl<'a> Session<'a> {
     }
 
     fn start_mirror(&mut self, lists: Vec<Vec<KeyValue>>) {
-        self.mirror.clear();
-        self.copy(lists.concat());
+        self.mirror = empty_mirror(self.me, self.lease);
+        lists.into_iter().for_each(|list| self.copy(list));
         let namesake = keys::put_namesake(self.me, self.lease);
-        if self.mirror.contains_key(namesake.key.as_bytes()) {
+        if self.mirror.get(&namesake.key).is_some() {
             self.entry = namesake;
         }
     }
@@ -166,22 +168,16 @@ impl<'a> Session<'a> {
         Txn::only_if(Compare::leased(&namesake.key, 0), join)
     }
 
-    /// What every agent of our domain follows.
-    fn prefixes(&self) -> impl Iterator<Item = String> {
-        let councils = self.me.scopes().map(keys::council_prefix);
-        councils.chain([keys::domain_prefix(&self.me.domain), ROLLOUTS.to_owned()])
-    }
-
     /// Returns when we should register again, or be watching other seats than we are.
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<(), Status> {
         self.check_entry(reporter);
         let (watches, requests) = unbounded();
-        self.prefixes().for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
+        prefixes(self.me).for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
         let mut watched = self.take_office(None, &watches).await?;
         self.report(reporter);
 
         let mut changes: Streaming<Watched> = self.client.stream(WATCH, requests).await?;
-        let mut move_at = Instant::now() + MOVE_EVERY;
+        let (mut move_at, list_at) = (Instant::now() + MOVE_EVERY, Instant::now() + LIST_EVERY);
         loop {
             let next_move = self.me.scopes().find_map(|scope| self.next_move(scope));
             tokio::select! {
@@ -209,7 +205,7 @@ impl<'a> Session<'a> {
                 return Ok(());
             }
             watched = self.take_office(watched, &watches).await?;
-            if watched != self.widest_office() {
+            if watched != self.widest_office() || (self.mirror.is_stale() && Instant::now() >= list_at) {
                 return Ok(());
             }
             self.report(reporter);
@@ -274,7 +270,7 @@ impl<'a> Session<'a> {
             return None;
         }
         let chairs = (0..council::SIZE).map(|number| keys::chair(scope, number));
-        let chairs = chairs.map(|key| (self.mirror.get(key.as_bytes()), key));
+        let chairs = chairs.map(|key| (self.mirror.get(&key), key));
         let (taken, vacant): (Vec<_>, Vec<_>) = chairs.partition(|(entry, _)| entry.is_some());
         let is_ours = |peer: Peer| peer.domain == self.me.domain;
         let earlier =
@@ -301,7 +297,7 @@ impl<'a> Session<'a> {
     }
 
     fn copy(&mut self, entries: Vec<KeyValue>) {
-        self.mirror.extend(entries.into_iter().map(|entry| (entry.key.clone(), entry)));
+        entries.into_iter().for_each(|entry| self.mirror.insert(entry));
     }
 
     fn apply(&mut self, change: Option<Watched>) -> Result<(), Status> {
@@ -315,13 +311,15 @@ impl<'a> Session<'a> {
                 self.mirror.remove(&entry.key);
                 continue;
             }
-            self.mirror.insert(entry.key.clone(), entry);
+            self.mirror.insert(entry);
         }
         Ok(())
     }
 
     fn council(&self, scope: &str) -> Vec<(Peer, &KeyValue)> {
-        self.by_seniority(&keys::council_prefix(scope), keys::councillor)
+        let mut council = self.by_seniority(&keys::council_prefix(scope), keys::councillor);
+        council.truncate(council::SIZE);
+        council
     }
 
     fn is_councillor(&self, scope: &str) -> bool {
@@ -334,7 +332,7 @@ impl<'a> Session<'a> {
     }
 
     fn own_entry(&self) -> Option<&KeyValue> {
-        self.mirror.get(self.entry.key.as_bytes())
+        self.mirror.get(&self.entry.key)
     }
 
     /// How many members are senior to us.
@@ -360,4 +358,14 @@ impl<'a> Session<'a> {
         reporter.listed(view, Term { lease: self.lease, entry });
         reporter.set_rollouts(self.mirror.values().filter_map(keys::live_rollout).collect());
     }
+}
+
+/// What every agent of this domain follows.
+fn prefixes(me: &Peer) -> impl Iterator<Item = String> {
+    me.scopes().map(keys::council_prefix).chain([keys::domain_prefix(&me.domain), ROLLOUTS.to_owned()])
+}
+
+fn empty_mirror(me: &Peer, lease: i64) -> Mirror {
+    let own = [keys::put_member(me, lease).key, keys::put_namesake(me, lease).key];
+    Mirror::new(prefixes(me).chain([keys::SEATS.to_owned()]), own)
 }

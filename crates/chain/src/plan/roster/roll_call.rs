@@ -5,7 +5,10 @@
 //! Planning begins once the call is *over*, which is a guess. A second read needs it to be *complete*: everyone has
 //! joined, or a proof of failure explains why not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use crate::{
     Addr, Cause, Node, Note, Proof, Time,
@@ -26,6 +29,8 @@ pub struct RollCall {
     is_over: bool,
     is_complete: bool,
     absent: BTreeMap<Addr, Call>,
+    /// Whom each of those calls is to. Thousands may end at once.
+    by_conn: BTreeMap<ConnId, Addr>,
     /// A failure that has brought a follower to us, instead of to the planner of the rest.
     split: Option<Proof>,
     /// A follower whom the registry does not list, and since when.
@@ -115,14 +120,17 @@ impl RollCall {
 
     /// A line that ends with no answer is a refusal.
     pub fn handle_answer(&mut self, conn: ConnId, is_present: bool) {
-        for call in self.absent.values_mut().filter(|call| call.conn == conn) {
+        if let Some(call) = self.by_conn.get(&conn).and_then(|addr| self.absent.get_mut(addr)) {
             call.is_present = Some(is_present || call.is_present == Some(true));
         }
     }
 
     /// It may have joined on the line that summoned it.
     pub fn handle_joined(&mut self, addr: Addr, conn: ConnId) {
-        self.absent.retain(|&absent, call| (absent, call.conn) != (addr, conn));
+        if self.by_conn.get(&conn) == Some(&addr) {
+            self.by_conn.remove(&conn);
+            self.absent.remove(&addr);
+        }
     }
 
     pub fn poll(&mut self, absent: &[Addr], by_seniority: &[Addr], lines: &mut Lines) {
@@ -132,9 +140,15 @@ impl RollCall {
             let is_current = current.contains(addr);
             if !is_current {
                 lines.close(call.conn);
+                self.by_conn.remove(&call.conn);
             }
             call.round_trip = call.round_trip.max(lines.round_trip_of(call.conn));
             is_current
+        });
+        let me = lines.me;
+        let seniors = LazyCell::new(|| {
+            let place = by_seniority.iter().position(|&other| other == me)?;
+            Some(BTreeSet::from_iter(&by_seniority[..place]))
         });
         for &addr in absent {
             let last = self.absent.get(&addr);
@@ -147,12 +161,13 @@ impl RollCall {
             if last.is_some_and(|call| lines.role(call.conn).is_some() || lines.now < call.at + gap(call)) {
                 continue;
             }
-            let is_senior = !current.contains(&lines.me)
-                && by_seniority.iter().take_while(|&&other| other != addr).any(|&other| other == lines.me);
+            let is_senior = !current.contains(&me) && seniors.as_ref().is_some_and(|it| !it.contains(&addr));
             let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
             let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);
             lines.send(conn, Message::Present(lines.standing()));
             let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
+            last.and_then(|last| self.by_conn.remove(&last.conn));
+            self.by_conn.insert(conn, addr);
             self.absent.insert(addr, last.map_or(first, |&last| Call { conn, at, ..last }));
         }
         if !self.is_complete && self.missing(lines).next().is_none() {

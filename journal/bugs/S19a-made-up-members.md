@@ -1,0 +1,15 @@
+# S19a. Made-up members in etcd froze an agent at its next cold load
+Status: fixed
+
+**How it showed.** With 50,000 in its domain, one step of the planner took 120 s.
+
+**Found by.** A tester of the security table, on real processes.
+
+**Cause.** Nothing bounded the view. For each call that ended, the roll call looked through all the absent, and for each call that it made, through all the members.
+
+**Fix.** An agent follows 16,384 members, 16,384 seats and 20 councillors of each council ([S19](S19-two-keys-freeze-the-fleet.md)). The roll call finds a call by its line.
+Under the same attack a cached load now takes up to 0.3 s, and the cold one took 10 s.
+
+**Test.** `crates/cli/tests/cluster/registry/floods.rs::made_up_members_do_not_freeze_a_load`, which fails without the fix.
+
+**Cost.** A domain of over 16,384 agents would not be one ring. Each version in play still calls every made-up member, so many cold loads at once slow the agent in proportion.

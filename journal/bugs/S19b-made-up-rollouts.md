@@ -1,0 +1,14 @@
+# S19b. Rollouts of made-up digests took the agent's thread
+Status: fixed
+
+**How it showed.** With 6,000, a cold load had no answer in 90 s, the health probe failed, and the agent took 578 MB.
+
+**Found by.** A tester of the security table, on real processes.
+
+**Cause.** All were begun at once, and each search is a session. Only local users' searches were rationed.
+
+**Fix.** A node works on 128 rollouts at once, and one that has to search keeps its turn for at least 12.8 s. That is one local user's ration. The same attack now takes 66 MB, and the cold load 0.01 s.
+
+**Test.** `crates/cli/tests/cluster/registry/floods.rs::few_of_many_rollouts_are_begun_at_once`, which fails without the fix.
+
+**Cost.** If 128 rollouts wait on one node, for room or for storage, any further one waits behind them.
