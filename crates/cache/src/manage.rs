@@ -125,6 +125,11 @@ impl Manager {
         let may_have_missed = self.found_pins.contains(&digest) && !tiers_off(&ledger).is_empty();
         drop(ledger);
         if !reached_enough {
+            if !is_known && !was_recorded {
+                let unpins = self.ledger.lock().tiers.unpins.clone();
+                let room = unpins.check_room(digest);
+                room.map_err(|error| ManageError::StateFails(unpins.0.unwrap_or_default(), error))?;
+            }
             self.note_for_other_tiers(digest, Some(began))?;
         } else if may_have_missed && let Err(error) = self.note_for_other_tiers(digest, Some(began)) {
             // The note in memory does for all but a start that has only the other memory tier.

@@ -257,3 +257,19 @@ async fn a_version_that_was_evicted_while_a_tier_was_off_stays_away_until_it_is_
         assert_eq!(model.check_served(&node.reboot(cache)), 16);
     }
 }
+
+#[tokio::test]
+async fn unpins_of_made_up_digests_are_refused_once_the_notes_are_many() {
+    let (node, model) = (Node::new([0, 4 * HALF, 0]), Model::new("a"));
+    let (cache, notes) = (node.open(), node.config().unpins_dir.unwrap());
+    let made_up = |number: usize| chainload_model::Digest::of(&number.to_le_bytes());
+    let unpin = |digest| cache.manage().unpin(digest);
+    assert!(matches!(unpin(made_up(0)), Err(ManageError::NotCached)));
+    (1..tiers::unpins::MAX_NOTES)
+        .for_each(|it| std::fs::write(notes.join(made_up(it).to_string()), "").unwrap());
+    assert!(matches!(unpin(made_up(usize::MAX)), Err(ManageError::StateFails(..))));
+    assert!(matches!(unpin(made_up(0)), Err(ManageError::NotCached)));
+    model.load(&cache).await;
+    unpin(model.digest()).unwrap();
+    assert_eq!(std::fs::read_dir(notes).unwrap().count(), tiers::unpins::MAX_NOTES + 1);
+}

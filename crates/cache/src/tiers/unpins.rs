@@ -16,6 +16,8 @@ use chainload_model::{Digest, Tier};
 use super::root::sync_with_those_above;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// Any digest can be unpinned, and no note can be dropped. So beyond this, only versions that the node knows get one.
+pub(crate) const MAX_NOTES: usize = 10_000;
 
 #[derive(Clone)]
 pub(crate) struct LastingUnpins(pub Option<PathBuf>);
@@ -52,6 +54,19 @@ impl LastingUnpins {
                 require_own(dir).and_then(|()| fs::remove_file(note))?;
             }
             sync_with_those_above(&File::open(dir)?, &dir.canonicalize()?)
+        })
+    }
+
+    /// Fails if a note for this version would be one too many.
+    pub fn check_room(&self, digest: Digest) -> io::Result<()> {
+        self.in_time(move |dir| {
+            let is_full = || fs::read_dir(dir).is_ok_and(|mut notes| notes.nth(MAX_NOTES - 1).is_some());
+            if !dir.join(digest.to_string()).exists() && is_full() {
+                return Err(io::Error::other(
+                    "it has 10,000 notes; empty it, unless a tier that was used is off",
+                ));
+            }
+            Ok(())
         })
     }
 

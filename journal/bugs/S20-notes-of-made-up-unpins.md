@@ -1,0 +1,14 @@
+# S20. A peer filled the state folder by unpinning made-up digests
+Status: fixed
+
+**How it showed.** With no disk tier, each left a file for good, at about 600 a second.
+
+**Found by.** A tester of the security table, on real processes.
+
+**Cause.** A tier that is off may have a pin of any version, so each `unpin` [leaves a note](L5b-unpinned-version-is-pinned-again.md).
+
+**Fix.** Once there are 10,000 notes, the `unpin` of a version that the node does not know fails, and says why. To drop old notes instead could bring a pin back.
+
+**Test.** `crates/cache/src/tests/flags.rs::unpins_of_made_up_digests_are_refused_once_the_notes_are_many`, which fails without the fix.
+
+**Cost.** From then on, `unpin --fleet` exits with 1 if such a node lacks the version, until its folder is emptied. A peer can bring that about, and so can years of use.
