@@ -142,6 +142,11 @@ impl Manifest {
         self.body.headers.iter().map(|header| header.as_ref().map_or(1, |it| it.len() + 6)).sum()
     }
 
+    /// Of the files and headers as they were published, which are kept too.
+    pub fn deflated_bytes(&self) -> usize {
+        self.body.deflated.as_ref().map_or(0, Vec::len)
+    }
+
     pub fn total_bytes(&self) -> u64 {
         self.total_bytes
     }

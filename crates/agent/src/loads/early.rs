@@ -12,10 +12,7 @@ use std::{
 };
 
 use chainload_cache::{Arrivals, Fill, Placement, Priority, View};
-use chainload_client::{
-    Refusal, RefusalKind,
-    protocol::{Reply, Until},
-};
+use chainload_client::{Refusal, RefusalKind, protocol::Until};
 use chainload_model::{Digest, Manifest, Tier};
 use futures::{
     FutureExt,
@@ -133,10 +130,11 @@ pub async fn wait(load: &Arc<Load>, until: Until) -> Result<(), Refusal> {
     early.until(|files| files.len() >= count && file.is_none_or(|file| files.contains(&file))).await
 }
 
-pub async fn describe(load: &Load, path: &str) -> Result<Reply, Refusal> {
+/// The version's manifest, and the file's number in it.
+pub async fn describe(load: &Load, path: &str) -> Result<(Arc<Manifest>, usize), Refusal> {
     let manifest = load.manifest().await?;
     let file = find(load, &manifest, path)?;
-    Ok(Reply::File { size: manifest.files()[file].size, header: manifest.header(file).map(Into::into) })
+    Ok((manifest, file))
 }
 
 /// Returns whether it has failed.

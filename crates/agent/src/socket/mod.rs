@@ -2,6 +2,7 @@
 
 mod clients;
 mod fairness;
+mod file_reply;
 mod session;
 
 use std::{

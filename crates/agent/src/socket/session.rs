@@ -30,6 +30,7 @@ use tracing::{info, warn};
 use super::{
     clients::Silence,
     fairness::{MAX_VERSIONS, Share},
+    file_reply,
 };
 use crate::{
     agent::Agent,
@@ -77,8 +78,9 @@ pub async fn serve(
             Some(Err(refusal)) => return send(&mut session.replies, &Reply::Error(refusal)).await,
             Some(Ok(request)) => session.handle(request).await,
         };
-        let reply = reply.or_else(|error| error.downcast().map(Reply::Error))?;
-        send(&mut session.replies, &reply).await?;
+        if let Some(reply) = reply.or_else(|error| error.downcast().map(Reply::Error).map(Some))? {
+            send(&mut session.replies, &reply).await?;
+        }
     }
 }
 
@@ -90,8 +92,8 @@ impl Session<'_> {
         Ok(request)
     }
 
-    /// A [`Refusal`] is for the client to hear. Any other error means that it has gone.
-    async fn handle(&mut self, request: Request) -> anyhow::Result<Reply> {
+    /// A [`Refusal`] is for the client to hear. Any other error means that it has gone. `None` if it has had its answer.
+    async fn handle(&mut self, request: Request) -> anyhow::Result<Option<Reply>> {
         let agent = self.agent;
         let is_for_a_reader =
             matches!(request, Request::Load { .. } | Request::Wait { .. } | Request::Describe { .. });
@@ -112,26 +114,21 @@ impl Session<'_> {
                 let load = Arc::new(Load::follow(&agent.loader, model));
                 self.attend(early::wait(&load, until), || load.progress()).await.context("it hung up")??;
             }
-            Request::Describe { model, file } => {
-                self.await_searches(&[&model]).await?;
-                let load = Load::follow(&agent.loader, model);
-                let described = self.attend(early::describe(&load, &file), || load.progress()).await;
-                return Ok(described.context("it hung up")??);
-            }
+            Request::Describe { model, file } => return self.describe(model, &file).await.map(|()| None),
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
-            Request::List => return Ok(Reply::Versions { versions: agent.manager.list().await }),
+            Request::List => return Ok(Some(Reply::Versions { versions: agent.manager.list().await })),
             Request::Resolve { model } => {
-                return Ok(Reply::Resolved { model: agent.resolver.resolve(&model).await? });
+                return Ok(Some(Reply::Resolved { model: agent.resolver.resolve(&model).await? }));
             }
             Request::ResolveTag { tag } => {
-                return Ok(Reply::Resolved { model: agent.resolver.resolve_tag(&tag).await? });
+                return Ok(Some(Reply::Resolved { model: agent.resolver.resolve_tag(&tag).await? }));
             }
             Request::Doctor { model, link_speed } => {
-                return Ok(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await));
+                return Ok(Some(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await)));
             }
             Request::Pin { model } => {
                 let outcome = self.obey(agent.manager.manage(Action::Pin, &model)).await??;
-                return Ok(Reply::Done { until_reboot: outcome == Outcome::DoneUntilReboot });
+                return Ok(Some(Reply::Done { until_reboot: outcome == Outcome::DoneUntilReboot }));
             }
             Request::Unpin { model } => _ = self.obey(agent.manager.manage(Action::Unpin, &model)).await??,
             Request::Evict { model, dry_run } => {
@@ -139,22 +136,37 @@ impl Session<'_> {
                 self.obey(agent.manager.manage(action, &model)).await??;
             }
             Request::CommandFleet { action, model, targets } => {
-                return Ok(Reply::Report(
+                return Ok(Some(Reply::Report(
                     self.obey(agent.commander.command(action, &model, &targets)).await?,
-                ));
+                )));
             }
             Request::Status { targets, with_versions } => {
-                return Ok(Reply::Status(agent.surveyor.survey(&targets, with_versions).await));
+                return Ok(Some(Reply::Status(agent.surveyor.survey(&targets, with_versions).await)));
             }
             Request::Prefetch { model, tier, targets, lifetime_seconds } => {
                 let start = agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor);
-                return Ok(Reply::Rollout(self.obey(start).await??));
+                return Ok(Some(Reply::Rollout(self.obey(start).await??)));
             }
             Request::CancelPrefetch { model } => {
                 self.obey(agent.rollouts.cancel(&model, &agent.surveyor)).await??
             }
         }
-        Ok(Reply::Done { until_reboot: false })
+        Ok(Some(Reply::Done { until_reboot: false }))
+    }
+
+    async fn describe(&mut self, model: ModelRef, file: &str) -> anyhow::Result<()> {
+        self.await_searches(&[&model]).await?;
+        let load = Load::follow(&self.agent.loader, model);
+        let described = self.attend(early::describe(&load, file), || load.progress()).await;
+        drop(load);
+        let (manifest, file) = described.context("it hung up")??;
+        let write = async {
+            // A report may be half sent.
+            SinkExt::<String>::flush(&mut self.replies).await?;
+            file_reply::write(self.replies.get_mut(), manifest.files()[file].size, manifest.header(file))
+                .await
+        };
+        timeout(IDLE_TIMEOUT, write).await?
     }
 
     /// Takes each step of a command only if its client is still there, or it could undo what was confirmed since.

@@ -70,6 +70,8 @@ pub enum Use {
     MessageBytes,
     /// Of long messages. Each is followed by a rest as long as it took, which leaves half of the thread to others.
     Decodings,
+    /// Of its connections that wait for it to have rested. They go on one at a time.
+    Rests,
     /// Read from storage, and not yet sent.
     LentBytes,
     /// Read from the disk tier, and not yet sent.
@@ -117,7 +119,7 @@ impl Use {
             Self::MessageBytes | Self::UnsentBytes => 2 * MAX_MESSAGE_BYTES,
             // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.
             Self::KeptBytes => 256 << 20,
-            Self::Decodings => 1,
+            Self::Decodings | Self::Rests => 1,
             Self::LentBytes => lending::BUFFER_BYTES as usize,
             Self::DiskBytes => MAX_DISK_BYTES as usize,
             Self::ClaimedChunks | Self::NamedChunks => MAX_CLAIMED_CHUNKS as usize,

@@ -22,6 +22,7 @@ use crate::{
         congestion,
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
+        serving::Payer,
     },
     session, threads,
 };
@@ -60,7 +61,8 @@ async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) ->
         Hello::Chunks { version, by, is_bulk } => {
             let thread = shared.allowances.of(&connection, Use::Threads)?.try_one();
             let Some(thread) = thread.ok().filter(|_| is_bulk && check_room(connection.tcp()).is_ok()) else {
-                return serve_chunks(connection, version, by, &shared).await;
+                let payer = Payer::of(&connection, &shared)?;
+                return payer.pay_for(serve_chunks(connection, version, by, Some(payer), &shared)).await;
             };
             congestion::recover_quickly(&connection);
             let detached = connection.detach()?;
@@ -68,7 +70,7 @@ async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) ->
             threads::spawn("send", move || async move {
                 let _held = thread;
                 tokio::select! {
-                    outcome = serve_chunks(detached.attach()?, version, by, &shared) => outcome,
+                    outcome = serve_chunks(detached.attach()?, version, by, None, &shared) => outcome,
                     () = open.lost() => Ok(()),
                 }
             });
@@ -98,8 +100,17 @@ async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) ->
         }
         Hello::Lend => {
             let (mut folder, mut pacer) = (None, Pacer::default());
+            let payer = Payer::of(&connection, &shared)?;
             loop {
-                unless_abandoned(lending::lend(&mut connection, &mut folder, &mut pacer, &shared)).await?;
+                payer.rest().await;
+                payer
+                    .pay_for(unless_abandoned(lending::lend(
+                        &mut connection,
+                        &mut folder,
+                        &mut pacer,
+                        &shared,
+                    )))
+                    .await?;
             }
         }
         Hello::Ask(question) => {
@@ -135,10 +146,12 @@ async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::R
     tokio::time::timeout(ABANDONED, work).await?
 }
 
+/// A stream with a thread of its own has no `payer`.
 async fn serve_chunks(
     connection: Connection,
     version: Digest,
     by: SocketAddr,
+    payer: Option<Payer<'_>>,
     shared: &Shared,
 ) -> io::Result<()> {
     let mut connection = BufReader::with_capacity(256, connection);
@@ -146,6 +159,11 @@ async fn serve_chunks(
     loop {
         unless_abandoned(async {
             let request = Request::from_bits(next_request(&mut connection, &mut last).await?);
+            if let Some(payer) = payer.filter(|payer| payer.must_rest()) {
+                // Or it would hold up an eviction.
+                last = None;
+                payer.rest().await;
+            }
             last = shared.cache.chunk_in_memory(version, request.chunk);
             let whole = || shared.cache.manifest(version).map(|manifest| manifest.chunk_bytes());
             let len = last.as_ref().map(|extent| extent.len).or_else(whole).ok_or(io::ErrorKind::NotFound)?;

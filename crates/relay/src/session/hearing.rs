@@ -50,6 +50,11 @@ impl Debts {
         }
     }
 
+    /// `None` if it need not wait.
+    pub fn rests_until(&self, from: IpAddr) -> Option<Instant> {
+        self.0.lock().get(&from)?.checked_sub(CREDIT).filter(|&until| until > Instant::now())
+    }
+
     fn must_wait(&self, from: IpAddr, now: Instant) -> bool {
         self.0.lock().get(&from).is_some_and(|&paid_at| paid_at > now + CREDIT)
     }

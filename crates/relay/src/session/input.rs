@@ -25,7 +25,7 @@ pub enum Input {
     Accepted(Connection, Place),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
-    Manifest(Manifest),
+    Manifest(Arc<Manifest>),
     Restored(ChunkId),
     /// A fetch that could not have its slot yet.
     Refetch(Source, ChunkId),

@@ -308,7 +308,7 @@ impl Session {
             }
             Input::Manifest(manifest) => {
                 self.manifest_fetches.iter().flatten().for_each(AbortHandle::abort);
-                self.manifest.get_or_insert_with(|| manifest.into());
+                self.manifest.get_or_insert(manifest);
             }
             Input::Restored(chunk) => return self.handle_restored(chunk),
             Input::Refetch(source, chunk) => return self.fetch(source, chunk),
@@ -415,7 +415,12 @@ impl Session {
                     let fetched = fetch_manifest(source, &model, &shared).await;
                     _ = inbox.send(fetched.map_or_else(
                         |why| Input::Event(Event::ManifestFailed(source, why)),
-                        Input::Manifest,
+                        |manifest| {
+                            shared
+                                .loose
+                                .admit(manifest, &shared.cache)
+                                .map_or_else(Input::Fail, Input::Manifest)
+                        },
                     ));
                 });
                 let place = &mut self.manifest_fetches[usize::from(source == Source::Storage)];

@@ -206,3 +206,31 @@ fn manifests_that_are_never_taken_take_little_memory() -> Result<()> {
     ensure!(megabytes < 400, "{megabytes} MB");
     Ok(())
 }
+
+#[test]
+fn requests_for_a_small_chunk_leave_time_for_other_loads() -> Result<()> {
+    let cluster = pair()?;
+    let model = cluster.publish("small", Shape { files: 1, ..Shape::of(100) })?;
+    cluster.load(0, &model)?.served()?;
+    let version = model.reference.parse::<ModelRef>()?.digest;
+    let attack = move |peer: Peer| async move {
+        let hello = Hello::Chunks { version, by: peer.victim, is_bulk: false };
+        let (mut reader, mut writer) = tokio::io::split(peer.call(Some(hello)).await?);
+        tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+        loop {
+            writer.write_all(&[0; 16_000]).await?;
+        }
+    };
+    let _attack = survive(&cluster, 600, attack)?;
+    // By the agent's own work, so that a busy machine does not count.
+    let (node, mut least) = (&cluster.nodes[0], f64::MAX);
+    for _ in 0..10 {
+        let before = node.cpu_seconds().context("the agent runs")?;
+        let mut probe = std::net::TcpStream::connect(node.metrics_addr)?;
+        io::Write::write_all(&mut probe, b"GET /healthz HTTP/1.0\r\n\r\n")?;
+        ensure!(io::read_to_string(probe)?.contains(" 200 "));
+        least = least.min(node.cpu_seconds().context("the agent runs")? - before);
+    }
+    ensure!(least < 0.1, "it works for at least {least:.2} s before it answers a probe");
+    Ok(())
+}

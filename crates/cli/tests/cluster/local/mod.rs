@@ -8,6 +8,7 @@ mod disks;
 mod exhaustion;
 mod hand_over;
 mod leases;
+mod manifests;
 mod meetings;
 mod oddities;
 mod ownership;

@@ -1,0 +1,78 @@
+//! Manifests of a few kB that unpack to 32 MiB.
+
+use chainload_model::{Digest, FileEntry, Manifest};
+
+use super::*;
+
+/// Puts a version of one byte in the store, whose header is as long as can be.
+fn forge(host: &Host, file: &str, filler: &str) -> Result<String> {
+    let files = vec![FileEntry { path: file.into(), size: 1 }];
+    let header = filler.repeat(Manifest::MAX_HEADER_BYTES);
+    let manifest = Manifest::new(1024, files, vec![Digest::of(b"x")])?.with_headers(vec![Some(header)])?;
+    fs::write(host.path(&format!("store/.chainload/manifests/{}", manifest.digest())), manifest.encode())?;
+    Ok(format!("a@{}", manifest.digest()))
+}
+
+/// Returns the start of the answer, and leaves the rest unread.
+fn describe(line: &mut Line, model: &str, file: &str) -> Result<String> {
+    line.send(json!({"protocol": 1, "op": "describe", "model": model, "file": file}))?;
+    loop {
+        let mut start = [0; 16];
+        std::io::Read::read_exact(&mut line.0, &mut start)?;
+        if !start.starts_with(br#"{"event":"progr"#) {
+            return Ok(String::from_utf8(start.into())?);
+        }
+        line.0.skip_until(b'\n')?;
+    }
+}
+
+fn peak_megabytes(agent: &Background) -> Result<usize> {
+    let status = fs::read_to_string(format!("/proc/{}/status", agent.0.id()))?;
+    Ok(status.split_whitespace().skip_while(|&it| it != "VmHWM:").nth(1).unwrap().parse::<usize>()? >> 10)
+}
+
+#[test]
+fn answers_that_are_never_read_take_little_memory() -> Result<()> {
+    let host = Host::new()?;
+    let (_, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let (model, mut lines) = (forge(&host, "f", "\u{1}")?, Vec::new());
+    for _ in 0..4 {
+        ensure!(describe(lines.push_mut(host.connect()?), &model, "f")?.contains("file"));
+    }
+    let megabytes = peak_megabytes(&agent)?;
+    ensure!(megabytes < 300, "{megabytes} MB");
+    Ok(())
+}
+
+#[test]
+fn the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller() -> Result<()> {
+    let host = Host::new()?;
+    let (sound, held) = (host.publish("a", &[10])?, host.publish("b", &[25_000_000])?);
+    let _agent = host.agent(&["--ram-size=50MB"])?;
+    let (_reader, mut lines) = (host.reader(&held)?, Vec::new());
+    // Whether the load is queued, and not refused.
+    let is_queued = |line: &mut Line, model: &str| loop {
+        let mut reply = String::new();
+        ensure!(line.0.read_line(&mut reply)? > 0, "no answer about {model}");
+        if !reply.contains(r#""progress""#) {
+            ensure!(reply.contains("fill their 1 GiB"), "{reply}");
+            return Ok(false);
+        } else if reply.contains("queued") {
+            return Ok(true);
+        }
+    };
+    let refused = loop {
+        ensure!(lines.len() <= 32, "it keeps over 1 GiB of manifests");
+        let model = forge(&host, &lines.len().to_string(), " ")?;
+        let line = lines.push_mut(host.connect()?);
+        line.say("load", &model)?;
+        if !is_queued(line, &model)? {
+            break model;
+        }
+    };
+    let ask = |model: &str, file: &str| describe(&mut host.connect()?, model, file);
+    ensure!(ask(&sound, "0")?.contains("file"));
+    let file = (lines.len() - 1).to_string();
+    drop(lines);
+    wait_until("there is room again", || ask(&refused, &file).is_ok_and(|it| it.contains("file")))
+}

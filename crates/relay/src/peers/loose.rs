@@ -1,0 +1,46 @@
+//! Manifests that are in memory, but in no tier: those of loads that wait for room, and of files being described.
+//!
+//! A few kB in storage can unpack to 32 MiB, so they share one allowance. One that finds no room is refused. To wait
+//! could be to wait for ever, since a load of several versions keeps each manifest until it has them all.
+
+use std::sync::{Arc, Weak};
+
+use chainload_cache::Cache;
+use chainload_model::{Digest, Manifest};
+use parking_lot::Mutex;
+
+use crate::RelayError;
+
+/// Fifty of a model of 640 GB with 100,000 tensors.
+const MAX_BYTES: usize = 1 << 30;
+/// A manifest needs this many times its size to be free, up to half. So large ones leave room for smaller.
+const HEADROOM: usize = 4;
+/// Its entry, its first chunk, its header's place, and what the allocator adds.
+const FILE_BYTES: usize = 100;
+
+/// Each with its size.
+#[derive(Default)]
+pub struct LooseManifests(Mutex<Vec<(Weak<Manifest>, usize)>>);
+
+impl LooseManifests {
+    /// It counts for as long as anything holds it, except while the cache has its version.
+    pub fn admit(&self, manifest: Manifest, cache: &Cache) -> Result<Arc<Manifest>, RelayError> {
+        let (size, mut all) = (memory_of(&manifest), self.0.lock());
+        all.retain(|(other, _)| other.strong_count() > 0);
+        let is_loose = |other: Arc<Manifest>| cache.manifest(other.digest()).is_none();
+        let loose = all.iter().filter(|(other, _)| other.upgrade().is_some_and(is_loose));
+        if loose.map(|(_, size)| size).sum::<usize>() + (size * HEADROOM).min(MAX_BYTES / 2) > MAX_BYTES {
+            let cause = "the manifests of the loads that wait here fill their 1 GiB; try again when fewer do";
+            return Err(RelayError::Cache(cause.into()));
+        }
+        let manifest = Arc::new(manifest);
+        all.push((Arc::downgrade(&manifest), size));
+        Ok(manifest)
+    }
+}
+
+fn memory_of(manifest: &Manifest) -> usize {
+    let files: usize = manifest.files().iter().map(|file| FILE_BYTES + file.path.len()).sum();
+    let hashes = manifest.chunk_count() as usize * size_of::<Digest>();
+    files + hashes + manifest.header_bytes() + manifest.deflated_bytes()
+}

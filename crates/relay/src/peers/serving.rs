@@ -1,0 +1,56 @@
+//! Requests for chunks that are served on the agent's own thread, from the cache or from storage.
+//!
+//! A request is four bytes, and a peer may have thousands waiting on each of thousands of connections. So the work is
+//! timed. Once an address has had half of the thread, its connections go on one at a time, as it has rested.
+
+use std::{future::poll_fn, io, net::IpAddr, pin::pin};
+
+use chainload_wire::Connection;
+
+use crate::{
+    Shared,
+    peers::allowance::Use,
+    session::hearing::{Debts, Stopwatch},
+};
+
+/// Apart from the account of control messages, so that a peer which is sent much is not taken for silent.
+#[derive(Default)]
+pub struct Serving(Debts);
+
+/// Who pays for one connection.
+#[derive(Clone, Copy)]
+pub struct Payer<'a> {
+    addr: IpAddr,
+    shared: &'a Shared,
+}
+
+impl<'a> Payer<'a> {
+    pub fn of(connection: &Connection, shared: &'a Shared) -> io::Result<Self> {
+        Ok(Self { addr: connection.tcp().peer_addr()?.ip(), shared })
+    }
+
+    pub async fn pay_for<T>(self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            let mut watch = Stopwatch::start();
+            let polled = work.as_mut().poll(context);
+            self.shared.serving.0.charge([self.addr].into_iter(), watch.lap());
+            polled
+        })
+        .await
+    }
+
+    pub fn must_rest(self) -> bool {
+        self.shared.serving.0.rests_until(self.addr).is_some()
+    }
+
+    /// Due before each request.
+    pub async fn rest(self) {
+        if self.must_rest() {
+            let _turn = self.shared.allowances.at(self.addr, Use::Rests).take(1).await;
+            if let Some(until) = self.shared.serving.0.rests_until(self.addr) {
+                tokio::time::sleep_until(until.into()).await;
+            }
+        }
+    }
+}

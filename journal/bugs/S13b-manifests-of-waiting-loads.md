@@ -1,0 +1,16 @@
+# S13b. Manifests of 33 kB, and unread answers, took gigabytes
+Status: fixed
+
+**How it showed.** Each unpacked to 32 MiB of headers. Queued loads of 100 such versions took 3.2 GB, and 16 answers to `describe` that nobody read took 3.8 GB.
+
+**Found by.** A tester of the security table, on real processes.
+
+**Cause.** [S13](S13-large-manifests.md) counted a manifest only while it was being read. An answer was three copies of the header, two of them six times as long.
+
+**Fix.** Manifests whose versions are in no tier share 1 GiB for as long as anything holds them (`relay/src/peers/loose.rs`). One needs four times its size to be free, so large ones
+leave room for smaller. An answer is written in pieces, straight from the manifest. The same attacks now peak at 1,136 and 102 MB.
+
+**Test.** The two in `crates/cli/tests/cluster/local/manifests.rs`, which fail without the fix.
+
+**Cost.** A load or a rollout fails if about fifty versions of 640 GB are already waiting on its node, and one user can bring that about.
+The manifest of a version that has been admitted counts only against its tier, which may be a large disk.

@@ -1,0 +1,15 @@
+# S7f. A peer took the agent's thread with requests for a small chunk
+Status: fixed
+
+**How it showed.** It sent 4,000 requests for a file of 100 bytes on each of 8,000 connections. The health probe had no answer in 10 s, and a cold load of 8 MB took 32 s.
+
+**Found by.** A tester of the security table, on real processes.
+
+**Cause.** Streams with no thread of their own were charged to nobody, and each served over a hundred requests in its turn.
+
+**Fix.** Such streams, and lending, are timed (`relay/src/peers/serving.rs`). Once an address has had half of the thread, its connections go on one at a time, as it has rested.
+The probe now takes 0.4 s, and the load 0.1 s.
+
+**Test.** `crates/cli/tests/cluster/greedy_peer/costly.rs::requests_for_a_small_chunk_leave_time_for_other_loads`, which fails without the fix. A flood of errands to a lender has no test.
+
+**Cost.** Two readings of the clock each time such a stream wakes. One address gets half a core of lending and light streams from one agent, which was not timed. Bulk streams are as before.
