@@ -126,6 +126,22 @@ pub fn live_rollout(entry: &KeyValue) -> Option<(String, serde_json::Value)> {
     (entry.lease != 0 || !has_expired(&value)).then(|| (id.to_owned(), value))
 }
 
+/// A rollout that an earlier build has left behind. It may be large, so nothing of it is kept in finding that out.
+pub fn is_left_over(entry: &KeyValue) -> bool {
+    #[derive(serde::Deserialize)]
+    struct Times {
+        expires_unix_seconds: u64,
+        deadline: Option<serde::de::IgnoredAny>,
+    }
+    let is_over = |it: Times| {
+        it.deadline.is_none()
+            && has_expired(&serde_json::json!({"expires_unix_seconds": it.expires_unix_seconds}))
+    };
+    entry.lease == 0
+        && entry.key.starts_with(ROLLOUTS.as_bytes())
+        && serde_json::from_slice(&entry.value).is_ok_and(is_over)
+}
+
 fn text<'a>(entry: &'a KeyValue, prefix: &str) -> Option<(&'a str, &'a str)> {
     Some((str::from_utf8(&entry.key).ok()?.strip_prefix(prefix)?, str::from_utf8(&entry.value).ok()?))
 }

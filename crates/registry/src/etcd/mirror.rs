@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{keys::ROLLOUTS, messages::KeyValue};
+use super::{
+    keys::{ROLLOUTS, is_left_over},
+    messages::KeyValue,
+};
 use crate::{MAX_PEERS, rollouts};
 
 /// The least that an agent's entry counts for. A true one is always shorter.
@@ -101,6 +104,9 @@ impl List {
 
     fn insert(&mut self, entry: KeyValue, must_stay: bool) {
         self.remove(&entry.key);
+        if is_left_over(&entry) {
+            return;
+        }
         if self.used_bytes + self.cost(&entry) > self.room_bytes && !must_stay {
             self.is_cut = true;
             return;
