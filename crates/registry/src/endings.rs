@@ -145,10 +145,14 @@ impl Registry {
             (Arc::downgrade(&self.0), self.0.endings.clone(), self.watch_rollouts());
         async move {
             wait.await;
-            let is_left = |live: &Rollouts| doomed.iter().any(|(id, value)| live.get(id) == Some(value));
             let values: HashSet<_> = doomed.values().collect();
+            let is_left = async || {
+                // With our turn, so that thousands of these do not run in a row.
+                tokio::task::yield_now().await;
+                changes.borrow().iter().flatten().any(|(_, other)| values.contains(other))
+            };
             while let Ok(turn) = endings.turns.acquire().await
-                && changes.borrow().as_ref().is_some_and(is_left)
+                && is_left().await
                 && let Some(registry) = inner.upgrade().map(Self)
                 && !(registry.is_connected()
                     && registry.cancel_rollouts(&|other| values.contains(other)).await.is_ok())
