@@ -6,6 +6,7 @@ Status: fixed
 **Found by.** A tester of the security table, on real processes.
 
 **Cause.** Nothing bounded the view. For each call that ended, the roll call looked through all the absent, and for each call that it made, through all the members.
+An election did the same for each candidate, when the made-up members were senior.
 
 **Fix.** An agent follows 16,384 members, 16,384 seats and 20 councillors of each council ([S19](S19-two-keys-freeze-the-fleet.md)). The roll call finds a call by its line.
 Under the same attack a cached load now takes up to 0.3 s, and the cold one took 10 s.

@@ -7,7 +7,7 @@
 //!
 //! Domains know each other only by their seats. So if no seat is ready, the deputies that they name come next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ConnId, Level, Lines, Message, Role, Standing};
 use crate::{
@@ -119,14 +119,13 @@ impl Election {
         let last_resort = self.deputies.clone().into_iter().chain([me]).filter(|it| !seniors.contains(it));
         let stranger = self.stranger.filter(|stranger| !seniors.contains(stranger));
         let candidates = stranger.into_iter().chain(seniors.iter().copied()).chain(last_resort);
-        let (mut aside, mut winner, mut is_open, mut considered) = (Vec::new(), None, false, Vec::new());
+        let (mut aside, mut winner, mut is_open, mut considered) = (Vec::new(), None, false, BTreeSet::new());
         // While nobody answers, knock on twice as many doors each time.
         let (mut doors, may_widen) = (self.knocks.len() + 1, lines.waited(self.widened) >= RETRY);
         for addr in candidates {
-            if self.shuns(addr, lines) || considered.contains(&addr) {
+            if self.shuns(addr, lines) || !considered.insert(addr) {
                 continue;
             }
-            considered.push(addr);
             if !self.knocks.contains_key(&addr) {
                 if doors == 0 || (is_open && !may_widen && self.widened != lines.now) {
                     return None;
