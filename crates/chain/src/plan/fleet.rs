@@ -190,7 +190,7 @@ impl FleetPlanner {
         {
             self.roster.is_dirty = true;
             if was_first {
-                self.inquiry.put_off(now);
+                self.inquiry.put_off();
             }
         }
     }
@@ -238,7 +238,10 @@ impl FleetPlanner {
         // One that others cannot fetch from, even after a second chance, is no reason to go on waiting.
         let holders = self.roster.present().filter(|it| it.quarantine.is_none() || it.quarantines < 2);
         holders.for_each(|entry| lacking.remove_all(&entry.have));
-        let blamed = domains().filter_map(|domain| domain.blame.chunk).filter(|&c| lacking.contains(c)).min();
+        let is_lacking = |chunk: &u32| lacking.contains(*chunk);
+        let blamed = domains().filter_map(|domain| domain.blame.chunk).filter(is_lacking).min();
+        // Loads that come and go blame different chunks, and one inquiry must see its end.
+        let blamed = self.inquiry.chunk().filter(is_lacking).or(blamed);
         blamed.or(lacking.min().filter(|_| !self.can_anyone_read())).map(Missing::Chunk)
     }
 

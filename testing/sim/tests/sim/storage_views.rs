@@ -202,3 +202,35 @@ fn a_host_borrows_although_slow_reads_of_its_own_bad_storage_have_yet_to_end() {
         assert_all_finish(1, 2.0, scenario);
     }
 }
+
+/// Storage is mended after 20 s, so a load that has not failed by then succeeds.
+#[track_caller]
+fn assert_fails_beside(shape: &[usize], others: impl Fn(Scenario) -> Scenario) {
+    for view in [Fault::Denied, Fault::BadSource(20), Fault::Lacks(1)] {
+        let mut scenario = racks(shape).at(0.0, for_seconds(20.0, Who::All, view)).at(0.1, load(1));
+        scenario.models[0].bytes /= 20;
+        scenario.fleet.storage_latency = Time::from_millis(30);
+        for report in play(others(scenario)) {
+            assert!(report.waits.iter().all(|wait| wait.host != 1), "it hung under {view:?}: {report}");
+        }
+    }
+}
+
+#[test]
+fn a_load_of_a_bad_source_fails_although_others_keep_retrying_it() {
+    for hosts in [&[0][..], &[3], &[0, 2, 3, 4, 5]] {
+        let retry = |scenario: Scenario, (turn, host): (u32, usize)| {
+            let at = f64::from(turn) * 1.2 + host as f64 * 0.23;
+            scenario.at(at, load(host)).at(at + 1.0, Step::Cancel(Who::Host(host), 0))
+        };
+        let tries = || (0..20).flat_map(|turn| hosts.iter().map(move |&host| (turn, host)));
+        assert_fails_beside(&[3, 2, 1], |scenario| tries().fold(scenario, retry));
+    }
+}
+
+#[test]
+fn a_load_of_a_bad_source_fails_although_others_keep_arriving() {
+    assert_fails_beside(&[6; 4], |scenario| {
+        (2..24).fold(scenario, |it, host| it.at(host as f64 - 1.0, load(host)))
+    });
+}

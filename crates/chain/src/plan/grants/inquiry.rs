@@ -5,6 +5,11 @@
 //! chunk that one node found wrong, every loader tries that one chunk, even if it has failed on others,
 //! so a single node that can read it is heard, and reads on. Only then are loads given up, and only on the
 //! nodes that have seen a fault for themselves.
+//!
+//! Each new load tries its storage afresh, which is a moment's hope. So hope stops the clocks and does not set them back,
+//! or nodes that keep arriving or retrying would hold the others for ever.
+
+use std::mem;
 
 use chainload_model::ChunkId;
 
@@ -40,39 +45,48 @@ pub enum Hope {
 pub struct Inquiry {
     /// And since when.
     missing: Option<(Missing, Time)>,
-    /// When everyone was first told to try it, since the last hope went.
+    /// How long ago everyone was first told to try it, since the last loader or lender failed.
     checked: Option<Time>,
-    /// When it went missing, or when anyone was last making headway.
-    hoped: Time,
+    /// How long it has been missing. Neither counts the time in which there were readers.
+    waited: Time,
+    polled: Time,
     quiet_until: Time,
 }
 
 impl Inquiry {
     /// A lender has used up its turn, and the next must have as long.
-    pub fn put_off(&mut self, now: Time) {
-        self.hoped = now;
+    pub fn put_off(&mut self) {
+        self.waited = Time::ZERO;
+    }
+
+    pub fn chunk(&self) -> Option<ChunkId> {
+        if let Some((Missing::Chunk(chunk), _)) = self.missing { Some(chunk) } else { None }
     }
 
     /// Returns a command for every node.
     pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Command> {
         let known = self.missing.filter(|&(known, _)| Some(known) == missing);
-        self.checked.take_if(|_| known.is_none() || hope != Hope::Nobody);
+        self.checked.take_if(|_| known.is_none() || matches!(hope, Hope::Loaders | Hope::Lenders));
         self.missing = known.or(missing.map(|missing| (missing, now)));
-        if known.is_none() || hope == Hope::Readers {
-            self.hoped = now;
+        let elapsed = now - mem::replace(&mut self.polled, now);
+        if known.is_none() {
+            self.waited = Time::ZERO;
+        } else if hope != Hope::Readers {
+            self.waited += elapsed;
+            self.checked = self.checked.map(|ago| ago + elapsed);
         }
         let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
-        let command = match (missing, hope, now - self.hoped) {
+        let command = match (missing, hope, self.waited) {
             // In a mass restart, the node that can help may be a moment later than the one that needs it.
-            (_, Hope::Nobody, _) if self.checked.is_some_and(|at| at + BEAT * 6 <= now) => Command::GiveUp,
-            (_, _, waited) if waited >= PATIENCE => Command::GiveUp,
+            (_, Hope::Nobody, _) if self.checked.is_some_and(|ago| ago >= BEAT * 6) => Command::GiveUp,
+            (_, _, waited) if waited >= PATIENCE && hope != Hope::Readers => Command::GiveUp,
             // As after every mistyped digest.
             (Missing::Manifest, Hope::Lenders, waited) if waited >= STALL => Command::GiveUp,
             // A returned chunk waits for the next grant, and heads ask for one every second.
             _ if hope != Hope::Nobody && now < since + IDLE_BEAT => return None,
             (Missing::Manifest, Hope::Readers | Hope::Loaders, _) => return None,
             _ => {
-                self.checked.get_or_insert(now);
+                self.checked = self.checked.or((hope == Hope::Nobody).then_some(Time::ZERO));
                 // Any check brings back the lenders that have stood down for being busy.
                 Command::Check(if let Missing::Chunk(chunk) = missing { chunk } else { 0 })
             }
