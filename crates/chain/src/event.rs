@@ -64,6 +64,8 @@ pub struct Directory {
     pub members: Vec<Addr>,
     /// The senior agent of each domain.
     pub seats: Vec<Addr>,
+    /// Takes the place of `seats` if we keep to our own domain. Others may still choose us to plan for them.
+    pub unsought_seats: Vec<Addr>,
     /// The names of the sites that our domain lies in, outermost first.
     pub site: Vec<String>,
 }

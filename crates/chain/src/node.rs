@@ -280,14 +280,18 @@ impl Node {
         // Once our own node has left us, another planner can complete its roll call.
         self.resign_if(|node, level| node.is_alone(level) || node.has_left_itself(level));
         let alone = [Level::Domain, Level::Fleet].map(|level| self.follower(level)?.why_alone());
-        let directory = self.directory.as_deref();
+        let (directory, is_chosen) = (self.directory.as_deref(), self.plans_for_others(Level::Fleet));
         let (due, lines) = (mem::take(&mut self.due), &mut self.lines);
         if due.member {
             self.member.poll(directory, lines);
         }
         if let Some(directory) = directory.filter(|_| due.planners) {
             let members = if alone[0].is_some() { &[] } else { &directory.members[..] };
-            let seats = if alone[1].is_some() { &[] } else { &directory.seats[..] };
+            let seats = match &directory.seats[..] {
+                _ if alone[1].is_some() => &[],
+                [] if is_chosen => &directory.unsought_seats[..],
+                seats => seats,
+            };
             let rosters = self.domain.iter_mut().map(|p| &mut p.roster);
             for roster in rosters.chain(self.fleet.iter_mut().map(|p| &mut p.roster)) {
                 roster.true_count = self.member.chunk_count();

@@ -14,7 +14,8 @@ fn a_planner_that_always_hangs_up_is_soon_passed_over() {
     let [senior, me] = [1, 2].map(|host| Addr::from(([10, 0, 0, host], 1)));
     let budget = Budget { readers: 1, bytes_per_second: None };
     let mut node = Node::new(Config { me, stealing: true, budget, spent: Default::default() }, Time::ZERO);
-    let directory = Arc::new(Directory { members: vec![me], seats: vec![senior, me], site: Vec::new() });
+    let directory =
+        Arc::new(Directory { members: vec![me], seats: vec![senior, me], ..Directory::default() });
     let inventory = Inventory { want: Want::Manifest, ..Inventory::default() };
     let mut events = vec![Event::Directory(directory), Event::Inventory(inventory)];
     let mut hang_ups = 0;
@@ -50,7 +51,7 @@ fn a_planner_that_takes_back_billions_of_chunks_and_hangs_up_leaves_no_loop_behi
             Node::new(Config { me, stealing: true, budget, spent: Default::default() }, Time::ZERO);
         let files = vec![FileEntry { path: "weights".into(), size: 1000 }];
         let manifest = Some(Arc::new(Manifest::new(1, files, vec![Digest::of(b""); 1000]).unwrap()));
-        let directory = Arc::new(Directory { members: vec![me], seats: vec![me], site: Vec::new() });
+        let directory = Arc::new(Directory { members: vec![me], seats: vec![me], ..Directory::default() });
         let inventory = Inventory { manifest, want: Want::Chunks, ..Inventory::default() };
         let mut events = vec![Event::Directory(directory), Event::Inventory(inventory)];
         for tick in 1..40 {

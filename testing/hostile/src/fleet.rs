@@ -85,7 +85,8 @@ impl Fleet {
             let want = if node < scene.loaders { Want::Manifest } else { Want::Nothing };
             let inventory = Inventory { want, wall_ms: node as u64, ..Inventory::default() };
             let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
-            let directory = Arc::new(Directory { members, seats: vec![addr(0), addr(3)], site: Vec::new() });
+            let directory =
+                Arc::new(Directory { members, seats: vec![addr(0), addr(3)], ..Directory::default() });
             underway
                 .extend([(node, Event::Directory(directory)), (node, Event::Inventory(inventory.clone()))]);
             if !scene.lenders_deliver {

@@ -116,6 +116,7 @@ impl Registry {
             members: self.members[rack].iter().copied().map(addr_of).collect(),
             seats: known.copied().filter(|&seat| seen.insert(seat)).map(addr_of).collect(),
             site: self.site_names(rack),
+            ..Directory::default()
         };
         if let Some((old, _)) = self.entries.get(&host).and_then(|entry| entry.lingering.as_ref()) {
             for member in &old.members {

@@ -42,6 +42,27 @@ fn without_relay_between_domains_each_rack_reads_one_copy() -> Result<()> {
 }
 
 #[test]
+fn a_senior_without_relay_between_domains_lets_the_others_find_each_other() -> Result<()> {
+    let agent_args = vec!["--cross-domain".into(), "false".into()];
+    let mut cluster = Cluster::without_agents(Spec { agent_args, ..spec(&[1, 1, 1]) })?;
+    for node in cluster.all() {
+        cluster.start_agents([node])?;
+        cluster.spec.agent_args.clear();
+        let all = format!("{} node", node + 1);
+        wait_until("it has registered", || {
+            crate::cli::printed(&cluster, 0, &["status"]).is_ok_and(|it| it.starts_with(&all))
+        })?;
+    }
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES / 4))?;
+    cluster.load(1, &model)?.served()?;
+    // Until its planners have gone, the holder is known without being called.
+    cluster.nodes[1].kill_agent();
+    cluster.start_agents([1])?;
+    let _spoilt = cluster.strike(Fault::BadSource, &[])?;
+    cluster.load(2, &model)?.served().map(drop)
+}
+
+#[test]
 fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
     // One head's storage link collapses once it has a range. Returns what it read from then on.
     let read_while_slow = |stealing: &str| -> Result<u64> {

@@ -329,9 +329,10 @@ impl Session {
     fn handle_view(&mut self, view: Option<&View>) {
         let Some(view) = view else { return };
         let addrs = |peers: &[Peer]| peers.iter().map(|peer| peer.addr).collect();
-        let seats = if self.shared.config.cross_domain { addrs(&view.seats) } else { Vec::new() };
+        let (all, none) = (addrs(&view.seats), Vec::new());
+        let (seats, unsought_seats) = if self.shared.config.cross_domain { (all, none) } else { (none, all) };
         let site = view.members.first().map(Peer::site).unwrap_or_default();
-        self.directory = Arc::new(Directory { members: addrs(&view.members), seats, site });
+        self.directory = Arc::new(Directory { members: addrs(&view.members), seats, unsought_seats, site });
         self.tell(Event::Directory(self.directory.clone()));
     }
 
