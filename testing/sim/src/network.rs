@@ -73,7 +73,7 @@ impl Network {
             latency: fleet.latency,
             far_hosts: fleet.far_hosts.clone(),
             storage: link(fleet.storage),
-            storage_per_node: (0..fleet.hosts()).map(|_| link(fleet.storage_per_node)).collect(),
+            storage_per_node: (0..fleet.hosts()).map(|host| link(fleet.storage_of(host))).collect(),
             small_first: fleet.small_first,
             links,
             cuts: Vec::new(),

@@ -45,6 +45,8 @@ pub struct Fleet {
     pub window_bytes: usize,
     pub storage: f64,
     pub storage_per_node: f64,
+    /// By host: the share of that which it has. Those not listed have all of it.
+    pub storage_speeds: Vec<f64>,
     /// One way, between any two hosts.
     pub latency: Time,
     /// By host: what it adds to that. Those not listed add nothing.
@@ -240,6 +242,7 @@ impl Fleet {
             window_bytes: 0,
             storage: 40e9 / scale,
             storage_per_node: 2e9 / scale,
+            storage_speeds: Vec::new(),
             latency: Time::from_micros(200),
             far_hosts: Vec::new(),
             longest_hold: Time::ZERO,
@@ -263,6 +266,10 @@ impl Fleet {
 
     pub fn link_of(&self, host: HostId) -> f64 {
         self.link * self.node_speeds.get(host).unwrap_or(&1.0)
+    }
+
+    pub fn storage_of(&self, host: HostId) -> f64 {
+        self.storage_per_node * self.storage_speeds.get(host).unwrap_or(&1.0)
     }
 
     pub fn uplink_of(&self, rack: usize) -> f64 {

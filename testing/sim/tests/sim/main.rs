@@ -14,6 +14,7 @@ mod rereads;
 mod seeds;
 mod sites;
 mod slow_links;
+mod slow_readers;
 mod stalls;
 mod storage_views;
 mod thrift;

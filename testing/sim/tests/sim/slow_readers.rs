@@ -1,0 +1,62 @@
+//! Promise 11: one host's way to storage is slow, and its link to its peers is sound.
+
+use super::*;
+
+const LIMIT_SECONDS: f64 = 10.0;
+
+/// 48 MB, which each host could read in 10 s.
+fn fleet(shape: &[usize], chunk_kib: u32) -> Scenario {
+    let mut fleet = Fleet::larkspur(shape.to_vec(), 1.0);
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (20e6, 40e6, 100e6, 5e6);
+    let scenario = Scenario::new(fleet, Model { bytes: 48_000_000, files: 1, chunk_bytes: chunk_kib << 10 });
+    Scenario { starved: Time::from_secs(600), ..scenario }.at(0.1, LOAD_ALL)
+}
+
+/// Each host in turn reads at this share of the others' rate.
+#[track_caller]
+fn assert_prompt(share: f64, scenario: Scenario) {
+    let usual = play(scenario.clone()).iter().map(|report| report.slowest(false)).fold(0.0, f64::max);
+    for slow in 0..scenario.fleet.hosts() {
+        let mut scenario = scenario.clone();
+        scenario.fleet.storage_speeds = [vec![1.0; slow], vec![share]].concat();
+        for report in play(scenario) {
+            for wait in report.waits.iter().filter(|wait| wait.host != slow) {
+                let delay = wait.took.as_secs_f64() - usual;
+                assert!(
+                    delay <= LIMIT_SECONDS,
+                    "held up for {delay:.1} s by host {slow} at {share}: {wait:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn what_a_slow_reader_has_begun_is_read_by_another_rack() {
+    for shape in [&[3, 3][..], &[1, 1], &[2, 2, 1]] {
+        for share in [0.05, 0.01] {
+            assert_prompt(share, fleet(shape, 4096));
+        }
+    }
+}
+
+#[test]
+fn storage_that_is_slow_for_everyone_is_read_once() {
+    for shape in [&[3, 3][..], &[1; 4]] {
+        let mut scenario = fleet(shape, 4096);
+        scenario.fleet.storage_per_node /= 20.0;
+        assert_copies_at_most(1.001, scenario);
+    }
+}
+
+#[test]
+fn a_slow_reader_holds_up_nobody_in_a_fleet_of_one_rack() {
+    assert_prompt(0.01, fleet(&[4], 4096));
+}
+
+#[test]
+fn a_slow_reader_does_not_keep_the_only_permit() {
+    let mut scenario = fleet(&[2, 2], 128);
+    scenario.fleet.readers = 1;
+    assert_prompt(0.05, scenario);
+}
