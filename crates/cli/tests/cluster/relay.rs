@@ -55,7 +55,7 @@ fn a_senior_without_relay_between_domains_lets_the_others_find_each_other() -> R
     }
     let model = cluster.publish("m", Shape::of(MODEL_BYTES / 4))?;
     cluster.load(1, &model)?.served()?;
-    // Until its planners have gone, the holder is known without being called.
+    // So that no planner remembers the holder.
     cluster.nodes[1].kill_agent();
     cluster.start_agents([1])?;
     let _spoilt = cluster.strike(Fault::BadSource, &[])?;

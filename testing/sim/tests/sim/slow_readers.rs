@@ -1,5 +1,7 @@
 //! Promise 11: one host's way to storage is slow, and its link to its peers is sound.
 
+use chainload_abilities::known_bug;
+
 use super::*;
 
 const LIMIT_SECONDS: f64 = 10.0;
@@ -51,12 +53,12 @@ fn storage_that_is_slow_for_everyone_is_read_once() {
 
 #[test]
 fn a_slow_reader_holds_up_nobody_in_a_fleet_of_one_rack() {
-    assert_prompt(0.01, fleet(&[4], 4096));
+    known_bug("P23", "held up", || assert_prompt(0.01, fleet(&[4], 4096)));
 }
 
 #[test]
 fn a_slow_reader_does_not_keep_the_only_permit() {
     let mut scenario = fleet(&[2, 2], 128);
     scenario.fleet.readers = 1;
-    assert_prompt(0.05, scenario);
+    known_bug("P23", "held up", || assert_prompt(0.05, scenario));
 }

@@ -1,0 +1,9 @@
+# P22. A senior with `--cross-domain false` kept the other domains from finding each other's copies
+Status: fixed
+
+**How it showed.** Of three racks, only the senior one had the flag off. The second held a version that storage had lost, and a load in the third exited with 65.
+**Found by** a tester of the fleet, on real processes.
+**Cause.** Such an agent was told of no seats. The others still chose it to plan for the fleet, and its roll call summoned nobody.
+**Fix.** It calls every seat for as long as it plans for another domain (`Directory::unsought_seats`).
+**Test.** `crates/cli/tests/cluster/relay.rs::a_senior_without_relay_between_domains_lets_the_others_find_each_other`.
+**Cost.** While some domains have the flag on, their loads can draw in those that have it off. That was already so if the senior had it on.

@@ -1,0 +1,14 @@
+# P23. One node that read storage slowly held up the whole fleet
+Status: partly fixed
+
+**How it showed.** In two racks of three, with chunks of 4 MiB, one node read storage at a hundredth of the others' rate. A load of 3 s waited 45 s, until the fault was lifted.
+**Found by** a tester of the fleet, on real processes.
+**Cause.** Every head begins a read or two before its rate is known, and a steal takes only chunks that have not begun.
+**Fix.** Once another domain has stood idle for 2 s and twice what it would have needed, it is granted those chunks too (`plan/grants/straggler.rs`).
+The slow node drops its read when its upstreams have the chunk, and now so does one that has borrowed from it.
+**Still open.** If no other domain is loading, or none has yet read a chunk, a begun read is waited for. Within one domain no fix is possible:
+promise 5 forbids a second read, since a slow link is no failure, and promise 11 demands one. An idle domain could read it, which has not been tried.
+Two slow readers may also get the same chunk in turn. Smaller chunks shorten all these waits.
+PERMIT
+**Test.** `testing/sim/tests/sim/slow_readers.rs::what_a_slow_reader_has_begun_is_read_by_another_rack`. Two more there, for the open cases, are expected to fail.
+**Cost.** The chunks that a slow reader had begun are read by two domains.
