@@ -9,6 +9,8 @@ The slow node drops its read when its upstreams have the chunk, and now so does 
 **Still open.** If no other domain is loading, or none has yet read a chunk, a begun read is waited for. Within one domain no fix is possible:
 promise 5 forbids a second read, since a slow link is no failure, and promise 11 demands one. An idle domain could read it, which has not been tried.
 Two slow readers may also get the same chunk in turn. Smaller chunks shorten all these waits.
-PERMIT
+With a budget of one reader, as with 17 versions at once, the slow node may draw the only permit and read everything: 195 s against 10 in the simulator.
+Nobody knows the rate of a node that has not read, so the attempt moved the permit to a second domain after 2 s, and then left it with the quicker.
+That gave 12 to 17 s between racks, and no gain within one. But every healthy load then had two readers for a while, so that over 32 versions at once could break promise 20 with nothing wrong. It was not kept.
 **Test.** `testing/sim/tests/sim/slow_readers.rs::what_a_slow_reader_has_begun_is_read_by_another_rack`. Two more there, for the open cases, are expected to fail.
 **Cost.** The chunks that a slow reader had begun are read by two domains.
