@@ -210,6 +210,9 @@ impl FleetPlanner {
             self.reassured = lines.now;
             self.roster.tell_all(&Message::Command(Command::Wait), lines);
         }
+        if is_reading {
+            self.inquiry.put_off();
+        }
         // A census holds the inquiry up, and does not begin it again.
         if self.roster.awaits_census() {
             return;

@@ -54,7 +54,7 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    /// A lender has used up its turn, and the next must have as long.
+    /// A slow read is under way, or a lender has used up its turn. The next must have as long.
     pub fn put_off(&mut self) {
         self.waited = Time::ZERO;
     }
