@@ -5,6 +5,6 @@ Status: fixed
 Nodes that arrived a second apart all waited for the last. It now exits with 65 after 3 or 4 s.
 **Found by** a tester of the fleet, on real processes.
 **Cause.** Each new load tries its storage afresh. That moment's hope set back the clocks of the fleet planner's inquiry, as did a load that blamed another chunk.
-**Fix.** Hope stops those clocks, and no longer sets them back (`plan/grants/inquiry.rs`). An inquiry stays with its chunk until someone holds it.
+**Fix.** Hope stops those clocks, and no longer sets them back (`plan/grants/inquiry.rs`). Only a slow read that is under way does, or a new lender's turn. An inquiry stays with its chunk until someone holds it.
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_others_keep_retrying_it` and `..._keep_arriving`.
 **Cost.** None measured. Each try is still waited for, so the more nodes retry, the longer it takes. If their tries leave no gap at all, the load ends by its own clock, after about five minutes.

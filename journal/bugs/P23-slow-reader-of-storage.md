@@ -13,4 +13,5 @@ With a budget of one reader, as with 17 versions at once, the slow node may draw
 Nobody knows the rate of a node that has not read, so the attempt moved the permit to a second domain after 2 s, and then left it with the quicker.
 That gave 12 to 17 s between racks, and no gain within one. But every healthy load then had two readers for a while, so that over 32 versions at once could break promise 20 with nothing wrong. It was not kept.
 **Test.** `testing/sim/tests/sim/slow_readers.rs::what_a_slow_reader_has_begun_is_read_by_another_rack`. Two more there, for the open cases, are expected to fail.
-**Cost.** The chunks that a slow reader had begun are read by two domains.
+**Cost.** The chunks that a slow reader had begun are read by two domains. With P21, in about 1,000 seeds of each of eight families, none broke a promise, and mean times and copies moved by under 1%.
+One far fleet (`delayed` 107) took 460 s where it took 340, though its reads ended after 15 s.
