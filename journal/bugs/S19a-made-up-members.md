@@ -14,3 +14,5 @@ Under the same attack a cached load now takes up to 0.3 s, and the cold one took
 **Test.** `crates/cli/tests/cluster/registry/floods.rs::made_up_members_do_not_freeze_a_load`, which fails without the fix.
 
 **Cost.** A domain of over 16,384 agents would not be one ring. Each version in play still calls every made-up member, so many cold loads at once slow the agent in proportion.
+
+**Not mended.** If the made-up members are senior to the agent, its election comes to knock on them all. A debug build served the load after 24 s, and then left a probe unanswered for over 5 s.
