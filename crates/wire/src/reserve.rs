@@ -10,20 +10,11 @@ use rustix::process::{Resource, getrlimit};
 
 /// Gives back a descriptor that has just been opened for a peer, unless it is of the reserve.
 pub fn outside_reserve<T: AsFd>(new: T) -> io::Result<T> {
-    if is_of_last(8, &new) { Err(Errno::MFILE.into()) } else { Ok(new) }
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    if (new.as_fd().as_raw_fd() as u64) < limit - limit / 8 { Ok(new) } else { Err(Errno::MFILE.into()) }
 }
 
 /// Fails if the next descriptor would be of the reserve. Any that is open will do to find out.
 pub fn check_room(open: impl AsFd) -> io::Result<()> {
     outside_reserve(open.as_fd().try_clone_to_owned()?).map(drop)
-}
-
-/// Whether peers have at most an eighth left before the reserve.
-pub fn is_running_short() -> bool {
-    io::stderr().as_fd().try_clone_to_owned().map_or(true, |next| is_of_last(4, next))
-}
-
-fn is_of_last(one_in: u64, descriptor: impl AsFd) -> bool {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    descriptor.as_fd().as_raw_fd() as u64 >= limit - limit / one_in
 }

@@ -1,7 +1,6 @@
 //! A peer that knows the secret takes all that it can from one agent, while that agent and its neighbour load.
 
 mod costly;
-mod crowding;
 mod followers;
 mod kept;
 mod planner;
@@ -170,7 +169,7 @@ fn idle_connections_leave_descriptors_for_others() -> Result<()> {
     survive(&pair()?, DESCRIPTORS as usize + 200, attack).map(drop)
 }
 
-/// They want twice what it has, and each holds too few to be displaced.
+/// Four addresses' allowances are twice what it has.
 #[test]
 fn allowances_that_add_up_leave_descriptors_for_readers() -> Result<()> {
     let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
@@ -180,8 +179,8 @@ fn allowances_that_add_up_leave_descriptors_for_readers() -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     prlimit(Some(pid), Resource::Nofile, Rlimit { current: Some(512), maximum })?;
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    for host in 66..98 {
-        for peer in vec![Peer::at(host, &cluster)?; 32] {
+    for host in 66..70 {
+        for peer in vec![Peer::at(host, &cluster)?; 256] {
             runtime.spawn(async move { until_hung_up_on(peer.call(Some(Hello::Lend)).await?).await });
         }
     }

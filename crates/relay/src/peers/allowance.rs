@@ -33,10 +33,6 @@ pub const MAX_CLAIMED_CHUNKS: u32 = 4 * MAX_CHUNKS;
 pub const MAX_MANIFEST_BYTES: u32 = 64 << 20;
 /// Enough for forty streams of the default chunk, or for the largest chunk.
 pub const MAX_DISK_BYTES: u32 = Manifest::MAX_CHUNK_BYTES;
-/// A bulk stream's socket, and its thread's runtime.
-pub const BULK_DESCRIPTORS: u32 = 4;
-/// A question may be passed on to this many.
-pub const QUESTION_DESCRIPTORS: u32 = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Use {
@@ -97,7 +93,7 @@ pub struct Messages {
 pub type Share = OwnedSemaphorePermit;
 
 impl Use {
-    pub fn limit(self) -> usize {
+    fn limit(self) -> usize {
         self.limit_with(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX))
     }
 

@@ -3,12 +3,7 @@
 //! Silence may be a queue or a long way. But a kernel that refuses a call has no agent behind it, and one that answers
 //! two calls a second apart, while its agent answers neither, has one that is not running.
 
-use std::{
-    future::pending,
-    io,
-    net::{IpAddr, SocketAddr},
-    time::Duration,
-};
+use std::{future::pending, io, net::SocketAddr, time::Duration};
 
 use chainload_chain::Node;
 use chainload_wire::{Connection, WireError, frame};
@@ -21,7 +16,6 @@ use crate::{
     Shared,
     peers::{
         allowance::{Share, Use},
-        callers::Place,
         protocol::{Hello, step},
     },
 };
@@ -38,11 +32,6 @@ pub enum Sign {
 }
 
 impl Shared {
-    /// Room for a connection that this peer has opened, or has had us open.
-    pub(crate) fn place_for(&self, peer: IpAddr) -> io::Result<Place> {
-        Ok(self.callers.admit(peer, self.allowances.at(peer, Use::Connections).try_one()?))
-    }
-
     /// Room for a connection of ours that is no control line. A planner says whom to call, and may name any number in turn.
     pub(crate) fn room_for_stream(&self, descriptors: u32) -> io::Result<Share> {
         self.allowances.at(self.me.ip(), Use::OwnStreams).try_take(descriptors)

@@ -3,7 +3,6 @@
 pub mod alarm;
 pub mod allowance;
 pub mod call;
-pub mod callers;
 pub mod claims;
 mod congestion;
 pub mod loose;

@@ -25,7 +25,7 @@ use crate::{
     coding::{self, Decoder},
     peers::{
         alarm::Alarm,
-        allowance::{BULK_DESCRIPTORS, Use},
+        allowance::Use,
         congestion,
         protocol::{Hello, Request},
     },
@@ -46,6 +46,8 @@ const MAX_STREAMS: RangeInclusive<usize> = 10..=40;
 const CONTESTED_STREAMS: usize = 8;
 /// The most that a chunk's buffer counts for, so that huge chunks still come side by side.
 const MAX_BUFFER_BYTES: u32 = 16 << 20;
+/// Its socket, and its thread's runtime.
+const BULK_DESCRIPTORS: u32 = 4;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts its fetches.

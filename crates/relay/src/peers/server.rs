@@ -14,11 +14,7 @@ use crate::{
     coding::Content,
     origin::{lending, names},
     peers::{
-        allowance::{
-            BULK_DESCRIPTORS, MAX_DISK_BYTES, MAX_MANIFEST_BYTES, QUESTION_DESCRIPTORS, Share, Use,
-            give_back_after,
-        },
-        callers::Place,
+        allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Share, Use, give_back_after},
         congestion,
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
@@ -34,25 +30,13 @@ const MIN_DISK_BYTES: u32 = MAX_DISK_BYTES / 64;
 
 pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
     congestion::avoid_bbr(&listener);
-    let accept = async {
-        loop {
-            tokio::spawn(admit(listener.accept().await, shared.clone()));
-        }
-    };
-    tokio::join!(accept, shared.callers.keep_room());
-}
-
-async fn admit(connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
-    let open = shared.place_for(connection.tcp().peer_addr()?.ip())?;
-    let lost = open.lost();
-    tokio::select! {
-        biased;
-        () = lost => Ok(()),
-        outcome = answer(connection, open, shared) => outcome,
+    loop {
+        tokio::spawn(answer(listener.accept().await, shared.clone()));
     }
 }
 
-async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) -> io::Result<()> {
+async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
+    let open = shared.allowances.of(&connection, Use::Connections)?.try_one()?;
     let (hello, room) = step(shared.allowances.messages(&connection)?.read(&mut connection)).await?;
     // Only a question may be of any length.
     let _room = matches!(hello, Hello::Ask(_)).then_some(room);
@@ -66,13 +50,9 @@ async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) ->
             };
             congestion::recover_quickly(&connection);
             let detached = connection.detach()?;
-            open.weigh(BULK_DESCRIPTORS);
             threads::spawn("send", move || async move {
-                let _held = thread;
-                tokio::select! {
-                    outcome = serve_chunks(detached.attach()?, version, by, None, &shared) => outcome,
-                    () = open.lost() => Ok(()),
-                }
+                let _held = (open, thread);
+                serve_chunks(detached.attach()?, version, by, None, &shared).await
             });
         }
         Hello::Manifest(version) => {
@@ -115,7 +95,6 @@ async fn answer(mut connection: Connection, open: Place, shared: Arc<Shared>) ->
         }
         Hello::Ask(question) => {
             let _turn = shared.allowances.of(&connection, Use::Questions)?.take(1).await;
-            open.weigh(QUESTION_DESCRIPTORS);
             if let Some(answerer) = shared.answerer.get() {
                 unless_abandoned(frame::write(&mut connection, &answerer(question).await)).await?;
             }

@@ -16,7 +16,6 @@ use crate::{
     Count, Shared,
     peers::{
         allowance::{Allowance, Share, Use},
-        callers::Place,
         claims::Claims,
     },
     session::{
@@ -50,7 +49,7 @@ impl Control {
         (version, id): (Digest, ConnId),
         peer: IpAddr,
         connect: impl Future<Output = io::Result<Connection>> + Send + 'static,
-        place: Place,
+        share: Share,
         inbox: Inbox,
         shared: Arc<Shared>,
     ) -> Self {
@@ -64,13 +63,13 @@ impl Control {
             _open,
         };
         tokio::spawn(async move {
+            let _share = share;
             let farewell = async {
                 _ = closed.await;
                 tokio::time::sleep(FAREWELL).await;
             };
             tokio::select! {
                 _ = async { converse((version, id, peer), connect.await?, queued, &backlog, &inbox, &shared).await } => {}
-                () = place.lost() => {}
                 () = farewell => {}
             }
             _ = inbox.send(Input::Heard(Heard { conn: id, from: peer, message: None }));

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     RelayError,
-    peers::callers::Place,
+    peers::allowance::Share,
     session::{hearing::Heard, waiters::Reply},
 };
 
@@ -22,7 +22,7 @@ pub type Inbox = mpsc::UnboundedSender<Input>;
 pub enum Input {
     Event(Event),
     Heard(Heard),
-    Accepted(Connection, Place),
+    Accepted(Connection, Share),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
     Manifest(Arc<Manifest>),

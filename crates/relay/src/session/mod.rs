@@ -32,7 +32,6 @@ use crate::{
     peers::{
         allowance::{Share, Use},
         call::Sign,
-        callers::Place,
         manifests::fetch_manifest,
         pipe::Pipe,
         protocol::Hello,
@@ -68,7 +67,7 @@ pub fn send(shared: &Arc<Shared>, version: Digest, input: Input) {
 }
 
 /// Hands a peer's control connection to the version's session, unless that peer has started too many.
-pub fn accept(shared: &Arc<Shared>, version: Digest, connection: Connection, open: Place) -> io::Result<()> {
+pub fn accept(shared: &Arc<Shared>, version: Digest, connection: Connection, open: Share) -> io::Result<()> {
     let is_running = shared.sessions.lock().contains_key(&version);
     let is_known = is_running || shared.cache.manifest(version).is_some();
     let share =
@@ -279,7 +278,7 @@ impl Session {
                 }
             }
             Input::Heard(heard) => return self.hearing.push(heard),
-            Input::Accepted(connection, place) => {
+            Input::Accepted(connection, share) => {
                 let Ok(peer) = connection.tcp().peer_addr().map(|addr| addr.ip()) else { return };
                 self.caller.get_or_insert(peer);
                 let conn = self.node.accept(self.began.elapsed());
@@ -287,7 +286,7 @@ impl Session {
                     (self.status.version, conn),
                     peer,
                     async { Ok(connection) },
-                    place,
+                    share,
                     self.inbox.clone(),
                     self.shared.clone(),
                 );
@@ -380,11 +379,11 @@ impl Session {
         match action {
             Action::Open(conn, peer) => {
                 // Where nobody here wants the version, we call only because a peer has told us to.
-                let place = match self.sponsor() {
-                    Some(caller) => shared.place_for(caller),
-                    None => shared.allowances.at(shared.me.ip(), Use::OwnCalls).try_one().map(Place::own),
+                let allowance = match self.sponsor() {
+                    Some(caller) => shared.allowances.at(caller, Use::Connections),
+                    None => shared.allowances.at(shared.me.ip(), Use::OwnCalls),
                 };
-                let Ok(place) = place else {
+                let Ok(share) = allowance.try_one() else {
                     return self.hearing.push(Heard { conn, from: peer.ip(), message: None });
                 };
                 let tell = inbox.clone();
@@ -397,7 +396,7 @@ impl Session {
                 let connect =
                     async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
                 let control =
-                    Control::start((version, conn), peer.ip(), connect, place, inbox, self.shared.clone());
+                    Control::start((version, conn), peer.ip(), connect, share, inbox, self.shared.clone());
                 self.controls.insert(conn, control);
             }
             Action::Send(conn, message) => {

@@ -28,7 +28,7 @@ async fn knock(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     let mut listener = listener();
     let (ours, theirs) = tokio::join!(relay.dialer.dial(listener.local_addr()), listener.accept());
     set_socket_send_buffer_size(theirs.tcp(), 16 << 10).unwrap();
-    let open = relay.place_for(theirs.tcp().peer_addr().unwrap().ip()).unwrap();
+    let open = relay.allowances.of(&theirs, Use::Connections).unwrap().try_one().unwrap();
     session::accept(relay, Digest::of(b""), theirs, open).unwrap();
     let mut ours = ours.unwrap();
     for message in [Message::Knock(Level::Domain), Message::Heartbeat { every_ms }] {
