@@ -67,6 +67,14 @@ impl ChunkSet {
         taken
     }
 
+    /// Likewise, but any of `spared` only if there are too few others.
+    pub fn take_last_sparing(&mut self, count: usize, spared: &Self) -> Self {
+        let mut taken = self.without(spared).take_last(count);
+        self.remove_all(&taken);
+        taken.add_all(&self.take_last(count - taken.len() as usize));
+        taken
+    }
+
     /// Kept as runs, every other chunk would take sixteen times as much as in a bitmap.
     fn compact(&mut self) {
         if self.max().is_some_and(|last| self.serialized_size() > Self::most_bytes(last.saturating_add(1))) {

@@ -110,7 +110,7 @@ impl Head {
             self.channels.entry(new).and_modify(|channel| channel.owed = channel.owed.max(owed));
         }
         if permit.heads == 0 && self.permit.heads > 0 {
-            self.give_back(usize::MAX);
+            self.give_back();
         }
         self.permit = permit;
     }
@@ -147,14 +147,19 @@ impl Head {
         self.own_reads().0.chunks().any(|(chunk, _)| Some(chunk) == self.checked)
     }
 
-    /// Returns the tail of what we have not claimed.
-    pub fn give_back(&mut self, count: usize) {
-        self.returned.add_all(&self.granted.take_last(count));
+    /// Returns all that we have not claimed.
+    pub fn give_back(&mut self) {
+        self.give_up(usize::MAX, &ChunkSet::default());
+    }
+
+    /// For a thief. What goes first may have the highest numbers, and would be passed from hand to hand.
+    pub fn give_up(&mut self, count: usize, first: &ChunkSet) {
+        self.returned.add_all(&self.granted.take_last_sparing(count, first));
     }
 
     /// The load is over. The source may be mended before the next, which must see a fault for itself.
     pub fn stop(&mut self) {
-        self.give_back(usize::MAX);
+        self.give_back();
         self.doubted.clear();
         self.has_let_go = false;
     }
@@ -225,7 +230,7 @@ impl Head {
         self.returned.add_all(&self.granted.common(&needs.have));
         self.granted.remove_all(&needs.have);
         if self.only_borrows && self.permit.lenders.is_empty() {
-            self.give_back(usize::MAX);
+            self.give_back();
         }
         while let Some(chunk) = self
             .checked
@@ -359,13 +364,13 @@ impl Head {
         }
         // We gave it up ourselves. Planners take a failure for one of storage, and then use any domain's lenders.
         if is_abandoned {
-            self.give_back(usize::MAX);
+            self.give_back();
             return None;
         }
         // The chunk number is jitter enough to keep heads out of step.
         channel.backoff.fail(RETRY / 2 + RETRY * (chunk % 8) / 16, now);
         if self.failures() > 0 || self.permit.heads == 0 {
-            self.give_back(usize::MAX);
+            self.give_back();
         }
         None
     }

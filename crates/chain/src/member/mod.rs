@@ -270,7 +270,7 @@ impl Member {
     /// After a pause our grant may be someone else's.
     pub fn handle_pause(&mut self) {
         if let Some(load) = &mut self.load {
-            load.head.give_back(usize::MAX);
+            load.head.give_back();
         }
     }
 
@@ -454,7 +454,7 @@ impl Member {
                 self.follower.has_asked = false;
                 load.head.grant(&chunks.common(&ChunkSet::all(load.needs.manifest.chunk_count())));
                 if !load.is_running {
-                    load.head.give_back(usize::MAX);
+                    load.head.give_back();
                 }
             }
             (Command::Check(chunk), Some(load)) if load.is_running => {
@@ -483,7 +483,9 @@ impl Member {
                 self.want = Want::Nothing;
                 lines.act(Action::Fail(failure));
             }
-            (Command::Revoke(count), Some(load)) => load.head.give_back(count as usize),
+            (Command::Revoke(count), Some(load)) => {
+                load.head.give_up(count as usize, load.needs.first.as_ref().unwrap_or(&ChunkSet::default()))
+            }
             (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
         }

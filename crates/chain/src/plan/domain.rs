@@ -175,7 +175,7 @@ impl DomainPlanner {
             Command::Grant(chunks) => self.accept(&chunks, None),
             Command::Regrant(chunks, proof) => self.accept(&chunks, Some(proof)),
             Command::Revoke(count) => {
-                let short = count - self.roster.grants.pool.take_last(count as usize).len() as u32;
+                let short = count - self.roster.grants.give_up(count);
                 if let Some((head, command)) = self.roster.grants.reclaim(short, lines.now) {
                     self.roster.command(head, command, lines);
                     let most = self.roster.grants.granted().len() as u32;
@@ -293,7 +293,7 @@ impl DomainPlanner {
         grants.pool.remove_all(&declined);
         self.has_declined |= !declined.is_empty();
         self.owed.take_if(|(count, until)| {
-            *count -= grants.pool.take_last(*count as usize).len() as u32;
+            *count -= grants.give_up(*count);
             *count == 0 || *until < lines.now
         });
         let is_head = |addr: Addr| self.layout.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0);

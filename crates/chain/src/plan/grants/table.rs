@@ -222,6 +222,11 @@ impl GrantTable {
         Some((addr, Command::Grant(chunks)))
     }
 
+    /// Drops up to `count` chunks from the pool, for a thief elsewhere, and says how many.
+    pub fn give_up(&mut self, count: u32) -> u32 {
+        self.pool.take_last_sparing(count as usize, &self.first).len() as u32
+    }
+
     /// Asks the slowest reader for `count` chunks, on behalf of a thief elsewhere.
     pub fn reclaim(&mut self, count: u32, now: Time) -> Option<(Addr, Command)> {
         self.rob(now, |_| count.into())
@@ -298,6 +303,14 @@ mod tests {
             grants.update(reader, &none, &first, 0);
         }
         assert!(poll(&mut grants, 2).is_empty());
+    }
+
+    #[test]
+    fn chunks_that_go_first_are_given_up_last() {
+        let mut grants =
+            GrantTable { first: (8..10).collect(), pool: (4..10).collect(), ..Default::default() };
+        assert_eq!((grants.give_up(3), &grants.pool), (3, &[4, 8, 9].into_iter().collect()));
+        assert_eq!((grants.give_up(2), &grants.pool), (2, &[8].into_iter().collect()));
     }
 
     #[test]
