@@ -23,6 +23,6 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **The simulator's rule of keeping quiet can raise a false alarm.** It allows for the chunks of one version only, and in `uneven` 22002152 a host rightly offers those of two.
 - **Not yet run on one final build:** every stretch of the project's checker on three seeds, and all the first reproductions. The external judge's `swap` has not been timed.
 - **Some later fixes were only read by a second person.** Each file's review says which.
-- **0.2.0** is not yet tagged in the manifests.
+- **0.2.0** is in the manifests, but not yet dated in the changelog.
 - **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124,
   and reading found no race. It had exited with 1 within 0.2 s. `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.

@@ -20,7 +20,7 @@ from ._model import Model
 from ._progress import Progress
 from ._version import Version, inherited
 
-__version__ = "0.1.0"
+__version__ = "0.2.0"
 
 __all__ = [
     "DEFAULT_SOCKET",
