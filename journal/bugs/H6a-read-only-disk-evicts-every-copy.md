@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/failures.rs::a_read_only_disk_loses_no_copy_to_a_load_or_a_prefetch`, which fails without the fix.
 
 **Cost.** That file, once for each eviction, and every 10 ms while a prefetch waits for its victims to go. A prefetch that is queued for such a disk's space fails, where it waited for its timeout.
+
+**Review,** by a tester. The first script passes. A disk that had been shut down, or made immutable, lost no copy to a load or a prefetch, and one that was full still evicted. 45 read-only spells under a random load with power cuts undid nothing that had been confirmed.

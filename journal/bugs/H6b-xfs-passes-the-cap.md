@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/review.rs::data_on_disk_does_not_grow_as_it_is_written`, which fails without the fix. The tester's script, on XFS, passes.
 
 **Cost.** If an unfinished copy loses its marks, the next agent reads all of it back, and not only as far as it was written.
+
+**Review,** by a tester. The first script passes on XFS, with 320 MiB used under a cap of 330. But the length of `data` no longer shows that a copy is unfinished, so after the folder had been replaced by an earlier state of itself, a sync marked holes as synced, and they were listed as on disk even after a reboot.

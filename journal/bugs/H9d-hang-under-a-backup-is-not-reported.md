@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/hangs.rs::a_hang_that_only_a_backup_has_met_is_reported`, which fails without the fix.
 
 **Cost.** A small file every 5 s meanwhile. A disk on which only writes hang is now done without for reads too, as it was once a `pin` had met it.
+
+**Review,** by a tester. The first script passes. With the disk frozen under a backup and the mending of a pin and a record, the hang was reported after 26 s, loads went on, and `unpin` reported its failure. After the thaw and a power cut, both versions were on disk and the repeated `unpin` held.

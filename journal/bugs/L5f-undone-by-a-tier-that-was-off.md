@@ -14,3 +14,5 @@ Status: fixed
 
 **Cost.** Format: an empty file for each evicted version and each tier that is off, which earlier builds ignore. A `--state-dir` that hangs delays `evict` and every start by 5 s.
 If one of these new notes cannot be written, the agent only warns, since most nodes never had the tier that is off.
+
+**Review,** by a tester. The first script passes, and an eviction with the disk off held through a kill and a power cut, while a copy staged afterwards stayed. A note that outlived a rollback deleted a copy that had since been staged and pinned, 3 times of 3. By reading, the changed test is as strict for a cached version, and stricter for an evicted one.

@@ -13,3 +13,5 @@ Status: fixed
 `crates/cache/src/tests/review.rs::chunks_that_could_not_be_read_are_held_again_once_they_can_unless_they_have_rotted`. Each fails without the fix.
 
 **Cost.** A bad sector is read about once a minute, until its chunk is written anew. Chunks come back one at a time, and a load that needs them reads them again.
+
+**Review,** by a tester. The first script passes. With EIO injected into reads, and the power cut during the errors or after them, the version loaded from disk with storage down. Real bad sectors were not tried.

@@ -13,3 +13,5 @@ Status: fixed
 
 **Cost.** Each copy's record is read from the device once a minute, so the disk never sleeps, and from the page cache every 5 s during a rollout. That is 10 MB for a version of 640 GB.
 A reboot that comes before the next check still loses the copy.
+
+**Review,** by a tester. The first script passes. Records were deleted in 23 rounds of a random load with power cuts, and every copy that was listed as on disk afterwards loaded with storage down. A record that was deleted just before the disk froze was written again after the thaw.
