@@ -23,7 +23,11 @@ use crate::{
     },
     load::{admit::Admitter, backup::Backups, restore::Copier},
     policy::{Policy, ReuseGap},
-    recovery::{remount::Commands, restart::recover, reverify::Verifier},
+    recovery::{
+        remount::{Commands, follow_disk},
+        restart::recover,
+        reverify::Verifier,
+    },
     shared::{Entry, Ledger, SharedLedger, Version},
     tiers::{names, open::Tiers, replica::Replica},
 };
@@ -104,6 +108,10 @@ impl Cache {
         requests: Vec<Request>,
         on_wait: impl FnMut(&WaitingFor),
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
+        if requests[0].placement.is_disk() {
+            let manager = self.manage();
+            crate::disk::apart(move || follow_disk(&manager)).await??;
+        }
         self.admitter.admit(requests, on_wait).await
     }
 
@@ -275,7 +283,7 @@ impl Cache {
         }
     }
 
-    /// Names a version after [`Self::held`] has shrunk for it, or has grown back.
+    /// Names a version after [`Self::held`] has shrunk for it, or has grown without a load.
     pub fn losses(&self) -> broadcast::Receiver<Digest> {
         self.ledger().losses.subscribe()
     }

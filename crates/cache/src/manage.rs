@@ -131,9 +131,11 @@ impl Manager {
                 room.map_err(|error| ManageError::StateFails(unpins.0.unwrap_or_default(), error))?;
             }
             self.note_for_other_tiers(digest, Some(began))?;
-        } else if may_have_missed && let Err(error) = self.note_for_other_tiers(digest, Some(began)) {
-            // The note in memory does for all but a start that has only the other memory tier.
-            tracing::warn!(version = digest.short(), %error, "cannot note an unpin for the tier that is off");
+        } else if (is_known || was_recorded || may_have_missed)
+            && let Err(error) = self.note_for_other_tiers(digest, Some(began))
+        {
+            // It matters only to a start with just the other memory tier, or to a pin on the other side of a mount.
+            tracing::warn!(version = digest.short(), %error, "cannot note an unpin for the folders that it did not reach");
         }
         if is_known || was_recorded { Ok(()) } else { Err(ManageError::NotCached) }
     }

@@ -226,7 +226,7 @@ impl Disk {
             let created = made.create().inspect(|()| _ = note());
             // It was given up on, and removed before it was made.
             let is_removed = ledger.lock().find(made.id).is_none();
-            if is_removed {
+            if is_removed && !made.home().is_stale() {
                 let _ = fs::remove_dir_all(made.home());
             }
             created

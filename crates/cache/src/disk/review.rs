@@ -28,17 +28,10 @@ pub(crate) struct Review(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     ticks: u64,
-    /// It returns what it was told of the last check, or its own.
-    look: Option<thread::JoinHandle<Checked>>,
+    /// It returns the tick at which the copies were last checked.
+    look: Option<thread::JoinHandle<u64>>,
     retries: HashMap<ReplicaId, Retry>,
     stall: Stall,
-}
-
-/// When the copies were last checked, and in which root.
-#[derive(Clone, Copy, Default)]
-struct Checked {
-    tick: u64,
-    renewals: u64,
 }
 
 /// Of one copy's unreadable chunks.
@@ -118,22 +111,19 @@ impl Retry {
 }
 
 /// Blocks, perhaps for ever. The watchdog would take a busy disk for one that hangs, and nobody waits for this.
-fn look(manager: &Manager, root: &TierPath, checked: Checked, tick: u64) -> Checked {
+fn look(manager: &Manager, root: &TierPath, checked: u64, tick: u64) -> u64 {
     _ = root.renew_root();
     manager.restore_pins(Tier::Disk);
-    let (disk, renewals) = (&manager.disk, root.renewals());
-    if renewals == checked.renewals && tick < checked.tick + CHECK_TICKS {
+    if root.is_stale() {
+        // Or loads would count on them, for as long as the new root cannot be taken up.
+        check_copies(&manager.disk);
+        _ = take_up_disk(manager);
+    }
+    if tick < checked + CHECK_TICKS {
         return checked;
     }
-    if renewals != checked.renewals {
-        check_copies(disk);
-        if take_up_disk(manager, root).is_err() {
-            return checked;
-        }
-        tracing::warn!(dir = ?root, "the disk tier's folder has been deleted or replaced; using the new one");
-    }
-    check_copies(disk);
-    Checked { tick, renewals }
+    check_copies(&manager.disk);
+    tick
 }
 
 fn check_copies(disk: &Disk) {

@@ -29,7 +29,7 @@ use crate::{
     load::restore::{Copier, Pace},
     shared::{Claim, Demotion, Entry, Ledger, SharedLedger, Version},
     space::Space,
-    tiers::replica::Replica,
+    tiers::{replica::Replica, root::TierPath},
 };
 
 /// A minute, so that a disk that goes on failing is not written without pause.
@@ -132,12 +132,16 @@ impl Backups {
         digest: Digest,
         work: impl FnOnce(&Self) -> io::Result<()> + Send + 'static,
     ) {
-        if ledger.versions[&digest].backup == Backup::Running || ledger.tiers.root(Tier::Disk).is_none() {
+        let Some(root) = ledger.tiers.root(Tier::Disk).cloned() else { return };
+        if ledger.versions[&digest].backup == Backup::Running {
             return;
         }
         let (backups, thread) = (self.clone(), thread::Builder::new().name("cache-backup".into()));
         let work = move || {
             let Err(error) = work(&backups) else { return };
+            if root.is_stale() {
+                return set_backup(&mut backups.ledger.lock(), digest, Backup::Idle);
+            }
             tracing::warn!(version = digest.short(), %error, "not kept on disk");
             let mut ledger = backups.ledger.lock();
             ledger.counters.disk_errors += 1;
@@ -166,7 +170,9 @@ impl Backups {
             return false;
         };
         if backup == Backup::Idle && is_behind(&ledger.versions[&digest]) {
-            self.start(ledger, digest, move |backups| backups.run_backup(digest, is_not_queued));
+            let is_whole = ledger.versions[&digest].in_memory().any(|it| it.replica.is_complete());
+            let may_displace: MayDisplace = if is_whole { is_spare } else { |_, _, _| false };
+            self.start(ledger, digest, move |backups| backups.run_backup(digest, may_displace));
         }
         ledger.versions[&digest].backup == Backup::Running && is_behind(&ledger.versions[&digest])
     }
@@ -177,6 +183,7 @@ impl Backups {
         disk.announcing_losses(&claim.0, || claim.0.create())?;
         let mut synced = false;
         loop {
+            claim.0.home().require_fresh()?;
             if self.ledger.lock().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
                 synced &= self.copier.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
             } else if !claim.0.is_complete() && self.reserve_disk(digest, may_displace)?.is_none() {
@@ -206,6 +213,7 @@ impl Backups {
         loop {
             let may_evict = std::mem::take(&mut probed);
             let mut ledger = self.ledger.lock();
+            ledger.tiers.root(Tier::Disk).into_iter().try_for_each(TierPath::require_fresh)?;
             ledger.refresh();
             let Some(manifest) = ledger.versions.get(&digest).map(|it| it.manifest.clone()) else {
                 return Ok(None);

@@ -1,14 +1,19 @@
 //! Takes up the copies and pins of a disk that has been mounted under a running agent, as a restart would.
+//!
+//! Nothing that the ledger knew of the old folder holds for the new one. Its copies are [stale](TierPath::is_stale):
+//! they are dropped, and no file goes with them. Nothing is written or removed until the new folder has been read.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, thread};
 
 use chainload_model::ModelRef;
+use chainload_watchdog::Patience;
 use parking_lot::Mutex;
 
 use super::restart::{DiskFolder, Found, replica_folders};
 use crate::{
     Manager, Tier,
-    ledger::backend::PendingRemoval,
+    admission::ticket::POLL_INTERVAL,
+    disk::{DiskThread, SYNC_TIMEOUT, hangs},
     tiers::{pins, root::TierPath},
 };
 
@@ -34,34 +39,68 @@ impl Commands {
     }
 }
 
-/// Blocks, perhaps for ever. Due once the ledger's own copies have been checked against the new root.
-pub(crate) fn take_up_disk(manager: &Manager, root: &TierPath) -> io::Result<()> {
+/// Blocks, but not for long. For a prefetch, which cannot wait for the next review. Its own calls meet a bad disk.
+pub(crate) fn follow_disk(manager: &Manager) -> io::Result<()> {
+    let Some(root) = manager.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
+    if manager.disk.ask(move || root.renew_root().is_ok() && root.is_stale()) != Some(true) {
+        return Ok(());
+    }
+    let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT);
+    for pause in Patience::in_steps(SYNC_TIMEOUT, POLL_INTERVAL) {
+        let taker = manager.clone();
+        match manager.disk.ask_through(helper, move || take_up_disk(&taker)).ok_or_else(hangs)? {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => thread::sleep(pause),
+            outcome => return outcome,
+        }
+    }
+    Err(io::Error::other("the disk tier's folder has been replaced, and the old one is still in use"))
+}
+
+/// Blocks, perhaps for ever. If it is `Interrupted`, try again.
+pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
+    let Some(root) = let_go_of_old_root(manager)? else { return Ok(()) };
     let commands = manager.commands.at_rest();
     let names = root.names()?;
-    let mut pins = pins_in_force(manager, root, &names)?;
+    let mut pins = pins_in_force(manager, &root, &names)?;
     let folders =
-        replica_folders(root, &names).map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir));
+        replica_folders(&root, &names).map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
 
     let (mut ledger, mut found) = (manager.ledger.lock(), Found::default());
+    if !ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale) {
+        // Another thread was quicker.
+        return Ok(());
+    }
     // A pin or a copy may have been found just before a command removed it.
-    if commands.is_none() || commands != manager.commands.at_rest() {
+    let has_changed = commands.is_none() || commands != manager.commands.at_rest() || root.is_stale();
+    if has_changed || ledger.versions.values().any(|it| it.on_disk().is_some()) {
         return Err(io::ErrorKind::Interrupted.into());
     }
-    ledger.refresh();
-    // Those were in the old root.
-    ledger.unread.retain(|(_, removal)| removal.space()[Tier::Disk] == 0);
-    for folder in folders.into_iter().flatten() {
-        match ledger.versions.get(&folder.digest).and_then(|it| it.on_disk()).map(|it| it.replica.id) {
-            None => found.take_from_disk(&mut ledger, folder),
-            // Another is being written, and the next agent keeps the better.
-            Some(id) if id != folder.id => ledger.unread.push((folder.digest, folder.removal())),
-            Some(_) => {}
-        }
-    }
+    tracing::warn!(dir = ?root, "the disk tier's folder has been deleted or replaced; using the new one");
+    ledger.tiers.move_disk_to(root);
+    ledger.unread.retain(|(_, removal)| !removal.is_stale());
+    ledger.removals.retain(|removal| !removal.is_stale());
+    folders.into_iter().flatten().for_each(|folder| found.take_from_disk(&mut ledger, folder));
     pins.extend(found.pinned_copies());
     found.hand_over(&mut ledger, pins);
+    for version in ledger.versions.values().filter(|it| it.on_disk().is_some()) {
+        _ = ledger.losses.send(version.model.digest);
+    }
     Ok(())
+}
+
+/// Returns the new root, if there is one, once the old one's copies have left the ledger. Backups let go by themselves.
+fn let_go_of_old_root(manager: &Manager) -> io::Result<Option<TierPath>> {
+    let mut ledger = manager.ledger.lock();
+    let Some(root) = ledger.tiers.root(Tier::Disk).filter(|it| it.is_stale()).map(TierPath::afresh) else {
+        return Ok(None);
+    };
+    ledger.refresh();
+    let claimed = ledger.versions.values().filter(|it| it.on_disk().is_some());
+    match claimed.map(|it| it.preempt.send_replace(())).count() {
+        0 => Ok(Some(root)),
+        _ => Err(io::ErrorKind::Interrupted.into()),
+    }
 }
 
 /// Leaves out those that an `unpin` has overruled since.

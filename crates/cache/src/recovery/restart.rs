@@ -307,14 +307,26 @@ fn finish_evictions(tiers: &Tiers) {
     let on = Tier::ALL.into_iter().filter(|&tier| tiers.root(tier).is_some());
     for (tier, digest, at) in tiers.unpins.evictions_from(on.collect()) {
         let later_ids = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-        let Some(Ok(was_there)) = in_root(tiers, tier, move |root| withdraw(root, digest, later_ids)) else {
-            continue;
-        };
+        let finish =
+            move |root: &_| Ok(!was_wanted_since(root, digest, at)? && withdraw(root, digest, later_ids)?);
+        let Some(Ok(was_there)) = in_root(tiers, tier, finish) else { continue };
         if was_there {
             tracing::info!(version = digest.short(), %tier, "it was evicted while this tier was off");
         }
         _ = tiers.unpins.of_evictions_from(tier).record(digest, None);
     }
+}
+
+/// Pinned or staged, by an agent that did not read the note.
+fn was_wanted_since(root: &TierPath, digest: Digest, since: SystemTime) -> io::Result<bool> {
+    for (_, dir) in replica_folders(root, &root.names()?).filter(|((_, of), _)| *of == digest) {
+        match dir.join(PREFETCHED).symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Ok(note) if note.modified()? <= since => {}
+            note => return note.map(|_| true),
+        }
+    }
+    pins::was_pinned_since(root, digest, since)
 }
 
 /// When an earlier build unpinned it, if some copy shows that; and whether no other leaves a doubt.

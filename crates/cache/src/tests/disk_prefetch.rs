@@ -161,3 +161,18 @@ async fn a_staged_copy_is_kept_for_a_day_or_while_its_rollout_lasts_and_no_longe
     assert!(!is_staged_after(20));
     assert!(served.tiers(&cache).contains(&Tier::Disk));
 }
+
+#[tokio::test]
+async fn part_of_a_version_that_leaves_memory_displaces_no_staged_copy() {
+    let (node, [part, b, c]) = (Node::new([ONE, 0, 2 * ONE]), ["a", "b", "c"].map(Model::new));
+    let cache = node.open();
+    part.write(&*part.admit(&cache).await, 0..8);
+    settle(&cache);
+    for model in [&b, &c] {
+        super::review::stage(&cache, model).await;
+    }
+    assert_eq!(part.tiers(&cache), [Tier::Accel]);
+    b.load(&cache).await;
+    settle(&cache);
+    assert_eq!(c.check_served(&cache), 16);
+}

@@ -273,3 +273,29 @@ async fn unpins_of_made_up_digests_are_refused_once_the_notes_are_many() {
     unpin(model.digest()).unwrap();
     assert_eq!(std::fs::read_dir(notes).unwrap().count(), tiers::unpins::MAX_NOTES + 1);
 }
+
+#[tokio::test]
+async fn a_note_of_an_eviction_spares_a_copy_that_has_been_staged_or_pinned_since() {
+    for pins in [false, true] {
+        let (mut node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+        let cache = node.open();
+        model.load(&cache).await;
+        settle(&cache);
+        drop(cache);
+        node.caps[Tier::Disk as usize] = 0;
+        node.open().manage().evict(model.digest()).unwrap();
+
+        // An earlier build does not read the note.
+        let [notes, unseen] = ["unpins/evicted-disk", "unseen"].map(|it| node.disk.path().join(it));
+        std::fs::rename(&notes, &unseen).unwrap();
+        node.caps[Tier::Disk as usize] = 2 * ONE;
+        let cache = node.open();
+        if pins {
+            cache.manage().pin(model.digest()).unwrap();
+        } else {
+            super::review::stage(&cache, &model).await;
+        }
+        std::fs::rename(unseen, notes).unwrap();
+        assert_eq!(model.check_served(&node.reboot(cache)), 16, "pinned: {pins}");
+    }
+}

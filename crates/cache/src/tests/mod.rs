@@ -20,6 +20,7 @@ mod passing;
 mod places;
 mod properties;
 mod race;
+mod remount;
 mod review;
 mod rig;
 mod rising;

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use super::rig::*;
 use crate::*;
 
-async fn stage(cache: &Cache, model: &Model) {
+pub(super) async fn stage(cache: &Cache, model: &Model) {
     let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
     loop {
         let fill = cache.admit(request.clone(), |_| {}).await.unwrap();
@@ -19,15 +19,15 @@ async fn stage(cache: &Cache, model: &Model) {
     }
 }
 
-fn disk_file(node: &Node, name: &str) -> PathBuf {
+pub(super) fn disk_file(node: &Node, name: &str) -> PathBuf {
     files_under(&node.root(Tier::Disk)).into_iter().find(|path| path.ends_with(name)).unwrap()
 }
 
-fn is_on_disk(cache: &Cache, model: &Model) -> bool {
+pub(super) fn is_on_disk(cache: &Cache, model: &Model) -> bool {
     model.status(cache).is_some_and(|it| it.tiers.contains(&(Tier::Disk, it.total_bytes)))
 }
 
-fn tidy_until(cache: &Cache, mut condition: impl FnMut() -> bool) {
+pub(super) fn tidy_until(cache: &Cache, mut condition: impl FnMut() -> bool) {
     wait_until(|| {
         cache.tidy();
         condition()
@@ -35,7 +35,7 @@ fn tidy_until(cache: &Cache, mut condition: impl FnMut() -> bool) {
 }
 
 /// As a mount over the tier's directory does.
-fn hide_disk(node: &Node) -> PathBuf {
+pub(super) fn hide_disk(node: &Node) -> PathBuf {
     let hidden = node.disk.path().join("hidden");
     fs::rename(node.root(Tier::Disk), &hidden).unwrap();
     hidden

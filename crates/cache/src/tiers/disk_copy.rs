@@ -4,6 +4,8 @@
 //! for a restore, which verifies it anyway. But nothing is confirmed on its word, and one that an earlier agent
 //! wrote is *in doubt* until it has been read back from the device.
 //!
+//! A copy whose path is [stale](TierPath::is_stale) confirms nothing, and changes no file.
+//!
 //! Methods that say that they block may do so for ever. The rest take only a lock that is never held for I/O.
 
 use std::{
@@ -24,7 +26,9 @@ use crate::{
     tiers::{
         coded::stored_len,
         extent::OpenFiles,
-        files::{is_shortage, kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat},
+        files::{
+            self, is_shortage, kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat,
+        },
         folders::{DATA, Folders},
         pins::remove_for_good,
         record::{RECORD, Record},
@@ -93,7 +97,7 @@ impl DiskCopy {
     /// All that it holds would survive a power cut.
     pub fn is_synced(&self) -> bool {
         let (held, state) = (self.contents.held(), self.state.lock());
-        held.is_subset(&state.synced) && !state.lacks_record
+        held.is_subset(&state.synced) && !state.lacks_record && !self.folders.home().is_stale()
     }
 
     pub fn steps(&self) -> u64 {
@@ -121,7 +125,8 @@ impl DiskCopy {
         self.state.lock().synced.remove(id);
         let (had_chunks, path) = (!self.contents.chunks.lock().held.is_empty(), self.path(DATA));
         // A new file would have holes where the marks say that chunks are.
-        let data = match if had_chunks { open_existing(&path) } else { self.make_data() } {
+        let data = match self.open_fresh(|| if had_chunks { open_existing(&path) } else { self.make_data() })
+        {
             Err(error) if error.kind() == ErrorKind::NotFound => self.check_data().and(Err(error)),
             opened => opened,
         };
@@ -189,7 +194,7 @@ impl DiskCopy {
         note(&mut state);
         drop(state);
         if !were_held.is_empty()
-            && let Ok(marks) = open_existing(&self.path(MARKS))
+            && let Ok(marks) = self.open_fresh(|| open_existing(&self.path(MARKS)))
         {
             _ = were_held.iter().try_for_each(|&id| marks.write_all_at(&[mark], id.into()));
         }
@@ -199,7 +204,9 @@ impl DiskCopy {
     /// Blocks. Looks at the copy as the next agent would find it, and stops counting on what that would miss.
     pub fn check(&self) -> io::Result<()> {
         self.folders.renew_roots()?;
+        self.folders.home().require_fresh().inspect_err(|_| _ = self.forget(&self.contents.held()))?;
         self.check_data()?;
+        self.check_marks();
         let cause = match Record::read(&self.path(RECORD), Tier::Disk) {
             Ok(record) if record.digest == self.contents.manifest.digest() => return Ok(()),
             Ok(_) => ErrorKind::InvalidData.into(),
@@ -229,6 +236,18 @@ impl DiskCopy {
             self.lose(|| gone);
         }
         Ok(())
+    }
+
+    /// Blocks. A chunk that has lost its mark may have lost its bytes too, as when an earlier copy is put back.
+    fn check_marks(&self) {
+        let (held, path) = (self.contents.held(), self.path(MARKS));
+        let plain = stat(&path).ok().filter(|found| kind(found).is_file());
+        let Some(Ok(marks)) = plain.map(|_| files::read(&path)) else { return };
+        let unmarked: ChunkSet = held.iter().filter(|&id| marks.get(id as usize) == Some(&0)).collect();
+        let mut state = self.state.lock();
+        state.synced.remove_all(&unmarked);
+        state.batch.remove_all(&unmarked);
+        state.in_doubt.add_all(&unmarked);
     }
 
     /// Blocks. A coded chunk may end the file early. An error is left for a read to judge.
@@ -306,6 +325,7 @@ impl DiskCopy {
     /// An evicted copy must stay without one, even if it is evicted meanwhile.
     fn rewrite_record(&self) -> io::Result<()> {
         let _visit = self.open_files.visit()?;
+        self.folders.home().require_fresh()?;
         Record::of(&self.contents).write(&self.path(RECORD), Tier::Disk)?;
         self.open_files.visit().map(drop).inspect_err(|_| _ = remove_for_good(self.folders.home(), RECORD))
     }
@@ -342,10 +362,17 @@ impl DiskCopy {
 
     /// Root may have deleted them.
     fn open_marks(&self) -> io::Result<File> {
-        match open_existing(&self.path(MARKS)) {
+        self.open_fresh(|| match open_existing(&self.path(MARKS)) {
             Err(error) if error.kind() == ErrorKind::NotFound => open_for_writing(&self.path(MARKS)),
             opened => opened,
-        }
+        })
+    }
+
+    /// The file is this copy's, and not a namesake's in another root.
+    fn open_fresh(&self, open: impl FnOnce() -> io::Result<File>) -> io::Result<File> {
+        let home = self.folders.home();
+        let file = home.require_fresh().and_then(|()| open())?;
+        home.require_fresh().map(|()| file)
     }
 
     fn start_of(&self, id: ChunkId) -> u64 {

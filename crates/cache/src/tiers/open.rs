@@ -137,6 +137,11 @@ impl Tiers {
         self.roots[tier as usize].as_ref()
     }
 
+    /// The disk's root has become this one, and has been read. Until then, all that is placed there is stale.
+    pub(crate) fn move_disk_to(&mut self, root: TierPath) {
+        self.roots[Tier::Disk as usize] = Some(root);
+    }
+
     /// Only before any replica has been placed there.
     pub(crate) fn turn_disk_off(&mut self, cause: &io::Error) {
         tracing::warn!(%cause, "the disk tier is off until the agent restarts");

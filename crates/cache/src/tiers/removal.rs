@@ -65,6 +65,11 @@ impl Removal {
         Self { dirs, links, space, open_files, stage: Stage::Waiting, has_warned: false }
     }
 
+    /// Its files were in a folder that the disk's root no longer is, so it removes nothing.
+    pub(crate) fn is_stale(&self) -> bool {
+        self.dirs.iter().any(|(_, dir)| dir.is_stale())
+    }
+
     fn in_memory(&self) -> impl Iterator<Item = Leases<'_>> {
         self.dirs.iter().filter(|(tier, _)| *tier != Tier::Disk).map(|(_, it)| Leases(it))
     }
@@ -176,7 +181,11 @@ fn unlink(dirs: &[(Tier, TierPath)], linked: &Mutex<Space>) -> Result<(), (io::E
         };
         remove_counting(dir, &on_freed).err()
     };
-    let Some(error) = dirs.iter().filter_map(remove).reduce(|first, _| first) else { return Ok(()) };
+    let Some(error) =
+        dirs.iter().filter(|(_, dir)| !dir.is_stale()).filter_map(remove).reduce(|first, _| first)
+    else {
+        return Ok(());
+    };
     // What stopped the removal may stop the measuring too. Then all that was not seen to go still counts.
     let left = |(tier, dir): &(Tier, TierPath)| {
         Space::only(*tier, measure_whole(dir).unwrap_or_else(|| linked.lock()[*tier]))

@@ -162,6 +162,7 @@ impl Replica {
             }
         }
         self.folders.renew_roots()?;
+        self.home().require_fresh()?;
         for dir in self.folders.all() {
             fs::DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(dir)?;
         }
@@ -380,7 +381,7 @@ impl StoredReplica for Replica {
     }
 
     fn is_deleted(&self) -> bool {
-        self.is_given_up() || self.leases().is_some_and(Leases::have_ended)
+        self.is_given_up() || self.home().is_stale() || self.leases().is_some_and(Leases::have_ended)
     }
 
     fn is_in_doubt(&self) -> bool {

@@ -16,7 +16,10 @@ use std::{
         unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown},
     },
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use chainload_model::{Digest, Tier};
@@ -40,6 +43,8 @@ pub enum Readers {
 pub struct TierPath {
     root: Arc<Root>,
     through_handle: PathBuf,
+    /// The root's, when this path was meant.
+    renewals: u64,
 }
 
 struct Root {
@@ -48,6 +53,8 @@ struct Root {
     handle_number: RawFd,
     handle_path: PathBuf,
     state: Mutex<State>,
+    /// Goes up both before and after the handle moves to another folder.
+    renewals: AtomicU64,
 }
 
 struct State {
@@ -56,7 +63,6 @@ struct State {
     /// Apart from the handle, which a thread that hangs on the disk may keep for ever.
     lock: Option<MortalLock>,
     readers: Readers,
-    renewals: u64,
 }
 
 impl TierPath {
@@ -67,10 +73,18 @@ impl TierPath {
         let (handle, lock) = open_locked(&path)?;
         let handle_number = handle.as_raw_fd();
         let handle_path = PathBuf::from(format!("/proc/self/fd/{handle_number}"));
-        let state = Mutex::new(State { handle, lock: Some(lock), readers: Readers::Nobody, renewals: 0 });
+        let state = Mutex::new(State { handle, lock: Some(lock), readers: Readers::Nobody });
         Ok(Self {
             through_handle: handle_path.clone(),
-            root: Arc::new(Root { tier, path, handle_number, handle_path, state }),
+            root: Arc::new(Root {
+                tier,
+                path,
+                handle_number,
+                handle_path,
+                state,
+                renewals: AtomicU64::new(0),
+            }),
+            renewals: 0,
         })
     }
 
@@ -79,11 +93,15 @@ impl TierPath {
         let (path, len) = (path.as_ref(), self.through_handle.as_os_str().len());
         let mut through_handle = PathBuf::with_capacity(len + 1 + path.as_os_str().len());
         through_handle.extend([&*self.through_handle, path]);
-        Self { root: self.root.clone(), through_handle }
+        self.with_path(through_handle)
     }
 
     pub(crate) fn root(&self) -> Self {
-        Self { root: self.root.clone(), through_handle: self.root.handle_path.clone() }
+        self.with_path(self.root.handle_path.clone())
+    }
+
+    fn with_path(&self, through_handle: PathBuf) -> Self {
+        Self { root: self.root.clone(), through_handle, renewals: self.renewals }
     }
 
     /// The path for other processes, and for people.
@@ -106,7 +124,7 @@ impl TierPath {
     pub(crate) fn folders_above(&self) -> impl Iterator<Item = Self> {
         let above: Vec<_> =
             self.ancestors().take_while(|&level| level != self.root.handle_path).skip(1).collect();
-        above.into_iter().rev().map(|level| Self { root: self.root.clone(), through_handle: level.into() })
+        above.into_iter().rev().map(|level| self.with_path(level.into()))
     }
 
     /// No link is followed. In memory, where no watchdog guards a call, no named pipe is waited for either.
@@ -139,17 +157,32 @@ impl TierPath {
         chainload_paths::make_dirs(self.root.path.parent().expect("it is in the tier's directory"))?;
         let (handle, lock) = open_locked(&self.root.path)?;
         let mut state = self.root.state.lock();
+        self.root.renewals.fetch_add(1, SeqCst);
         rustix::io::dup3(handle, &mut state.handle, DupFlags::CLOEXEC)?;
         state.lock = state.lock.take().and(Some(lock));
-        state.renewals += 1;
+        self.root.renewals.fetch_add(1, SeqCst);
         let readers = state.readers;
         drop(state);
         self.admit(readers)
     }
 
-    /// How often the root has become another folder.
-    pub(crate) fn renewals(&self) -> u64 {
-        self.root.state.lock().renewals
+    /// It was meant for a folder that the disk's root no longer is. What has its name now is something else, even if
+    /// the same disk is back. Never blocks.
+    pub(crate) fn is_stale(&self) -> bool {
+        self.root.tier == Tier::Disk && self.renewals != self.root.renewals.load(SeqCst)
+    }
+
+    pub(crate) fn require_fresh(&self) -> io::Result<()> {
+        if self.is_stale() {
+            Err(io::Error::other("the disk tier's folder has been replaced"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The same path, meant for the folder that the root is now.
+    pub(crate) fn afresh(&self) -> Self {
+        Self { renewals: self.root.renewals.load(SeqCst), ..self.clone() }
     }
 
     /// Of all that is in this folder. One that has been deleted has none.

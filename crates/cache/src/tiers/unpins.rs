@@ -1,4 +1,4 @@
-//! Notes of the pins that were undone while a tier that may have them was off, and no note in memory would do.
+//! Notes of the pins that were undone. A tier that is off may still have them, or the other side of a mount.
 //! The versions that were evicted while a tier was off are noted in the same way, in a folder for that tier.
 //!
 //! Each is an empty file `DIGEST`, in a folder that no tier's flag moves. That may hang, so nothing waits long for it.

@@ -253,3 +253,21 @@ fn a_copy_that_was_synced_is_better_than_a_later_one_whose_marks_outran_its_data
     let _agent = host.boot_without_storage(&[])?;
     host.load(&model).map(drop)
 }
+
+#[test]
+fn a_reader_that_waits_for_storage_is_served_from_a_disk_that_is_mounted_meanwhile() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &MODEL)?, host.boot(&[])?);
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let (root, hidden) = (host.path("disk/cache/chainload-disk"), host.path("disk/cache/hidden"));
+    fs::rename(&root, &hidden)?;
+    let mut agent = host.disk_agent(&[]);
+    agent.env("CHAINLOAD_STORE", "http://127.0.0.1:1");
+    let _agent = host.start(agent, "home/socket")?;
+    let mut reader = host.command(&["run", &model, "--timeout", "60s", "--", "true"]).spawn()?;
+    wait_until("it waits", || host.must(&["status", "--json"]).is_ok_and(|it| it.contains(&model)))?;
+    renameat_with(CWD, &hidden, CWD, &root, RenameFlags::EXCHANGE)?;
+    assert!(reader.wait()?.success());
+    Ok(())
+}

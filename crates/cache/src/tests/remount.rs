@@ -1,0 +1,152 @@
+//! A disk that is mounted, or unmounted, under a running agent.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use super::{
+    review::{disk_file, hide_disk, is_on_disk, stage, tidy_until},
+    rig::*,
+};
+use crate::*;
+
+/// Returns the folder that it covers.
+fn mount(node: &Node, folder: PathBuf) -> PathBuf {
+    let beneath = node.disk.path().join("beneath");
+    fs::rename(node.root(Tier::Disk), &beneath).unwrap();
+    fs::rename(folder, node.root(Tier::Disk)).unwrap();
+    beneath
+}
+
+async fn stage_some(cache: &Cache, model: &Model) {
+    let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
+    model.write(&cache.admit(request, |_| {}).await.unwrap(), 0..4);
+}
+
+fn is_pinned(cache: &Cache, model: &Model) -> bool {
+    model.status(cache).is_some_and(|it| it.pinned)
+}
+
+#[tokio::test]
+async fn a_disk_that_is_mounted_during_a_load_keeps_its_copies() {
+    for pins in [false, true] {
+        let (node, [a, b]) = (Node::new([ONE, 0, 5 * ONE / 2]), ["a", "b"].map(Model::new));
+        let cache = node.open();
+        stage(&cache, &a).await;
+        stage(&cache, &b).await;
+        pins.then(|| cache.manage().pin(a.digest()).unwrap());
+        let hidden = hide_disk(&node);
+        let cache = node.reboot(cache);
+        let fill = a.admit(&cache).await;
+        a.write(&fill, 0..2);
+        wait_until(|| cache.chunk_from_disk(a.digest(), 1).is_some());
+
+        mount(&node, hidden);
+        tidy_until(&cache, || is_on_disk(&cache, &a) || is_on_disk(&cache, &b) || is_pinned(&cache, &a));
+        assert!(is_on_disk(&cache, &a) && is_on_disk(&cache, &b));
+        drop(fill);
+        let cache = node.reboot(cache);
+        assert_eq!([a, b].map(|model| model.check_served(&cache)), [16, 16]);
+    }
+}
+
+#[tokio::test]
+async fn what_was_staged_beneath_a_mount_is_not_believed_of_the_disk() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage_some(&cache, &model).await;
+    let hidden = hide_disk(&node);
+    stage(&cache, &model).await;
+    mount(&node, hidden);
+    stage(&cache, &model).await;
+    assert_eq!(model.check_served(&node.reboot(cache)), 16);
+}
+
+#[tokio::test]
+async fn a_whole_copy_is_not_spoilt_by_what_was_begun_beneath_its_mount() {
+    let (node, [model, other]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    let hidden = hide_disk(&node);
+    stage_some(&cache, &model).await;
+    mount(&node, hidden);
+    stage(&cache, &other).await;
+    assert!(is_on_disk(&cache, &model));
+    assert_eq!(model.check_served(&node.reboot(cache)), 16);
+}
+
+#[tokio::test]
+async fn an_earlier_copy_of_the_folder_is_not_taken_for_whole_whether_mounted_or_copied_back() {
+    for is_mounted in [true, false] {
+        let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+        let (cache, earlier) = (node.open(), node.disk.path().join("earlier"));
+        let copy =
+            |from, to| assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+        stage_some(&cache, &model).await;
+        copy(node.root(Tier::Disk), earlier.clone());
+        stage(&cache, &model).await;
+        if is_mounted {
+            mount(&node, earlier);
+        } else {
+            copy(earlier, node.root(Tier::Disk));
+        }
+        cache.look_for_deletions(model.digest()).await;
+        assert!(!is_on_disk(&cache, &model));
+        tidy_until(&cache, || cache.held(model.digest()).len() == 4);
+        stage(&cache, &model).await;
+        assert_eq!(model.check_served(&node.reboot(cache)), 16);
+    }
+}
+
+#[tokio::test]
+async fn marks_that_were_zeroed_are_written_again() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    fs::write(disk_file(&node, "marks"), [0; 16]).unwrap();
+    cache.look_for_deletions(model.digest()).await;
+    tidy_until(&cache, || is_on_disk(&cache, &model));
+    assert_eq!(model.check_served(&node.reboot(cache)), 16);
+}
+
+#[tokio::test]
+async fn an_unpin_holds_on_either_side_of_a_mount() {
+    let (node, [model, other]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    stage(&cache, &other).await;
+    cache.manage().pin(model.digest()).unwrap();
+    let hidden = hide_disk(&node);
+    cache.manage().unpin(model.digest()).unwrap();
+    tidy_until(&cache, || other.status(&cache).is_none());
+    mount(&node, hidden);
+    tidy_until(&cache, || is_on_disk(&cache, &other));
+    assert!(!is_pinned(&cache, &model), "the disk's pin is back");
+}
+
+#[tokio::test]
+async fn a_pin_that_was_left_beneath_a_mount_does_not_undo_an_unpin() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    let hidden = hide_disk(&node);
+    cache.manage().pin(model.digest()).unwrap();
+    let beneath = mount(&node, hidden);
+    cache.manage().unpin(model.digest()).unwrap();
+    hide_disk(&node);
+    fs::rename(beneath, node.root(Tier::Disk)).unwrap();
+    assert!(!is_pinned(&node.reboot(cache), &model));
+}
+
+#[tokio::test]
+async fn an_eviction_while_the_disk_is_not_mounted_holds() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    let hidden = hide_disk(&node);
+    cache.manage().unpin(model.digest()).unwrap();
+    cache.manage().evict(model.digest()).unwrap();
+    mount(&node, hidden);
+    let is_back = model.status(&node.reboot(cache)).is_some();
+    chainload_abilities::known_bug("L5k", "the copy is back", || assert!(!is_back, "the copy is back"));
+}

@@ -1,0 +1,18 @@
+# L5g. What was known of the disk tier's old folder was believed of the new one
+Status: fixed
+
+**How it showed.** A disk that was mounted during a load lost its whole copy of that version, or another staged one. After an unmount and a mount, or with an earlier copy of the folder mounted over it,
+a copy that was mostly holes was "staged", even after a reboot. Both came with [L5d](L5d-disk-folder-replaced.md), [L5e](L5e-late-disk-is-not-taken-up.md) and [H6b](H6b-xfs-passes-the-cap.md).
+
+**Found by.** A tester of the disk fixes, on real processes.
+
+**Cause.** The ledger kept its copies when the folder changed. They were charged beside those that it found, and taken for any that had the same name.
+
+**Fix.** A path on disk knows which folder it was meant for. Once that has changed, its copy confirms nothing, writes nothing, and leaves the ledger with no file removed.
+When all have left, the new folder is read as at a start (`cache/src/recovery/remount.rs`). Nothing is placed or evicted there before.
+
+**Test.** In `crates/cache/src/tests/remount.rs`: `a_disk_that_is_mounted_during_a_load_keeps_its_copies`, `what_was_staged_beneath_a_mount_is_not_believed_of_the_disk`
+and `a_whole_copy_is_not_spoilt_by_what_was_begun_beneath_its_mount`. Each fails without the fix.
+
+**Cost.** A prefetch to disk that is under way at the change starts again, or fails. A version that is loading then reaches the disk only once it is whole.
+If a write hangs on the old disk, the new one is not used until that ends, and prefetches to it fail after 20 s.

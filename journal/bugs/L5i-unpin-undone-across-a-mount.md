@@ -1,0 +1,14 @@
+# L5i. An `unpin` was undone by the pin on the other side of a mount
+Status: fixed
+
+**How it showed.** The agent had written its pins beneath a disk that was away for seconds, and a later boot with a late mount brought them back. An `unpin` while the disk was away was undone by mounting it.
+
+**Found by.** A tester of the disk fixes, on real processes.
+
+**Cause.** `unpin` left its lasting note only if a tier was off.
+
+**Fix.** It leaves the note for every version that the agent knows.
+
+**Test.** In `crates/cache/src/tests/remount.rs`: `a_pin_that_was_left_beneath_a_mount_does_not_undo_an_unpin` and `an_unpin_holds_on_either_side_of_a_mount`. Each fails without the fix.
+
+**Cost.** An empty file in `--state-dir` for each unpinned version, and 5 s more for `unpin` if that hangs. If the note cannot be written the agent only warns, and the pin can come back as in [L5b](L5b-unpinned-version-is-pinned-again.md).

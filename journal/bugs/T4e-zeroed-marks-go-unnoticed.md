@@ -1,0 +1,14 @@
+# T4e. A copy whose marks had been zeroed still counted as on disk
+Status: fixed
+
+**How it showed.** The next agent would have removed it. If an earlier state of the copy was written over it, its holes counted as staged.
+
+**Found by.** A tester of the disk fixes gave the lead.
+
+**Cause.** A copy's check read its record and the length of its data, but not its marks.
+
+**Fix.** A chunk that has lost its mark is in doubt. It is read back, and then marked again or forgotten.
+
+**Test.** In `crates/cache/src/tests/remount.rs`: `marks_that_were_zeroed_are_written_again` and `an_earlier_copy_of_the_folder_is_not_taken_for_whole_whether_mounted_or_copied_back`. Each fails without the fix.
+
+**Cost.** Each check reads a byte for each chunk.
