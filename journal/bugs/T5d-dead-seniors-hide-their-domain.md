@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** If none of the three has picked up after 1.5 s, it calls all the rest, and the first to pick up speaks for the domain. That covers frozen seniors too.
 **Test.** `crates/cli/tests/cluster/registry/listings.rs::a_listing_has_the_juniors_of_a_domain_whose_seniors_are_dead_or_frozen`, which fails without the fix.
 **Cost.** A survey calls every node of a domain that is cut off. An agent makes at most 256 such calls at once, so beside that many silent nodes it is as before. A domain that is all dead takes 0.5 s longer.
+**Review,** by a tester. A second person froze 3, 7 and 13 seniors of a domain of 14, and killed 4, and froze 4 of 7 under 60 surveys at once, also with `--insecure`. Every listing named just those as silent, in about 4 s at most. Seniors that pick up and then give no answer, and over 256 spare calls, were not tried.
