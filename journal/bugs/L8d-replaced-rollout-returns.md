@@ -10,7 +10,7 @@ gets [an ending](L8b-rollout-of-overwritten-files.md). A node remembers a rollou
 **Test.** In `crates/cli/tests/cluster/registry/replacements.rs`, `a_target_that_fails_for_a_cause_of_its_own_does_not_go_back`,
 `a_replaced_rollout_does_not_return_when_the_next_expires` and `a_rollout_that_is_taken_up_again_does_not_undo_an_eviction`, which fail without the fix.
 **Cost.** Two more requests to etcd for each rollout that is replaced. A node that evicted the
-old version to make room for a spoilt one stages it again only after another `prefetch`.
+old version to make room for a spoilt one staged it again only after another `prefetch`, until [L8k](L8k-spoilt-version-keeps-the-earlier-out.md).
 
 **Review.** A second person tried, with etcd: a disk with room for one version, chains of three with a cancellation, a repeat with a shorter lifetime, lifetimes a second apart,
 a stale mirror, spoilt files that were mended, and two starts at once. A chain of three with mixed lifetimes gave [L8e](L8e-rollout-outlives-its-holder.md). The rest held.

@@ -105,7 +105,7 @@ impl Agent {
             cache.clone(),
             loader.clone(),
         ));
-        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone());
+        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), rollouts.clone());
         let resolver = Resolver {
             node: me.node.clone(),
             store: store.clone(),

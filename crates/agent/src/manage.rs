@@ -21,6 +21,7 @@ use crate::{
     blocking,
     loads::{LoadState, LoadTable},
     refusal,
+    rollout::Rollouts,
 };
 
 /// Each takes a thread, and may wait for the disk.
@@ -33,6 +34,7 @@ pub struct Manager {
     me: Member,
     cache: Cache,
     loads: LoadTable,
+    rollouts: Arc<Rollouts>,
     last_list: Arc<Mutex<Option<TimedList>>>,
     turns: Arc<Semaphore>,
 }
@@ -41,11 +43,12 @@ pub struct Manager {
 type TimedList = (Instant, Vec<CachedVersion>);
 
 impl Manager {
-    pub fn new(me: Member, cache: Cache, loads: LoadTable) -> Self {
+    pub fn new(me: Member, cache: Cache, loads: LoadTable, rollouts: Arc<Rollouts>) -> Self {
         Self {
             me,
             cache,
             loads,
+            rollouts,
             last_list: Arc::default(),
             turns: Arc::new(Semaphore::new(COMMANDS_AT_ONCE)),
         }
@@ -90,7 +93,7 @@ impl Manager {
     async fn act_once(&self, action: Action, model: &ModelRef) -> Result<Outcome, ManageError> {
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
-        let loads = self.loads.clone();
+        let (loads, rollouts) = (self.loads.clone(), self.rollouts.clone());
         if matches!(action, Action::Pin) {
             cache.note_name(model);
         }
@@ -105,7 +108,10 @@ impl Manager {
             Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(done("found evictable")),
             Action::Evict => match check_evictable(&cache, digest, is_wanted) {
                 // The disk may have kept it at an earlier try.
-                Ok(()) | Err(ManageError::NotCached) => cache.manage().evict(digest).map(done("evicted")),
+                Ok(()) | Err(ManageError::NotCached) => {
+                    rollouts.note_eviction(digest);
+                    cache.manage().evict(digest).map(done("evicted"))
+                }
                 Err(refusal) => Err(refusal),
             },
         };

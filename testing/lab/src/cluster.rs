@@ -170,6 +170,11 @@ impl Cluster {
         Ok(self.command().env("CHAINLOAD_SOCKET", &self.nodes[node].socket).args(args).output()?)
     }
 
+    /// From now on, storage answers 503 for a model's files.
+    pub fn refuse_files(&self, model: &Model) {
+        self.storage.refused.lock().push(format!("{}/", model.folder));
+    }
+
     /// What storage has served of a model's files.
     pub fn reads(&self, model: &Model) -> Reads {
         self.storage.reads(&format!("{}/", model.folder))

@@ -46,6 +46,15 @@ impl<'a> Replaced<'a> {
 }
 
 impl Ending {
+    pub fn id_of(rollout: &Rollout) -> String {
+        format!("{}-ending", rollout.id)
+    }
+
+    /// Their own. A repeat's ending may lie beside the rollout that it repeats, and what was found of that does not count for it.
+    pub fn ids_of<'a>(rollouts: impl Iterator<Item = &'a Rollout>) -> HashSet<String> {
+        rollouts.map(Self::id_of).collect()
+    }
+
     /// Whether it belongs to one of those rollouts.
     pub fn is_with(&self, replaced: &Replaced) -> bool {
         replaced.0.get(&self.with).is_some_and(|ids| self.ends.iter().any(|id| ids.contains(id)))
@@ -94,8 +103,8 @@ pub async fn settle(
     nodes: &[NodeStatus],
 ) -> Result<(), String> {
     let found = Findings::of(nodes);
-    let spoilt = Replaced::by(rollouts.iter().filter(|it| found.is_spoilt(it)));
-    endings.retain(|ending| ending.is_with(&spoilt));
+    let spoilt = Ending::ids_of(rollouts.iter().filter(|it| found.is_spoilt(it)));
+    endings.retain(|ending| spoilt.contains(&ending.id));
     let recorded: HashSet<_> = rollouts.iter().map(|it| &it.id).collect();
     let staged = rollouts.iter().filter(|it| found.is_staged(it));
     let replaced = staged.flat_map(|new| &new.replaces).filter(|old| recorded.contains(old));

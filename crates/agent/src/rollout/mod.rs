@@ -1,10 +1,12 @@
 //! Rollouts. The registry holds only the wish; each agent stages what concerns it, and is asked how far
-//! it has come. An agent stages a rollout once in its life, so it never fights a later eviction.
+//! it has come. An agent stages a rollout once in its life, so it never fights a later eviction,
+//! unless that was for a replacement which then failed.
 //!
 //! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
 //! some target has staged its replacement. Only if a target finds that one's files spoilt is the earlier one taken up again.
 
 pub mod ending;
+mod fallback;
 mod start;
 
 use std::{
@@ -28,8 +30,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-use self::ending::Replaced;
 pub use self::ending::decode;
+use self::{ending::Ending, fallback::Fallback};
 use crate::{
     loads::{Load, Loader},
     manage::describe,
@@ -56,6 +58,7 @@ pub struct Rollouts {
     loader: Arc<Loader>,
     /// How far this node has come with each rollout that concerns it.
     staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
+    fallback: Mutex<Fallback>,
     /// A replacement has been staged, or has failed.
     finished: Notify,
     turns: Arc<Semaphore>,
@@ -64,7 +67,17 @@ pub struct Rollouts {
 impl Rollouts {
     pub fn new(me: Member, registry: Registry, store: Store, cache: Cache, loader: Arc<Loader>) -> Self {
         let turns = Semaphore::new(MAX_STAGING).into();
-        Self { me, registry, store, cache, loader, staging: Mutex::default(), finished: Notify::new(), turns }
+        Self {
+            me,
+            registry,
+            store,
+            cache,
+            loader,
+            staging: Mutex::default(),
+            fallback: Mutex::default(),
+            finished: Notify::new(),
+            turns,
+        }
     }
 
     /// A copy counts as staged only while it is there.
@@ -109,19 +122,20 @@ impl Rollouts {
                 on_hold(&wanted, |it| is_spoilt(it) || (suspects.contains(&it.id) && gets_nowhere(it)));
             let due: HashSet<_> =
                 wanted.iter().map(|it| &it.id).filter(|&id| !on_hold.contains(id)).collect();
-            let spoilt = Replaced::by(wanted.iter().filter(|it| is_spoilt(it)));
-            endings.retain(|ending| ending.is_with(&spoilt));
+            let spoilt = Ending::ids_of(wanted.iter().filter(|it| is_spoilt(it)));
+            endings.retain(|ending| spoilt.contains(&ending.id));
             let endings = HashSet::from_iter(endings.into_iter().map(|ending| ending.id));
             self.registry.end_rollouts_soon(&Vec::from_iter(&endings - &called_off));
             called_off = endings;
             let mut earlier = std::mem::take(&mut tasks);
             for rollout in recorded.into_iter().filter(|it| it.targets.include(&self.me)) {
                 // One that is done with is remembered, so that it is not staged twice.
-                if !due.contains(&rollout.id) && matches!(staging(&rollout), None | Some(Staging::Running)) {
+                let so_far = staging(&rollout);
+                if !due.contains(&rollout.id) && matches!(so_far, None | Some(Staging::Running)) {
                     continue;
                 }
                 let id = rollout.id.clone();
-                let task = earlier.remove(&id).unwrap_or_else(|| {
+                let task = earlier.remove(&id).filter(|_| so_far.is_some()).unwrap_or_else(|| {
                     self.staging.lock().insert(id.clone(), (rollout.clone(), Staging::Running));
                     AbortOnDropHandle::new(tokio::spawn(self.clone().stage(rollout)))
                 });
@@ -131,6 +145,8 @@ impl Rollouts {
             self.staging.lock().retain(|id, _| tasks.contains_key(id));
             let is_trying =
                 suspects.iter().any(|id| matches!(self.staging.lock().get(id), Some((_, Staging::Running))));
+            self.fallback.lock().suspects = suspects;
+            self.fallback.lock().given_up.retain(|id| tasks.contains_key(id));
             tokio::select! {
                 () = sleep(BETWEEN_QUEUE_LOOKS), if is_trying => {}
                 changed = changes.changed() => changed.expect("the agent keeps its registry"),
@@ -140,6 +156,7 @@ impl Rollouts {
     }
 
     async fn stage(self: Arc<Self>, rollout: Rollout) {
+        let (digest, is_replacement) = (rollout.model.digest, !rollout.replaces.is_empty());
         let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
         let turn = Arc::new(self.turns.clone().acquire_owned().await.expect("it is never closed"));
         if self.loader.is_new(&rollout.model) {
@@ -151,7 +168,11 @@ impl Rollouts {
             });
         }
         let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
-        let outcome = load.ahead_of_readers(placement).await;
+        self.note_earlier_losses(&rollout);
+        let outcome = tokio::select! {
+            outcome = load.ahead_of_readers(placement) => outcome,
+            refusal = self.stall_of_suspect(&rollout, &load), if is_replacement => Err(refusal),
+        };
         drop((load, turn));
         let staging = match outcome {
             Ok(()) => {
@@ -161,11 +182,11 @@ impl Rollouts {
             }
             Err(refusal) => {
                 warn!(rollout = %rollout.id, cause = %refusal, "cannot stage");
+                self.forget_evicted_by(&rollout);
                 Staging::Failed(refusal)
             }
         };
         let has_failed = matches!(staging, Staging::Failed(_));
-        let (digest, is_replacement) = (rollout.model.digest, !rollout.replaces.is_empty());
         self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
         if is_replacement {
             self.finished.notify_one();

@@ -134,7 +134,7 @@ impl Rollouts {
         if earlier.is_empty() {
             return self.registry.start_rollout(wish).await;
         }
-        let (id, lifetime) = (format!("{}-ending", new.id), longest.saturating_add(ending::MARGIN));
+        let (id, lifetime) = (Ending::id_of(new), longest.saturating_add(ending::MARGIN));
         let value = &serde_json::json!(Ending {
             id: id.clone(),
             ends: new.replaces.clone(),

@@ -36,7 +36,7 @@ pub struct Args {
     /// Return at once; `chainload status` shows the progress
     #[arg(long, env = "CHAINLOAD_DETACH", value_parser = BoolishValueParser::new())]
     detach: bool,
-    /// Stop watching after this time, and exit with 124; the rollout goes on
+    /// Give up after this time, and exit with 124; the rollout goes on if it has started
     #[arg(long, env = "CHAINLOAD_TIMEOUT", value_name = "TIME", value_parser = parse_duration)]
     timeout: Option<Duration>,
     /// End every rollout of this version instead
@@ -47,11 +47,16 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let deadline = args.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let (client, label) = (args.version.socket.client().until(deadline), args.version.model.short());
-    let explain = |error| match error {
+    let explain = |error| {
+        match error {
         Error::NoAgent { .. } if left(deadline).is_zero() => {
-            timed_out("the agent to start the rollout".into())
+            timed_out(match args.cancel {
+true => "the agent; nothing was cancelled".into(),
+false => "the agent to start the rollout; the start is withdrawn, and `chainload status` shows whether it had gone through".into(),
+})
         }
         error => error.into(),
+    }
     };
     if args.cancel && args.targets.domains.iter().chain(&args.targets.nodes).any(|it| !it.is_empty()) {
         let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes";

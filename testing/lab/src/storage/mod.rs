@@ -44,6 +44,8 @@ pub struct Storage {
     pub rotten: AtomicBool,
     /// Every request is answered with 503.
     pub refusing: AtomicBool,
+    /// So are those for paths that start with one of these.
+    pub refused: Mutex<Vec<String>>,
     network: Arc<Network>,
     ledger: Mutex<Vec<Read>>,
 }
@@ -61,7 +63,14 @@ struct Sending {
 
 impl Storage {
     pub fn new(root: PathBuf, network: Arc<Network>) -> Self {
-        Self { root, rotten: false.into(), refusing: false.into(), network, ledger: Mutex::default() }
+        Self {
+            root,
+            rotten: false.into(),
+            refusing: false.into(),
+            refused: Mutex::default(),
+            network,
+            ledger: Mutex::default(),
+        }
     }
 
     /// The reads so far of files whose paths start with `prefix`.
@@ -107,6 +116,9 @@ impl Storage {
         let path = path.decode_utf8_lossy().into_owned();
         if path.split('/').any(|part| matches!(part, "" | "..")) {
             return Err(StatusCode::FORBIDDEN);
+        }
+        if self.refused.lock().iter().any(|prefix| path.starts_with(prefix)) {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
         }
         let file = File::open(self.root.join(&path)).map_err(|_| StatusCode::NOT_FOUND)?;
         let size = file.metadata().map_err(|_| StatusCode::NOT_FOUND)?.len();

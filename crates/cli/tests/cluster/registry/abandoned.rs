@@ -2,9 +2,12 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader},
-    net::Shutdown,
+    io::{self, BufRead, BufReader},
+    net::{Shutdown, TcpListener},
     os::unix::net::UnixStream,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
 };
 
 use chainload_lab::{Fault, Shape};
@@ -44,6 +47,17 @@ fn a_prefetch_that_is_interrupted_while_it_waits_replaces_no_rollout() -> Result
 }
 
 #[test]
+fn one_whose_timeout_ends_first_does_not_say_that_its_rollout_goes_on() -> Result<()> {
+    let (cluster, model) = one_node()?;
+    let pause = cluster.strike(Fault::Freeze, &[0])?;
+    let (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--timeout=2"])?;
+    pause.heal()?;
+    assert!(code == 124 && said.contains("the start is withdrawn"), "{said}");
+    assert_eq!(wanted(&cluster, 0), [""; 0]);
+    Ok(())
+}
+
+#[test]
 fn an_agent_that_wakes_does_not_obey_clients_that_have_gone() -> Result<()> {
     let cluster = start_joined(Spec::new(BINARY, &[2]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;
@@ -77,4 +91,67 @@ fn a_client_that_has_only_ceased_to_send_is_obeyed() -> Result<()> {
     assert!(BufReader::new(stream).lines().next().context("no reply")??.contains("done"));
     assert_eq!(cached(&cluster, 0, &model)["pinned"], true);
     Ok(())
+}
+
+#[test]
+fn a_command_that_is_on_its_way_to_a_peer_does_not_undo_a_later_one() -> Result<()> {
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
+    let proxy = TcpListener::bind("127.0.0.1:0")?;
+    let (addr, peer) = (proxy.local_addr()?.to_string(), flag(&cluster, 1, "--listen"));
+    let _peer = start(&cluster, 1, agent_with(&cluster, 1, &[("--advertise", &addr)]).arg("--trust-proxy"))?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    let server = cluster.load(1, &model)?;
+    server.served()?;
+    printed(&cluster, 1, &["pin", &model.reference])?;
+    let (name, (hold, held)) = (cluster.nodes[1].name.clone(), mpsc::channel());
+    thread::spawn(move || {
+        for near in proxy.incoming().flatten() {
+            let (peer, name, hold) = (peer.clone(), name.clone(), hold.clone());
+            thread::spawn(move || pass_until(&name, near, TcpStream::connect(peer)?, &hold));
+        }
+    });
+    cluster.start_agents([0])?;
+    wait_until("both have joined", || {
+        crate::cli::json(&cluster, 0, "status").is_ok_and(|it| it["nodes"][1].is_object())
+    })?;
+
+    let targets = json!({"nodes": [cluster.nodes[1].name]});
+    let unpin =
+        json!({"op": "command_fleet", "action": "unpin", "model": model.reference, "targets": targets});
+    let is_undone = || -> Result<bool> {
+        let client = send(&cluster, 0, unpin.clone())?;
+        let (mut far, command) = held.recv_timeout(chainload_lab::PATIENCE)?;
+        drop(client);
+        printed(&cluster, 1, &["pin", &model.reference])?;
+        _ = far.write_all(&command);
+        let sent = Instant::now();
+        let is_unpinned = || cached(&cluster, 1, &model)["pinned"] == false;
+        wait_until("it has had time to act", || is_unpinned() || sent.elapsed() > Duration::from_secs(5))?;
+        Ok(is_unpinned())
+    };
+    // The peer waits 3 s for the command, which a busy machine may miss.
+    let is_undone = (0..10).any(|_| is_undone().unwrap());
+    chainload_abilities::known_bug("L10d", "it was undone", || assert!(!is_undone, "it was undone"));
+    Ok(())
+}
+
+/// Passes a call on, but hands over a message that names the node, as only a command does.
+fn pass_until(
+    node: &str,
+    mut near: TcpStream,
+    mut far: TcpStream,
+    hold: &mpsc::Sender<(TcpStream, Vec<u8>)>,
+) -> io::Result<()> {
+    let (mut answers, mut back, mut buffer) = (far.try_clone()?, near.try_clone()?, [0; 4096]);
+    thread::spawn(move || io::copy(&mut answers, &mut back));
+    loop {
+        let count = near.read(&mut buffer)?;
+        match &buffer[..count] {
+            [] => return far.shutdown(Shutdown::Both),
+            bytes if gate::contains(bytes, node) && gate::contains(bytes, "llama") => {
+                return hold.send((far, bytes.to_vec())).map_err(io::Error::other);
+            }
+            bytes => far.write_all(bytes)?,
+        }
+    }
 }

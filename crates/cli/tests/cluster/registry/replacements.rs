@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Node 0 has staged a version. Node 1 has yet to start.
-fn rolled_out() -> Result<(Cluster, Model)> {
+pub fn rolled_out() -> Result<(Cluster, Model)> {
     let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
     let cluster = Cluster::without_agents(Spec { tiers, ..with_etcd(&[2]) })?;
     cluster.start_agents([0])?;
@@ -25,7 +25,7 @@ fn rolled_out() -> Result<(Cluster, Model)> {
 }
 
 /// Where later versions will not overwrite it.
-fn publish_apart(cluster: &Cluster, folder: &str) -> Result<Model> {
+pub fn publish_apart(cluster: &Cluster, folder: &str) -> Result<Model> {
     let shape = Shape::of(1000);
     cluster.publish(folder, shape)?;
     cluster.publish_folder(folder, "llama", shape.chunk_bytes)
@@ -35,7 +35,7 @@ fn publish_spoilt(cluster: &Cluster) -> Result<Model> {
     spoil(cluster.publish("llama", Shape::of(1000))?)
 }
 
-fn spoil(spoilt: Model) -> Result<Model> {
+pub fn spoil(spoilt: Model) -> Result<Model> {
     for file in fs::read_dir(spoilt.source.join("experts"))?.flatten() {
         fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
     }

@@ -1,0 +1,87 @@
+//! After a spoilt replacement, a target ends up with the earlier version, even if only one of them fits.
+
+use std::fs;
+
+use chainload_lab::{Model, Shape};
+
+use super::{
+    replacements::{publish_apart, rolled_out, spoil},
+    rollouts::wanted,
+    *,
+};
+use crate::cli::{cached, printed};
+
+fn publish_large_and_spoilt(cluster: &Cluster) -> Result<Model> {
+    let shape = Shape::of(2_800_000);
+    cluster.publish("next", shape)?;
+    spoil(cluster.publish_folder("next", "llama", shape.chunk_bytes)?)
+}
+
+/// By then the agent has acted on all that it had heard or found before.
+fn catch_up(cluster: &Cluster, name: &str) -> Result<()> {
+    printed(cluster, 0, &["prefetch", &cluster.publish(name, Shape::of(1000))?.reference]).map(drop)
+}
+
+#[test]
+fn a_version_that_a_spoilt_one_evicted_is_staged_again() -> Result<()> {
+    let (cluster, old) = rolled_out()?;
+    let server = cluster.load(0, &old)?;
+    server.served()?;
+    printed(&cluster, 0, &["prefetch", &publish_large_and_spoilt(&cluster)?.reference, "--detach"])?;
+    wait_until("it waits for room", || cluster.nodes[0].log().contains("load queued"))?;
+    drop(server);
+    wait_until("it is found spoilt", || cluster.nodes[0].log().contains("cannot stage"))?;
+    wait_until("the earlier one is back", || cached(&cluster, 0, &old)["ready"] == true)
+}
+
+#[test]
+fn but_not_one_that_an_operator_evicted_meanwhile() -> Result<()> {
+    let (cluster, old) = rolled_out()?;
+    let server = cluster.load(0, &cluster.publish("other", Shape::of(500_000))?)?;
+    server.served()?;
+    printed(&cluster, 0, &["prefetch", &publish_large_and_spoilt(&cluster)?.reference, "--detach"])?;
+    wait_until("it waits for room", || cluster.nodes[0].log().contains("load queued"))?;
+    printed(&cluster, 0, &["evict", &old.reference])?;
+    drop(server);
+    wait_until("it is found spoilt", || cluster.nodes[0].log().contains("cannot stage"))?;
+    catch_up(&cluster, "last")?;
+    assert!(cached(&cluster, 0, &old).is_null(), "it is back");
+    Ok(())
+}
+
+#[test]
+fn a_spoilt_version_that_storage_withholds_gives_way_to_the_earlier_one() -> Result<()> {
+    let (cluster, old) = rolled_out()?;
+    let next = publish_large_and_spoilt(&cluster)?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
+    cluster.refuse_files(&next);
+    cluster.start_agents([1])?;
+    wait_until("a latecomer stages it", || cached(&cluster, 1, &old)["ready"] == true)
+}
+
+#[test]
+fn a_repeat_of_a_spoilt_version_keeps_its_own_ending() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
+    let old = publish_apart(&cluster, "old")?;
+    printed(&cluster, 0, &["prefetch", &old.reference])?;
+    let next = spoil(publish_apart(&cluster, "next")?)?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
+    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
+    let status = crate::cli::json(&cluster, 0, "status")?;
+    let first = status["rollouts"].as_array().unwrap().iter().find(|it| it["model"] == next.reference);
+    let mut repeat = first.context("it is not listed")?.clone();
+
+    // A start that has yet to remove the first rollout of the version. Its own has not found it spoilt.
+    repeat["id"] = "repeat".into();
+    repeat["targets"]["nodes"] = json!(["absent"]);
+    let ending = json!({
+        "id": "repeat-ending", "ends": repeat["replaces"], "with": next.reference,
+        "expires_unix_seconds": repeat["expires_unix_seconds"],
+    });
+    fs::write(folder.join("repeat"), repeat.to_string())?;
+    fs::write(folder.join("repeat-ending"), ending.to_string())?;
+    catch_up(&cluster, "last")?;
+    assert!(wanted(&cluster, 0).contains(&next.reference));
+    assert!(folder.join("repeat-ending").exists(), "it was deleted");
+    Ok(())
+}

@@ -1,0 +1,13 @@
+# L8k. A spoilt replacement left a node without the earlier version, though that rollout went on
+Status: fixed
+
+**How it showed.** A spoilt version waited for a server's room. When the server ended, it evicted the earlier version and failed, and the node had neither.
+And a node that joined never began the earlier one while storage answered 503 for the spoilt version's files.
+**Found by.** A tester of the fix to [L8j](L8j-earlier-rollout-goes-on-only-for-finders.md), on real processes.
+**Cause.** A node staged a rollout only once, whatever had evicted it. And it tried a version that another had found spoilt for as long as storage failed.
+**Fix.** In `rollout/fallback.rs`. When a replacement fails, the node forgets that it has staged what that replaces, if the copy went meanwhile, and not by `evict`.
+A version that was found spoilt fails once nothing of it has come for 30 s, not counting time in the queue. To stage the earlier one beside it would not do, since it holds the room.
+**Test.** In `crates/cli/tests/cluster/registry/fallback.rs`, `a_version_that_a_spoilt_one_evicted_is_staged_again` and `a_spoilt_version_that_storage_withholds_gives_way_to_the_earlier_one`,
+which fail without the fix. `but_not_one_that_an_operator_evicted_meanwhile` guards the exception.
+**Cost.** The earlier version is missing until it has been loaded again. It also returns, once, if a reader's load evicted it while the replacement was being tried.
+A version that was mended, but not started again, fails on a node that gets nothing of it for 30 s; `prefetch` it again.
