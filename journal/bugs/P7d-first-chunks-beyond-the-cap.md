@@ -10,3 +10,4 @@ To pay first, or to keep the debt, would leave a load under a low cap with no ch
 **Test.** `crates/cli/tests/cluster/caps.rs::the_cap_on_storage_holds_for_a_version_with_a_chunk_for_each_reader` fails without the fix.
 `the_cap_on_storage_holds_for_first_chunks` is expected to fail.
 **Cost.** A cap under 128 MiB/s means fewer readers. If storage gives each of them less than a chunk a second, the cap is not reached.
+**Review,** by a tester. On real processes, the first reproduction read 2.8 MB/s under a cap of 2, as did six versions at once, so the fix is partial, as it says. The review found two regressions from having one reader: a node with slow storage can keep the permit (68 s for all, where it was 11), and a load of a changed file beside 35 idle nodes failed after 103 s, where it was 13.

@@ -10,3 +10,4 @@ The wait before giving up begins again whenever a lender's first turn runs out. 
 which fail without the fix. The first reproduction loads in 2.5 s, or in 6 s if two lenders have no route.
 With P8b and P8c, 4,760 seeds of five families broke no promise, before or after. Four of `views` took much longer, and in each fewer loads failed.
 **Cost.** Each silent lender that is tried costs 2 to 3 s, so a load that nobody can supply fails later: after 45 s at most if the manifest is missing. [P8d](P8d-seventeenth-lender.md) is left.
+**Review,** by a tester. On real processes, loads beside lenders with 503 or no route now finish, and every hopeless load tried still ended (a mistyped digest after 28 s where it was 3 s, if all idle nodes get 503). The review found a regression: if the loader gets 503 and lenders need 2.5 s for the manifest, each is cut off after 2 s, so a load beside 35 idle nodes took 76 s where it took 7. Lenders that need 5 s for it never help, before or after.

@@ -8,3 +8,4 @@ Two loaders with no route to storage were never helped on a budget of 2.
 **Fix.** While no loader can read, heads take nothing from the budget, and at least one lender is dealt.
 **Test.** `testing/sim/tests/sim/lenders.rs::the_smallest_budget_has_room_for_a_lender` and `loaders_whose_reads_fail_leave_the_budget_to_lenders`, which fail without the fix.
 **Cost.** Failing heads and their lenders may together be twice the budget.
+**Review,** by a tester. On real processes, loads that had to borrow finished on budgets of 1 and 2, and so did 24 versions at once. Loads with no faults, with and without caps, read no chunk twice in a domain. No harm was found.

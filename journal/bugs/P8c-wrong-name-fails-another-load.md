@@ -11,3 +11,4 @@ up to three of them before any load is given up. The messages are as they were.
 `a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow`, which fail without the fix.
 **Cost.** A lender may read a manifest once for each member of a domain, where it was once. By reading, the right name can still go unheard if the wrong one came first,
 and the storage of those three lenders is bad too.
+**Review,** by a tester. On real processes, a denied node loaded in all eight trials beside a mistyped name or one whose files were gone. Hopeless loads under several names still ended, though twenty names of one missing digest took 31 s where they took 10.
