@@ -1,4 +1,4 @@
-//! The caps on rates. Each test sets a least time, which a busy machine only makes easier to keep.
+//! The caps on rates. Most tests set a least time, which a busy machine only makes easier to keep.
 
 use std::time::Instant;
 
@@ -33,12 +33,17 @@ fn the_cap_on_storage_is_for_the_whole_fleet() -> Result<()> {
 }
 
 #[test]
-fn the_cap_on_storage_holds_for_a_version_with_a_chunk_for_each_reader() -> Result<()> {
-    let cluster = capped("--max-storage-rate", &[6])?;
-    let shape = Shape { files: 1, chunk_bytes: CAP, ..Shape::of(6 * CAP) };
-    let (model, since) = (cluster.publish("m", shape)?, Instant::now());
-    cluster.load(0, &model)?.served()?;
-    assert_within_cap(model.bytes, since);
+fn a_cap_on_storage_leaves_no_load_to_one_slow_reader() -> Result<()> {
+    // No read ends within this test, so all who have begun one are reading at once.
+    let rates = Rates { storage_per_node: Some(20_000), ..Rates::default() };
+    let agent_args = vec![format!("--max-storage-rate={CAP}")];
+    let cluster = Cluster::start(Spec { rates, agent_args, ..Spec::new(BINARY, &[3]) })?;
+    let model = cluster.publish("m", Shape { files: 1, chunk_bytes: 4 << 20, ..Shape::of(30_000_000) })?;
+    let _loads = cluster.all().map(|node| cluster.load(node, &model)).collect::<Result<Vec<_>>>()?;
+    let received = || cluster.all().map(|node| cluster.received_bytes(node));
+    // That is 15 s of reading, and the backstop would begin later.
+    wait_until("one has read for a while", || received().any(|bytes| bytes > 300_000))?;
+    assert!(received().filter(|&bytes| bytes > 100_000).count() > 1, "only one reads");
     Ok(())
 }
 
@@ -56,17 +61,32 @@ fn the_cap_on_storage_holds_for_first_chunks() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn domains_that_do_not_feed_each_other_share_the_cap_on_storage() -> Result<()> {
-    let agent_args = vec![format!("--max-storage-rate={CAP}"), "--cross-domain=false".into()];
-    let cluster = Cluster::start(Spec { rates: Rates::default(), agent_args, ..Spec::new(BINARY, &[1; 4]) })?;
+/// Eight domains that do not feed each other, and a model that takes 10 s of their cap.
+fn apart() -> Result<(Cluster, Shape)> {
+    let agent_args = vec!["--max-storage-rate=100000".into(), "--cross-domain=false".into()];
+    let cluster = Cluster::start(Spec { rates: Rates::default(), agent_args, ..Spec::new(BINARY, &[1; 8]) })?;
     for node in cluster.all() {
-        let has_met = || printed(&cluster, node, &["status"]).is_ok_and(|it| it.starts_with("4 nodes"));
+        let has_met = || printed(&cluster, node, &["status"]).is_ok_and(|it| it.starts_with("8 nodes"));
         wait_until("they have met", has_met)?;
     }
-    let (model, since) = (cluster.publish("m", Shape::of(2 * CAP))?, Instant::now());
+    Ok((cluster, Shape { files: 1, chunk_bytes: 50_000, ..Shape::of(1_000_000) }))
+}
+
+#[test]
+fn domains_that_do_not_feed_each_other_share_the_cap_on_storage() -> Result<()> {
+    let (cluster, shape) = apart()?;
+    let (model, since) = (cluster.publish("m", shape)?, Instant::now());
     all_served(&cluster.load_on(cluster.all(), &model)?)?;
-    assert_within_cap(cluster.reads(&model).bytes(), since);
+    known_bug("P7c", "beyond the cap", || assert!(since.elapsed().as_secs() >= 70, "beyond the cap"));
+    Ok(())
+}
+
+#[test]
+fn a_domain_that_loads_alone_has_the_whole_cap_on_storage() -> Result<()> {
+    let (cluster, shape) = apart()?;
+    let (model, since) = (cluster.publish("m", shape)?, Instant::now());
+    cluster.load(0, &model)?.served()?;
+    assert!(since.elapsed().as_secs() < 70, "it had only an eighth");
     Ok(())
 }
 

@@ -1,6 +1,5 @@
 //! One version's state machine, and the task that feeds it and carries out its actions.
 
-mod budget;
 pub mod control;
 pub mod departure;
 pub mod hearing;
@@ -109,10 +108,6 @@ pub fn send_if_running(shared: &Shared, version: Digest, input: Input) {
     }
 }
 
-fn count_domains(shared: &Shared) -> usize {
-    shared.view.borrow().as_ref().map_or(1, |view| view.seats.len())
-}
-
 struct Session {
     shared: Arc<Shared>,
     inbox: Inbox,
@@ -142,7 +137,8 @@ struct Session {
 impl Session {
     fn new(shared: Arc<Shared>, version: Digest, inbox: Inbox) -> Self {
         let config = &shared.config;
-        let budget = budget::share(config, 1, count_domains(&shared), None);
+        let budget =
+            Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate };
         let mut node = Node::new(
             Config { me: shared.me, stealing: config.stealing, budget, spent: shared.link.recall(version) },
             Default::default(),
@@ -526,9 +522,11 @@ impl Session {
             shared.link.remember(version, self.node.spent());
             return false;
         }
-        let sharers = sessions.values().filter(|handle| handle.is_granting).count();
-        let chunk_bytes = self.manifest.as_ref().map(|manifest| manifest.chunk_bytes());
-        let budget = budget::share(&shared.config, sharers, count_domains(&shared), chunk_bytes);
+        let sharers = sessions.values().filter(|handle| handle.is_granting).count().max(1) as u32;
+        let budget = Budget {
+            readers: (shared.config.storage_readers / sharers).max(1),
+            bytes_per_second: shared.config.max_storage_rate.map(|rate| rate / u64::from(sharers)),
+        };
         if std::mem::replace(&mut self.budget, budget) != budget {
             self.tell(Event::Budget(budget));
         }
