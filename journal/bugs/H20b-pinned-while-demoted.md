@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/places.rs::a_version_that_is_pinned_while_it_is_demoted_stays_in_the_accelerator`, which fails without the fix.
 
 **Cost.** The copy is wasted, and the load that wanted the room waits for `unpin`.
+
+**Review,** by a tester. A tester pinned a version during its demotion, alone, with a kill of the agent, with a reader, and with repeated `unpin` and `pin`. Each time it stayed in the accelerator with its path, and was demoted after `unpin`.

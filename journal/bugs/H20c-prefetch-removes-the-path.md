@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/tiers.rs::the_path_of_a_pinned_version_follows_a_prefetch_to_the_accelerator`, which fails without the fix.
 
 **Cost.** The old copy's readers now keep the new one too, as after a `run`. With no lease, the path is still missing while the new copy is sealed.
+
+**Review,** by a tester. A tester reran the first case, and a leased path never failed to open through prefetches to each tier and a kill; nor did an unleased one go when the copying was cancelled or killed. An agent killed between the last chunk and the new link still leaves the pinned version with no path.

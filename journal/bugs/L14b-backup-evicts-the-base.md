@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/tiers.rs::a_new_version_displaces_its_base_from_the_disk_only_after_copying_from_it`, which fails without the fix.
 
 **Cost.** On a full disk, the backup begins only after that copying.
+
+**Review,** by a tester. A tester reran the first case, also with `--early`, and one byte came from storage. Under `run --with`, the other version's backup still evicted the base first, and nearly all was fetched again.

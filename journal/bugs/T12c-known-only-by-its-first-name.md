@@ -15,3 +15,5 @@ A load that fails is tried once more, under a name that is still published. The 
 
 **Cost.** That second try, for a version with several names. Earlier builds ignore the files. They are not synced, so a power cut may lose the latest.
 `ls` still shows the first name, and a pin with no copy keeps only that.
+
+**Review,** by a tester. A tester reran the first case, and both names answered with storage down after a kill and after a reboot; an upgrade and a rollback with the name files in place served the version and left nothing behind. With no disk tier, `ls` shows the second name once the version has been promoted under it and the agent restarted. Twenty made-up names, used with the whole digest, push a real second name out of the sixteen.

@@ -13,3 +13,5 @@ Status: fixed
 
 **Cost.** A spread version takes 1 KiB more of the accelerator for each file past the 64th, and a page for each very long path.
 Two file systems cannot share a folder, so some of its files are still links, which `find -type f` leaves out without `-L`. The documents now say so.
+
+**Review,** by a tester. A tester reran the first case, and changed builds both ways under spread versions, with and without readers, early ones too; no reader got a wrong byte. But the new charge applies to copies that the earlier build made: an upgrade evicted a version of 200 files that filled the accelerator, and a leased one with very long paths refused new readers with "No space left on device".
