@@ -14,3 +14,5 @@ Status: fixed
 **Cost.** On a full disk, the backup begins only after that copying.
 
 **Review,** by a tester. A tester reran the first case, also with `--early`, and one byte came from storage. Under `run --with`, the other version's backup still evicted the base first, and nearly all was fetched again.
+
+**After the review.** No backup evicts a version while a load under one of its names has yet to copy. `a_companions_backup_leaves_the_base_until_it_has_been_copied_from` fails without that.

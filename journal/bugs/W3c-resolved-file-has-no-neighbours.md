@@ -1,5 +1,5 @@
 # W3c. In a version that lay in both memory tiers, a resolved file had no neighbours
-Status: fixed
+Status: partly fixed
 
 **How it showed.** The folder of a resolved shard listed only the files in the accelerator, so code that looked there for `config.json` took it for absent.
 
@@ -7,11 +7,16 @@ Status: fixed
 
 **Cause.** The home tier linked to the other tier's files, but not the other way round.
 
-**Fix.** Each tier lists all the files. The new links are relative and short, so most take no page.
+**Fix.** Each tier lists the other's files too. The new links are relative and short, and take no page.
 
 **Test.** `crates/cache/src/tests/tiers.rs::each_file_of_a_spread_version_resolves_to_a_place_beside_all_the_others`, which fails without the fix.
 
-**Cost.** A spread version takes 1 KiB more of the accelerator for each file past the 64th, and a page for each very long path.
+**Cost.** The cap does not count the inodes of the new links.
 Two file systems cannot share a folder, so some of its files are still links, which `find -type f` leaves out without `-L`. The documents now say so.
 
 **Review,** by a tester. A tester reran the first case, and changed builds both ways under spread versions, with and without readers, early ones too; no reader got a wrong byte. But the new charge applies to copies that the earlier build made: an upgrade evicted a version of 200 files that filled the accelerator, and a leased one with very long paths refused new readers with "No space left on device".
+
+**After the review.** The new charge is gone, and a link that would take a page is left out. `the_links_to_home_take_no_room`, in the same file, fails without that.
+
+**Still open.** A file in RAM whose path has about 120 bytes or more, less three for each folder, has no link in the accelerator. Charging for one is what broke upgrades.
+`a_resolved_file_has_its_neighbours_whatever_their_paths` is expected to fail.

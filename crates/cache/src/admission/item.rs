@@ -35,7 +35,7 @@ impl Item {
         // Of two unfinished copies, the later was taking the place of the earlier.
         let cached = self.reserved(ledger).or_else(|| self.suitable(ledger).last());
         let held = self.suitable(ledger).filter(|entry| !plan.may_evict(entry.replica.id));
-        let held = held.min_by_key(|entry| entry.growth() != Space::default());
+        let held = held.reduce(|first, next| if first.growth() == Space::default() { first } else { next });
         let [cached, held] = [cached, held].map(|it| it.map(|entry| (entry.replica.id, entry.growth())));
         Need { sizes: &self.sizes, cached, held }
     }

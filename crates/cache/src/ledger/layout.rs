@@ -7,7 +7,7 @@ use chainload_model::Manifest;
 use crate::{
     Placement,
     Tier::{self, Disk, Ram},
-    ledger::links::{link_pages, pages_to_home},
+    ledger::links::link_pages,
     space::Space,
 };
 
@@ -32,7 +32,6 @@ pub(crate) struct Sizes {
     manifest: Arc<Manifest>,
     granules: Space,
     bookkeeping: Space,
-    away: Space,
     whole: Space,
 }
 
@@ -42,14 +41,12 @@ impl Sizes {
             manifest: manifest.clone(),
             granules,
             bookkeeping: Space::default(),
-            away: Space::default(),
             whole: Space::default(),
         };
         let mark_bytes = u64::from(manifest.chunk_count());
         let inode_bytes = count_inodes(manifest).saturating_sub(FREE_INODES) * INODE_BYTES;
         let early_pages: u64 =
             manifest.files().iter().enumerate().map(|(at, it)| link_pages(at, &it.path)).sum();
-        let away_pages = 1 + manifest.files().iter().map(|it| pages_to_home(&it.path)).sum::<u64>();
         for tier in Tier::ALL {
             let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);
             // A disk also spends blocks on the folder, and on the list of the data file's extents.
@@ -60,7 +57,6 @@ impl Sizes {
             };
             sizes.bookkeeping[tier] =
                 round(most_record_bytes(manifest, tier)) + round(mark_bytes) + file_system;
-            sizes.away[tier] = round(inode_bytes) + away_pages * round(1);
             let files: u64 = (0..manifest.files().len()).map(|file| sizes.size(file, tier)).sum();
             sizes.whole[tier] = sizes.bookkeeping[tier] + files;
         }
@@ -92,9 +88,9 @@ impl Sizes {
             + Space::only(home, self.granules[home] * u64::from(tier != home))
     }
 
-    /// For having any file in a tier other than home: links to the leases, and to the files at home.
+    /// For having any file in a tier other than home: a link to the leases. The links to the files at home take no page.
     pub fn away(&self, tier: Tier) -> Space {
-        Space::only(tier, self.away[tier])
+        Space::only(tier, self.granules[tier])
     }
 
     pub fn file_count(&self) -> usize {

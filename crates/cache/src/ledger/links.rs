@@ -15,8 +15,9 @@ pub(crate) fn link_pages(file: usize, path: &str) -> u64 {
     [to_gate(file, path), to_file(path)].into_iter().filter(is_long).count() as u64
 }
 
-pub(crate) fn pages_to_home(path: &str) -> u64 {
-    u64::from(to_home(path).as_os_str().len() >= LONG_LINK_BYTES)
+/// Nothing is charged for a link to home, so one that would take a page is left out.
+pub(crate) fn has_link_to_home(path: &str) -> bool {
+    to_home(path).as_os_str().len() < LONG_LINK_BYTES
 }
 
 pub(crate) fn to_home(path: &str) -> PathBuf {

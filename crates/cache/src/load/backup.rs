@@ -241,8 +241,9 @@ impl Backups {
                     }
                     Spot::New(_) | Spot::Cached(_) => {}
                 },
-                // A victim may be the base that the load has yet to copy from.
-                Step::Evict(_) if version.in_memory().any(is_restoring) => {}
+                // A victim may be the base that this load, or one of its next version, has yet to copy from.
+                Step::Evict(_) if is_restoring(version) => {}
+                Step::Evict(victims) if victims.iter().any(|&id| is_name_restoring(&ledger, id)) => {}
                 Step::Evict(victims) if may_evict => victims.into_iter().for_each(|id| _ = ledger.evict(id)),
                 Step::Evict(_) => {
                     let root = ledger.tiers.root(Tier::Disk).cloned();
@@ -308,8 +309,13 @@ fn handle_no_room(ledger: &mut Ledger, digest: Digest) {
     }
 }
 
-fn is_restoring(entry: &Entry) -> bool {
-    entry.is_loading() && !entry.replica.is_restored.load(Relaxed)
+fn is_restoring(version: &Version) -> bool {
+    version.in_memory().any(|entry| entry.is_loading() && !entry.replica.is_restored.load(Relaxed))
+}
+
+fn is_name_restoring(ledger: &Ledger, id: ReplicaId) -> bool {
+    let mut names = ledger.versions.values().filter(|it| is_restoring(it)).flat_map(|it| &it.names);
+    ledger.find(id).is_some_and(|(version, _)| names.any(|name| version.names.contains(name)))
 }
 
 fn is_synced(entry: &Entry) -> bool {

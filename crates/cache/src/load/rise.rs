@@ -1,9 +1,11 @@
-//! Carries out a [`Rise`]. Each file is in one copy or the other at every moment, so a crash part-way loses none.
+//! Carries out a [`Rise`]. Each file is in one copy or the other at every moment, and after a crash part-way the next
+//! agent moves the rest.
 
 use std::{io, sync::atomic::AtomicBool, thread};
 
 use crate::{
-    ledger::rise::Rise,
+    Tier::{Accel, Ram},
+    ledger::{backend::StoredReplica, rise::Rise},
     load::restore::{Copier, Pace},
     tiers::replica::Replica,
 };
@@ -34,5 +36,26 @@ impl Copier {
         self.ledger.lock().undo_rise(&source.0, &files[moved..]);
         drop(turn);
         outcome.and_then(|()| self.restore(&target, Pace::Urgent, &AtomicBool::new(false)))
+    }
+}
+
+/// At start. Until the old copy has handed over all its files in the accelerator, neither copy has room to be finished.
+pub(crate) fn resume_rises(replicas: &[Replica]) {
+    let unfinished_in = |home| replicas.iter().filter(move |it| it.layout.home == home && !it.is_complete());
+    for source in unfinished_in(Ram).filter(|it| !it.is_leased()) {
+        let Some(target) = unfinished_in(Accel).find(|it| it.model().digest == source.model().digest) else {
+            continue;
+        };
+        let is_left = |&file: &usize| {
+            source.layout.files[file] == Accel && source.holds_file(file) && !target.holds_file(file)
+        };
+        for file in (0..source.layout.files.len()).filter(is_left) {
+            match target.take_file(source, file) {
+                Ok(()) => source.set_file_held(file, false),
+                Err(error) => {
+                    tracing::warn!(dir = ?source.home(), %error, "cannot move a file to its new copy")
+                }
+            }
+        }
     }
 }

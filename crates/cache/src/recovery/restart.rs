@@ -21,6 +21,7 @@ use crate::{
         layout::Sizes,
         version::STAGED_SECONDS,
     },
+    load::rise::resume_rises,
     manage::withdraw,
     shared::Ledger,
     space::Space,
@@ -119,6 +120,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     }
     let pins = found.spread_pins(&ledger.tiers);
     untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
+    resume_rises(&found.replicas);
     found.hand_over(ledger, pins);
     once_pinned.extend(ledger.pins.keys());
     Ok(once_pinned)

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
-use super::rig::*;
+use super::{rig::*, rot::block_on};
 use crate::{Tier::*, *};
 
 /// Two of its four files are in the accelerator, and the node holds nothing else.
@@ -44,4 +44,50 @@ async fn a_file_that_root_has_written_is_not_trusted_in_its_new_place() {
     assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
     assert_eq!(model.finish(fill).await.fetched_chunks, 1);
     node.check_ledger(&cache);
+}
+
+/// Stops the agent once a rise has moved this many files, and copied `chunks` of the rest.
+async fn interrupted(files: usize, chunks: usize) -> (Node, Cache, Model) {
+    let (node, cache, model, _) = spread().await;
+    settle(&cache);
+    let id = cache.ledger().entries().next().unwrap().1.replica.id;
+    let rise = cache.ledger().reserve_rise(id).unwrap();
+    let (source, target) = (&rise.source.0, &rise.target.0);
+    target.create().unwrap();
+    rise.files[..files].iter().for_each(|&file| target.take_file(source, file).unwrap());
+    drop(rise);
+    if chunks > 0 {
+        let fill = cache.admit(model.request(ACCEL), |_| {}).await.unwrap();
+        model.write(&fill, fill.missing().iter().take(chunks));
+    }
+    drop(cache);
+    let cache = node.open();
+    (node, cache, model)
+}
+
+#[tokio::test]
+async fn a_restart_at_any_point_of_a_rise_loses_nothing_even_if_it_is_then_pinned() {
+    for (files, chunks) in [(0, 0), (1, 0), (2, 0), (2, 6)] {
+        for is_pinned in [false, true] {
+            let (node, cache, model) = interrupted(files, chunks).await;
+            if is_pinned {
+                cache.manage().pin(model.digest()).unwrap();
+            }
+            let request = Request { no_wait: true, ..model.request(Placement::Memory) };
+            let fill = cache.admit(request, |_| {}).await.unwrap();
+            assert_eq!(model.finish(fill).await.fetched_chunks, 0, "after {files} files");
+            settle(&cache);
+            node.check_ledger(&cache);
+        }
+    }
+}
+
+#[test]
+fn a_pinned_version_rises_too() {
+    let test = async {
+        let (_node, cache, model, _) = spread().await;
+        cache.manage().pin(model.digest()).unwrap();
+        cache.admit(Request { no_wait: true, ..model.request(ACCEL) }, |_| {}).await.unwrap();
+    };
+    chainload_abilities::known_bug("L14c", "WouldWait", || block_on(test));
 }

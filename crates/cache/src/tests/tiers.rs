@@ -1,6 +1,8 @@
 use std::{fs, io, path::Path, sync::Arc};
 
-use super::rig::*;
+use chainload_model::{Digest, FileEntry, Manifest};
+
+use super::{rig::*, rot::block_on};
 use crate::{Tier::*, *};
 
 #[tokio::test]
@@ -275,4 +277,76 @@ async fn each_file_of_a_spread_version_resolves_to_a_place_beside_all_the_others
         assert_eq!(model.load(&cache).await.fetched_chunks, 0);
     }
     check(&dir);
+}
+
+#[tokio::test]
+async fn a_companions_backup_leaves_the_base_until_it_has_been_copied_from() {
+    let (node, [unrelated, base]) = (Node::new([2 * ONE, 0, 5 * ONE / 2]), ["a", "b"].map(Model::new));
+    let (cache, next) = (node.open(), Model::of("b", [base.files.clone(), vec![vec![1]]].concat()));
+    for model in [&unrelated, &base] {
+        model.load(&cache).await;
+        settle(&cache);
+    }
+    let companion = Model::sized("c", &[4 * CHUNK; 3]);
+    let requests = [&next, &companion].map(|it| it.request(Placement::Memory));
+    let fills = cache.admit_together(requests.into(), |_| {}).await.unwrap();
+    companion.finish(fills[1].clone()).await;
+    // Time for a backup to do the wrong thing. No length of it fails a sound one.
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    assert_eq!(next.finish(fills[0].clone()).await.fetched_chunks, 1);
+}
+
+/// Seven files, of which the accelerator has room for four, with paths of 200 bytes.
+fn with_long_paths() -> Model {
+    let model = Model::sized("wide", &[4 * CHUNK; 7]);
+    let entry = |at| FileEntry { path: format!("{at:0200}"), size: 4 * CHUNK as u64 };
+    let hashes = model.files.iter().flat_map(|file| file.chunks(CHUNK)).map(Digest::of).collect();
+    let manifest = Manifest::new(CHUNK as u32, (0..7).map(entry).collect(), hashes).unwrap();
+    Model { manifest: Arc::new(manifest), ..model }
+}
+
+/// Or a copy that an earlier build made would no longer fit after an upgrade.
+#[tokio::test]
+async fn the_links_to_home_take_no_room() {
+    for model in [with_long_paths(), Model::sized("many", &[CHUNK; 70])] {
+        let node = Node::new([ONE, 4 * ONE, 0]);
+        let cache = node.open();
+        model.load(&cache).await;
+        let layout = cache.ledger().entries().next().unwrap().1.replica.layout.clone();
+        let files = layout.files.iter().filter(|&&tier| tier == Accel).count() as u64;
+        assert_eq!(layout.space[Accel], files * model.manifest.files()[0].size + 4096);
+        node.check_ledger(&cache);
+    }
+}
+
+#[test]
+fn a_resolved_file_has_its_neighbours_whatever_their_paths() {
+    let test = async {
+        let node = Node::new([ONE, 4 * ONE, 0]);
+        let reader = with_long_paths().load(&node.open()).await;
+        let file = files_under(&reader.dir).into_iter().find(|it| it.is_symlink()).unwrap();
+        let beside = files_under(file.canonicalize().unwrap().parent().unwrap());
+        assert_eq!(beside.len(), 7, "some are missing");
+    };
+    chainload_abilities::known_bug("W3c", "some are missing", || block_on(test));
+}
+
+#[test]
+fn a_pinned_version_keeps_its_path_if_the_agent_dies_as_a_prefetch_ends() {
+    let test = async {
+        let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+        let cache = node.open();
+        let fill = cache.admit(model.request(Placement::Only(Ram)), |_| {}).await.unwrap();
+        model.finish(fill.clone()).await;
+        cache.manage().pin(model.digest()).unwrap();
+        let path = fill.stable_path();
+        assert!(fill.show(View::Whole).unwrap() && path.exists());
+        drop(fill);
+        let prefetch = Request { priority: Priority::Prefetch, ..model.request(ACCEL) };
+        cache.admit(prefetch, |_| {}).await.unwrap().restore().await.unwrap();
+        drop(cache);
+        settle(&node.open());
+        assert!(path.exists(), "it has no path");
+    };
+    chainload_abilities::known_bug("H20d", "it has no path", || block_on(test));
 }

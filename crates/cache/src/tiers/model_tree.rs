@@ -28,7 +28,7 @@ use crate::{
     leases::HOME_LINK,
     ledger::{
         contents::Contents,
-        links::{ARRIVED, MODEL, REST, to_home},
+        links::{ARRIVED, MODEL, REST, has_link_to_home, to_home},
     },
     space::Space,
 };
@@ -95,7 +95,7 @@ impl ModelTree {
                 }
                 entries += own;
             }
-            if entries + 1 != folders.len() + self.paths().count() {
+            if entries + 1 != folders.len() + self.paths_in(tier).count() {
                 return Ok(false);
             }
         }
@@ -108,11 +108,12 @@ impl ModelTree {
         closed.is_some() && closed == self.fingerprint()
     }
 
-    /// Each tier lists all the files, so that one who resolves a file finds its neighbours. A link may take a page,
-    /// so the layout must be reserved.
+    /// Each tier lists the other's files, so that one who resolves a file finds its neighbours. A link from home may
+    /// take a page, so the layout must be reserved.
     pub fn link_from_other_tier(&self, file: usize) -> io::Result<()> {
         let Contents { manifest, layout, .. } = &*self.contents;
-        let Some(tier) = layout.tiers().find(|&tier| tier != layout.files[file]) else { return Ok(()) };
+        let other = layout.tiers().find(|&tier| tier != layout.files[file] && self.lists(tier, file));
+        let Some(tier) = other else { return Ok(()) };
         if tier != layout.home {
             self.ways_home().try_for_each(|(target, link)| make_link(&target, &link))?;
         }
@@ -120,7 +121,11 @@ impl ModelTree {
         self.in_own_folders(tier, || make_link(&self.link_to(file), &link))
     }
 
-    /// Most links to home are short, and so take no page.
+    fn lists(&self, tier: Tier, file: usize) -> bool {
+        let Contents { manifest, layout, .. } = &*self.contents;
+        tier == layout.home || tier == layout.files[file] || has_link_to_home(&manifest.files()[file].path)
+    }
+
     fn link_to(&self, file: usize) -> PathBuf {
         match self.contents.layout.files[file] == self.contents.layout.home {
             true => to_home(&self.contents.manifest.files()[file].path),
@@ -131,7 +136,8 @@ impl ModelTree {
     /// The links that those pass through, each after its target.
     fn ways_home(&self) -> impl Iterator<Item = (PathBuf, TierPath)> {
         let (layout, home) = (&self.contents.layout, self.folders.home());
-        let is_needed = layout.files.contains(&layout.home);
+        let mut files = self.contents.manifest.files().iter().zip(&layout.files);
+        let is_needed = files.any(|(it, &tier)| tier == layout.home && has_link_to_home(&it.path));
         layout.tiers().filter(move |&tier| is_needed && tier != layout.home).flat_map(|tier| {
             let rest = Path::new(HOME_LINK).join(home.file_name().expect("a folder has a name")).join(MODEL);
             let away = self.folders.of(tier);
@@ -224,7 +230,7 @@ impl ModelTree {
         };
         let replace = || -> io::Result<_> {
             self.model_folders().iter().try_for_each(|folder| make_dirs(&other.join(folder)))?;
-            let (kept, lost): (Vec<_>, Vec<_>) = self.paths().partition(is_linked);
+            let (kept, lost): (Vec<_>, Vec<_>) = self.paths_in(tier).partition(is_linked);
             lost.iter().try_for_each(|path| symlink(placeholder(), other.join(path)))?;
             rustix::fs::renameat_with(CWD, &*other, CWD, &*model, RenameFlags::EXCHANGE)?;
             Ok((kept, lost))
@@ -257,13 +263,17 @@ impl ModelTree {
             .map(|(tier, folder)| self.in_model(tier, folder))
     }
 
-    fn paths(&self) -> impl Iterator<Item = &str> {
-        self.contents.manifest.files().iter().map(|file| &*file.path)
+    /// Of the files that are in one tier, or have a link there.
+    fn paths_in(&self, tier: Tier) -> impl Iterator<Item = &str> {
+        let files = self.contents.manifest.files().iter().enumerate();
+        files.filter(move |&(at, _)| self.lists(tier, at)).map(|(_, file)| &*file.path)
     }
 
     /// The model's folders, each before those inside it.
     fn model_folders(&self) -> BTreeSet<&Path> {
-        self.paths().flat_map(|path| Path::new(path).ancestors().skip(1)).collect()
+        self.paths_in(self.contents.layout.home)
+            .flat_map(|path| Path::new(path).ancestors().skip(1))
+            .collect()
     }
 
     fn is_in_its_place(&self, tier: Tier, name: &Path, found: &Stat) -> bool {
@@ -273,7 +283,7 @@ impl ModelTree {
         let leads_to = |target: &Path| fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == target);
         match self.contents.layout.files[file] == tier {
             true => kind(found).is_file() || leads_to(placeholder()),
-            false => leads_to(&self.link_to(file)),
+            false => self.lists(tier, file) && leads_to(&self.link_to(file)),
         }
     }
 }
